@@ -1,0 +1,1 @@
+//! The stripefs client library.

@@ -1,0 +1,107 @@
+//! The interface between a storage server and one target.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use stripefs_layout::{ReplicaId, Sequence};
+use stripefs_protocol::history::{CommittedPrefix, Extent, ObjectAttributes};
+use stripefs_protocol::metadata::{DiskHealth, DiskIdentity, TargetUsage};
+use stripefs_protocol::object::ObjectIdentity;
+use stripefs_protocol::storage::StoredReplica;
+use stripefs_protocol::{Payload, VersionSet};
+use stripefs_replication::{Record, ReplicaState};
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("replica {0} does not exist")]
+    MissingReplica(ReplicaId),
+    #[error("bytes {range:?} of version {sequence} do not match their checksum")]
+    Corrupt { range: Range<u64>, sequence: Sequence },
+    #[error("the disk has failed: {0}")]
+    Failed(Arc<std::io::Error>),
+}
+
+#[derive(Clone, Debug)]
+pub enum Change {
+    /// Does nothing if the replica exists.
+    Create(ObjectIdentity),
+    /// Fails with [`StoreError::MissingReplica`] if the replica does not exist.
+    Apply(Record),
+    /// Does nothing if the replica does not exist.
+    Delete,
+}
+
+/// Called on any thread, with no lock of the store held, and never from within [`Store::submit_change`].
+pub type Completion = Box<dyn FnOnce(Result<(), StoreError>) + Send>;
+
+/// A replica's committed state, without its data.
+#[derive(Clone, Debug)]
+pub struct ReplicaInfo {
+    pub committed: CommittedPrefix,
+    pub attributes: ObjectAttributes,
+    pub covered: VersionSet,
+    pub stored_bytes: u64,
+}
+
+/// One atomic snapshot of a range.
+#[derive(Clone, Debug)]
+pub struct ReadOutput {
+    /// The range up to `size` or the object's `append_end`, whichever is greater, with zeros in holes.
+    pub data: Payload,
+    pub size: u64,
+}
+
+/// A run of bytes in the extent index. Ranges that are absent from the index were never written.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MappedRange {
+    pub range: Range<u64>,
+    pub is_tombstone: bool,
+}
+
+/// The replicas on one target. Methods that can read the disk say so; the others return at once.
+pub trait Store: Send + Sync + 'static {
+    /// Queues `change`. Changes become durable, then visible, then complete, in the order of submission:
+    /// a crash leaves a prefix of them. Submission never fails for lack of space; callers stop sending
+    /// data when [`Self::get_usage`] reports none available.
+    fn submit_change(&self, replica: ReplicaId, change: Change, completion: Completion);
+
+    /// Applies [`Record::Commit`] before it returns, and logs it with the next change or shortly after.
+    /// The entries up to `last` must be durable.
+    fn commit_entries(&self, replica: ReplicaId, last: Sequence);
+
+    /// Returns the visible state with the data of its tail. Reads the disk.
+    fn load_replica(&self, replica: ReplicaId) -> Result<ReplicaState, StoreError>;
+
+    /// Reads the disk, unless the replica was used recently.
+    fn get_replica_info(&self, replica: ReplicaId) -> Result<ReplicaInfo, StoreError>;
+
+    /// Returns verified committed data. Reads the disk.
+    fn read_range(&self, replica: ReplicaId, range: Range<u64>) -> Result<ReadOutput, StoreError>;
+
+    /// Returns the first verified extents within `range` whose sequence is in `versions`, with about
+    /// `max_bytes` of data, and the offset up to which the list is complete. Reads the disk.
+    fn read_extents(
+        &self,
+        replica: ReplicaId,
+        versions: &VersionSet,
+        range: Range<u64>,
+        max_bytes: u64,
+    ) -> Result<(Vec<Extent>, u64), StoreError>;
+
+    /// Returns the first `limit` runs within `range`, and the offset up to which the list is complete.
+    /// Reads the disk.
+    fn map_range(
+        &self,
+        replica: ReplicaId,
+        range: Range<u64>,
+        limit: usize,
+    ) -> Result<(Vec<MappedRange>, u64), StoreError>;
+
+    /// Returns the first `limit` replicas with an ID above `after`. Reads the disk.
+    fn list_replicas(&self, after: Option<ReplicaId>, limit: usize)
+    -> Result<Vec<StoredReplica>, StoreError>;
+
+    fn get_identity(&self) -> DiskIdentity;
+    fn get_usage(&self) -> TargetUsage;
+    fn get_health(&self) -> DiskHealth;
+}

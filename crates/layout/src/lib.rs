@@ -1,0 +1,14 @@
+//! Identifiers, file layouts and stripe arithmetic.
+//!
+//! A [`Layout`] maps each byte of a file to one object. Objects store bytes at their *file* offset, so
+//! an object is a sparse copy of the file that holds only its own stripe units.
+
+mod ids;
+mod layout;
+mod striping;
+mod time;
+
+pub use ids::*;
+pub use layout::{Component, Layout, Piece};
+pub use striping::*;
+pub use time::{BootTime, Timestamp};

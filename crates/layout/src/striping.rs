@@ -1,0 +1,143 @@
+//! The striping that a user requests with `setstripe`, and its limits.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ServerId;
+
+pub const KIB: u64 = 1 << 10;
+pub const MIB: u64 = 1 << 20;
+pub const GIB: u64 = 1 << 30;
+
+/// The largest file size, which is also the end of a layout's last component. The mount uses larger
+/// offsets internally.
+pub const MAX_FILE_SIZE: u64 = 1 << 60;
+pub const STRIPE_SIZE_ALIGNMENT: u64 = 64 * KIB;
+/// A write within one stripe unit is one atomic record, so this also bounds a request.
+pub const MAX_STRIPE_SIZE: u64 = 64 * MIB;
+pub const MAX_STRIPE_COUNT: u32 = 2000;
+pub const MAX_COMPONENT_COUNT: usize = 16;
+pub const MAX_COPY_COUNT: u8 = 8;
+pub const DEFAULT_STRIPE_SIZE: u64 = 4 * MIB;
+pub const DEFAULT_COPY_COUNT: u8 = 2;
+const DEFAULT_WIDE_STRIPE_COUNT: u32 = 32;
+
+/// How many objects a component has. Placement lowers it to the number of usable targets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum StripeCount {
+    AtMost(u32),
+    All,
+}
+
+/// The striping of the bytes between the previous component's `end` and this `end`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ComponentStriping {
+    pub end: u64,
+    pub stripe_size: u64,
+    pub stripe_count: StripeCount,
+}
+
+/// Restricts where objects are placed. The default allows every server.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Placement {
+    pub pool: Option<String>,
+    /// The allowed servers; empty allows all.
+    pub servers: Vec<ServerId>,
+    /// The server of the first stripe's primary.
+    pub first_server: Option<ServerId>,
+}
+
+/// A file's requested striping, or a directory's default for new files.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Striping {
+    pub components: Vec<ComponentStriping>,
+    pub copy_count: u8,
+    pub placement: Placement,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum StripingError {
+    #[error("component count {0} is outside 1..={MAX_COMPONENT_COUNT}")]
+    ComponentCount(usize),
+    #[error("stripe size {0} is not a multiple of 64 KiB between 64 KiB and 64 MiB")]
+    StripeSize(u64),
+    #[error("stripe count {0} is outside 1..={MAX_STRIPE_COUNT}")]
+    StripeCount(u32),
+    #[error("component end {end} is not greater than the component's start {start}")]
+    ComponentOrder { start: u64, end: u64 },
+    #[error("component end {end} is not a multiple of stripe size {stripe_size}")]
+    ComponentAlignment { end: u64, stripe_size: u64 },
+    #[error("the last component ends at {0}; it must extend to the end of the file (-E eof)")]
+    LastComponentEnd(u64),
+    #[error("copy count {0} is outside 2..={MAX_COPY_COUNT}")]
+    CopyCount(u8),
+}
+
+impl Default for Striping {
+    /// Keeps a small file on one object and spreads the rest of a large one.
+    fn default() -> Self {
+        let mut striping = Self::new(DEFAULT_STRIPE_SIZE, StripeCount::AtMost(DEFAULT_WIDE_STRIPE_COUNT));
+        let first = ComponentStriping {
+            end: DEFAULT_STRIPE_SIZE,
+            stripe_size: DEFAULT_STRIPE_SIZE,
+            stripe_count: StripeCount::AtMost(1),
+        };
+        striping.components.insert(0, first);
+        striping
+    }
+}
+
+impl Striping {
+    /// Returns a striping with one component.
+    pub fn new(stripe_size: u64, stripe_count: StripeCount) -> Self {
+        Self {
+            components: vec![ComponentStriping { end: MAX_FILE_SIZE, stripe_size, stripe_count }],
+            copy_count: DEFAULT_COPY_COUNT,
+            placement: Placement::default(),
+        }
+    }
+
+    pub fn validate(&self) -> Result<(), StripingError> {
+        if !(1..=MAX_COMPONENT_COUNT).contains(&self.components.len()) {
+            return Err(StripingError::ComponentCount(self.components.len()));
+        }
+        if !(DEFAULT_COPY_COUNT..=MAX_COPY_COUNT).contains(&self.copy_count) {
+            return Err(StripingError::CopyCount(self.copy_count));
+        }
+        let mut start = 0;
+        for &ComponentStriping { end, stripe_size, stripe_count } in &self.components {
+            if !(1..=MAX_STRIPE_SIZE).contains(&stripe_size) || stripe_size % STRIPE_SIZE_ALIGNMENT != 0 {
+                return Err(StripingError::StripeSize(stripe_size));
+            }
+            if let StripeCount::AtMost(count) = stripe_count
+                && !(1..=MAX_STRIPE_COUNT).contains(&count)
+            {
+                return Err(StripingError::StripeCount(count));
+            }
+            if end <= start {
+                return Err(StripingError::ComponentOrder { start, end });
+            }
+            if end != MAX_FILE_SIZE && end % stripe_size != 0 {
+                return Err(StripingError::ComponentAlignment { end, stripe_size });
+            }
+            start = end;
+        }
+        if start == MAX_FILE_SIZE { Ok(()) } else { Err(StripingError::LastComponentEnd(start)) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn validation_names_the_bad_value() {
+        assert_eq!(Striping::default().validate(), Ok(()));
+        let validate = |size, count| Striping::new(size, StripeCount::AtMost(count)).validate();
+        assert_eq!(validate(0, 1), Err(StripingError::StripeSize(0)));
+        assert_eq!(validate(100_000, 1), Err(StripingError::StripeSize(100_000)));
+        assert_eq!(validate(MIB, 0), Err(StripingError::StripeCount(0)));
+        let mut striping = Striping::default();
+        striping.components.pop();
+        assert_eq!(striping.validate(), Err(StripingError::LastComponentEnd(4 * MIB)));
+    }
+}

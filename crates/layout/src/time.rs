@@ -1,0 +1,76 @@
+//! The two kinds of time: wall time for file attributes, boot time for leases and deadlines.
+
+use std::ops::{Add, Sub};
+use std::time::{Duration, SystemTime};
+
+use serde::{Deserialize, Serialize};
+
+const NANOSECONDS_PER_SECOND: i128 = 1_000_000_000;
+
+/// Wall time since the Unix epoch. Correctness never depends on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Timestamp {
+    pub seconds: i64,
+    pub nanoseconds: u32,
+}
+
+impl From<SystemTime> for Timestamp {
+    fn from(time: SystemTime) -> Self {
+        let total = match time.duration_since(SystemTime::UNIX_EPOCH) {
+            Ok(duration) => duration.as_nanos() as i128,
+            Err(error) => -(error.duration().as_nanos() as i128),
+        };
+        Self {
+            seconds: total.div_euclid(NANOSECONDS_PER_SECOND) as i64,
+            nanoseconds: total.rem_euclid(NANOSECONDS_PER_SECOND) as u32,
+        }
+    }
+}
+
+impl From<Timestamp> for SystemTime {
+    fn from(time: Timestamp) -> Self {
+        let seconds = Duration::from_secs(time.seconds.unsigned_abs());
+        let whole = if time.seconds < 0 {
+            Self::UNIX_EPOCH.checked_sub(seconds)
+        } else {
+            Self::UNIX_EPOCH.checked_add(seconds)
+        };
+        whole
+            .and_then(|whole| whole.checked_add(Duration::from_nanos(time.nanoseconds.into())))
+            .unwrap_or(Self::UNIX_EPOCH)
+    }
+}
+
+/// A reading of one node's `CLOCK_BOOTTIME`, in nanoseconds. Readings of different nodes are unrelated.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BootTime(pub u64);
+
+impl Add<Duration> for BootTime {
+    type Output = Self;
+
+    fn add(self, duration: Duration) -> Self {
+        Self(self.0.saturating_add(u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)))
+    }
+}
+
+impl Sub for BootTime {
+    type Output = Duration;
+
+    /// Returns zero if `earlier` is the later reading.
+    fn sub(self, earlier: Self) -> Duration {
+        Duration::from_nanos(self.0.saturating_sub(earlier.0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timestamps_round_trip_on_both_sides_of_1970() {
+        for seconds in [-86_400, -1, 0, 1 << 40] {
+            let timestamp = Timestamp { seconds, nanoseconds: 999_999_999 };
+            assert_eq!(Timestamp::from(SystemTime::from(timestamp)), timestamp);
+        }
+    }
+}

@@ -1,0 +1,1 @@
+//! The metadata service: namespace, sessions and locks.

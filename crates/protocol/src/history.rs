@@ -1,0 +1,277 @@
+//! The mutations of an object, and the state that follows from them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use stripefs_layout::{ClientId, Epoch, Generation, Sequence, Timestamp, Version};
+
+use crate::Payload;
+use crate::object::GenerationChange;
+
+/// A replica that misses more epochs with writes than this cannot validate its tail, and copies it again.
+const MAX_EPOCH_START_COUNT: usize = 64;
+/// Beyond this, an object forgets the writes of its least recent client.
+const MAX_WRITER_COUNT: usize = 16_384;
+
+/// File data in memory ([`Payload`]) or a reference to it on disk.
+pub trait Data {
+    fn get_length(&self) -> u64;
+}
+
+impl Data for Payload {
+    fn get_length(&self) -> u64 {
+        self.data.len() as u64
+    }
+}
+
+/// Makes a retried mutation take effect once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WriteId {
+    pub client: ClientId,
+    /// Increases with each mutation of the client, and is the same in every attempt.
+    pub number: u64,
+    /// The client retries no mutation of this object with a lower number.
+    pub watermark: u64,
+}
+
+/// All offsets are file offsets.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Mutation<D = Payload> {
+    Write {
+        offset: u64,
+        data: D,
+    },
+    /// A write at the end of the file. Bytes after `unit_end` are stored but do not count toward the
+    /// size: they are the overflow, which a client copies to the objects that own those offsets.
+    Append {
+        offset: u64,
+        data: D,
+        unit_end: u64,
+    },
+    Punch {
+        range: Range<u64>,
+    },
+    Extend {
+        size: u64,
+    },
+    ChangeGeneration(GenerationChange),
+}
+
+/// What a mutation does to the bytes of an object.
+pub enum Effect<'a, D> {
+    Store { offset: u64, data: &'a D },
+    Erase(Range<u64>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Entry<D = Payload> {
+    pub version: Version,
+    pub write_id: Option<WriteId>,
+    pub modification_time: Option<Timestamp>,
+    pub mutation: Mutation<D>,
+}
+
+impl<D: Data> Mutation<D> {
+    pub fn get_effect(&self) -> Option<Effect<'_, D>> {
+        match self {
+            Self::Write { offset, data } | Self::Append { offset, data, .. } => {
+                Some(Effect::Store { offset: *offset, data })
+            }
+            Self::Punch { range } => Some(Effect::Erase(range.clone())),
+            Self::Extend { .. } => None,
+            Self::ChangeGeneration(change) => {
+                change.truncate_offset.map(|offset| Effect::Erase(offset..u64::MAX))
+            }
+        }
+    }
+
+    pub fn get_data(&self) -> Option<&D> {
+        match self.get_effect()? {
+            Effect::Store { data, .. } => Some(data),
+            Effect::Erase(_) => None,
+        }
+    }
+}
+
+impl<D: Data> Effect<'_, D> {
+    pub fn get_range(&self) -> Range<u64> {
+        match self {
+            Self::Store { offset, data } => *offset..offset.saturating_add(data.get_length()),
+            Self::Erase(range) => range.clone(),
+        }
+    }
+}
+
+impl<D> Entry<D> {
+    /// Converts between data in memory and references to it on disk.
+    pub fn map_data<T, E>(self, convert: impl FnOnce(D) -> Result<T, E>) -> Result<Entry<T>, E> {
+        let mutation = match self.mutation {
+            Mutation::Write { offset, data } => Mutation::Write { offset, data: convert(data)? },
+            Mutation::Append { offset, data, unit_end } => {
+                Mutation::Append { offset, data: convert(data)?, unit_end }
+            }
+            Mutation::Punch { range } => Mutation::Punch { range },
+            Mutation::Extend { size } => Mutation::Extend { size },
+            Mutation::ChangeGeneration(change) => Mutation::ChangeGeneration(change),
+        };
+        let Self { version, write_id, modification_time, .. } = self;
+        Ok(Entry { version, write_id, modification_time, mutation })
+    }
+}
+
+/// The first version of each recent epoch that assigned any, in ascending order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EpochStarts(Vec<Version>);
+
+impl EpochStarts {
+    /// Returns the epoch that assigned `sequence`, which must not be past the end of the history.
+    pub fn get_epoch(&self, sequence: Sequence) -> Option<Epoch> {
+        self.0.iter().rev().find(|start| start.sequence <= sequence).map(|start| start.epoch)
+    }
+
+    /// Extends the history by `version`.
+    pub fn record_version(&mut self, version: Version) {
+        if self.0.last().is_none_or(|last| last.epoch < version.epoch) {
+            self.0.push(version);
+            self.0.drain(..self.0.len().saturating_sub(MAX_EPOCH_START_COUNT));
+        }
+    }
+}
+
+/// The start of an object's history that can never change. Any replica may report it to any other.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CommittedPrefix {
+    pub last: Sequence,
+    pub epoch_starts: EpochStarts,
+}
+
+impl CommittedPrefix {
+    pub fn contains(&self, version: Version) -> bool {
+        version.sequence <= self.last && self.epoch_starts.get_epoch(version.sequence) == Some(version.epoch)
+    }
+}
+
+/// The attributes that an object contributes to its file's.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ObjectAttributes {
+    /// Requests with a lower generation are refused.
+    pub generation: Generation,
+    /// A lower bound of the file's size.
+    pub size: u64,
+    pub modification_time: Option<Timestamp>,
+    /// The end of the last append to this object, overflow included.
+    pub append_end: u64,
+    /// The end of the stripe unit of that append. If it is below `append_end`, the append overflowed.
+    pub append_unit_end: u64,
+}
+
+impl ObjectAttributes {
+    pub fn apply_entry<D: Data>(&mut self, entry: &Entry<D>) {
+        let end = entry.mutation.get_effect().map_or(0, |effect| effect.get_range().end);
+        match &entry.mutation {
+            Mutation::Write { .. } => self.size = self.size.max(end),
+            Mutation::Append { unit_end, .. } => {
+                self.size = self.size.max(end.min(*unit_end));
+                (self.append_end, self.append_unit_end) = (end, *unit_end);
+            }
+            Mutation::Punch { .. } => {}
+            Mutation::Extend { size } => self.size = self.size.max(*size),
+            Mutation::ChangeGeneration(change) => {
+                self.generation = change.generation;
+                let limit = change.truncate_offset.unwrap_or(u64::MAX);
+                self.size = self.size.min(limit);
+                self.append_end = self.append_end.min(limit);
+                self.modification_time.take_if(|_| change.clears_modification_time);
+            }
+        }
+        self.modification_time = self.modification_time.max(entry.modification_time);
+    }
+}
+
+/// A mutation that has a version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AppliedWrite {
+    pub number: u64,
+    pub sequence: Sequence,
+    /// Where its effect starts. A retried append needs it.
+    pub offset: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct WriterRecord {
+    watermark: u64,
+    writes: Vec<AppliedWrite>,
+}
+
+pub enum WriteStatus {
+    Unknown,
+    Applied(AppliedWrite),
+    /// The client has stopped waiting for this write, so the request is a delayed duplicate.
+    Obsolete,
+}
+
+/// The mutations that clients may still retry.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WriteTable(BTreeMap<ClientId, WriterRecord>);
+
+impl WriteTable {
+    pub fn get_status(&self, id: WriteId) -> WriteStatus {
+        let Some(writer) = self.0.get(&id.client) else { return WriteStatus::Unknown };
+        match writer.writes.iter().find(|write| write.number == id.number) {
+            Some(write) => WriteStatus::Applied(*write),
+            None if id.number < writer.watermark => WriteStatus::Obsolete,
+            None => WriteStatus::Unknown,
+        }
+    }
+
+    pub fn apply_entry<D: Data>(&mut self, entry: &Entry<D>) {
+        let Some(id) = entry.write_id else { return };
+        let writer = self.0.entry(id.client).or_default();
+        if id.watermark > writer.watermark {
+            writer.watermark = id.watermark;
+            writer.writes.retain(|write| write.number >= id.watermark);
+        }
+        let offset = entry.mutation.get_effect().map_or(0, |effect| effect.get_range().start);
+        writer.writes.push(AppliedWrite { number: id.number, sequence: entry.version.sequence, offset });
+        if self.0.len() > MAX_WRITER_COUNT {
+            let oldest =
+                self.0.iter().min_by_key(|(_, writer)| writer.writes.last().map(|write| write.sequence));
+            if let Some((&client, _)) = oldest {
+                self.0.remove(&client);
+            }
+        }
+    }
+}
+
+/// Everything that follows from a prefix of the history, apart from the file data.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ObjectState {
+    pub sequence: Sequence,
+    pub attributes: ObjectAttributes,
+    pub writes: WriteTable,
+}
+
+impl ObjectState {
+    pub fn apply_entry<D: Data>(&mut self, entry: &Entry<D>) {
+        self.sequence = entry.version.sequence;
+        self.attributes.apply_entry(entry);
+        self.writes.apply_entry(entry);
+    }
+}
+
+/// Bytes that one committed mutation left in an object. For each byte, the highest sequence wins.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Extent<D = Payload> {
+    pub sequence: Sequence,
+    pub range: Range<u64>,
+    /// `None` is a tombstone, which reads as zeros.
+    pub data: Option<D>,
+}
+
+impl<D: Data + Clone> Entry<D> {
+    pub fn get_extent(&self) -> Option<Extent<D>> {
+        let range = self.mutation.get_effect()?.get_range();
+        Some(Extent { sequence: self.version.sequence, range, data: self.mutation.get_data().cloned() })
+    }
+}

@@ -1,0 +1,28 @@
+//! Messages between stripefs nodes, and their encoding.
+//!
+//! | Module | Sender | Receiver |
+//! |---|---|---|
+//! | [`storage`] | clients, the controller, storage servers | storage servers |
+//! | [`peer`] | replicas | other replicas of the same object |
+//! | [`metadata`] | clients, administrators, storage servers | the metadata leader |
+
+mod call;
+mod capability;
+mod codec;
+pub mod history;
+pub mod metadata;
+pub mod object;
+mod payload;
+pub mod peer;
+pub mod storage;
+pub mod timing;
+mod version_set;
+
+pub use call::Call;
+pub use capability::{AccessMode, Capability, CapabilityKey};
+pub use codec::{DecodeError, Frame};
+pub use payload::{Payload, compute_checksum};
+pub use version_set::VersionSet;
+
+/// Peers exchange this when they connect and refuse any other value.
+pub const WIRE_VERSION: u32 = 1;

@@ -1,0 +1,164 @@
+//! Requests from administrators.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stripefs_layout::{FileId, Generation, MetadataNodeId, MigrationId, Placement, ServerId, TargetId};
+
+use super::{DiskHealth, MetadataError, MetadataRequest, RequestId, TargetUsage};
+use crate::define_requests;
+use crate::storage::CopyPriority;
+
+define_requests! {
+    AdministrationRequest within MetadataRequest::Administration, MetadataError {
+        GetStatus => ClusterStatus,
+        GetPaths => Vec<Option<Bytes>>,
+        StartMigration => MigrationId,
+        GetMigrations => Vec<MigrationReport>,
+        CancelMigration => MigrationReport,
+        SetServerState => (),
+        ChangeMetadataMembership => (),
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetStatus;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MetadataReplicaStatus {
+    pub id: MetadataNodeId,
+    pub address: SocketAddr,
+    pub is_leader: bool,
+    pub is_voter: bool,
+    pub is_reachable: bool,
+    /// Log entries that the replica lacks.
+    pub lag: u64,
+}
+
+/// What the administrator wants of a server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ServerState {
+    Active,
+    /// Gets no new replicas, and its replicas move away. Done when no layout references it.
+    Draining,
+    /// Lost for good: its replicas are rebuilt from the other copies at once.
+    Removed,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TargetStatus {
+    pub id: TargetId,
+    pub health: DiskHealth,
+    pub usage: TargetUsage,
+    /// Replicas that a layout or a migration references.
+    pub referenced_replica_count: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ServerStatus {
+    pub id: ServerId,
+    pub name: String,
+    pub address: SocketAddr,
+    pub failure_domain: String,
+    pub pool: Option<String>,
+    pub state: ServerState,
+    pub is_up: bool,
+    pub targets: Vec<TargetStatus>,
+    /// Why a drain makes no progress.
+    pub drain_obstacle: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DataStatus {
+    pub object_count: u64,
+    /// Objects with fewer complete replicas in the write set than their copy count.
+    pub degraded_object_count: u64,
+    /// Replicas that await deletion.
+    pub retired_replica_count: u64,
+    pub queued_migration_count: u64,
+    pub running_migration_count: u64,
+    /// The first files with bytes of which no intact copy exists.
+    pub damaged_files: Vec<FileId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub metadata_replicas: Vec<MetadataReplicaStatus>,
+    pub servers: Vec<ServerStatus>,
+    pub data: DataStatus,
+    pub file_count: u64,
+    pub session_count: u64,
+}
+
+/// Returns one absolute path for each file, or `None` if it is unlinked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetPaths {
+    pub files: Vec<FileId>,
+}
+
+/// Moves a file to other servers, as far as `placement` allows any.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StartMigration {
+    pub id: RequestId,
+    pub file: FileId,
+    pub placement: Placement,
+    /// Bytes per second of the background copy.
+    pub bandwidth_limit: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MigrationPhase {
+    Queued,
+    Copying,
+    Mirroring,
+    /// Swapped. The new configurations are being activated.
+    Activating,
+    Finished,
+    Aborted {
+        reason: String,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MigrationReport {
+    pub id: MigrationId,
+    pub file: FileId,
+    pub priority: CopyPriority,
+    pub phase: MigrationPhase,
+    pub copied_bytes: u64,
+    pub total_bytes: u64,
+    pub old_generation: Generation,
+    pub new_generation: Option<Generation>,
+}
+
+/// Returns the listed migrations, or without any the first unfinished ones.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetMigrations {
+    pub ids: Vec<MigrationId>,
+    /// Waits up to a second for the first of `ids` to end.
+    pub waits: bool,
+}
+
+/// Aborts a migration unless its swap has won.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CancelMigration {
+    pub id: MigrationId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetServerState {
+    pub servers: Vec<ServerId>,
+    pub state: ServerState,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ChangeMetadataMembership {
+    /// Adds a running replica with an empty disk as a learner, and promotes it once it has caught up.
+    Add {
+        address: SocketAddr,
+    },
+    Remove {
+        id: MetadataNodeId,
+    },
+}

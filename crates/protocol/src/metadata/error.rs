@@ -1,0 +1,77 @@
+//! Errors of the metadata service.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use stripefs_layout::{MigrationId, ServerId, SessionId, StripingError};
+
+/// A refusal that POSIX defines. Each variant has one errno.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error, Serialize, Deserialize)]
+pub enum FileError {
+    #[error("no such file or directory")]
+    NotFound,
+    #[error("the file has been deleted")]
+    StaleHandle,
+    #[error("the file exists")]
+    AlreadyExists,
+    #[error("not a directory")]
+    NotDirectory,
+    #[error("is a directory")]
+    IsDirectory,
+    #[error("the directory is not empty")]
+    NotEmpty,
+    #[error("permission denied")]
+    AccessDenied,
+    #[error("operation not permitted")]
+    NotPermitted,
+    #[error("the name is too long")]
+    NameTooLong,
+    #[error("invalid argument")]
+    InvalidArgument,
+    #[error("too many hard links")]
+    TooManyLinks,
+    #[error("too many levels of symbolic links")]
+    SymbolicLinkLoop,
+    #[error("the file is too large")]
+    FileTooLarge,
+    #[error("no space is left in the cluster")]
+    NoSpace,
+    #[error("no such extended attribute")]
+    NoAttribute,
+    #[error("the extended attribute is too large")]
+    AttributeTooLarge,
+    #[error("operation not supported")]
+    Unsupported,
+    #[error("the range is locked")]
+    WouldBlock,
+    #[error("waiting for the lock would deadlock")]
+    Deadlock,
+    #[error("too many locks")]
+    TooManyLocks,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum MetadataError {
+    /// The request may or may not have taken effect. Every request is safe to repeat.
+    #[error("this metadata replica is not the leader")]
+    NotLeader { leader: Option<SocketAddr> },
+    /// The request waits for storage servers. Repeat it.
+    #[error("the file's objects are not available yet: {0}")]
+    Unavailable(String),
+    #[error("session {0} has expired")]
+    SessionExpired(SessionId),
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    Striping(#[from] StripingError),
+    #[error("this credential's role may not send the request")]
+    RoleDenied,
+    #[error("storage server {0} does not exist")]
+    UnknownServer(ServerId),
+    #[error("migration {0} does not exist")]
+    UnknownMigration(MigrationId),
+    #[error("invalid request: {0}")]
+    InvalidRequest(String),
+    #[error("the metadata store failed: {0}")]
+    StoreFailed(String),
+}

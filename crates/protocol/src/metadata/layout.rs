@@ -1,0 +1,129 @@
+//! Layouts, as clients and users see them.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use stripefs_layout::{
+    Epoch, FileId, Generation, Layout, MigrationId, ObjectId, ServerId, SessionId, Striping, TargetId,
+    Timestamp,
+};
+
+use super::{MetadataError, MetadataRequest, RequestId, User};
+use crate::object::ReplicaLocation;
+use crate::{AccessMode, Capability, define_requests};
+
+define_requests! {
+    LayoutRequest within MetadataRequest::Layout, MetadataError {
+        GetLayout => LayoutGrant,
+        GetStriping => StripingReport,
+        SetStriping => (),
+    }
+}
+
+/// Where a client sends its requests for an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    pub object: ObjectId,
+    pub epoch: Epoch,
+    pub primary: ReplicaLocation,
+}
+
+/// A layout that is in effect: no object still accepts a generation from before its last seal, unseal,
+/// truncate or allocation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LayoutGrant {
+    /// Names the file and the generation.
+    pub capability: Capability,
+    pub layout: Layout,
+    /// One per object, sorted by object ID.
+    pub routes: Vec<Route>,
+    /// Nobody writes in a sealed generation, so `size` and `modification_time` are exact for as long as
+    /// it is current. Otherwise the file's values are the maximum of these and of its objects' values.
+    pub is_sealed: bool,
+    pub size: u64,
+    pub modification_time: Timestamp,
+}
+
+/// A primary that failed to serve a client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RouteFailure {
+    pub object: ObjectId,
+    pub epoch: Epoch,
+    /// False if the server answered that it is not the primary.
+    pub is_unreachable: bool,
+}
+
+/// Returns the current layout of a file that the client has opened, or wants to `stat`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetLayout {
+    /// Takes or renews a layout lock. `None` suffices for querying attributes.
+    pub session: Option<SessionId>,
+    pub file: FileId,
+    pub mode: AccessMode,
+    /// First unseals the file, and allocates the components that overlap this range.
+    pub write_range: Option<Range<u64>>,
+    /// First reconfigures these objects, if their epochs are still current.
+    pub failures: Vec<RouteFailure>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetStriping {
+    pub file: FileId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplicaRole {
+    Primary,
+    Backup,
+    /// A migration destination that is not in the write set yet.
+    Destination,
+    /// Left the write set in a failover, and may return.
+    Standby,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    pub location: ReplicaLocation,
+    pub server: ServerId,
+    pub role: ReplicaRole,
+    pub is_complete: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObjectReport {
+    pub object: ObjectId,
+    pub epoch: Epoch,
+    pub replicas: Vec<ReplicaReport>,
+}
+
+impl ObjectReport {
+    pub fn list_targets(&self) -> impl Iterator<Item = TargetId> + '_ {
+        self.replicas.iter().map(|replica| replica.location.target)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StripingReport {
+    Directory {
+        striping: Striping,
+        /// False if `striping` is the cluster's default.
+        is_set: bool,
+    },
+    File {
+        striping: Striping,
+        generation: Generation,
+        layout: Layout,
+        objects: Vec<ObjectReport>,
+        migration: Option<MigrationId>,
+    },
+}
+
+/// Sets a directory's default for new files and subdirectories, or the striping of a file with no objects.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetStriping {
+    pub id: RequestId,
+    pub user: User,
+    pub file: FileId,
+    /// `None` restores the cluster's default.
+    pub striping: Option<Striping>,
+}

@@ -1,0 +1,25 @@
+//! Requests to the metadata leader, grouped by the part of the service that answers them.
+
+mod administration;
+mod error;
+mod layout;
+mod namespace;
+mod server;
+mod session;
+
+pub use administration::*;
+pub use error::*;
+pub use layout::*;
+pub use namespace::*;
+use serde::{Deserialize, Serialize};
+pub use server::*;
+pub use session::*;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum MetadataRequest {
+    Namespace(NamespaceRequest),
+    Session(SessionRequest),
+    Layout(LayoutRequest),
+    Server(ServerRequest),
+    Administration(AdministrationRequest),
+}

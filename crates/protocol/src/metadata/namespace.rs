@@ -1,0 +1,312 @@
+//! Directories, names and attributes.
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stripefs_layout::{ClientId, FileId, SessionId, Striping, Timestamp};
+
+use super::{LayoutGrant, MetadataError, MetadataRequest};
+use crate::{AccessMode, define_requests};
+
+pub const MAX_NAME_LENGTH: usize = 255;
+pub const MAX_SYMBOLIC_LINK_LENGTH: usize = 4095;
+pub const MAX_EXTENDED_ATTRIBUTE_SIZE: usize = 65_536;
+
+define_requests! {
+    NamespaceRequest within MetadataRequest::Namespace, MetadataError {
+        Lookup => Attributes,
+        GetAttributes => Attributes,
+        SetAttributes => Attributes,
+        CheckAccess => (),
+        Create => Created,
+        Open => Opened,
+        Link => Attributes,
+        Unlink => (),
+        Rename => (),
+        ReadLink => Bytes,
+        ReadDirectory => DirectoryPage,
+        GetExtendedAttribute => Bytes,
+        ListExtendedAttributes => Vec<Name>,
+        SetExtendedAttribute => (),
+        GetCapacity => Capacity,
+    }
+}
+
+/// A file name or attribute name: bytes that need not be UTF-8.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Name(pub Bytes);
+
+impl From<&[u8]> for Name {
+    fn from(name: &[u8]) -> Self {
+        Self(Bytes::copy_from_slice(name))
+    }
+}
+
+/// Quotes the name and escapes control characters, so that it is safe in a log or on a terminal.
+impl fmt::Debug for Name {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        <std::ffi::OsStr as std::os::unix::ffi::OsStrExt>::from_bytes(&self.0).fmt(formatter)
+    }
+}
+
+/// The identity of the calling process, which the client node is trusted to report.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct User {
+    pub uid: u32,
+    pub gid: u32,
+    pub supplementary_groups: Vec<u32>,
+}
+
+/// Makes a retried metadata change take effect once, and return its first result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RequestId {
+    pub client: ClientId,
+    pub number: u64,
+    /// The client retries no request with a lower number.
+    pub watermark: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FileKind {
+    Regular,
+    Directory,
+    SymbolicLink,
+    Fifo,
+    Socket,
+    CharacterDevice,
+    BlockDevice,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attributes {
+    pub file: FileId,
+    pub kind: FileKind,
+    /// Permission, set-ID and sticky bits.
+    pub mode: u16,
+    pub uid: u32,
+    pub gid: u32,
+    pub link_count: u32,
+    pub device: u32,
+    pub size: u64,
+    pub stored_bytes: u64,
+    pub access_time: Timestamp,
+    pub modification_time: Timestamp,
+    pub change_time: Timestamp,
+    pub creation_time: Timestamp,
+    /// If false, the file may have writers: its size and its modification and change times are lower
+    /// bounds, and its objects have the rest. The client library returns only exact attributes.
+    pub is_exact: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lookup {
+    pub user: User,
+    pub parent: FileId,
+    /// May be `.` or `..`.
+    pub name: Name,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetAttributes {
+    pub file: FileId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TimeChange {
+    Now,
+    At(Timestamp),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttributeChanges {
+    pub mode: Option<u16>,
+    pub uid: Option<u32>,
+    pub gid: Option<u32>,
+    pub size: Option<u64>,
+    pub access_time: Option<TimeChange>,
+    pub modification_time: Option<TimeChange>,
+    /// Clears the set-ID bits, as a write by an unprivileged user does.
+    pub clears_privileges: bool,
+}
+
+/// Answered once a new size or modification time is in effect on all objects.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetAttributes {
+    pub id: RequestId,
+    pub user: User,
+    pub file: FileId,
+    pub changes: AttributeChanges,
+    /// The caller has the file open for writing, so a new size needs no write permission.
+    pub has_write_handle: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckAccess {
+    pub user: User,
+    pub file: FileId,
+    /// The bits of `access(2)`: 4 read, 2 write, 1 execute.
+    pub mask: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NewFile {
+    /// `None` takes the parent directory's default.
+    Regular {
+        striping: Option<Striping>,
+    },
+    Directory,
+    SymbolicLink {
+        target: Bytes,
+    },
+    Special {
+        kind: FileKind,
+        device: u32,
+    },
+}
+
+/// Fails if the name exists.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Create {
+    pub id: RequestId,
+    pub user: User,
+    pub parent: FileId,
+    pub name: Name,
+    pub mode: u16,
+    pub new_file: NewFile,
+    /// Also opens a regular file, whatever `mode` permits.
+    pub open: Option<(SessionId, AccessMode)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Created {
+    pub attributes: Attributes,
+    pub grant: Option<LayoutGrant>,
+}
+
+/// Checks the permissions of a regular file and takes a layout lock on it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Open {
+    pub user: User,
+    pub session: SessionId,
+    pub file: FileId,
+    /// As in [`CheckAccess`].
+    pub mask: u8,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Opened {
+    pub attributes: Attributes,
+    pub grant: LayoutGrant,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Link {
+    pub id: RequestId,
+    pub user: User,
+    pub file: FileId,
+    pub parent: FileId,
+    pub name: Name,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unlink {
+    pub id: RequestId,
+    pub user: User,
+    pub parent: FileId,
+    pub name: Name,
+    /// Selects `rmdir` rather than `unlink`.
+    pub is_directory: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RenameMode {
+    Replace,
+    NoReplace,
+    Exchange,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rename {
+    pub id: RequestId,
+    pub user: User,
+    pub old_parent: FileId,
+    pub old_name: Name,
+    pub new_parent: FileId,
+    pub new_name: Name,
+    pub mode: RenameMode,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadLink {
+    pub file: FileId,
+}
+
+/// Returns the entries whose cookie is above `after`. `.` and `..` are not listed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadDirectory {
+    pub user: User,
+    pub directory: FileId,
+    pub after: u64,
+    pub max_entry_count: u32,
+    /// Needs search permission too; without it the entries have no attributes.
+    pub includes_attributes: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DirectoryEntry {
+    pub name: Name,
+    pub file: FileId,
+    pub kind: FileKind,
+    /// In `3..2^63`, and stable while the entry exists.
+    pub cookie: u64,
+    pub attributes: Option<Attributes>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DirectoryPage {
+    pub parent: FileId,
+    pub entries: Vec<DirectoryEntry>,
+    pub is_last: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetExtendedAttribute {
+    pub user: User,
+    pub file: FileId,
+    pub name: Name,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListExtendedAttributes {
+    pub user: User,
+    pub file: FileId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ExtendedAttributeChange {
+    Set(Bytes),
+    Create(Bytes),
+    Replace(Bytes),
+    Remove,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetExtendedAttribute {
+    pub id: RequestId,
+    pub user: User,
+    pub file: FileId,
+    pub name: Name,
+    pub change: ExtendedAttributeChange,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetCapacity;
+
+/// Space for file data at the default copy count.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Capacity {
+    pub total_bytes: u64,
+    pub available_bytes: u64,
+    pub file_count: u64,
+}

@@ -1,0 +1,128 @@
+//! Requests from storage servers.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use stripefs_layout::{Epoch, ReplicaId, ServerId, TargetId};
+
+use super::{MetadataError, MetadataRequest};
+use crate::object::{ObjectIdentity, ReplicaLocation};
+use crate::{CapabilityKey, define_requests};
+
+define_requests! {
+    ServerRequest within MetadataRequest::Server, MetadataError {
+        RegisterServer => Registration,
+        Heartbeat => HeartbeatResponse,
+        ReportProblems => (),
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TargetUsage {
+    pub capacity_bytes: u64,
+    /// What new writes may use: the reserve for deletion and compaction is excluded.
+    pub available_bytes: u64,
+    /// Live file data.
+    pub stored_bytes: u64,
+    pub replica_count: u64,
+}
+
+/// What a disk records about itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskIdentity {
+    /// Chosen at random when the disk is formatted.
+    pub disk: u128,
+    /// Increases with every flush and never decreases, unless the disk is rolled back.
+    pub durable_counter: u64,
+}
+
+/// Sent at every start, before the server serves anything. Each attempt is a new registration.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RegisterServer {
+    /// Identifies the server across restarts and disk replacements.
+    pub name: String,
+    pub address: SocketAddr,
+    pub failure_domain: String,
+    pub pool: Option<String>,
+    pub disks: Vec<(DiskIdentity, TargetUsage)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TargetRegistration {
+    pub target: TargetId,
+    /// The epoch of the last registration at which the disk was found rolled back, or zero.
+    pub rollback_epoch: Epoch,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Registration {
+    pub server: ServerId,
+    /// The server takes part in no lower epoch, because it may have forgotten its role in one.
+    pub epoch: Epoch,
+    /// In the order of `RegisterServer::disks`.
+    pub targets: Vec<TargetRegistration>,
+    pub capability_key: CapabilityKey,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskHealth {
+    Healthy,
+    /// Writes are waiting and none has completed recently.
+    Stalled,
+    /// A write or flush failed. The target stays offline until its server restarts.
+    Failed,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TargetHeartbeat {
+    pub target: TargetId,
+    pub durable_counter: u64,
+    pub usage: TargetUsage,
+    pub health: DiskHealth,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub server: ServerId,
+    pub registration: Epoch,
+    pub targets: Vec<TargetHeartbeat>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeartbeatResponse {
+    /// False if the server was removed, or another process registered under its name. It must exit.
+    pub is_registered: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Problem {
+    /// The primary lacks the configuration, a generation, or committed data.
+    NotReady,
+    /// The primary or a member refuses `epoch` as older than its registration.
+    EpochTooOld,
+    MemberUnreachable(ReplicaLocation),
+    MemberMissing(ReplicaLocation),
+    MemberFull(ReplicaLocation),
+    /// A checksum failed, and no member of the write set has an intact copy.
+    DataLost {
+        replica: ReplicaId,
+        range: Range<u64>,
+    },
+    /// A checksum failed on a replica that cannot repair itself.
+    ReplicaCorrupt(ReplicaId),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProblemReport {
+    pub identity: ObjectIdentity,
+    /// The highest epoch that the reporting replica has seen.
+    pub epoch: Epoch,
+    pub problem: Problem,
+}
+
+/// Answered at once; the controller responds with `Configure`. Repeated while a problem lasts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportProblems {
+    pub reports: Vec<ProblemReport>,
+}

@@ -1,0 +1,117 @@
+//! Sessions, layout locks and file locks.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use stripefs_layout::{ClientId, FileId, Generation, SessionId};
+
+use super::{MetadataError, MetadataRequest, RequestId};
+use crate::{AccessMode, define_requests};
+
+define_requests! {
+    SessionRequest within MetadataRequest::Session, MetadataError {
+        OpenSession => SessionId,
+        RenewSession => Renewal,
+        CloseSession => (),
+        SetFileLock => (),
+        TestFileLock => Option<FileLock>,
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenSession {
+    pub client: ClientId,
+    pub host_name: String,
+}
+
+/// Keeps the file's objects of `generation` and later, and the file itself once it is unlinked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LayoutLock {
+    pub generation: Generation,
+    /// A file is not sealed while a client holds it for writing.
+    pub mode: AccessMode,
+}
+
+/// The lock that a client now needs on a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LayoutLockUpdate {
+    pub file: FileId,
+    /// `None` releases it.
+    pub lock: Option<LayoutLock>,
+}
+
+/// Extends the lease, updates layout locks, and waits briefly for revocations.
+///
+/// A client has one renewal in flight at a time. A grant can overtake an update that was sent before it,
+/// so the leader ignores an update to a lock that it granted after it answered `acknowledged`, and lists
+/// that file in [`Renewal::unsettled_files`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RenewSession {
+    pub session: SessionId,
+    /// The last renewal that the client received. `None` means that `updates` lists all of its locks.
+    pub acknowledged: Option<RenewalId>,
+    pub updates: Vec<LayoutLockUpdate>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RenewalId {
+    pub leader_term: u64,
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Renewal {
+    /// `None` from a leader that does not know this client's locks: the client must reassert all.
+    pub id: Option<RenewalId>,
+    /// Files whose layout is now at this generation, above the client's lock.
+    pub revocations: Vec<(FileId, Generation)>,
+    /// Files whose update was ignored. The client sends its current lock on each again.
+    pub unsettled_files: Vec<FileId>,
+}
+
+/// Releases all of the session's locks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CloseSession {
+    pub session: SessionId,
+}
+
+/// The two families do not conflict with each other, as on a local file system.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum LockFamily {
+    Fcntl,
+    Flock,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LockKind {
+    Shared,
+    Exclusive,
+    Unlock,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileLock {
+    pub session: SessionId,
+    /// Distinguishes the processes or open files of one session.
+    pub owner: u64,
+    pub pid: u32,
+    pub family: LockFamily,
+    pub kind: LockKind,
+    pub range: Range<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetFileLock {
+    pub id: RequestId,
+    pub file: FileId,
+    pub lock: FileLock,
+    /// Waits up to a second for conflicting locks. After `WouldBlock` the client asks again.
+    pub waits: bool,
+}
+
+/// Returns a lock that conflicts with `lock`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TestFileLock {
+    pub file: FileId,
+    pub lock: FileLock,
+}

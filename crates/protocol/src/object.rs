@@ -1,0 +1,58 @@
+//! An object's configuration, which the controller commits and the primary activates.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use stripefs_layout::{Epoch, FileId, Generation, ObjectId, ReplicaId, TargetId};
+
+/// Where a replica is. A server that changes its address registers again, which forces a new epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ReplicaLocation {
+    pub replica: ReplicaId,
+    pub target: TargetId,
+    pub address: SocketAddr,
+}
+
+/// What an object stores about its owner, so that a disk can be checked against the layouts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ObjectIdentity {
+    pub object: ObjectId,
+    pub file: FileId,
+    pub component_index: u16,
+    pub stripe_index: u16,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Member {
+    pub location: ReplicaLocation,
+    /// True until the controller has seen the replica exist. Only such a replica may be created.
+    pub is_new: bool,
+}
+
+/// The write set of an earlier epoch that may have acknowledged writes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PriorWriteSet {
+    pub epoch: Epoch,
+    pub members: Vec<Member>,
+}
+
+/// Immutable for one `epoch`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ObjectConfiguration {
+    pub identity: ObjectIdentity,
+    pub epoch: Epoch,
+    /// The replicas that must hold a write before it is acknowledged. The first is the primary.
+    pub write_set: Vec<Member>,
+    /// The last epoch known to have been activated, and every later one before `epoch`.
+    pub prior_write_sets: Vec<PriorWriteSet>,
+}
+
+/// A generation change. An object applies each one at most once, in its history like a write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct GenerationChange {
+    pub generation: Generation,
+    /// Discards the bytes at and after this offset.
+    pub truncate_offset: Option<u64>,
+    /// Forgets the modification time, because the metadata service has set it explicitly.
+    pub clears_modification_time: bool,
+}

@@ -1,0 +1,301 @@
+//! Requests to a storage server.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stripefs_layout::{BootTime, Epoch, Generation, ReplicaId, Sequence, TargetId, Timestamp};
+
+use crate::history::{CommittedPrefix, Extent, ObjectAttributes, WriteId};
+use crate::object::{GenerationChange, ObjectConfiguration, ObjectIdentity, ReplicaLocation};
+use crate::{Capability, Payload, VersionSet, define_requests};
+
+define_requests! {
+    StorageRequest, StorageError {
+        // From clients.
+        ReadClock => ServerClock,
+        Mutate => MutateResponse,
+        Read => ReadResponse,
+        StatObject => StatResponse,
+        MapObject => MapResponse,
+        // From the controller.
+        Configure => ObjectStatus,
+        CatchUp => CatchUpStatus,
+        DeleteReplicas => (),
+        ListReplicas => Vec<StoredReplica>,
+        // From other storage servers.
+        Fetch => FetchResponse,
+        Forward => (),
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error, Serialize, Deserialize)]
+pub enum StorageError {
+    #[error("the request's layout generation is older than the object's generation {current}")]
+    StaleGeneration { current: Generation },
+    /// Unlike the other errors, this one does not imply that a mutation was refused: it may have a
+    /// version that a later epoch commits.
+    #[error("the replica is not the active primary; the highest epoch that it has seen is {epoch}")]
+    NotPrimary { epoch: Epoch },
+    /// The server has asked the controller for what it lacks.
+    #[error("the primary is not ready to serve this request")]
+    NotReady,
+    #[error("the write attempt arrived after its deadline")]
+    DeadlineExpired(ServerClock),
+    #[error("the write's number is below its client's watermark")]
+    ObsoleteWrite,
+    #[error("the stripe unit has no room for an append: the file has at least {size} bytes")]
+    UnitFull { size: u64 },
+    #[error("epoch is too old for target {0}, which registered or deleted a replica since")]
+    EpochTooOld(TargetId),
+    #[error("replica {0} does not exist")]
+    MissingReplica(ReplicaId),
+    #[error("replica {} on target {} does not respond", .0.replica, .0.target)]
+    MemberUnreachable(ReplicaLocation),
+    #[error("target {0} is offline")]
+    TargetOffline(TargetId),
+    #[error("no space is left on a target of the object")]
+    NoSpace,
+    #[error("no replica has an intact copy of bytes {0:?}")]
+    DataLost(Range<u64>),
+    #[error("the data does not match its checksum")]
+    ChecksumMismatch,
+    #[error("the credential or capability does not permit this request")]
+    PermissionDenied,
+    #[error("invalid request: {0}")]
+    InvalidRequest(String),
+}
+
+/// A reading of a server's boot clock, which is meaningful only within one registration.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ServerClock {
+    pub registration: Epoch,
+    pub time: BootTime,
+}
+
+/// Addresses a client request to an object's primary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObjectAccess {
+    pub target: TargetId,
+    pub replica: ReplicaId,
+    pub capability: Capability,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadClock;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Operation {
+    /// `data` lies within one stripe unit.
+    Write {
+        offset: u64,
+        data: Payload,
+    },
+    /// Writes `data` at the end of the file if that is before `unit_end`. The client has seen the file
+    /// with `minimum_offset` bytes and no uncopied overflow, and that offset is in this stripe unit.
+    Append {
+        minimum_offset: u64,
+        unit_end: u64,
+        data: Payload,
+    },
+    /// Writes one stripe unit's part of another object's overflow, unless some client already has.
+    CopyOverflow {
+        offset: u64,
+        data: Payload,
+    },
+    /// May span stripe units of other objects, which is harmless.
+    Punch {
+        range: Range<u64>,
+    },
+    Extend {
+        size: u64,
+    },
+}
+
+/// Answered once the mutation and all earlier ones are durable on the whole write set.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Mutate {
+    pub access: ObjectAccess,
+    pub id: WriteId,
+    /// This attempt gets no version after the deadline.
+    pub deadline: ServerClock,
+    pub modification_time: Timestamp,
+    pub operation: Operation,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MutateResponse {
+    /// The offset at which the mutation took effect.
+    pub offset: u64,
+    pub clock: ServerClock,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    pub access: ObjectAccess,
+    /// At most `MAX_STRIPE_SIZE` bytes.
+    pub range: Range<u64>,
+}
+
+/// One atomic snapshot of the object.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadResponse {
+    /// The range up to the object's `size` or `append_end`, whichever is greater, with zeros in holes.
+    /// Bytes after `size` are overflow, which is not yet part of the file.
+    pub data: Payload,
+    pub size: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StatObject {
+    pub access: ObjectAccess,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StatResponse {
+    pub attributes: ObjectAttributes,
+    pub stored_bytes: u64,
+}
+
+/// Lists the ranges that hold data, in ascending order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MapObject {
+    pub access: ObjectAccess,
+    pub range: Range<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MapResponse {
+    pub data_ranges: Vec<Range<u64>>,
+    /// The list is complete up to this offset.
+    pub end: u64,
+}
+
+/// Makes the first member of the write set the primary. Idempotent.
+///
+/// Answered once the whole write set has activated the epoch and committed `generation_changes`, or with
+/// the error that prevents it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Configure {
+    pub configuration: ObjectConfiguration,
+    /// In ascending order: every change with an effect that some object of the file may lack, and then
+    /// the current generation.
+    pub generation_changes: Vec<GenerationChange>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ObjectStatus {
+    pub committed: Sequence,
+    pub attributes: ObjectAttributes,
+    pub stored_bytes: u64,
+    /// The members of the write set that held the whole history when the epoch started.
+    pub complete_replicas: Vec<ReplicaId>,
+}
+
+/// Why data is being copied, in descending order of priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum CopyPriority {
+    /// The primary cannot serve reads until the copy ends, so it is not throttled.
+    Blocking,
+    Repair,
+    Restore,
+    Drain,
+    Rebalance,
+}
+
+/// Makes `destination` copy the committed versions that it lacks from `sources`.
+///
+/// Committed data never changes, so this is safe in any epoch. The copy runs only while such calls keep
+/// arriving, and the next call resumes it. The reply comes when a pass over every source has ended, or
+/// after `duration`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CatchUp {
+    pub destination: ReplicaLocation,
+    /// Permits creating the replica. The epoch was current while the controller referenced it.
+    pub create: Option<(ObjectIdentity, Epoch)>,
+    /// In order of preference. The first is the primary, unless `destination` is.
+    pub sources: Vec<ReplicaLocation>,
+    /// Asks the first source to forward new writes too. For a destination outside the write set.
+    pub subscribes: bool,
+    pub priority: CopyPriority,
+    /// Bytes per second. Forwarded writes do not count.
+    pub bandwidth_limit: Option<u64>,
+    pub duration: Duration,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CatchUpStatus {
+    /// A pass has just ended. Without a subscription the destination then holds everything that its
+    /// reachable sources held when the pass started.
+    pub has_finished_pass: bool,
+    /// If the destination holds every committed version of the epoch that it last activated: that epoch.
+    pub complete_epoch: Option<Epoch>,
+    /// Bytes copied during this call.
+    pub copied_bytes: u64,
+    /// Bytes received by forwarding during this call.
+    pub forwarded_bytes: u64,
+    /// Bytes that the source wrote during this call, but could not forward.
+    pub skipped_bytes: u64,
+    /// Bytes that the current or last pass copied.
+    pub pass_bytes: u64,
+    pub stored_bytes: u64,
+    pub source_stored_bytes: u64,
+}
+
+/// Idempotent. Answered once the deletions are durable.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeleteReplicas {
+    pub target: TargetId,
+    pub replicas: Vec<ReplicaId>,
+    /// Above the epoch of every request that permitted creating one of `replicas`.
+    pub epoch: Epoch,
+}
+
+/// Returns one page of a target's replicas in ascending order; an empty page is the last.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListReplicas {
+    pub target: TargetId,
+    pub after: Option<ReplicaId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredReplica {
+    pub replica: ReplicaId,
+    pub identity: ObjectIdentity,
+    pub stored_bytes: u64,
+}
+
+/// Returns the first committed extents within `range` whose sequence is in `versions`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fetch {
+    pub source: ReplicaLocation,
+    pub versions: VersionSet,
+    pub range: Range<u64>,
+    /// Lets a returning source commit the valid part of its tail first.
+    pub committed: CommittedPrefix,
+    /// Starts or renews the forwarding of newly committed extents.
+    pub subscriber: Option<ReplicaLocation>,
+    pub priority: CopyPriority,
+    pub max_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchResponse {
+    pub extents: Vec<Extent>,
+    /// `extents` is complete up to this offset.
+    pub end: u64,
+    /// The versions that the source held before it read `extents`.
+    pub covered: VersionSet,
+    pub committed: CommittedPrefix,
+    pub stored_bytes: u64,
+    /// Bytes that the source could not forward to the subscriber since its previous fetch.
+    pub skipped_bytes: u64,
+}
+
+/// Delivers newly committed mutations to a subscriber. Answered once they are durable.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Forward {
+    pub destination: ReplicaLocation,
+    pub extents: Vec<Extent>,
+    pub versions: VersionSet,
+}

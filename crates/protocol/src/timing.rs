@@ -1,0 +1,18 @@
+//! Durations that more than one kind of node must agree on.
+
+use std::time::Duration;
+
+/// Leases and write deadlines are safe while any two boot clocks differ in rate by less than this.
+pub const MAX_CLOCK_RATE_ERROR: f64 = 0.05;
+/// The interval between a storage server's heartbeats.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// A peer that sends nothing for this long, while it owes an answer, is unreachable.
+pub const SILENCE_TIMEOUT: Duration = Duration::from_millis(1000);
+/// How long after it is sent a write attempt can still get a version.
+pub const WRITE_ATTEMPT_LIFETIME: Duration = Duration::from_secs(4);
+/// The library returns a retryable error once data has been unreachable for this long.
+pub const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A session expires when one leader has not heard from it for this long.
+pub const SESSION_TIMEOUT: Duration = Duration::from_secs(30);
+/// The longest time for which the leader holds a session renewal that has nothing to report.
+pub const SESSION_POLL_INTERVAL: Duration = Duration::from_secs(1);

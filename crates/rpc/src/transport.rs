@@ -1,0 +1,110 @@
+//! The interface between services and the network.
+
+use std::future::Future;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use stripefs_protocol::{Call, DecodeError, Frame};
+
+/// Selects one of the connections to a peer, so that small messages never queue behind file data.
+/// Frames on one lane arrive in order, unless the connection breaks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    Control,
+    /// Application data. The transport maps each key to one of a bounded number of connections.
+    Data(u64),
+    Background,
+}
+
+/// What a certificate entitles its holder to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Role {
+    Client,
+    Administrator,
+    Server,
+}
+
+/// The authenticated sender of a frame.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Peer {
+    pub role: Role,
+    pub name: Arc<str>,
+    pub address: SocketAddr,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RpcError {
+    /// The request was not sent.
+    #[error("cannot connect to {address}: {reason}")]
+    ConnectFailed { address: SocketAddr, reason: String },
+    /// The request may have been executed.
+    #[error("lost the connection to {address}: {reason}")]
+    ConnectionLost { address: SocketAddr, reason: String },
+    /// The credential, wire version or frame size was refused. A retry cannot succeed.
+    #[error("{address} refused the request: {reason}")]
+    Refused { address: SocketAddr, reason: String },
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError<E> {
+    #[error(transparent)]
+    Rpc(#[from] RpcError),
+    #[error(transparent)]
+    Service(E),
+}
+
+/// Sends frames to other nodes, connecting on demand.
+pub trait Transport: Send + Sync + 'static {
+    /// Queues `request` before it returns. The call has no timeout while the peer shows signs of life,
+    /// and fails once the peer has been silent for `SILENCE_TIMEOUT`.
+    fn call_frame(
+        &self,
+        address: SocketAddr,
+        lane: Lane,
+        request: Frame,
+    ) -> BoxFuture<'static, Result<Frame, RpcError>>;
+
+    /// Queues a one-way message without blocking. It is dropped if the connection fails.
+    fn send_frame(&self, address: SocketAddr, lane: Lane, message: Frame);
+}
+
+impl dyn Transport {
+    pub fn call<C: Call>(
+        &self,
+        address: SocketAddr,
+        lane: Lane,
+        call: C,
+    ) -> impl Future<Output = Result<C::Response, CallError<C::Error>>> + Send + use<C> {
+        let reply = self.call_frame(address, lane, Frame::encode::<C::Request>(&call.into()));
+        async move {
+            let result: Result<C::Response, C::Error> = reply.await?.decode().map_err(RpcError::from)?;
+            result.map_err(CallError::Service)
+        }
+    }
+}
+
+/// Answers one call, from any thread. Dropping it fails the call with [`RpcError::ConnectionLost`].
+pub struct Responder(Box<dyn FnOnce(Frame) + Send + Sync>);
+
+impl Responder {
+    pub fn new(send_reply: impl FnOnce(Frame) + Send + Sync + 'static) -> Self {
+        Self(Box::new(send_reply))
+    }
+
+    pub fn respond<C: Call>(self, result: Result<C::Response, C::Error>) {
+        self.respond_with_frame(Frame::encode(&result));
+    }
+
+    pub fn respond_with_frame(self, reply: Frame) {
+        (self.0)(reply);
+    }
+}
+
+/// Receives frames. Both methods run on the connection's reader, in order, and must not block.
+pub trait Service: Send + Sync + 'static {
+    fn handle_call(self: Arc<Self>, peer: &Peer, request: Frame, responder: Responder);
+    fn handle_message(self: Arc<Self>, peer: &Peer, message: Frame);
+}
