@@ -3,7 +3,10 @@
 //! The metadata service sees only the [`ReplicatedStore`] trait, which the simulator implements too.
 
 mod interface;
+mod memory;
+mod overlay;
 mod table;
 
 pub use interface::*;
+pub use memory::{LeaderChange, MemoryCluster, MemoryStore, MemoryView};
 pub use table::{Key, Table, decode_value, encode_value};
