@@ -1,1 +1,47 @@
-//! The stripefs client library.
+//! The stripefs client library. The mount and the CLI are thin layers on it.
+//!
+//! ```no_run
+//! use stripefs_client::{Client, ClientOptions, OpenOptions, get_current_user};
+//!
+//! # async fn run() -> stripefs_client::Result<()> {
+//! let options = ClientOptions::new(vec![([127, 0, 0, 1], 7400).into()], "client.pem");
+//! let client = Client::connect(&options).await?;
+//! let file = client.open_path(&get_current_user(), "/checkpoint", &OpenOptions::for_creating(0o644)).await?;
+//! file.write_at(0, "restart data".into()).await?;
+//! assert_eq!(file.read_at(8, 100).await?, "data");
+//! file.close().await?;
+//! client.close().await
+//! # }
+//! ```
+//!
+//! # Guarantees
+//!
+//! - Nothing is buffered. A write is durable on every copy when it returns, and a read that starts later
+//!   sees it from any client.
+//! - A call is atomic within one stripe unit. Larger calls that overlap in range and in time may
+//!   interleave, unless they hold a file lock.
+//! - A migration or a single failure delays a call, but returns no error. See [`WaitPolicy`] for the rest.
+//! - A write that returns an error was applied earlier or never is. A write whose future is dropped may
+//!   still be applied within a few seconds.
+
+mod administration;
+mod client;
+mod error;
+mod file;
+mod namespace;
+mod options;
+mod path;
+
+pub use administration::Administration;
+pub use bytes::Bytes;
+pub use client::Client;
+pub use error::{Error, Result};
+pub use file::{File, LockRequest};
+pub use options::{ClientOptions, OpenOptions, SessionOptions, WaitPolicy, get_current_user};
+pub use stripefs_layout::{FileId, Generation, Placement, StripeCount, Striping, Timestamp};
+pub use stripefs_protocol::AccessMode;
+pub use stripefs_protocol::metadata::{
+    AttributeChanges, Attributes, Capacity, DirectoryEntry, DirectoryPage, ExtendedAttributeChange,
+    FileError, FileKind, FileLock, LockFamily, LockKind, Name, NewFile, RenameMode, StripingReport,
+    TimeChange, User,
+};

@@ -1,0 +1,46 @@
+//! Requests that need an administrator credential.
+
+use stripefs_layout::{FileId, MigrationId, Placement};
+use stripefs_protocol::Call;
+use stripefs_protocol::metadata::{ClusterStatus, GetStatus, MetadataError, RequestId, StartMigration};
+
+use crate::{Client, Result};
+
+/// Sends the requests of [`stripefs_protocol::metadata::AdministrationRequest`].
+#[derive(Clone)]
+pub struct Administration(Client);
+
+impl Client {
+    pub fn get_administration(&self) -> Administration {
+        Administration(self.clone())
+    }
+}
+
+impl Administration {
+    /// Sends a request that has no [`RequestId`], and repeats it until the leader answers.
+    pub async fn call<C: Call<Error = MetadataError>>(&self, call: C) -> Result<C::Response> {
+        self.0.context.call_metadata(call).await
+    }
+
+    /// Like [`Self::call`], for the request that `build_call` builds from a new [`RequestId`].
+    pub async fn call_with_id<C: Call<Error = MetadataError>>(
+        &self,
+        build_call: impl FnOnce(RequestId) -> C,
+    ) -> Result<C::Response> {
+        self.0.context.change_metadata(build_call).await
+    }
+
+    pub async fn get_status(&self) -> Result<ClusterStatus> {
+        self.call(GetStatus).await
+    }
+
+    /// Queues a migration of `file`. `bandwidth_limit` is in bytes per second.
+    pub async fn start_migration(
+        &self,
+        file: FileId,
+        placement: Placement,
+        bandwidth_limit: Option<u64>,
+    ) -> Result<MigrationId> {
+        self.call_with_id(|id| StartMigration { id, file, placement, bandwidth_limit }).await
+    }
+}

@@ -1,0 +1,198 @@
+//! Calls that address a file by its ID, or by its parent's ID and its name.
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use stripefs_layout::{FileId, Striping};
+use stripefs_protocol::metadata::*;
+
+use crate::{Client, Error, Result};
+
+/// The number of files of one directory page whose objects are queried at once.
+const MAX_CONCURRENT_STAT_COUNT: usize = 32;
+const DIRECTORY_PAGE_ENTRY_COUNT: u32 = 1024;
+
+impl Client {
+    /// Returns the attributes of the entry `name`, which may be `.` or `..`.
+    pub async fn lookup(&self, user: &User, parent: FileId, name: &[u8]) -> Result<Attributes> {
+        loop {
+            match self.complete_attributes(self.lookup_inexact(user, parent, name).await?).await {
+                // The entry was removed or replaced between the two steps.
+                Err(Error::File(FileError::StaleHandle)) => {}
+                result => return result,
+            }
+        }
+    }
+
+    /// Like [`Self::lookup`], without asking any storage server for the size and times.
+    pub(crate) async fn lookup_inexact(
+        &self,
+        user: &User,
+        parent: FileId,
+        name: &[u8],
+    ) -> Result<Attributes> {
+        self.context.call_metadata(Lookup { user: user.clone(), parent, name: name.into() }).await
+    }
+
+    pub async fn get_attributes(&self, file: FileId) -> Result<Attributes> {
+        self.complete_attributes(self.context.call_metadata(GetAttributes { file }).await?).await
+    }
+
+    /// With `has_write_handle`, a new size needs no write permission.
+    pub async fn set_attributes(
+        &self,
+        user: &User,
+        file: FileId,
+        changes: AttributeChanges,
+        has_write_handle: bool,
+    ) -> Result<Attributes> {
+        let build_call = |id| SetAttributes { id, user: user.clone(), file, changes, has_write_handle };
+        self.complete_attributes(self.context.change_metadata(build_call).await?).await
+    }
+
+    /// `mask` has the bits of `access(2)`: 4 read, 2 write, 1 execute.
+    pub async fn check_access(&self, user: &User, file: FileId, mask: u8) -> Result<()> {
+        self.context.call_metadata(CheckAccess { user: user.clone(), file, mask }).await
+    }
+
+    /// Creates a file of any kind without opening it. Fails if `name` exists.
+    pub async fn create(
+        &self,
+        user: &User,
+        parent: FileId,
+        name: &[u8],
+        mode: u16,
+        new_file: NewFile,
+    ) -> Result<Attributes> {
+        let (user, name) = (user.clone(), name.into());
+        let build_call = |id| Create { id, user, parent, name, mode, new_file, open: None };
+        // A new file is empty, so its attributes are exact.
+        Ok(Attributes { is_exact: true, ..self.context.change_metadata(build_call).await?.attributes })
+    }
+
+    /// Adds the hard link `name` to `file`.
+    pub async fn link(&self, user: &User, file: FileId, parent: FileId, name: &[u8]) -> Result<Attributes> {
+        let build_call = |id| Link { id, user: user.clone(), file, parent, name: name.into() };
+        self.complete_attributes(self.context.change_metadata(build_call).await?).await
+    }
+
+    /// Removes an entry that is not a directory. Open handles on any client keep working.
+    pub async fn unlink(&self, user: &User, parent: FileId, name: &[u8]) -> Result<()> {
+        self.remove_entry(user, parent, name, false).await
+    }
+
+    /// Removes an empty directory.
+    pub async fn remove_directory(&self, user: &User, parent: FileId, name: &[u8]) -> Result<()> {
+        self.remove_entry(user, parent, name, true).await
+    }
+
+    async fn remove_entry(&self, user: &User, parent: FileId, name: &[u8], is_directory: bool) -> Result<()> {
+        let build_call = |id| Unlink { id, user: user.clone(), parent, name: name.into(), is_directory };
+        self.context.change_metadata(build_call).await
+    }
+
+    pub async fn rename(
+        &self,
+        user: &User,
+        old_parent: FileId,
+        old_name: &[u8],
+        new_parent: FileId,
+        new_name: &[u8],
+        mode: RenameMode,
+    ) -> Result<()> {
+        let (user, old_name, new_name) = (user.clone(), old_name.into(), new_name.into());
+        let build_call = |id| Rename { id, user, old_parent, old_name, new_parent, new_name, mode };
+        self.context.change_metadata(build_call).await
+    }
+
+    /// Returns the target of a symbolic link.
+    pub async fn read_link(&self, file: FileId) -> Result<Bytes> {
+        self.context.call_metadata(ReadLink { file }).await
+    }
+
+    /// Returns the entries whose cookie is above `after`, which is 0 for the first page. `.` and `..` are
+    /// not listed. An entry has no attributes without search permission, or if it was just deleted.
+    pub async fn read_directory(
+        &self,
+        user: &User,
+        directory: FileId,
+        after: u64,
+        max_entry_count: u32,
+        includes_attributes: bool,
+    ) -> Result<DirectoryPage> {
+        let call =
+            ReadDirectory { user: user.clone(), directory, after, max_entry_count, includes_attributes };
+        let page = self.context.call_metadata(call).await?;
+        let entries = stream::iter(page.entries).map(|entry| self.complete_entry(entry));
+        Ok(DirectoryPage {
+            entries: entries.buffered(MAX_CONCURRENT_STAT_COUNT).try_collect().await?,
+            ..page
+        })
+    }
+
+    async fn complete_entry(&self, mut entry: DirectoryEntry) -> Result<DirectoryEntry> {
+        if let Some(attributes) = entry.attributes.take() {
+            match self.complete_attributes(attributes).await {
+                Ok(attributes) => entry.attributes = Some(attributes),
+                Err(Error::File(FileError::StaleHandle)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(entry)
+    }
+
+    /// Returns the entries of all pages of [`Self::read_directory`].
+    pub async fn list_directory(
+        &self,
+        user: &User,
+        directory: FileId,
+        includes_attributes: bool,
+    ) -> Result<Vec<DirectoryEntry>> {
+        let mut entries = Vec::<DirectoryEntry>::new();
+        loop {
+            let after = entries.last().map_or(0, |entry| entry.cookie);
+            let page = self
+                .read_directory(user, directory, after, DIRECTORY_PAGE_ENTRY_COUNT, includes_attributes)
+                .await?;
+            entries.extend(page.entries);
+            if page.is_last {
+                return Ok(entries);
+            }
+        }
+    }
+
+    pub async fn get_extended_attribute(&self, user: &User, file: FileId, name: &[u8]) -> Result<Bytes> {
+        self.context.call_metadata(GetExtendedAttribute { user: user.clone(), file, name: name.into() }).await
+    }
+
+    pub async fn list_extended_attributes(&self, user: &User, file: FileId) -> Result<Vec<Name>> {
+        self.context.call_metadata(ListExtendedAttributes { user: user.clone(), file }).await
+    }
+
+    /// Sets or removes an extended attribute.
+    pub async fn set_extended_attribute(
+        &self,
+        user: &User,
+        file: FileId,
+        name: &[u8],
+        change: ExtendedAttributeChange,
+    ) -> Result<()> {
+        let build_call =
+            |id| SetExtendedAttribute { id, user: user.clone(), file, name: name.into(), change };
+        self.context.change_metadata(build_call).await
+    }
+
+    /// Returns the figures of `statfs(2)`.
+    pub async fn get_capacity(&self) -> Result<Capacity> {
+        self.context.call_metadata(GetCapacity).await
+    }
+
+    pub async fn get_striping(&self, file: FileId) -> Result<StripingReport> {
+        self.context.call_metadata(GetStriping { file }).await
+    }
+
+    /// Sets a directory's default for new files, or the striping of a file that was never written. `None`
+    /// restores the cluster's default.
+    pub async fn set_striping(&self, user: &User, file: FileId, striping: Option<Striping>) -> Result<()> {
+        self.context.change_metadata(|id| SetStriping { id, user: user.clone(), file, striping }).await
+    }
+}
