@@ -55,6 +55,7 @@ pub enum MemberMessage {
     /// The member has durably activated the epoch and holds its history up to `durable`.
     Acknowledge {
         durable: Sequence,
+        is_complete: bool,
         is_full: bool,
     },
     /// Answers a probe: the member has received nothing after `received`, or no activation if `None`.
@@ -64,8 +65,6 @@ pub enum MemberMessage {
     Confirmed {
         round: u64,
     },
-    /// The member is alive, but its disk has not finished the step that was asked for.
-    Busy,
     Refuse(Refusal),
 }
 
@@ -86,7 +85,7 @@ pub struct HistoryPosition {
     pub last: Sequence,
 }
 
-/// A replica's durable history at the time that it was fenced.
+/// A replica's history at the time that it was fenced.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReplicaSummary {
     pub position: HistoryPosition,

@@ -78,6 +78,8 @@ pub struct ServerClock {
 pub struct ObjectAccess {
     pub target: TargetId,
     pub replica: ReplicaId,
+    /// The epoch of the client's route. A replica that has not reached it yet waits for its configuration.
+    pub epoch: Epoch,
     pub capability: Capability,
 }
 
@@ -188,7 +190,7 @@ pub struct ObjectStatus {
     pub committed: Sequence,
     pub attributes: ObjectAttributes,
     pub stored_bytes: u64,
-    /// The members of the write set that held the whole history when the epoch started.
+    /// The members of the write set that are known to hold all committed data.
     pub complete_replicas: Vec<ReplicaId>,
 }
 
