@@ -1,0 +1,123 @@
+//! Builds the results of reads from runs, for every implementation of [`crate::Store`].
+//!
+//! Each function takes the runs within its range in ascending order. `append_data` appends the verified
+//! bytes of a run to a buffer.
+
+use std::ops::Range;
+
+use stripefs_protocol::history::{Data, Extent, ObjectAttributes};
+use stripefs_protocol::{Payload, VersionSet};
+use stripefs_replication::ReplicaState;
+
+use crate::extent_map::Run;
+use crate::{MappedRange, ReplicaInfo, StoreError};
+
+/// What an extent counts toward `max_bytes` apart from its data, which bounds a list of tombstones.
+const EXTENT_OVERHEAD_BYTES: u64 = 32;
+/// Spare capacity that lets `append_data` read whole checksum blocks without a reallocation.
+const BUFFER_SLACK_BYTES: usize = 4096;
+
+pub(crate) fn build_replica_info<D>(state: &ReplicaState<D>, stored_bytes: u64) -> ReplicaInfo {
+    ReplicaInfo {
+        committed: state.get_committed_prefix(),
+        attributes: state.committed.attributes.clone(),
+        covered: state.covered.clone(),
+        stored_bytes,
+    }
+}
+
+/// Returns the part of `range` that a read returns.
+pub(crate) fn clip_read_range(range: Range<u64>, attributes: &ObjectAttributes) -> Range<u64> {
+    range.start..range.end.min(attributes.size.max(attributes.append_end)).max(range.start)
+}
+
+pub(crate) fn assemble_payload<D>(
+    range: Range<u64>,
+    runs: impl Iterator<Item = Result<Run<D>, StoreError>>,
+    mut append_data: impl FnMut(&Run<D>, &D, &mut Vec<u8>) -> Result<(), StoreError>,
+) -> Result<Payload, StoreError> {
+    let length = (range.end - range.start) as usize;
+    let mut buffer = Vec::with_capacity(length + BUFFER_SLACK_BYTES);
+    for run in runs {
+        let run = run?;
+        if let Some(data) = &run.data {
+            buffer.resize((run.range.start - range.start) as usize, 0);
+            append_data(&run, data, &mut buffer)?;
+        }
+    }
+    buffer.resize(length, 0);
+    if length < BUFFER_SLACK_BYTES {
+        buffer.shrink_to_fit();
+    }
+    Ok(Payload::new(buffer.into()))
+}
+
+fn read_run<D: Data + Clone>(
+    run: &Run<D>,
+    append_data: impl FnMut(&Run<D>, &D, &mut Vec<u8>) -> Result<(), StoreError>,
+) -> Result<Payload, StoreError> {
+    assemble_payload(run.range.clone(), [Ok(run.clone())].into_iter(), append_data)
+}
+
+/// Replaces the references in the tail of `state` with verified data.
+pub(crate) fn load_tail<D: Data + Clone>(
+    state: ReplicaState<D>,
+    mut append_data: impl FnMut(&Run<D>, &D, &mut Vec<u8>) -> Result<(), StoreError>,
+) -> Result<ReplicaState, StoreError> {
+    let extents = state.tail.iter().filter_map(|entry| entry.get_extent());
+    let payloads = extents
+        .filter(|extent| extent.data.is_some())
+        .map(|extent| read_run(&Run::from_extent(extent), &mut append_data))
+        .collect::<Result<Vec<_>, _>>()?;
+    let mut payloads = payloads.into_iter();
+    state.map_data(|_| Ok(payloads.next().expect("each entry with data has one payload")))
+}
+
+pub(crate) fn collect_extents<D: Data + Clone>(
+    versions: &VersionSet,
+    range_end: u64,
+    max_bytes: u64,
+    runs: impl Iterator<Item = Result<Run<D>, StoreError>>,
+    mut append_data: impl FnMut(&Run<D>, &D, &mut Vec<u8>) -> Result<(), StoreError>,
+) -> Result<(Vec<Extent>, u64), StoreError> {
+    let max_bytes = max_bytes.max(1);
+    let mut extents = Vec::new();
+    let mut total_bytes = 0u64;
+    for run in runs {
+        let mut run = run?;
+        if !versions.contains(run.sequence) {
+            continue;
+        }
+        // Only a run that exceeds `max_bytes` by itself is split, so that copies keep their extents whole.
+        if !extents.is_empty() && total_bytes.saturating_add(run.get_data_length()) > max_bytes {
+            return Ok((extents, run.range.start));
+        }
+        let is_split = run.get_data_length() > max_bytes;
+        if is_split {
+            run.range.end = run.range.start + max_bytes;
+        }
+        total_bytes += run.get_data_length() + EXTENT_OVERHEAD_BYTES;
+        let data = run.data.is_some().then(|| read_run(&run, &mut append_data)).transpose()?;
+        extents.push(Extent { sequence: run.sequence, range: run.range.clone(), data });
+        if is_split {
+            return Ok((extents, run.range.end));
+        }
+    }
+    Ok((extents, range_end))
+}
+
+pub(crate) fn collect_mapped_ranges<D>(
+    range_end: u64,
+    limit: usize,
+    runs: impl Iterator<Item = Result<Run<D>, StoreError>>,
+) -> Result<(Vec<MappedRange>, u64), StoreError> {
+    let mut ranges = Vec::new();
+    for run in runs {
+        let run = run?;
+        if ranges.len() == limit {
+            return Ok((ranges, run.range.start));
+        }
+        ranges.push(MappedRange { range: run.range, is_tombstone: run.data.is_none() });
+    }
+    Ok((ranges, range_end))
+}

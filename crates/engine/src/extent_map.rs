@@ -1,0 +1,103 @@
+//! The extent index of one replica: for each byte, the last extent with the highest sequence.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use stripefs_layout::Sequence;
+use stripefs_protocol::history::{Data, Extent};
+
+/// A contiguous part of an extent. All offsets are file offsets.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Run<D> {
+    pub range: Range<u64>,
+    pub sequence: Sequence,
+    /// The offset of the first byte of `data`, which is at or before `range.start`.
+    pub origin: u64,
+    /// `None` is a tombstone.
+    pub data: Option<D>,
+}
+
+pub(crate) fn intersect_ranges(left: &Range<u64>, right: &Range<u64>) -> Range<u64> {
+    left.start.max(right.start)..left.end.min(right.end)
+}
+
+impl<D: Data + Clone> Run<D> {
+    pub fn from_extent(Extent { sequence, mut range, data }: Extent<D>) -> Self {
+        if let Some(data) = &data {
+            range.end = range.end.min(range.start.saturating_add(data.get_length()));
+        }
+        Self { origin: range.start, range, sequence, data }
+    }
+
+    pub fn clip_to(&self, range: &Range<u64>) -> Self {
+        Self { range: intersect_ranges(&self.range, range), ..self.clone() }
+    }
+
+    pub fn get_data_length(&self) -> u64 {
+        self.data.as_ref().map_or(0, |_| self.range.end.saturating_sub(self.range.start))
+    }
+
+    /// Returns the parts of this run before and after `range`.
+    pub fn subtract_range(&self, range: &Range<u64>) -> impl Iterator<Item = Self> + use<D> {
+        [self.clip_to(&(0..range.start)), self.clip_to(&(range.end..u64::MAX))]
+            .into_iter()
+            .filter(|part| !part.range.is_empty())
+    }
+
+    /// Returns the parts of this run that no higher sequence hides. `existing` yields the runs within
+    /// `self.range` in ascending order; those that this run replaces are passed to `release_run`.
+    pub fn select_visible_parts<E>(
+        &self,
+        existing: impl Iterator<Item = Result<Self, E>>,
+        mut release_run: impl FnMut(&Self),
+    ) -> Result<Vec<Self>, E> {
+        let mut parts = Vec::new();
+        let mut start = self.range.start;
+        for run in existing {
+            let run = run?;
+            if run.sequence > self.sequence {
+                parts.push(self.clip_to(&(start..run.range.start)));
+                start = run.range.end;
+            } else {
+                release_run(&run);
+            }
+        }
+        parts.push(self.clip_to(&(start..self.range.end)));
+        parts.retain(|part| !part.range.is_empty());
+        Ok(parts)
+    }
+}
+
+/// Disjoint, non-empty runs. The key is the end offset, so one forward scan finds all overlaps.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct ExtentMap<D>(BTreeMap<u64, Run<D>>);
+
+impl<D> Default for ExtentMap<D> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<D: Data + Clone> ExtentMap<D> {
+    /// Returns the runs that overlap `range`, clipped to it, in ascending order.
+    pub fn iterate_runs(&self, range: Range<u64>) -> impl Iterator<Item = Run<D>> {
+        self.0
+            .range((Excluded(range.start), Unbounded))
+            .map(move |(_, run)| run.clip_to(&range))
+            .take_while(|run| !run.range.is_empty())
+    }
+
+    /// Stores `run`, which must not be empty, whatever the sequences that it overlaps.
+    pub fn overwrite_run(&mut self, run: Run<D>) {
+        while let Some((&end, old)) = self.0.range((Excluded(run.range.start), Unbounded)).next()
+            && old.range.start < run.range.end
+        {
+            let remainders = old.subtract_range(&run.range);
+            self.0.remove(&end);
+            self.0.extend(remainders.map(|part| (part.range.end, part)));
+        }
+        self.0.insert(run.range.end, run);
+    }
+}

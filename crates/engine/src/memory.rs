@@ -1,0 +1,355 @@
+//! A deterministic [`Store`] in memory, for simulators and tests.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
+use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::Range;
+use std::sync::Arc;
+use std::{io, mem};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use stripefs_layout::{ReplicaId, Sequence};
+use stripefs_protocol::history::{Data, Extent, Mutation};
+use stripefs_protocol::metadata::{DiskHealth, DiskIdentity, TargetUsage};
+use stripefs_protocol::storage::StoredReplica;
+use stripefs_protocol::{Payload, VersionSet};
+use stripefs_replication::{Record, ReplicaState};
+
+use crate::assembly::{
+    assemble_payload, build_replica_info, clip_read_range, collect_extents, collect_mapped_ranges, load_tail,
+};
+use crate::extent_map::{ExtentMap, Run, intersect_ranges};
+use crate::{Change, Completion, MappedRange, ReadOutput, ReplicaInfo, Store, StoreError};
+
+const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
+
+#[derive(Clone)]
+struct StoredBytes {
+    bytes: Bytes,
+    is_corrupt: bool,
+}
+
+impl Data for StoredBytes {
+    fn get_length(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+}
+
+fn append_data(run: &Run<StoredBytes>, data: &StoredBytes, buffer: &mut Vec<u8>) -> Result<(), StoreError> {
+    if data.is_corrupt {
+        return Err(StoreError::Corrupt { range: run.range.clone(), sequence: run.sequence });
+    }
+    let (start, end) = (run.range.start - run.origin, run.range.end - run.origin);
+    buffer.extend_from_slice(&data.bytes[start as usize..end as usize]);
+    Ok(())
+}
+
+#[derive(Clone)]
+struct Replica {
+    state: ReplicaState<StoredBytes>,
+    extents: ExtentMap<StoredBytes>,
+    stored_bytes: u64,
+}
+
+impl Replica {
+    fn apply_record(&mut self, record: Record) {
+        let Ok(record) = record.map_data(|payload: Payload| {
+            Ok::<_, Infallible>(StoredBytes { bytes: payload.data, is_corrupt: false })
+        });
+        self.state.apply_record(record, |extent| {
+            let run = Run::from_extent(extent);
+            let existing = self.extents.iterate_runs(run.range.clone()).map(Ok::<_, Infallible>);
+            let Ok(parts) =
+                run.select_visible_parts(existing, |old| self.stored_bytes -= old.get_data_length());
+            for part in parts {
+                self.stored_bytes += part.get_data_length();
+                self.extents.overwrite_run(part);
+            }
+        });
+    }
+
+    fn corrupt_range(&mut self, range: &Range<u64>) -> bool {
+        let mut has_data = false;
+        for mut run in self.extents.iterate_runs(range.clone()).collect::<Vec<_>>() {
+            if let Some(data) = &mut run.data {
+                (data.is_corrupt, has_data) = (true, true);
+                self.extents.overwrite_run(run);
+            }
+        }
+        for entry in &mut self.state.tail {
+            if let Mutation::Write { offset, data } | Mutation::Append { offset, data, .. } =
+                &mut entry.mutation
+                && !intersect_ranges(range, &(*offset..offset.saturating_add(data.get_length()))).is_empty()
+            {
+                (data.is_corrupt, has_data) = (true, true);
+            }
+        }
+        has_data
+    }
+}
+
+#[derive(Clone, Default)]
+struct Replicas(BTreeMap<ReplicaId, Replica>);
+
+impl Replicas {
+    fn apply_change(&mut self, id: ReplicaId, change: Change) -> Result<(), StoreError> {
+        match change {
+            Change::Create(identity) => {
+                self.0.entry(id).or_insert_with(|| Replica {
+                    state: ReplicaState::new(identity),
+                    extents: ExtentMap::default(),
+                    stored_bytes: 0,
+                });
+            }
+            Change::Apply(record) => {
+                self.0.get_mut(&id).ok_or(StoreError::MissingReplica(id))?.apply_record(record);
+            }
+            Change::Delete => drop(self.0.remove(&id)),
+        }
+        Ok(())
+    }
+
+    fn apply_commits<'a>(&mut self, commits: impl IntoIterator<Item = &'a (ReplicaId, Sequence)>) {
+        for (id, last) in commits {
+            if let Some(replica) = self.0.get_mut(id) {
+                replica.apply_record(Record::Commit(*last));
+            }
+        }
+    }
+}
+
+struct QueuedChange {
+    /// The commits that are logged together with this change, before it.
+    commits: Vec<(ReplicaId, Sequence)>,
+    replica: ReplicaId,
+    change: Change,
+    completion: Completion,
+}
+
+struct MemoryState {
+    identity: DiskIdentity,
+    capacity_bytes: u64,
+    health: DiskHealth,
+    /// What a crash leaves. It lacks the unlogged commits of `visible`.
+    durable: Replicas,
+    visible: Replicas,
+    unlogged_commits: Vec<(ReplicaId, Sequence)>,
+    queue: VecDeque<QueuedChange>,
+    wake_callback: Option<Arc<dyn Fn() + Send + Sync>>,
+}
+
+impl MemoryState {
+    fn check_health(&self) -> Result<(), StoreError> {
+        match self.health {
+            DiskHealth::Failed => Err(StoreError::Failed(Arc::new(io::Error::other("injected failure")))),
+            DiskHealth::Healthy | DiskHealth::Stalled => Ok(()),
+        }
+    }
+
+    fn get_replica(&self, id: ReplicaId) -> Result<&Replica, StoreError> {
+        self.check_health()?;
+        self.visible.0.get(&id).ok_or(StoreError::MissingReplica(id))
+    }
+}
+
+/// A store whose owner decides when changes become durable, by calling [`Self::flush_changes`].
+pub struct MemoryStore(Mutex<MemoryState>);
+
+impl MemoryStore {
+    /// Returns an empty store whose [`DiskIdentity::disk`] is `disk`.
+    pub fn new(disk: u128) -> Arc<Self> {
+        let identity = DiskIdentity { disk, durable_counter: 0 };
+        Self::from_replicas(identity, DEFAULT_CAPACITY_BYTES, Replicas::default())
+    }
+
+    fn from_replicas(identity: DiskIdentity, capacity_bytes: u64, replicas: Replicas) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(MemoryState {
+            identity,
+            capacity_bytes,
+            health: DiskHealth::Healthy,
+            durable: replicas.clone(),
+            visible: replicas,
+            unlogged_commits: Vec::new(),
+            queue: VecDeque::new(),
+            wake_callback: None,
+        })))
+    }
+
+    /// Calls `callback` at the end of each `submit_change`. It must only schedule a flush, because a
+    /// completion may not run within `submit_change`.
+    pub fn set_wake_callback(&self, callback: impl Fn() + Send + Sync + 'static) {
+        self.0.lock().wake_callback = Some(Arc::new(callback));
+    }
+
+    pub fn get_queued_count(&self) -> usize {
+        self.0.lock().queue.len()
+    }
+
+    /// Makes up to `max_count` queued changes durable, runs their completions, and returns their count.
+    /// On a failed disk the completions get [`StoreError::Failed`].
+    pub fn flush_changes(&self, max_count: usize) -> usize {
+        let mut state = self.0.lock();
+        let count = max_count.min(state.queue.len());
+        let mut results = Vec::with_capacity(count);
+        for queued in state.queue.drain(..count).collect::<Vec<_>>() {
+            let result = state.check_health().and_then(|()| {
+                state.identity.durable_counter += 1;
+                state.durable.apply_commits(&queued.commits);
+                let durable_result = state.durable.apply_change(queued.replica, queued.change.clone());
+                durable_result.and(state.visible.apply_change(queued.replica, queued.change))
+            });
+            results.push((queued.completion, result));
+        }
+        drop(state);
+        results.into_iter().for_each(|(completion, result)| completion(result));
+        count
+    }
+
+    /// Logs the commits that no change has followed. Does nothing while changes are queued.
+    pub fn flush_commits(&self) {
+        let mut state = self.0.lock();
+        if state.queue.is_empty() && state.check_health().is_ok() {
+            let commits = mem::take(&mut state.unlogged_commits);
+            state.durable.apply_commits(&commits);
+        }
+    }
+
+    /// Returns the healthy store that recovery would find if the first `kept_count` queued changes had
+    /// reached the disk. Unlogged commits are lost, no completion runs, and `self` does not change.
+    pub fn recover_from_crash(&self, kept_count: usize) -> Arc<Self> {
+        let state = self.0.lock();
+        let (mut identity, mut replicas) = (state.identity, state.durable.clone());
+        for queued in state.queue.iter().take(kept_count) {
+            identity.durable_counter += 1;
+            replicas.apply_commits(&queued.commits);
+            // A change of a missing replica has no effect, and its submitter has crashed.
+            let _ = replicas.apply_change(queued.replica, queued.change.clone());
+        }
+        Self::from_replicas(identity, state.capacity_bytes, replicas)
+    }
+
+    /// Returns an independent copy of the durable state. Starting a server on it rolls the disk back.
+    pub fn take_snapshot(&self) -> Arc<Self> {
+        self.recover_from_crash(0)
+    }
+
+    /// `Failed` is permanent, and fails every later flush and read. `Stalled` is only reported.
+    pub fn set_health(&self, health: DiskHealth) {
+        let mut state = self.0.lock();
+        if state.health != DiskHealth::Failed {
+            state.health = health;
+        }
+    }
+
+    pub fn set_capacity(&self, capacity_bytes: u64) {
+        self.0.lock().capacity_bytes = capacity_bytes;
+    }
+
+    /// Corrupts the committed data within `range` and the tail entries that overlap it, until they are
+    /// overwritten or imported again. Returns whether there was such data.
+    pub fn corrupt_range(&self, replica: ReplicaId, range: Range<u64>) -> bool {
+        let mut state = self.0.lock();
+        if let Some(replica) = state.durable.0.get_mut(&replica) {
+            replica.corrupt_range(&range);
+        }
+        state.visible.0.get_mut(&replica).is_some_and(|replica| replica.corrupt_range(&range))
+    }
+}
+
+impl Store for MemoryStore {
+    fn submit_change(&self, replica: ReplicaId, change: Change, completion: Completion) {
+        let mut state = self.0.lock();
+        let commits = mem::take(&mut state.unlogged_commits);
+        state.queue.push_back(QueuedChange { commits, replica, change, completion });
+        let callback = state.wake_callback.clone();
+        drop(state);
+        if let Some(callback) = callback {
+            callback();
+        }
+    }
+
+    fn commit_entries(&self, replica: ReplicaId, last: Sequence) {
+        let mut state = self.0.lock();
+        state.visible.apply_commits(&[(replica, last)]);
+        state.unlogged_commits.push((replica, last));
+    }
+
+    fn load_replica(&self, replica: ReplicaId) -> Result<ReplicaState, StoreError> {
+        load_tail(self.0.lock().get_replica(replica)?.state.clone(), append_data)
+    }
+
+    fn get_replica_info(&self, replica: ReplicaId) -> Result<ReplicaInfo, StoreError> {
+        let state = self.0.lock();
+        let replica = state.get_replica(replica)?;
+        Ok(build_replica_info(&replica.state, replica.stored_bytes))
+    }
+
+    fn read_range(&self, replica: ReplicaId, range: Range<u64>) -> Result<ReadOutput, StoreError> {
+        let state = self.0.lock();
+        let replica = state.get_replica(replica)?;
+        let attributes = &replica.state.committed.attributes;
+        let range = clip_read_range(range, attributes);
+        let data = assemble_payload(range.clone(), replica.extents.iterate_runs(range).map(Ok), append_data)?;
+        Ok(ReadOutput { data, size: attributes.size })
+    }
+
+    fn read_extents(
+        &self,
+        replica: ReplicaId,
+        versions: &VersionSet,
+        range: Range<u64>,
+        max_bytes: u64,
+    ) -> Result<(Vec<Extent>, u64), StoreError> {
+        let state = self.0.lock();
+        let runs = state.get_replica(replica)?.extents.iterate_runs(range.clone()).map(Ok);
+        collect_extents(versions, range.end, max_bytes, runs, append_data)
+    }
+
+    fn map_range(
+        &self,
+        replica: ReplicaId,
+        range: Range<u64>,
+        limit: usize,
+    ) -> Result<(Vec<MappedRange>, u64), StoreError> {
+        let state = self.0.lock();
+        let runs = state.get_replica(replica)?.extents.iterate_runs(range.clone()).map(Ok);
+        collect_mapped_ranges(range.end, limit, runs)
+    }
+
+    fn list_replicas(
+        &self,
+        after: Option<ReplicaId>,
+        limit: usize,
+    ) -> Result<Vec<StoredReplica>, StoreError> {
+        let state = self.0.lock();
+        state.check_health()?;
+        let replicas = state.visible.0.range((after.map_or(Unbounded, Excluded), Unbounded)).take(limit);
+        Ok(replicas
+            .map(|(&replica, stored)| StoredReplica {
+                replica,
+                identity: stored.state.identity,
+                stored_bytes: stored.stored_bytes,
+            })
+            .collect())
+    }
+
+    fn get_identity(&self) -> DiskIdentity {
+        self.0.lock().identity
+    }
+
+    fn get_usage(&self) -> TargetUsage {
+        let state = self.0.lock();
+        let stored_bytes = state.visible.0.values().map(|replica| replica.stored_bytes).sum();
+        TargetUsage {
+            capacity_bytes: state.capacity_bytes,
+            available_bytes: state.capacity_bytes.saturating_sub(stored_bytes),
+            stored_bytes,
+            replica_count: state.visible.0.len() as u64,
+        }
+    }
+
+    fn get_health(&self) -> DiskHealth {
+        self.0.lock().health
+    }
+}
