@@ -86,6 +86,11 @@ impl<D: Data> Mutation<D> {
         }
     }
 
+    /// Returns where the effect starts, or 0 without one.
+    pub fn get_offset(&self) -> u64 {
+        self.get_effect().map_or(0, |effect| effect.get_range().start)
+    }
+
     pub fn get_data(&self) -> Option<&D> {
         match self.get_effect()? {
             Effect::Store { data, .. } => Some(data),
@@ -232,7 +237,7 @@ impl WriteTable {
             writer.watermark = id.watermark;
             writer.writes.retain(|write| write.number >= id.watermark);
         }
-        let offset = entry.mutation.get_effect().map_or(0, |effect| effect.get_range().start);
+        let offset = entry.mutation.get_offset();
         writer.writes.push(AppliedWrite { number: id.number, sequence: entry.version.sequence, offset });
         if self.0.len() > MAX_WRITER_COUNT {
             let oldest =

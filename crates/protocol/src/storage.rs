@@ -286,6 +286,8 @@ pub struct FetchResponse {
     pub extents: Vec<Extent>,
     /// `extents` is complete up to this offset.
     pub end: u64,
+    /// The bytes just before `end` belong to this version and are corrupt, so they are left out.
+    pub corrupt: Option<(Sequence, Range<u64>)>,
     /// The versions that the source held before it read `extents`.
     pub covered: VersionSet,
     pub committed: CommittedPrefix,

@@ -63,10 +63,15 @@ impl Runtime {
         self.0.spawn(Box::pin(task));
     }
 
+    /// Starts `function`, which may block on a disk.
+    pub fn spawn_blocking(&self, function: impl FnOnce() + Send + 'static) {
+        self.0.spawn_blocking(Box::new(function));
+    }
+
     /// Returns the result of `function`, which may block on a disk.
     pub async fn run_blocking<T: Send + 'static>(&self, function: impl FnOnce() -> T + Send + 'static) -> T {
         let (sender, receiver) = tokio::sync::oneshot::channel();
-        self.0.spawn_blocking(Box::new(move || drop(sender.send(function()))));
+        self.spawn_blocking(move || drop(sender.send(function())));
         match receiver.await {
             Ok(result) => result,
             // The runtime is shutting down and is about to drop this task too.

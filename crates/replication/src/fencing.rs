@@ -1,0 +1,162 @@
+//! The first step of a new primary: fence the earlier epochs and select the newest history.
+
+use stripefs_layout::Epoch;
+use stripefs_protocol::history::CommittedPrefix;
+use stripefs_protocol::object::{Member, ObjectConfiguration, PriorWriteSet, ReplicaLocation};
+use stripefs_protocol::peer::{Activation, HistoryPosition, PrimaryMessage, Refusal, ReplicaSummary};
+
+use crate::SILENCE_TICKS;
+use crate::local::Local;
+use crate::member::includes_commits;
+use crate::progress::MemberFailure;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Participant {
+    member: Member,
+    answer: Option<Result<ReplicaSummary, Refusal>>,
+}
+
+impl Participant {
+    fn get_summary(&self) -> Option<&ReplicaSummary> {
+        self.answer.as_ref()?.as_ref().ok()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Fencing {
+    configuration: ObjectConfiguration,
+    /// Every member of the new and the prior write sets once, the new write set first and in its order.
+    participants: Vec<Participant>,
+    tick_count: u32,
+}
+
+pub(crate) enum Selection {
+    Waiting,
+    /// One activation per member of the write set, in its order.
+    Selected(Vec<Activation>),
+    /// A replica has commits that the newest history lacks, so a later epoch exists.
+    Superseded,
+}
+
+impl Fencing {
+    pub fn start<T>(local: &mut Local<T>, configuration: ObjectConfiguration) -> Self {
+        local.fence_epoch(configuration.epoch);
+        let prior_members = configuration.prior_write_sets.iter().flat_map(|prior| &prior.members);
+        let mut participants: Vec<Participant> = Vec::new();
+        for &member in configuration.write_set.iter().chain(prior_members) {
+            if participants.iter().all(|known| known.member.location.replica != member.location.replica) {
+                participants.push(Participant { member, answer: None });
+            }
+        }
+        // The lowest position makes the summary include this replica's own tail.
+        let own_summary = local.create_summary(HistoryPosition::default());
+        let mut fencing = Self { configuration, participants, tick_count: 0 };
+        fencing.record_answer(local.options.location, Ok(own_summary));
+        fencing.send_fences(local);
+        fencing
+    }
+
+    pub fn get_epoch(&self) -> Epoch {
+        self.configuration.epoch
+    }
+
+    pub fn record_answer(&mut self, from: ReplicaLocation, answer: Result<ReplicaSummary, Refusal>) {
+        let participant =
+            self.participants.iter_mut().find(|known| known.member.location.replica == from.replica);
+        if let Some(participant) = participant.filter(|participant| participant.get_summary().is_none()) {
+            participant.answer = Some(answer);
+        }
+    }
+
+    pub fn handle_tick<T>(&mut self, local: &mut Local<T>) {
+        self.tick_count = self.tick_count.saturating_add(1);
+        self.send_fences(local);
+    }
+
+    fn send_fences<T>(&self, local: &mut Local<T>) {
+        let primary_position = local.state.get_position();
+        for Participant { member, .. } in self.participants.iter().filter(|known| known.answer.is_none()) {
+            let create = member.is_new.then_some(self.configuration.identity);
+            local.send_to_member(
+                member.location,
+                self.get_epoch(),
+                PrimaryMessage::Fence { create, primary_position },
+            );
+        }
+    }
+
+    fn list_participants<'a>(&'a self, members: &'a [Member]) -> impl Iterator<Item = &'a Participant> {
+        self.participants.iter().filter(|participant| {
+            members.iter().any(|member| member.location.replica == participant.member.location.replica)
+        })
+    }
+
+    fn is_fenced(&self, prior: &PriorWriteSet) -> bool {
+        self.list_participants(&prior.members)
+            .filter_map(Participant::get_summary)
+            .any(|summary| summary.unreliable_before <= prior.epoch)
+    }
+
+    /// Returns what keeps the epoch from being activated, once waiting longer is unlikely to help.
+    pub fn find_failure(&self) -> Option<MemberFailure> {
+        let get_failure = |participant: &Participant| {
+            let location = participant.member.location;
+            match participant.answer {
+                Some(Ok(_)) => None,
+                Some(Err(refusal)) => Some(MemberFailure::Refused(location, refusal)),
+                None => (self.tick_count >= SILENCE_TICKS).then_some(MemberFailure::Silent(location)),
+            }
+        };
+        let find_prior_failure = |prior: &PriorWriteSet| {
+            let unanswered =
+                self.list_participants(&prior.members).filter(|known| known.get_summary().is_none());
+            let failures: Vec<_> = unanswered.map(get_failure).collect::<Option<_>>()?;
+            // A new epoch cures a refusal of the epoch, so that one is the most useful to report.
+            let curable = failures
+                .iter()
+                .find(|failure| matches!(failure, MemberFailure::Refused(_, Refusal::EpochTooOld)));
+            // With no failure at all, every member has answered from a rolled-back disk.
+            let unreliable = prior.members.first().map(|member| MemberFailure::Unreliable(member.location));
+            curable.or(failures.first()).copied().or(unreliable)
+        };
+        self.list_participants(&self.configuration.write_set).find_map(get_failure).or_else(|| {
+            let prior_write_sets = self.configuration.prior_write_sets.iter();
+            prior_write_sets.filter(|prior| !self.is_fenced(prior)).find_map(find_prior_failure)
+        })
+    }
+
+    pub fn select_history(&self) -> Selection {
+        let ObjectConfiguration { epoch, write_set, prior_write_sets, .. } = &self.configuration;
+        let members: Option<Vec<_>> =
+            self.list_participants(write_set).map(Participant::get_summary).collect();
+        let Some(members) = members.filter(|_| prior_write_sets.iter().all(|prior| self.is_fenced(prior)))
+        else {
+            return Selection::Waiting;
+        };
+        // In reverse, so that the primary wins a tie: an equal member has not sent its tail.
+        let summaries = || self.participants.iter().rev().filter_map(Participant::get_summary);
+        let newest = summaries().max_by_key(|summary| summary.position);
+        let committed =
+            summaries().map(|summary| &summary.committed).max_by_key(|committed| committed.sequence);
+        let Some((newest, committed)) = newest.zip(committed) else { return Selection::Waiting };
+        let history =
+            CommittedPrefix { last: newest.position.last, epoch_starts: newest.epoch_starts.clone() };
+        if !summaries().all(|summary| includes_commits(&history, &summary.committed, &summary.epoch_starts)) {
+            return Selection::Superseded;
+        }
+        let create_activation = |member: &ReplicaSummary| {
+            let matching = member.tail_versions.iter().rfind(|version| history.contains(**version));
+            let retained = matching.map(|version| version.sequence).unwrap_or_default();
+            let known = retained.max(committed.sequence);
+            Activation {
+                epoch: *epoch,
+                write_set: write_set.clone(),
+                epoch_starts: history.epoch_starts.clone(),
+                committed: committed.clone(),
+                retained,
+                entries: newest.tail.iter().filter(|entry| entry.version.sequence > known).cloned().collect(),
+            }
+        };
+        Selection::Selected(members.into_iter().map(create_activation).collect())
+    }
+}

@@ -1,0 +1,108 @@
+//! The inputs and outputs of a [`crate::Replica`].
+
+use std::time::Duration;
+
+use stripefs_layout::{BootTime, Epoch, Generation, ReplicaId, Sequence, Timestamp};
+use stripefs_protocol::VersionSet;
+use stripefs_protocol::history::{Extent, ObjectAttributes, WriteId};
+use stripefs_protocol::metadata::Problem;
+use stripefs_protocol::object::ReplicaLocation;
+use stripefs_protocol::peer::PeerMessage;
+use stripefs_protocol::storage::{Operation, ServerClock, StorageError};
+use stripefs_protocol::timing::SILENCE_TIMEOUT;
+
+use crate::Record;
+
+/// Timeouts count ticks rather than time, so a process that was stopped does not blame its peers.
+pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const SILENCE_TICKS: u32 = (SILENCE_TIMEOUT.as_millis() / TICK_INTERVAL.as_millis()) as u32;
+/// A blocked request fails after this, so that its client looks for a newer route. The margin over
+/// [`SILENCE_TICKS`] lets an ordinary failover finish first.
+pub(crate) const BLOCKED_TICKS: u32 = SILENCE_TICKS + 3;
+/// A problem that persists is reported again at this interval.
+pub(crate) const REPORT_TICKS: u32 = 3;
+
+/// A safety rule to break on purpose. It has no effect without the `fault-injection` feature.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Defect {
+    /// A member goes on serving an old epoch after it has answered a fence.
+    SkipFence,
+    SkipReadConfirmation,
+    AcknowledgeBeforeFlush,
+}
+
+/// What is fixed for a replica while its server runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct ReplicaOptions {
+    pub location: ReplicaLocation,
+    /// The epoch of the server's registration. The replica takes part in no lower one.
+    pub registration: Epoch,
+    /// The last registration at which the target was found rolled back.
+    pub rollback_epoch: Epoch,
+    pub defect: Option<Defect>,
+}
+
+/// What the driver observes at the time of an input.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Conditions {
+    pub now: BootTime,
+    /// The target has no space for new file data.
+    pub is_full: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct MutationRequest {
+    pub id: WriteId,
+    pub deadline: ServerClock,
+    pub modification_time: Timestamp,
+    pub operation: Operation,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum RequestKind {
+    Mutate(MutationRequest),
+    /// Needs a complete primary.
+    ReadData,
+    ReadAttributes,
+}
+
+/// A client's request. `token` comes back in exactly one [`Output::Reply`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Request<T> {
+    pub token: T,
+    pub route_epoch: Epoch,
+    pub generation: Generation,
+    pub kind: RequestKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Reply {
+    Mutated {
+        offset: u64,
+    },
+    /// The store now holds every write that was acknowledged before the request. After reading it, the
+    /// driver must check that [`crate::Replica::get_generation`] is still the request's.
+    Readable(ObjectAttributes),
+    Configured {
+        committed: Sequence,
+        attributes: ObjectAttributes,
+        complete_replicas: Vec<ReplicaId>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Output<T> {
+    /// Store the record, and call [`crate::Replica::handle_durable`] once it is durable.
+    Persist(Record),
+    /// Commit the store's tail up to `last` before performing the next output.
+    Commit {
+        last: Sequence,
+        /// The newly committed versions and their effects, for forwarding.
+        versions: VersionSet,
+        extents: Vec<Extent>,
+    },
+    Send(PeerMessage),
+    Reply(T, Result<Reply, StorageError>),
+    /// Tell the controller, which alone can change the configuration.
+    Report(Epoch, Problem),
+}

@@ -1,0 +1,355 @@
+//! A primary that has selected its history: it assigns versions, commits them and confirms reads.
+
+use std::collections::VecDeque;
+
+use stripefs_layout::{BootTime, Epoch, Generation, MIB, Sequence, Timestamp, Version};
+use stripefs_protocol::history::{Data, Entry, Mutation, ObjectAttributes, WriteId, WriteStatus};
+use stripefs_protocol::metadata::Problem;
+use stripefs_protocol::object::ReplicaLocation;
+use stripefs_protocol::peer::{Activation, MemberMessage, PrimaryMessage};
+use stripefs_protocol::storage::{Operation, ServerClock, StorageError};
+
+use crate::local::Local;
+use crate::progress::{MemberFailure, MemberProgress};
+use crate::requests::{Obstacle, Requests, Uncommitted, UnconfirmedRead};
+use crate::{Defect, MutationRequest, Record, Reply, Request, RequestKind};
+
+/// The tail is held in memory and sent whole in an activation, so new mutations wait at these limits.
+const MAX_TAIL_BYTES: u64 = 16 * MIB;
+const MAX_TAIL_LENGTH: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Primary {
+    pub epoch: Epoch,
+    members: Vec<MemberProgress>,
+    /// The attributes after the whole tail.
+    head: ObjectAttributes,
+    /// Every read waits for this to commit: the inherited tail, and the latest generation change.
+    read_barrier: Sequence,
+    /// The data size and deadline of each entry in the tail.
+    tail: VecDeque<(u64, BootTime)>,
+    tail_bytes: u64,
+    /// The latest confirmation round that was started.
+    round: u64,
+}
+
+fn get_data_size(entry: &Entry) -> u64 {
+    entry.mutation.get_data().map_or(0, Data::get_length)
+}
+
+impl Primary {
+    /// Starts to serve the replica's activated epoch. `activations` has one element for each other
+    /// member, or none if the replica was the primary already before it was unloaded.
+    pub fn start<T>(local: &mut Local<T>, mut activations: impl Iterator<Item = Activation>) -> Self {
+        // Starting from the clock keeps rounds unique when the replica is loaded again in the same epoch.
+        let round = local.conditions.now.0;
+        let locations: Vec<_> = local.state.write_set.iter().skip(1).map(|member| member.location).collect();
+        let members = locations
+            .into_iter()
+            .map(|to| MemberProgress::start(local, to, activations.next(), round))
+            .collect();
+        let state = &local.state;
+        let mut head = state.committed.attributes.clone();
+        state.tail.iter().for_each(|entry| head.apply_entry(entry));
+        Self {
+            epoch: state.activated_epoch,
+            members,
+            head,
+            read_barrier: state.get_last_sequence(),
+            tail: state.tail.iter().map(|entry| (get_data_size(entry), BootTime::default())).collect(),
+            tail_bytes: state.tail.iter().map(get_data_size).sum(),
+            round,
+        }
+    }
+
+    pub fn find_failure(&self) -> Option<MemberFailure> {
+        self.members.iter().find_map(MemberProgress::find_failure)
+    }
+
+    pub fn has_work<T>(&self, local: &Local<T>) -> bool {
+        let committed = local.state.committed.sequence;
+        !self.tail.is_empty()
+            || self.members.iter().any(|member| member.durable.is_none() || member.announced < committed)
+    }
+
+    pub fn handle_member_message<T>(
+        &mut self,
+        local: &mut Local<T>,
+        from: ReplicaLocation,
+        message: MemberMessage,
+    ) {
+        if let Some(member) = self.members.iter_mut().find(|member| member.location.replica == from.replica) {
+            member.handle_message(local, self.epoch, message);
+        }
+    }
+
+    pub fn handle_tick<T>(&mut self, local: &mut Local<T>, requests: &mut Requests<T>) {
+        let needs_space = requests.find_oldest_deferred(Obstacle::NoSpace).is_some();
+        self.members
+            .iter_mut()
+            .for_each(|member| member.handle_tick(local, self.epoch, self.round, needs_space));
+        self.retry_deferred(local, requests);
+    }
+
+    pub fn find_space_problem<T>(&self, local: &Local<T>) -> Option<Problem> {
+        let full_member = self.members.iter().find(|member| member.is_full).map(|member| member.location);
+        local.conditions.is_full.then_some(local.options.location).or(full_member).map(Problem::MemberFull)
+    }
+
+    pub fn retry_deferred<T>(&mut self, local: &mut Local<T>, requests: &mut Requests<T>) {
+        for deferred in std::mem::take(&mut requests.deferred) {
+            self.admit_request(local, requests, deferred.request, deferred.tick_count);
+        }
+    }
+
+    /// `tick_count` is how long the request has been deferred so far.
+    pub fn admit_request<T>(
+        &self,
+        local: &Local<T>,
+        requests: &mut Requests<T>,
+        request: Request<T>,
+        tick_count: u32,
+    ) {
+        if request.generation > self.head.generation {
+            return requests.defer_request(request, Obstacle::NotReady, tick_count);
+        }
+        match &request.kind {
+            RequestKind::Mutate(mutation) => {
+                let stores_data =
+                    !matches!(mutation.operation, Operation::Punch { .. } | Operation::Extend { .. });
+                // A duplicate or a stale request stores nothing, and its client needs the true answer.
+                if stores_data
+                    && self.find_space_problem(local).is_some()
+                    && request.generation == self.head.generation
+                    && matches!(find_original(local, mutation.id), Ok(None))
+                {
+                    requests.defer_request(request, Obstacle::NoSpace, tick_count);
+                } else {
+                    requests.unassigned.push_back(request);
+                }
+            }
+            RequestKind::ReadData if !local.durable.is_complete || !local.state.is_complete() => {
+                requests.defer_request(request, Obstacle::NotReady, tick_count);
+            }
+            RequestKind::ReadData | RequestKind::ReadAttributes => {
+                // A write that is past its deadline may have been reported as failed, and must not take
+                // effect after a read that began later.
+                let expired_count = self
+                    .tail
+                    .iter()
+                    .rposition(|(_, deadline)| *deadline < local.conditions.now)
+                    .map_or(0, |index| index + 1);
+                let required =
+                    Sequence(local.state.committed.sequence.0 + expired_count as u64).max(self.read_barrier);
+                requests.reads.push(UnconfirmedRead { request, round: self.round + 1, required });
+            }
+        }
+    }
+
+    /// Does everything that the last input has made possible.
+    pub fn advance_requests<T>(&mut self, local: &mut Local<T>, requests: &mut Requests<T>) {
+        let is_active = self.advance_commit(local, requests);
+        if !requests.generation_changes.is_empty() {
+            self.assign_generation_changes(local, requests);
+        }
+        // Until the epoch is active a later one may select another history, so no refusal would be final.
+        while is_active
+            && self.tail_bytes < MAX_TAIL_BYTES
+            && self.tail.len() < MAX_TAIL_LENGTH
+            && let Some(request) = requests.unassigned.pop_front()
+        {
+            self.assign_mutation(local, requests, request);
+        }
+        if !requests.reads.is_empty() {
+            self.advance_reads(local, requests, is_active);
+        }
+        if is_active && !requests.configure_calls.is_empty() {
+            self.answer_configure_calls(local, requests);
+        }
+    }
+
+    /// Returns whether the whole write set has activated the epoch.
+    fn advance_commit<T>(&mut self, local: &mut Local<T>, requests: &mut Requests<T>) -> bool {
+        let own = local.get_acknowledged_sequence(self.epoch);
+        let Some(durable) = self.members.iter().map(|member| member.durable).fold(own, Option::min) else {
+            return false;
+        };
+        local.commit_entries(self.epoch, durable);
+        let committed_count = self.tail.len().saturating_sub(local.state.tail.len());
+        self.tail_bytes -= self.tail.drain(..committed_count).map(|(size, _)| size).sum::<u64>();
+        let committed = local.state.committed.sequence;
+        while let Some(write) = requests.uncommitted.pop_front_if(|write| write.version.sequence <= committed)
+        {
+            local.send_reply(write.token, write.result);
+        }
+        true
+    }
+
+    fn assign_generation_changes<T>(&mut self, local: &mut Local<T>, requests: &mut Requests<T>) {
+        for change in std::mem::take(&mut requests.generation_changes) {
+            if change.generation > self.head.generation {
+                let mutation = Mutation::ChangeGeneration(change);
+                self.read_barrier = self.append_entry(local, None, mutation, BootTime::default()).sequence;
+            }
+        }
+        self.retry_deferred(local, requests);
+    }
+
+    fn assign_mutation<T>(&mut self, local: &mut Local<T>, requests: &mut Requests<T>, request: Request<T>) {
+        let Request { token, generation, kind: RequestKind::Mutate(request), .. } = request else { return };
+        let is_append = matches!(request.operation, Operation::Append { .. });
+        // The duplicate check comes first: an original that has a version is not undone by any refusal.
+        let original = find_original(local, request.id).transpose();
+        let (version, result) =
+            match original.unwrap_or_else(|| self.assign_version(local, generation, request)) {
+                Ok((version, offset)) => (version, Ok(Reply::Mutated { offset })),
+                // A refused append moves to another object, which cannot detect a duplicate. So the entries
+                // that caused the refusal must commit first, and then refuse any delayed attempt too.
+                Err(error) => {
+                    (local.state.tail.back().filter(|_| is_append).map(|entry| entry.version), Err(error))
+                }
+            };
+        let Some(version) = version else { return local.send_reply(token, result) };
+        let index = requests.uncommitted.partition_point(|write| write.version.sequence <= version.sequence);
+        requests.uncommitted.insert(index, Uncommitted { token, version, result });
+    }
+
+    fn assign_version<T>(
+        &mut self,
+        local: &mut Local<T>,
+        generation: Generation,
+        request: MutationRequest,
+    ) -> Result<(Option<Version>, u64), StorageError> {
+        if generation < self.head.generation {
+            return Err(StorageError::StaleGeneration { current: self.head.generation });
+        }
+        let clock = ServerClock { registration: local.options.registration, time: local.conditions.now };
+        if request.deadline.registration != clock.registration || request.deadline.time < clock.time {
+            return Err(StorageError::DeadlineExpired(clock));
+        }
+        let mutation = self.create_mutation(local, request.operation)?;
+        let offset = mutation.get_offset();
+        let origin = Some((request.id, request.modification_time));
+        Ok((Some(self.append_entry(local, origin, mutation, request.deadline.time)), offset))
+    }
+
+    fn create_mutation<T>(&self, local: &Local<T>, operation: Operation) -> Result<Mutation, StorageError> {
+        Ok(match operation {
+            Operation::Write { offset, data } => Mutation::Write { offset, data },
+            Operation::Append { minimum_offset, unit_end, data } => {
+                let offset = minimum_offset.max(self.head.size).max(self.head.append_end);
+                if offset >= unit_end {
+                    return Err(StorageError::UnitFull { size: local.state.committed.attributes.size });
+                }
+                Mutation::Append { offset, data, unit_end }
+            }
+            Operation::CopyOverflow { offset, data } => {
+                let end = offset.saturating_add(data.get_length());
+                if end <= self.head.append_end {
+                    // The bytes are here already: copied before, or stored by the overflowing append itself.
+                    Mutation::Extend { size: end }
+                } else {
+                    Mutation::Append { offset, data, unit_end: end }
+                }
+            }
+            Operation::Punch { range } => Mutation::Punch { range },
+            Operation::Extend { size } => Mutation::Extend { size },
+        })
+    }
+
+    fn append_entry<T>(
+        &mut self,
+        local: &mut Local<T>,
+        origin: Option<(WriteId, Timestamp)>,
+        mutation: Mutation,
+        deadline: BootTime,
+    ) -> Version {
+        let version = Version { epoch: self.epoch, sequence: local.state.get_last_sequence().get_next() };
+        let (write_id, modification_time) = origin.unzip();
+        let entry = Entry { version, write_id, modification_time, mutation };
+        self.head.apply_entry(&entry);
+        self.tail.push_back((get_data_size(&entry), deadline));
+        self.tail_bytes += get_data_size(&entry);
+        let committed = local.state.committed.sequence;
+        for member in &mut self.members {
+            member.announced = committed;
+            local.send_to_member(
+                member.location,
+                self.epoch,
+                PrimaryMessage::Append { entry: entry.clone(), committed },
+            );
+        }
+        local.persist_record(Record::Append(entry));
+        version
+    }
+
+    fn advance_reads<T>(&mut self, local: &mut Local<T>, requests: &mut Requests<T>, is_active: bool) {
+        let get_confirmed_round = |primary: &Self| {
+            primary.members.iter().map(|member| member.confirmed_round).min().unwrap_or(primary.round)
+        };
+        // One round is in flight at a time, and serves all reads that arrived before it.
+        if get_confirmed_round(self) >= self.round
+            && requests.reads.iter().any(|read| read.round > self.round)
+        {
+            self.round += 1;
+            for member in &self.members {
+                local.send_to_member(
+                    member.location,
+                    self.epoch,
+                    PrimaryMessage::Confirm { round: self.round },
+                );
+            }
+        }
+        let confirmed_round =
+            if local.has_defect(Defect::SkipReadConfirmation) { u64::MAX } else { get_confirmed_round(self) };
+        let committed = local.state.committed.sequence;
+        let is_ready = |read: &mut UnconfirmedRead<T>| {
+            is_active && read.round <= confirmed_round && read.required <= committed
+        };
+        for UnconfirmedRead { request, .. } in requests.reads.extract_if(.., is_ready) {
+            let attributes = &local.state.committed.attributes;
+            let result = if request.generation < attributes.generation {
+                Err(StorageError::StaleGeneration { current: attributes.generation })
+            } else {
+                Ok(Reply::Readable(attributes.clone()))
+            };
+            local.send_reply(request.token, result);
+        }
+    }
+
+    fn answer_configure_calls<T>(&self, local: &mut Local<T>, requests: &mut Requests<T>) {
+        let committed = local.state.committed.sequence;
+        let attributes = local.state.committed.attributes.clone();
+        let own = local.durable.is_complete.then_some(local.options.location.replica);
+        let others =
+            self.members.iter().filter(|member| member.is_complete).map(|member| member.location.replica);
+        let complete_replicas: Vec<_> = own.into_iter().chain(others).collect();
+        let is_ready = committed >= self.read_barrier;
+        for (token, _) in requests
+            .configure_calls
+            .extract_if(.., |(_, generation)| is_ready && *generation <= attributes.generation)
+        {
+            let (attributes, complete_replicas) = (attributes.clone(), complete_replicas.clone());
+            local.send_reply(token, Ok(Reply::Configured { committed, attributes, complete_replicas }));
+        }
+    }
+}
+
+/// Returns the offset of an earlier attempt of `id`, with its version if it is not committed yet.
+fn find_original<T>(local: &Local<T>, id: WriteId) -> Result<Option<(Option<Version>, u64)>, StorageError> {
+    match local.state.committed.writes.get_status(id) {
+        WriteStatus::Applied(write) => Ok(Some((None, write.offset))),
+        WriteStatus::Obsolete => Err(StorageError::ObsoleteWrite),
+        WriteStatus::Unknown => {
+            let is_original = |entry: &&Entry| {
+                entry.write_id.is_some_and(|other| (other.client, other.number) == (id.client, id.number))
+            };
+            Ok(local
+                .state
+                .tail
+                .iter()
+                .find(is_original)
+                .map(|entry| (Some(entry.version), entry.mutation.get_offset())))
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! The requests that a replica has accepted and not yet answered. They outlive a change of epoch.
+
+use std::collections::VecDeque;
+
+use stripefs_layout::{Generation, Sequence, Version};
+use stripefs_protocol::object::GenerationChange;
+use stripefs_protocol::storage::StorageError;
+
+use crate::local::Local;
+use crate::{BLOCKED_TICKS, Reply, Request};
+
+/// What a deferred request waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Obstacle {
+    /// An active epoch, the request's generation, or missing data.
+    NotReady,
+    NoSpace,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Deferred<T> {
+    pub request: Request<T>,
+    pub obstacle: Obstacle,
+    pub tick_count: u32,
+}
+
+/// A mutation whose answer is final once `version` commits.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Uncommitted<T> {
+    pub token: T,
+    pub version: Version,
+    pub result: Result<Reply, StorageError>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct UnconfirmedRead<T> {
+    pub request: Request<T>,
+    /// The first confirmation round that starts after the read's arrival.
+    pub round: u64,
+    /// Must commit before the read is served.
+    pub required: Sequence,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Requests<T> {
+    /// Waiting for the controller.
+    pub deferred: Vec<Deferred<T>>,
+    /// Mutations waiting for room in the tail, in order of arrival.
+    pub unassigned: VecDeque<Request<T>>,
+    /// In order of sequence.
+    pub uncommitted: VecDeque<Uncommitted<T>>,
+    pub reads: Vec<UnconfirmedRead<T>>,
+    /// Each `Configure` call, with the generation that it waits for.
+    pub configure_calls: Vec<(T, Generation)>,
+    /// The newest list of changes from the controller, until they have versions.
+    pub generation_changes: Vec<GenerationChange>,
+}
+
+impl<T> Requests<T> {
+    pub fn new() -> Self {
+        Self {
+            deferred: Vec::new(),
+            unassigned: VecDeque::new(),
+            uncommitted: VecDeque::new(),
+            reads: Vec::new(),
+            configure_calls: Vec::new(),
+            generation_changes: Vec::new(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.deferred.is_empty()
+            && self.unassigned.is_empty()
+            && self.uncommitted.is_empty()
+            && self.reads.is_empty()
+            && self.configure_calls.is_empty()
+    }
+
+    pub fn defer_request(&mut self, request: Request<T>, obstacle: Obstacle, tick_count: u32) {
+        self.deferred.push(Deferred { request, obstacle, tick_count });
+    }
+
+    /// Makes the requests that have no version start again in the next epoch.
+    pub fn defer_all(&mut self) {
+        let reads = self.reads.drain(..).map(|read| read.request);
+        let requests = self.unassigned.drain(..).chain(reads);
+        self.deferred.extend(requests.map(|request| Deferred {
+            request,
+            obstacle: Obstacle::NotReady,
+            tick_count: 0,
+        }));
+    }
+
+    pub fn find_oldest_deferred(&self, obstacle: Obstacle) -> Option<u32> {
+        self.deferred
+            .iter()
+            .filter(|deferred| deferred.obstacle == obstacle)
+            .map(|deferred| deferred.tick_count)
+            .max()
+    }
+
+    /// Ages the deferred requests, and refuses those that have waited too long.
+    pub fn expire_deferred(&mut self, local: &mut Local<T>, is_serving: bool) {
+        self.deferred.iter_mut().for_each(|deferred| deferred.tick_count += 1);
+        for expired in self.deferred.extract_if(.., |deferred| deferred.tick_count >= BLOCKED_TICKS) {
+            let token = expired.request.token;
+            match expired.obstacle {
+                Obstacle::NoSpace => local.send_reply(token, Err(StorageError::NoSpace)),
+                Obstacle::NotReady if is_serving => local.send_reply(token, Err(StorageError::NotReady)),
+                Obstacle::NotReady => local.refuse_as_not_primary(token),
+            }
+        }
+    }
+
+    /// Sends every client back to the controller for a newer route.
+    pub fn refuse_clients(&mut self, local: &mut Local<T>) {
+        self.defer_all();
+        let deferred = self.deferred.drain(..).map(|deferred| deferred.request.token);
+        for token in deferred.chain(self.uncommitted.drain(..).map(|write| write.token)) {
+            local.refuse_as_not_primary(token);
+        }
+    }
+
+    pub fn refuse_configure_calls(&mut self, local: &mut Local<T>, error: &StorageError) {
+        self.configure_calls.drain(..).for_each(|(token, _)| local.send_reply(token, Err(error.clone())));
+    }
+}
