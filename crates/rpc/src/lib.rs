@@ -1,7 +1,17 @@
 //! Calls and messages between nodes over mutual TLS.
 //!
-//! Services use only the [`Transport`] and [`Service`] traits, which the simulator implements too.
+//! Services use only the [`Transport`] and [`Service`] traits, which the simulator implements too. In
+//! production a [`TlsTransport`] sends and a [`Listener`] receives, each with a [`Credential`] from the
+//! cluster's [`Authority`]. A [`MetadataClient`] finds the metadata leader over any transport.
 
+mod credential;
+mod metadata_client;
+mod tls;
 mod transport;
 
+pub use credential::{Authority, Credential, CredentialError};
+pub use metadata_client::MetadataClient;
+pub use tls::{
+    Listener, MAX_CLIENT_FRAME_SIZE, MAX_FRAME_SIZE, MAX_HEADER_SIZE, TlsTransport, TransportOptions,
+};
 pub use transport::{CallError, Lane, Peer, Responder, Role, RpcError, Service, Transport};

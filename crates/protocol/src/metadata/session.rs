@@ -10,6 +10,7 @@ use crate::{AccessMode, define_requests};
 
 define_requests! {
     SessionRequest within MetadataRequest::Session, MetadataError {
+        CheckLeader => (),
         OpenSession => SessionId,
         RenewSession => Renewal,
         CloseSession => (),
@@ -17,6 +18,10 @@ define_requests! {
         TestFileLock => Option<FileLock>,
     }
 }
+
+/// Succeeds on the replica that believes it is the leader. Every role may send it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckLeader;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenSession {

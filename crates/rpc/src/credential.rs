@@ -1,0 +1,217 @@
+//! The cluster's certificate authority and the credentials that it issues.
+//!
+//! A certificate holds a role and a name, but no host name or address. Its validity period (1975 to 4096)
+//! makes it independent of the wall clock.
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fmt, fs};
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
+    KeyPair, KeyUsagePurpose,
+};
+use rustls::client::Resumption;
+use rustls::crypto::CryptoProvider;
+use rustls::crypto::aws_lc_rs::{self, cipher_suite, kx_group};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+
+use crate::Role;
+
+/// Only certificates of [`Role::Server`] hold this name, and every connecting node verifies it.
+pub(crate) const SERVER_NAME: &str = "server.stripefs.invalid";
+const AUTHORITY_FORMAT: &str = "stripefs authority version ";
+const CREDENTIAL_FORMAT: &str = "stripefs credential version ";
+const FORMAT_VERSION: &str = "1";
+const ROLE_NAMES: [(Role, &str); 3] =
+    [(Role::Client, "client"), (Role::Administrator, "administrator"), (Role::Server, "server")];
+
+type Cause = Box<dyn std::error::Error + Send + Sync>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum CredentialError {
+    #[error("cannot read {path:?}: {cause}")]
+    Read { path: PathBuf, cause: io::Error },
+    #[error("cannot write {path:?}: {cause}")]
+    Write { path: PathBuf, cause: io::Error },
+    #[error("invalid content in {path:?}: {cause}")]
+    Invalid { path: PathBuf, cause: Cause },
+    #[error("cannot generate a certificate: {0}")]
+    Generate(Cause),
+}
+
+/// The certificate and private key that sign one cluster's credentials.
+pub struct Authority {
+    certificate_pem: String,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl Authority {
+    pub fn generate() -> Result<Self, CredentialError> {
+        let generate = || {
+            let key = KeyPair::generate()?;
+            let mut parameters = create_parameters("authority", "stripefs");
+            parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+            parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+            let certificate_pem = parameters.self_signed(&key)?.pem();
+            Ok(Self { certificate_pem, issuer: Issuer::new(parameters, key) })
+        };
+        generate().map_err(CredentialError::Generate)
+    }
+
+    pub fn issue_credential(&self, role: Role, name: &str) -> Result<Credential, CredentialError> {
+        let issue = || {
+            let (_, role_name) = ROLE_NAMES.iter().find(|entry| entry.0 == role).ok_or("unknown role")?;
+            let mut parameters = create_parameters(role_name, name);
+            parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+            parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+            if role == Role::Server {
+                parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+                parameters.subject_alt_names = vec![rcgen::SanType::DnsName(SERVER_NAME.try_into()?)];
+            }
+            let key = KeyPair::generate()?;
+            let certificate = parameters.signed_by(&key, &self.issuer)?;
+            Credential::parse_pem(
+                [&self.certificate_pem, &certificate.pem(), &key.serialize_pem()]
+                    .map(String::as_str)
+                    .concat(),
+            )
+        };
+        issue().map_err(CredentialError::Generate)
+    }
+
+    /// Replaces `path` atomically with a file that only its owner can read.
+    pub fn save(&self, path: impl AsRef<Path>) -> Result<(), CredentialError> {
+        let pem = format!("{}{}", self.certificate_pem, self.issuer.key().serialize_pem());
+        write_secret_file(path.as_ref(), AUTHORITY_FORMAT, &pem)
+    }
+
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, CredentialError> {
+        read_secret_file(path.as_ref(), AUTHORITY_FORMAT, |pem| {
+            let key_start = pem.find("-----BEGIN PRIVATE KEY-----").ok_or("the private key is missing")?;
+            let (certificate_pem, key_pem) = pem.split_at(key_start);
+            let issuer = Issuer::from_ca_cert_pem(certificate_pem, KeyPair::from_pem(key_pem)?)?;
+            Ok(Self { certificate_pem: certificate_pem.to_owned(), issuer })
+        })
+    }
+}
+
+/// One node's identity: the authority's certificate, the node's certificate and its private key.
+#[derive(Clone)]
+pub struct Credential {
+    pem: String,
+    role: Role,
+    name: Arc<str>,
+    pub(crate) client_config: Arc<ClientConfig>,
+    pub(crate) server_config: Arc<ServerConfig>,
+}
+
+impl Credential {
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, CredentialError> {
+        read_secret_file(path.as_ref(), CREDENTIAL_FORMAT, |pem| Self::parse_pem(pem.to_owned()))
+    }
+
+    /// Replaces `path` atomically with a file that only its owner can read.
+    pub fn save(&self, path: impl AsRef<Path>) -> Result<(), CredentialError> {
+        write_secret_file(path.as_ref(), CREDENTIAL_FORMAT, &self.pem)
+    }
+
+    pub fn get_role(&self) -> Role {
+        self.role
+    }
+
+    pub fn get_name(&self) -> &str {
+        &self.name
+    }
+
+    fn parse_pem(pem: String) -> Result<Self, Cause> {
+        // The parser's errors can quote lines of the private key, so they are replaced.
+        let certificates: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect();
+        let [authority, certificate] = <[_; 2]>::try_from(certificates.map_err(|_| "malformed PEM section")?)
+            .map_err(|found| format!("expected 2 certificates, found {}", found.len()))?;
+        let key = PrivateKeyDer::from_pem_slice(pem.as_bytes()).map_err(|_| "the private key is missing")?;
+        let (role, name) = parse_identity(&certificate)?;
+
+        let mut roots = RootCertStore::empty();
+        roots.add(authority)?;
+        let roots = Arc::new(roots);
+        let provider = Arc::new(CryptoProvider {
+            cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
+            kx_groups: vec![kx_group::X25519],
+            ..aws_lc_rs::default_provider()
+        });
+        let mut client_config = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
+        // All servers share `SERVER_NAME`, so a session ticket would mostly reach the wrong one.
+        client_config.resumption = Resumption::disabled();
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        let mut server_config = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(vec![certificate], key)?;
+        server_config.send_tls13_tickets = 0;
+        Ok(Self { pem, role, name, client_config: client_config.into(), server_config: server_config.into() })
+    }
+}
+
+/// Omits the private key.
+impl fmt::Debug for Credential {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Credential(role={:?}, name={:?})", self.role, self.name)
+    }
+}
+
+fn create_parameters(unit: &str, name: &str) -> CertificateParams {
+    let mut parameters = CertificateParams::default();
+    parameters.distinguished_name = DistinguishedName::new();
+    parameters.distinguished_name.push(DnType::OrganizationalUnitName, unit);
+    parameters.distinguished_name.push(DnType::CommonName, name);
+    parameters
+}
+
+/// Returns the role and name in `certificate`, without verifying its signature.
+pub(crate) fn parse_identity(certificate: &CertificateDer<'_>) -> Result<(Role, Arc<str>), Cause> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(certificate)?;
+    let subject = certificate.subject();
+    let role_name =
+        subject.iter_organizational_unit().next().ok_or("the certificate has no role")?.as_str()?;
+    let name = subject.iter_common_name().next().ok_or("the certificate has no name")?.as_str()?;
+    let role = ROLE_NAMES.iter().find(|entry| entry.1 == role_name);
+    Ok((role.ok_or_else(|| format!("the certificate has the unknown role {role_name:?}"))?.0, name.into()))
+}
+
+fn write_secret_file(path: &Path, format: &str, pem: &str) -> Result<(), CredentialError> {
+    let write = || {
+        let directory = path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new("."));
+        // A temporary file has mode 0600 from its creation.
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        write!(file, "{format}{FORMAT_VERSION}\n{pem}")?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        fs::File::open(directory)?.sync_all()
+    };
+    write().map_err(|cause| CredentialError::Write { path: path.to_owned(), cause })
+}
+
+fn read_secret_file<T>(
+    path: &Path,
+    format: &str,
+    parse_pem: impl FnOnce(&str) -> Result<T, Cause>,
+) -> Result<T, CredentialError> {
+    let text =
+        fs::read_to_string(path).map_err(|cause| CredentialError::Read { path: path.to_owned(), cause })?;
+    let result = match text.strip_prefix(format).and_then(|rest| rest.split_once('\n')) {
+        Some((FORMAT_VERSION, pem)) => parse_pem(pem),
+        Some((version, _)) => {
+            Err(format!("format version {version:?} is unsupported; expected {FORMAT_VERSION}").into())
+        }
+        None => Err(format!("expected the first line \"{format}{FORMAT_VERSION}\"").into()),
+    };
+    result.map_err(|cause| CredentialError::Invalid { path: path.to_owned(), cause })
+}

@@ -1,0 +1,365 @@
+//! The connecting side: one queue and one task for each connection in use.
+
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::num::NonZeroU64;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
+use rustls::pki_types::ServerName;
+use stripefs_protocol::Frame;
+use stripefs_protocol::timing::SILENCE_TIMEOUT;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio::sync::{Notify, oneshot};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+
+use super::socket::{Progress, Socket};
+use super::wire::{self, Kind, MAX_FRAME_SIZE, Packet};
+use super::{TICK_INTERVAL, count_ticks, create_ticker, sleep_in_ticks};
+use crate::credential::SERVER_NAME;
+use crate::{Credential, Lane, RpcError, Transport};
+
+const RECONNECT_DELAY: Duration = Duration::from_millis(10);
+/// Calls fail after each `SILENCE_TIMEOUT` of a handshake, but the handshake continues for this many.
+/// Otherwise a server with a backlog of handshakes would only ever complete abandoned ones.
+const HANDSHAKE_TIMEOUT_COUNT: usize = 4;
+
+#[derive(Clone, Copy, Debug)]
+pub struct TransportOptions {
+    /// The number of connections to one peer that [`Lane::Data`] uses at most.
+    pub data_connection_count: NonZeroU64,
+    /// An unused connection is closed after this time.
+    pub idle_timeout: Duration,
+}
+
+impl Default for TransportOptions {
+    fn default() -> Self {
+        Self {
+            data_connection_count: const { NonZeroU64::new(4).unwrap() },
+            idle_timeout: Duration::from_secs(30),
+        }
+    }
+}
+
+/// The [`Transport`] of a production node.
+pub struct TlsTransport(Arc<Shared>);
+
+struct Shared {
+    connector: TlsConnector,
+    options: TransportOptions,
+    request_limit: usize,
+    runtime: tokio::runtime::Handle,
+    /// Packets are queued under this lock, so a task can remove its empty channel without a race.
+    channels: RwLock<FxHashMap<(SocketAddr, Lane), Arc<Channel>>>,
+}
+
+type ReplySender = oneshot::Sender<Result<Frame, RpcError>>;
+
+/// The state of one lane to one peer, across reconnections.
+struct Channel {
+    address: SocketAddr,
+    state: Mutex<ChannelState>,
+    packet_queued: Notify,
+    became_busy: Notify,
+}
+
+#[derive(Default)]
+struct ChannelState {
+    queue: Vec<Packet>,
+    calls: FxHashMap<u64, ReplySender>,
+    call_count: u64,
+    message_count: u64,
+    acknowledged_message_count: u64,
+}
+
+impl ChannelState {
+    /// Returns whether the peer owes a reply or an acknowledgment.
+    fn is_busy(&self) -> bool {
+        !self.calls.is_empty() || self.message_count > self.acknowledged_message_count
+    }
+}
+
+impl TlsTransport {
+    /// Returns a transport whose connections run on the current tokio runtime.
+    pub fn new(credential: &Credential) -> Arc<Self> {
+        Self::with_options(credential, TransportOptions::default())
+    }
+
+    pub fn with_options(credential: &Credential, options: TransportOptions) -> Arc<Self> {
+        Arc::new(Self(Arc::new(Shared {
+            connector: credential.client_config.clone().into(),
+            options,
+            request_limit: wire::get_request_limit(credential.get_role()),
+            runtime: tokio::runtime::Handle::current(),
+            channels: RwLock::default(),
+        })))
+    }
+
+    /// Returns the number of connections that are open or being opened.
+    pub fn get_connection_count(&self) -> usize {
+        self.0.channels.read().len()
+    }
+
+    fn queue_frame(&self, address: SocketAddr, lane: Lane, frame: Frame, reply: Option<ReplySender>) {
+        let lane = match lane {
+            Lane::Data(key) => Lane::Data(mix_bits(key) % self.0.options.data_connection_count),
+            other => other,
+        };
+        if let Some(channel) = self.0.channels.read().get(&(address, lane)) {
+            return channel.queue_frame(frame, reply);
+        }
+        let mut channels = self.0.channels.write();
+        let channel = channels.entry((address, lane)).or_insert_with(|| {
+            let channel = Arc::new(Channel {
+                address,
+                state: Mutex::default(),
+                packet_queued: Notify::new(),
+                became_busy: Notify::new(),
+            });
+            self.0.runtime.spawn(self.0.clone().run_channel(channel.clone(), lane));
+            channel
+        });
+        channel.queue_frame(frame, reply);
+    }
+}
+
+/// Spreads keys with a common stride, such as the IDs of one server's objects, over all connections.
+fn mix_bits(key: u64) -> u64 {
+    let mixed = (key ^ (key >> 32)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    mixed >> 32
+}
+
+impl Transport for TlsTransport {
+    fn call_frame(
+        &self,
+        address: SocketAddr,
+        lane: Lane,
+        request: Frame,
+    ) -> BoxFuture<'static, Result<Frame, RpcError>> {
+        if let Err(error) = wire::check_frame(&request, self.0.request_limit) {
+            return Box::pin(std::future::ready(Err(RpcError::Refused {
+                address,
+                reason: error.to_string(),
+            })));
+        }
+        let (sender, receiver) = oneshot::channel();
+        self.queue_frame(address, lane, request, Some(sender));
+        Box::pin(async move {
+            receiver.await.unwrap_or_else(|_| {
+                Err(RpcError::ConnectionLost { address, reason: "the transport has stopped".to_owned() })
+            })
+        })
+    }
+
+    fn send_frame(&self, address: SocketAddr, lane: Lane, message: Frame) {
+        match wire::check_frame(&message, self.0.request_limit) {
+            Ok(()) => self.queue_frame(address, lane, message, None),
+            Err(error) => tracing::error!(%address, %error, "dropped a message"),
+        }
+    }
+}
+
+impl Shared {
+    async fn run_channel(self: Arc<Self>, channel: Arc<Channel>, lane: Lane) {
+        loop {
+            let progress = Arc::new(Progress::default());
+            let result = match Box::pin(self.connect(&channel, &progress)).await {
+                Ok(stream) => channel.run_connection(stream, &progress, self.options.idle_timeout).await,
+                Err(error) => Err(convert_connect_error(channel.address, &error)),
+            };
+            if let Err(error) = result {
+                tracing::debug!(?lane, %error, "a connection failed");
+                channel.fail_calls(&error);
+                tokio::time::sleep(RECONNECT_DELAY).await;
+            }
+            let mut channels = self.channels.write();
+            if !channel.state.lock().is_busy() {
+                channels.remove(&(channel.address, lane));
+                return;
+            }
+        }
+    }
+
+    async fn connect(&self, channel: &Channel, progress: &Arc<Progress>) -> io::Result<TlsStream<Socket>> {
+        let stream = tokio::select! {
+            biased;
+            stream = TcpStream::connect(channel.address) => stream?,
+            () = sleep_in_ticks(SILENCE_TIMEOUT) => return Err(create_silence_error()),
+        };
+        let mut handshake = pin!(self.run_handshake(Socket::new(stream, progress.clone())?));
+        for _ in 0..HANDSHAKE_TIMEOUT_COUNT {
+            tokio::select! {
+                biased;
+                stream = &mut handshake => return stream,
+                _ = wait_for_silence(progress, || true) => {}
+            }
+            channel.fail_calls(&convert_connect_error(channel.address, &create_silence_error()));
+        }
+        Err(create_silence_error())
+    }
+
+    async fn run_handshake(&self, socket: Socket) -> io::Result<TlsStream<Socket>> {
+        let server_name = ServerName::try_from(SERVER_NAME).map_err(io::Error::other)?;
+        let mut stream = self.connector.connect(server_name, socket).await?;
+        stream.get_mut().1.set_buffer_limit(Some(wire::WRITE_BATCH_SIZE));
+        // In TLS 1.3, a refusal of this side's certificate arrives only here.
+        let version = stream.read_u32().await?;
+        wire::write_version(&mut stream).await?;
+        wire::check_version(version)?;
+        Ok(stream)
+    }
+}
+
+impl Channel {
+    fn queue_frame(&self, frame: Frame, reply: Option<ReplySender>) {
+        let mut state = self.state.lock();
+        let (was_busy, was_empty) = (state.is_busy(), state.queue.is_empty());
+        let (kind, id) = match reply {
+            Some(reply) => {
+                state.call_count += 1;
+                let id = state.call_count;
+                state.calls.insert(id, reply);
+                (Kind::Call, id)
+            }
+            None => {
+                state.message_count += 1;
+                (Kind::Message, 0)
+            }
+        };
+        state.queue.push(Packet { kind, id, frame });
+        drop(state);
+        if was_empty {
+            self.packet_queued.notify_one();
+        }
+        if !was_busy {
+            self.became_busy.notify_one();
+        }
+    }
+
+    /// Fails every call and drops every queued message.
+    fn fail_calls(&self, error: &RpcError) {
+        let state = std::mem::take(&mut *self.state.lock());
+        for reply in state.calls.into_values() {
+            let _ = reply.send(Err(error.clone()));
+        }
+    }
+
+    /// Returns `Ok` once the connection has been unused for `idle_timeout`.
+    async fn run_connection(
+        &self,
+        stream: TlsStream<Socket>,
+        progress: &Progress,
+        idle_timeout: Duration,
+    ) -> Result<(), RpcError> {
+        let (reader, writer) = tokio::io::split(stream);
+        let result = tokio::select! {
+            Err(error) = self.receive_replies(reader) => Err(error),
+            Err(error) = self.send_packets(writer) => Err(error),
+            result = self.monitor_peer(progress, idle_timeout) => result,
+        };
+        result.map_err(|error| {
+            let reason = match error.kind() {
+                io::ErrorKind::UnexpectedEof => "the peer closed the connection".to_owned(),
+                _ => error.to_string(),
+            };
+            RpcError::ConnectionLost { address: self.address, reason }
+        })
+    }
+
+    async fn send_packets(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
+        loop {
+            let packets = std::mem::take(&mut self.state.lock().queue);
+            if packets.is_empty() {
+                self.packet_queued.notified().await;
+            } else {
+                wire::write_packets(&mut writer, packets).await?;
+            }
+        }
+    }
+
+    async fn receive_replies(&self, mut reader: impl AsyncRead + Unpin) -> io::Result<Infallible> {
+        let address = self.address;
+        loop {
+            let Packet { kind, id, frame } = wire::read_packet(&mut reader, MAX_FRAME_SIZE).await?;
+            let result = match kind {
+                Kind::Reply => Ok(frame),
+                Kind::Abandoned => Err(RpcError::ConnectionLost {
+                    address,
+                    reason: "the service dropped the call".to_owned(),
+                }),
+                Kind::Refusal => {
+                    Err(RpcError::Refused { address, reason: String::from_utf8_lossy(&frame.header).into() })
+                }
+                Kind::Keepalive => {
+                    self.state.lock().acknowledged_message_count = id;
+                    continue;
+                }
+                Kind::Call | Kind::Message => {
+                    return Err(wire::create_protocol_error(format!("unexpected packet kind {kind:?}")));
+                }
+            };
+            let reply = self.state.lock().calls.remove(&id);
+            if let Some(reply) = reply {
+                let _ = reply.send(result);
+            }
+        }
+    }
+
+    /// Runs a timer only while the connection is busy, so idle connections cost no CPU time.
+    async fn monitor_peer(&self, progress: &Progress, idle_timeout: Duration) -> io::Result<()> {
+        loop {
+            if wait_for_silence(progress, || self.state.lock().is_busy()).await {
+                return Err(create_silence_error());
+            }
+            if tokio::time::timeout(idle_timeout, self.became_busy.notified()).await.is_err() {
+                // The next connection counts its messages from zero.
+                let mut state = self.state.lock();
+                if !state.is_busy() {
+                    *state = ChannelState::default();
+                    return Ok(());
+                }
+            }
+        }
+    }
+}
+
+/// Returns `true` once nothing has arrived for `SILENCE_TIMEOUT`, or `false` once nothing is expected.
+async fn wait_for_silence(progress: &Progress, is_busy: impl Fn() -> bool) -> bool {
+    let mut ticker = create_ticker(TICK_INTERVAL);
+    let mut silent_tick_count = 0;
+    progress.received.take();
+    while is_busy() {
+        if silent_tick_count == count_ticks(SILENCE_TIMEOUT) {
+            return true;
+        }
+        ticker.tick().await;
+        silent_tick_count = if progress.received.take() { 0 } else { silent_tick_count + 1 };
+    }
+    false
+}
+
+fn create_silence_error() -> io::Error {
+    io::Error::new(io::ErrorKind::TimedOut, format!("the peer was silent for {SILENCE_TIMEOUT:?}"))
+}
+
+fn convert_connect_error(address: SocketAddr, error: &io::Error) -> RpcError {
+    let reason = match error.get_ref().and_then(|inner| inner.downcast_ref::<rustls::Error>()) {
+        Some(rustls::Error::InvalidCertificate(cause)) => {
+            format!("its certificate is not a server certificate of this credential's cluster ({cause})")
+        }
+        Some(rustls::Error::AlertReceived(alert)) => {
+            format!("it does not accept this credential (TLS alert {alert:?})")
+        }
+        Some(cause) => format!("it is not a stripefs server ({cause})"),
+        None if error.kind() == io::ErrorKind::Unsupported => error.to_string(),
+        None => return RpcError::ConnectFailed { address, reason: error.to_string() },
+    };
+    RpcError::Refused { address, reason }
+}

@@ -1,0 +1,272 @@
+//! The accepting side: authenticates peers, passes their frames to a service and returns its replies.
+
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stripefs_protocol::Frame;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+
+use super::socket::{Progress, Socket};
+use super::wire::{self, Kind, MAX_FRAME_SIZE, Packet};
+use super::{TICK_INTERVAL, count_ticks, create_ticker, sleep_in_ticks};
+use crate::credential::parse_identity;
+use crate::{Credential, Peer, Responder, Role, Service};
+
+/// The kernel lowers this to `net.core.somaxconn`.
+const ACCEPT_BACKLOG: u32 = 65_535;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection without progress is closed. The connecting side closes an idle one earlier.
+const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(90);
+/// A connection is not read while its unanswered calls and unsent replies hold more bytes than this.
+const MAX_HELD_SIZE: usize = 256 << 20;
+/// Added to the size of each call, which limits a connection to 8,192 unanswered calls.
+const CALL_OVERHEAD: usize = 32 << 10;
+
+/// A listening socket for mutual TLS.
+pub struct Listener {
+    socket: TcpListener,
+    address: SocketAddr,
+    acceptor: TlsAcceptor,
+}
+
+impl Listener {
+    /// Listens on `address`, on the current tokio runtime. `credential` must have [`Role::Server`].
+    pub fn bind(address: SocketAddr, credential: &Credential) -> io::Result<Self> {
+        let role = credential.get_role();
+        if role != Role::Server {
+            let reason = format!("listening needs a credential with role Server, but its role is {role:?}");
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, reason));
+        }
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        let socket = socket.listen(ACCEPT_BACKLOG)?;
+        Ok(Self { address: socket.local_addr()?, socket, acceptor: credential.server_config.clone().into() })
+    }
+
+    pub fn get_address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Never returns. Dropping the future closes the socket and all its connections.
+    pub async fn serve(self, service: Arc<dyn Service>) {
+        let mut connections = JoinSet::new();
+        loop {
+            match self.socket.accept().await {
+                Ok((stream, address)) => {
+                    connections.spawn(serve_connection(
+                        self.acceptor.clone(),
+                        stream,
+                        address,
+                        service.clone(),
+                    ));
+                }
+                Err(error) => {
+                    tracing::warn!(address = %self.address, %error, "cannot accept a connection");
+                    tokio::time::sleep(TICK_INTERVAL).await;
+                }
+            }
+            while connections.try_join_next().is_some() {}
+        }
+    }
+}
+
+async fn serve_connection(
+    acceptor: TlsAcceptor,
+    stream: TcpStream,
+    address: SocketAddr,
+    service: Arc<dyn Service>,
+) {
+    let progress = Arc::new(Progress::default());
+    let serve = async {
+        let socket = Socket::new(stream, progress.clone())?;
+        let (stream, peer) = tokio::select! {
+            biased;
+            result = Box::pin(run_handshake(acceptor, socket, address)) => result?,
+            () = sleep_in_ticks(HANDSHAKE_TIMEOUT) => return Err(io::ErrorKind::TimedOut.into()),
+        };
+        let connection = Arc::new(Connection::default());
+        let (reader, writer) = tokio::io::split(stream);
+        tokio::select! {
+            result = connection.receive_requests(reader, &peer, service) => result,
+            result = connection.send_replies(writer) => result,
+            result = connection.send_keepalives(&progress) => result,
+        }
+    };
+    let Err(error) = serve.await;
+    match error.kind() {
+        io::ErrorKind::InvalidData | io::ErrorKind::Unsupported => {
+            tracing::warn!(%address, %error, "refused a connection");
+        }
+        _ => tracing::debug!(%address, %error, "a connection ended"),
+    }
+}
+
+async fn run_handshake(
+    acceptor: TlsAcceptor,
+    socket: Socket,
+    address: SocketAddr,
+) -> io::Result<(TlsStream<Socket>, Peer)> {
+    let mut stream = acceptor.accept(socket).await?;
+    let session = stream.get_mut().1;
+    session.set_buffer_limit(Some(wire::WRITE_BATCH_SIZE));
+    let certificate = session.peer_certificates().and_then(<[_]>::first);
+    let certificate =
+        certificate.ok_or_else(|| wire::create_protocol_error("the peer has no certificate"))?;
+    let (role, name) =
+        parse_identity(certificate).map_err(|cause| wire::create_protocol_error(cause.to_string()))?;
+    wire::write_version(&mut stream).await?;
+    wire::check_version(stream.read_u32().await?)?;
+    Ok((stream, Peer { role, name, address }))
+}
+
+#[derive(Default)]
+struct Connection {
+    state: Mutex<ConnectionState>,
+    message_count: AtomicU64,
+    packet_queued: Notify,
+    size_released: Notify,
+}
+
+#[derive(Default)]
+struct ConnectionState {
+    queue: Vec<Packet>,
+    /// The part of `held_size` that writing `queue` releases.
+    queued_size: usize,
+    /// The size of unanswered calls and unsent replies.
+    held_size: usize,
+}
+
+impl Connection {
+    async fn receive_requests(
+        self: &Arc<Self>,
+        mut reader: impl AsyncRead + Unpin,
+        peer: &Peer,
+        service: Arc<dyn Service>,
+    ) -> io::Result<Infallible> {
+        loop {
+            while self.state.lock().held_size > MAX_HELD_SIZE {
+                self.size_released.notified().await;
+            }
+            let Packet { kind, id, frame } =
+                wire::read_packet(&mut reader, wire::get_request_limit(peer.role)).await?;
+            match kind {
+                Kind::Call => {
+                    let size = frame.get_size() + CALL_OVERHEAD;
+                    self.state.lock().held_size += size;
+                    let call = PendingCall { connection: Arc::downgrade(self), id, size, reply: None };
+                    service.clone().handle_call(peer, frame, Responder::new(|reply| call.send_reply(reply)));
+                }
+                Kind::Message => {
+                    self.message_count.fetch_add(1, Ordering::Relaxed);
+                    service.clone().handle_message(peer, frame);
+                }
+                _ => return Err(wire::create_protocol_error(format!("unexpected packet kind {kind:?}"))),
+            }
+        }
+    }
+
+    async fn send_replies(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
+        loop {
+            let (packets, size) = {
+                let mut state = self.state.lock();
+                (std::mem::take(&mut state.queue), std::mem::take(&mut state.queued_size))
+            };
+            if packets.is_empty() {
+                self.packet_queued.notified().await;
+                continue;
+            }
+            wire::write_packets(&mut writer, packets).await?;
+            let mut state = self.state.lock();
+            if state.held_size > MAX_HELD_SIZE {
+                self.size_released.notify_one();
+            }
+            state.held_size -= size;
+        }
+    }
+
+    /// Shows that this process runs while the peer waits for a reply or sends data.
+    async fn send_keepalives(&self, progress: &Progress) -> io::Result<Infallible> {
+        let mut ticker = create_ticker(TICK_INTERVAL);
+        let mut inactive_tick_count = 0;
+        let mut acknowledged_count = 0;
+        while inactive_tick_count < count_ticks(INACTIVITY_TIMEOUT) {
+            ticker.tick().await;
+            let (has_received, has_sent) = (progress.received.take(), progress.sent.take());
+            inactive_tick_count = if has_received || has_sent { 0 } else { inactive_tick_count + 1 };
+            let message_count = self.message_count.load(Ordering::Relaxed);
+            let (is_owing, has_queued_keepalive) = {
+                let state = self.state.lock();
+                (state.held_size > 0, state.queue.last().is_some_and(|last| last.kind == Kind::Keepalive))
+            };
+            let needs_sign_of_life = (has_received || is_owing) && !has_sent;
+            if (needs_sign_of_life || message_count > acknowledged_count) && !has_queued_keepalive {
+                acknowledged_count = message_count;
+                self.queue_packet(
+                    Packet { kind: Kind::Keepalive, id: message_count, frame: Frame::default() },
+                    0,
+                );
+            } else if !(has_received || has_sent || is_owing) {
+                let wait = tokio::time::timeout(INACTIVITY_TIMEOUT, progress.received.wait_until_set());
+                wait.await?;
+                ticker.reset();
+            }
+        }
+        Err(io::ErrorKind::TimedOut.into())
+    }
+
+    /// `call_size` stays held until the packet is written, so replies of any size cause back-pressure.
+    fn queue_packet(&self, packet: Packet, call_size: usize) {
+        let size = packet.frame.get_size();
+        let mut state = self.state.lock();
+        state.held_size += size;
+        state.queued_size += size + call_size;
+        state.queue.push(packet);
+        let was_empty = state.queue.len() == 1;
+        drop(state);
+        if was_empty {
+            self.packet_queued.notify_one();
+        }
+    }
+}
+
+/// Queues the call's one answer when it is dropped.
+struct PendingCall {
+    connection: std::sync::Weak<Connection>,
+    id: u64,
+    size: usize,
+    reply: Option<Frame>,
+}
+
+impl PendingCall {
+    fn send_reply(mut self, reply: Frame) {
+        self.reply = Some(reply);
+    }
+}
+
+impl Drop for PendingCall {
+    fn drop(&mut self) {
+        let Some(connection) = self.connection.upgrade() else { return };
+        let (kind, frame) = match self.reply.take() {
+            None => (Kind::Abandoned, Frame::default()),
+            Some(reply) => match wire::check_frame(&reply, MAX_FRAME_SIZE) {
+                Ok(()) => (Kind::Reply, reply),
+                Err(error) => {
+                    let header = format!("in its reply, {error}").into();
+                    (Kind::Refusal, Frame { header, attachments: Vec::new() })
+                }
+            },
+        };
+        connection.queue_packet(Packet { kind, id: self.id, frame }, self.size);
+    }
+}
