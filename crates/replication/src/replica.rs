@@ -70,6 +70,11 @@ impl<T> Replica<T> {
             .then_some(durable.position.activated_epoch)
     }
 
+    /// Returns whether the replica is a primary whose activation is durable.
+    pub fn is_serving(&self) -> bool {
+        matches!(&self.role, Role::Primary(primary) if self.local.get_durable_sequence(primary.epoch).is_some())
+    }
+
     /// Returns whether [`Self::handle_tick`] has anything to do.
     pub fn needs_ticks(&self) -> bool {
         !self.requests.is_empty()

@@ -1,1 +1,18 @@
-//! The storage server.
+//! The storage server: it runs the replicas of its targets, copies data from other servers, and scrubs.
+//!
+//! The protocol is in `stripefs-replication`. This crate connects it to disks, the network and a clock.
+
+mod client_requests;
+mod controller_link;
+mod copy;
+mod driver;
+mod node;
+mod options;
+mod repair;
+mod scrub;
+mod server;
+mod target;
+
+pub use options::StorageOptions;
+pub use server::{StartError, StorageServer};
+pub use stripefs_replication::Defect;

@@ -1,0 +1,83 @@
+//! What a storage server tells the controller: heartbeats and problems.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use stripefs_layout::{Epoch, ServerId};
+use stripefs_protocol::metadata::{Heartbeat, Problem, ProblemReport, ReportProblems, TargetHeartbeat};
+use stripefs_protocol::object::ObjectIdentity;
+use stripefs_protocol::timing::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT};
+use stripefs_rpc::MetadataClient;
+use tokio::sync::Notify;
+
+use crate::node::Node;
+use crate::target::Target;
+
+/// Reports beyond this are dropped. A replica repeats its report while the problem lasts.
+const MAX_REPORT_COUNT: usize = 4096;
+
+#[derive(Default)]
+pub(crate) struct ProblemQueue {
+    reports: Mutex<FxHashSet<(ObjectIdentity, Epoch, Problem)>>,
+    wakeup: Notify,
+}
+
+impl ProblemQueue {
+    pub fn add_report(&self, identity: ObjectIdentity, epoch: Epoch, problem: Problem) {
+        let mut reports = self.reports.lock();
+        if reports.len() < MAX_REPORT_COUNT {
+            reports.insert((identity, epoch, problem));
+            self.wakeup.notify_one();
+        }
+    }
+
+    pub async fn send_reports(&self, metadata: &MetadataClient) {
+        loop {
+            self.wakeup.notified().await;
+            let reports = std::mem::take(&mut *self.reports.lock()).into_iter();
+            let reports: Vec<_> = reports
+                .map(|(identity, epoch, problem)| ProblemReport { identity, epoch, problem })
+                .collect();
+            // The timeout keeps a report about a peer from arriving long after the peer has recovered.
+            if !reports.is_empty()
+                && let Err(error) = metadata.call(ReportProblems { reports }, Some(SILENCE_TIMEOUT)).await
+            {
+                tracing::debug!(%error, "cannot report problems to the controller");
+            }
+        }
+    }
+}
+
+/// Returns when the controller no longer accepts this registration.
+pub(crate) async fn send_heartbeats(
+    node: &Node,
+    metadata: &MetadataClient,
+    server: ServerId,
+    targets: &[Arc<Target>],
+) {
+    let mut is_connected = true;
+    loop {
+        let interval = node.runtime.sleep(HEARTBEAT_INTERVAL);
+        let create_heartbeat = |target: &Arc<Target>| TargetHeartbeat {
+            target: target.id,
+            durable_counter: target.store.get_identity().durable_counter,
+            usage: target.store.get_usage(),
+            health: target.store.get_health(),
+        };
+        let targets = targets.iter().map(create_heartbeat).collect();
+        let result = metadata
+            .call(Heartbeat { server, registration: node.registration, targets }, Some(SILENCE_TIMEOUT * 2))
+            .await;
+        match &result {
+            Ok(response) if !response.is_registered => return,
+            Ok(_) if !is_connected => tracing::info!("the metadata service answers heartbeats again"),
+            Err(error) if is_connected => {
+                tracing::warn!(%error, "the metadata service does not answer heartbeats")
+            }
+            _ => {}
+        }
+        is_connected = result.is_ok();
+        interval.await;
+    }
+}

@@ -1,0 +1,294 @@
+//! A destination's passes over its sources, each of which copies the versions that it lacks.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use stripefs_layout::{BootTime, KIB, MIB, ReplicaId, Sequence};
+use stripefs_protocol::VersionSet;
+use stripefs_protocol::object::ReplicaLocation;
+use stripefs_protocol::storage::{CatchUp, CatchUpStatus, Fetch, FetchResponse, StorageError};
+
+use super::fetch::{count_data_bytes, fetch_extents, import_extents};
+use crate::target::Target;
+
+const MAX_CHUNK_BYTES: u64 = 4 * MIB;
+/// The next chunks are fetched while this many are being flushed.
+const MAX_UNFLUSHED_CHUNK_COUNT: usize = 3;
+/// How long an interrupted pass keeps its replica in memory, and with it its position.
+const PASS_RETENTION: Duration = Duration::from_secs(3600);
+
+/// The position of a pass in one source.
+struct Cursor {
+    source: ReplicaId,
+    /// What the source held, and the destination lacked, when the scan started.
+    versions: VersionSet,
+    /// The versions of which the source could not read every byte.
+    corrupt_versions: VersionSet,
+    offset: u64,
+}
+
+#[derive(Default)]
+struct Pass {
+    /// The newest commit that the destination or a source knew of when the pass reached it.
+    required: Sequence,
+    finished_sources: Vec<ReplicaId>,
+    cursor: Option<Cursor>,
+    copied_bytes: u64,
+    source_stored_bytes: u64,
+    /// Why a source could not supply everything.
+    error: Option<StorageError>,
+    last_use: BootTime,
+    /// The bandwidth limit permits no fetch before this time.
+    next_fetch: BootTime,
+}
+
+#[derive(Default)]
+pub(crate) struct CatchUpProgress {
+    /// Locked for the duration of a call.
+    pass: tokio::sync::Mutex<Option<Pass>>,
+    forwarded_bytes: AtomicU64,
+}
+
+impl CatchUpProgress {
+    pub fn count_forwarded_bytes(&self, size: u64) {
+        self.forwarded_bytes.fetch_add(size, Ordering::Relaxed);
+    }
+
+    pub fn can_discard(&self, now: BootTime) -> bool {
+        self.pass
+            .try_lock()
+            .is_ok_and(|pass| pass.as_ref().is_none_or(|pass| now - pass.last_use > PASS_RETENTION))
+    }
+}
+
+/// One `CatchUp` call.
+struct Copier<'a> {
+    target: &'a Arc<Target>,
+    call: &'a CatchUp,
+    pass: Pass,
+    status: CatchUpStatus,
+    unflushed: VecDeque<BoxFuture<'static, Result<(), StorageError>>>,
+}
+
+pub(crate) async fn run_catch_up(target: Arc<Target>, call: CatchUp) -> Result<CatchUpStatus, StorageError> {
+    let (replica, runtime) = (call.destination.replica, &target.node.runtime);
+    let progress = target
+        .query_replica(replica, call.create, |driver| driver.catch_up.get_or_insert_default().clone())
+        .await?;
+    let mut saved_pass = progress.pass.lock().await;
+    let pass = match saved_pass.take() {
+        Some(pass) => pass,
+        None => {
+            let required = target
+                .query_replica(replica, None, |driver| driver.replica.get_state().committed.sequence)
+                .await?;
+            Pass { required, ..Pass::default() }
+        }
+    };
+    let mut copier = Copier {
+        target: &target,
+        call: &call,
+        pass,
+        status: CatchUpStatus::default(),
+        unflushed: VecDeque::new(),
+    };
+    let outcome = copier.continue_pass().await;
+    // The cursor is worth keeping only if everything before it is stored.
+    copier.wait_for_imports(0).await?;
+    let Copier { mut pass, status, .. } = copier;
+    let (pass_bytes, source_stored_bytes) = (pass.copied_bytes, pass.source_stored_bytes);
+    pass.last_use = runtime.get_boot_time();
+    *saved_pass = Some(pass).filter(|pass| pass.cursor.is_some() || matches!(outcome, Ok(false)));
+    let has_finished_pass = outcome?;
+    // The import also makes a replica that this call created durable, and thus visible in the store.
+    if call.create.is_some() && pass_bytes == 0 {
+        import_extents(&target, replica, Vec::new(), VersionSet::default()).await?;
+    }
+    let info = target.read_store(move |store| store.get_replica_info(replica)).await;
+    Ok(CatchUpStatus {
+        has_finished_pass,
+        complete_epoch: target
+            .query_replica(replica, None, |driver| driver.replica.get_complete_epoch())
+            .await?,
+        forwarded_bytes: progress.forwarded_bytes.swap(0, Ordering::Relaxed),
+        pass_bytes,
+        stored_bytes: info.map_err(|error| target.convert_error(error))?.stored_bytes,
+        source_stored_bytes,
+        ..status
+    })
+}
+
+impl Copier<'_> {
+    /// Returns whether the pass has finished. It fails if the destination is incomplete and a source failed.
+    async fn continue_pass(&mut self) -> Result<bool, StorageError> {
+        let runtime = &self.target.node.runtime;
+        let deadline = runtime.get_boot_time() + self.call.duration;
+        while let Some(source) = self.find_next_source() {
+            if self.target.is_full() {
+                return Err(StorageError::NoSpace);
+            }
+            let delay = self.pass.next_fetch.min(deadline) - runtime.get_boot_time();
+            if !delay.is_zero() {
+                runtime.sleep(delay).await;
+            }
+            if self.pass.next_fetch > deadline {
+                return Ok(false);
+            }
+            let has_finished_source = match self.copy_chunk(source).await? {
+                Ok(has_finished_source) => has_finished_source,
+                Err(error) => {
+                    self.pass.error.get_or_insert(error);
+                    self.pass.finished_sources.push(source.replica);
+                    false
+                }
+            };
+            if has_finished_source {
+                self.pass.finished_sources.push(source.replica);
+                if self.get_covered().await?.contains_prefix(self.pass.required) {
+                    return Ok(true);
+                }
+            } else if runtime.get_boot_time() >= deadline && self.find_next_source().is_some() {
+                return Ok(false);
+            }
+        }
+        // The next call tries every source again, and resumes the cursor if its source has recovered.
+        self.pass.finished_sources.clear();
+        self.pass.error.take().map_or(Ok(true), Err)
+    }
+
+    /// Prefers the source of the cursor, so that a change of primary does not restart the scan.
+    fn find_next_source(&self) -> Option<ReplicaLocation> {
+        let mut sources =
+            self.call.sources.iter().filter(|source| !self.pass.finished_sources.contains(&source.replica));
+        let current = self
+            .pass
+            .cursor
+            .as_ref()
+            .and_then(|cursor| sources.clone().find(|source| source.replica == cursor.source));
+        current.or(sources.next()).copied()
+    }
+
+    async fn get_covered(&mut self) -> Result<VersionSet, StorageError> {
+        self.target
+            .query_replica(self.call.destination.replica, None, |driver| {
+                driver.replica.get_state().covered.clone()
+            })
+            .await
+    }
+
+    /// Returns whether the source has nothing more. The outer error is the destination's, the inner one
+    /// the source's.
+    async fn copy_chunk(
+        &mut self,
+        source: ReplicaLocation,
+    ) -> Result<Result<bool, StorageError>, StorageError> {
+        let replica = self.call.destination.replica;
+        let local_state = self.target.query_replica(replica, None, |driver| {
+            let state = driver.replica.get_state();
+            (state.get_committed_prefix(), state.covered.is_empty() && state.tail.is_empty())
+        });
+        let (committed, is_empty) = local_state.await?;
+        let cursor = self.pass.cursor.as_ref().filter(|cursor| cursor.source == source.replica);
+        let (versions, offset) = match cursor {
+            Some(cursor) => (cursor.versions.clone(), cursor.offset),
+            // An empty replica needs everything. Any other first learns what it can commit from its own tail.
+            None if is_empty => (VersionSet::from_prefix(Sequence(u64::MAX)), 0),
+            None => (VersionSet::default(), 0),
+        };
+        let (is_new_source, is_inquiry) = (cursor.is_none(), versions.is_empty());
+        let fetch = Fetch {
+            source,
+            versions,
+            range: offset..u64::MAX,
+            committed,
+            subscriber: Some(self.call.destination)
+                .filter(|_| self.call.subscribes && self.call.sources.first() == Some(&source)),
+            priority: self.call.priority,
+            // Several fetches per second keep the subscription alive, and the rate smooth.
+            max_bytes: self
+                .call
+                .bandwidth_limit
+                .map_or(MAX_CHUNK_BYTES, |limit| (limit / 8).clamp(4 * KIB, MAX_CHUNK_BYTES)),
+        };
+        let start_time = self.target.node.runtime.get_boot_time();
+        let mut response = match fetch_extents(self.target, fetch).await {
+            Ok(response) => response,
+            Err(error) => return Ok(Err(error)),
+        };
+        if is_new_source {
+            let cursor = self.create_cursor(source.replica, &response).await?;
+            if is_inquiry && !cursor.versions.is_empty() {
+                response.end = 0;
+            }
+            self.pass.cursor = Some(cursor);
+        }
+        let size = self.store_chunk(response);
+        if let Some(limit) = self.call.bandwidth_limit {
+            // Credit from a short delay is kept, so that the average reaches the limit.
+            let earliest = BootTime(start_time.0.saturating_sub(100_000_000));
+            self.pass.next_fetch = self.pass.next_fetch.max(earliest)
+                + Duration::from_secs_f64(size as f64 / limit.max(1) as f64);
+        }
+        self.wait_for_imports(MAX_UNFLUSHED_CHUNK_COUNT).await?;
+        Ok(Ok(self.pass.cursor.is_none()))
+    }
+
+    async fn create_cursor(
+        &mut self,
+        source: ReplicaId,
+        response: &FetchResponse,
+    ) -> Result<Cursor, StorageError> {
+        let prefix = response.committed.clone();
+        self.pass.required = self.pass.required.max(prefix.last);
+        let resolution = self.target.query_replica(self.call.destination.replica, None, move |driver| {
+            driver.replica.handle_committed_prefix(&prefix);
+            driver.replica.get_state().covered.clone()
+        });
+        let versions = response.covered.compute_difference(&resolution.await?);
+        Ok(Cursor { source, versions, corrupt_versions: VersionSet::default(), offset: 0 })
+    }
+
+    /// Imports a chunk and advances the cursor, or removes it after the last one. Returns the data size.
+    fn store_chunk(&mut self, response: FetchResponse) -> u64 {
+        let size = count_data_bytes(&response.extents);
+        self.status.copied_bytes += size;
+        self.status.skipped_bytes += response.skipped_bytes;
+        self.pass.copied_bytes += size;
+        self.pass.source_stored_bytes = self.pass.source_stored_bytes.max(response.stored_bytes);
+        if let Some(cursor) = &mut self.pass.cursor {
+            cursor.offset = response.end;
+            if let Some((sequence, range)) = response.corrupt {
+                cursor.corrupt_versions.insert_set(&VersionSet::from_sequence(sequence));
+                self.pass.error = Some(StorageError::DataLost(range));
+            }
+        }
+        let finished = self.pass.cursor.take_if(|cursor| cursor.offset == u64::MAX);
+        let versions = finished
+            .map(|cursor| cursor.versions.compute_difference(&cursor.corrupt_versions))
+            .unwrap_or_default();
+        if !response.extents.is_empty() || !versions.is_empty() {
+            self.unflushed.push_back(Box::pin(import_extents(
+                self.target,
+                self.call.destination.replica,
+                response.extents,
+                versions,
+            )));
+        }
+        size
+    }
+
+    async fn wait_for_imports(&mut self, allowed_count: usize) -> Result<(), StorageError> {
+        while self.unflushed.len() > allowed_count
+            && let Some(import) = self.unflushed.pop_front()
+        {
+            if let Err(error) = import.await {
+                self.pass.cursor = None;
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+}

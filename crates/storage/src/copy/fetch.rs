@@ -1,0 +1,124 @@
+//! One step of a copy: the source reads extents, and the destination imports them.
+
+use std::sync::Arc;
+
+use stripefs_engine::{Store, StoreError};
+use stripefs_layout::{MIB, ReplicaId};
+use stripefs_protocol::VersionSet;
+use stripefs_protocol::history::{Data, Extent};
+use stripefs_protocol::storage::{Fetch, FetchResponse, StorageError};
+use stripefs_rpc::{CallError, Lane};
+
+use crate::repair::repair_range;
+use crate::target::Target;
+
+const MAX_FETCH_BYTES: u64 = 16 * MIB;
+
+pub(crate) fn count_data_bytes(extents: &[Extent]) -> u64 {
+    extents.iter().filter_map(|extent| extent.data.as_ref()).map(Data::get_length).sum()
+}
+
+pub(super) fn verify_extents(extents: &[Extent]) -> Result<(), StorageError> {
+    let is_intact = |extent: &Extent| {
+        let length = extent.range.end.checked_sub(extent.range.start);
+        length.is_some()
+            && extent.data.as_ref().is_none_or(|data| Some(data.get_length()) == length && data.is_intact())
+    };
+    if extents.iter().all(is_intact) { Ok(()) } else { Err(StorageError::ChecksumMismatch) }
+}
+
+pub(crate) async fn serve_fetch(target: Arc<Target>, fetch: Fetch) -> Result<FetchResponse, StorageError> {
+    let (replica, committed, subscriber) = (fetch.source.replica, fetch.committed.clone(), fetch.subscriber);
+    // Subscribing comes before reading, so each version is either forwarded or among those read.
+    let preparation = target.query_replica(replica, None, move |driver| {
+        driver.replica.handle_committed_prefix(&committed);
+
+        let skipped_bytes = subscriber
+            .map_or(0, |subscriber| driver.subscribers.renew_subscription(subscriber, driver.conditions.now));
+        // A serving primary always has records in flight, and none that the caller needs.
+        (skipped_bytes, (!driver.replica.is_serving()).then(|| driver.wait_until_flushed()))
+    });
+    let (skipped_bytes, flush) = preparation.await?;
+    if let Some(flush) = flush {
+        flush.await?;
+    }
+    // A repair's own fetch starts no repair here, or two corrupt copies would call each other forever.
+    let is_scan = fetch.range.end == u64::MAX;
+    let response = target.read_store(move |store| read_response(store, &fetch)).await;
+    let response = response.map_err(|error| target.convert_error(error))?;
+    if let Some((sequence, range)) = response.corrupt.clone().filter(|_| is_scan) {
+        let target = target.clone();
+        // The result reaches the controller as a report.
+        target
+            .node
+            .runtime
+            .clone()
+            .spawn(async move { _ = repair_range(&target, replica, sequence, range).await });
+    }
+    Ok(FetchResponse { skipped_bytes, ..response })
+}
+
+fn read_response(store: &dyn Store, fetch: &Fetch) -> Result<FetchResponse, StoreError> {
+    let replica = fetch.source.replica;
+    let info = store.get_replica_info(replica)?;
+    let mut range = fetch.range.clone();
+    let (extents, end, corrupt) = loop {
+        if fetch.versions.is_empty() || range.is_empty() {
+            break (Vec::new(), range.end, None);
+        }
+        match store.read_extents(
+            replica,
+            &fetch.versions,
+            range.clone(),
+            fetch.max_bytes.min(MAX_FETCH_BYTES),
+        ) {
+            Ok((extents, end)) => break (extents, end, None),
+            // The intact bytes before a corrupt block go first.
+            Err(StoreError::Corrupt { range: corrupt, .. })
+                if corrupt.start > range.start && corrupt.start < range.end =>
+            {
+                range.end = corrupt.start;
+            }
+            Err(StoreError::Corrupt { range: corrupt, sequence }) => {
+                break (Vec::new(), corrupt.end.clamp(range.start + 1, range.end), Some((sequence, corrupt)));
+            }
+            Err(error) => return Err(error),
+        }
+    };
+    Ok(FetchResponse {
+        extents,
+        end,
+        corrupt,
+        covered: info.covered,
+        committed: info.committed,
+        stored_bytes: info.stored_bytes,
+        skipped_bytes: 0,
+    })
+}
+
+/// Calls the source, and verifies what it returns.
+pub(crate) async fn fetch_extents(target: &Target, fetch: Fetch) -> Result<FetchResponse, StorageError> {
+    let source = fetch.source;
+    let response = target.node.transport.call(source.address, Lane::Background, fetch).await.map_err(
+        |error| match error {
+            CallError::Rpc(_) => StorageError::MemberUnreachable(source),
+            CallError::Service(error) => error,
+        },
+    )?;
+    verify_extents(&response.extents)?;
+    Ok(response)
+}
+
+/// Queues an import, and returns a future that completes when it is durable.
+pub(crate) fn import_extents(
+    target: &Arc<Target>,
+    replica: ReplicaId,
+    extents: Vec<Extent>,
+    versions: VersionSet,
+) -> impl Future<Output = Result<(), StorageError>> + Send + use<> {
+    let import = target.query_replica(replica, None, move |driver| {
+        driver.replica.handle_import(extents, versions);
+        driver.wait_until_flushed()
+    });
+    async move { import.await?.await }
+}

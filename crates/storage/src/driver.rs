@@ -1,0 +1,147 @@
+//! Performs the outputs of one replica's state machine.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use stripefs_engine::{Change, StoreError};
+use stripefs_layout::{BootTime, ReplicaId};
+use stripefs_protocol::storage::StorageError;
+use stripefs_replication::{Conditions, Output, Record, Replica, ReplicaOptions, ReplicaState};
+use tokio::sync::oneshot;
+
+use crate::client_requests::Token;
+use crate::copy::{CatchUpProgress, Subscribers};
+use crate::target::{Slot, SlotState, Target};
+
+/// A loaded replica.
+pub(crate) struct Driver {
+    pub id: ReplicaId,
+    pub replica: Replica<Token>,
+    /// As of the start of the current action.
+    pub conditions: Conditions,
+    pub subscribers: Subscribers,
+    /// Shared with the running `CatchUp` call, and kept so that the next one resumes its pass.
+    pub catch_up: Option<Arc<CatchUpProgress>>,
+    target: Arc<Target>,
+    slot: Weak<Mutex<SlotState>>,
+    submitted_count: u64,
+    durable_count: u64,
+    /// Each waits until `durable_count` reaches its number.
+    flush_waiters: VecDeque<(u64, oneshot::Sender<()>)>,
+    is_ticking: bool,
+    last_use: BootTime,
+}
+
+impl Driver {
+    pub fn new(target: Arc<Target>, slot: &Slot, id: ReplicaId, state: ReplicaState) -> Self {
+        let options = ReplicaOptions {
+            location: target.get_location(id),
+            registration: target.node.registration,
+            rollback_epoch: target.rollback_epoch,
+            defect: target.node.options.defect,
+        };
+        Self {
+            id,
+            replica: Replica::new(options, state),
+            conditions: Conditions::default(),
+            subscribers: Subscribers::default(),
+            catch_up: None,
+            target,
+            slot: Arc::downgrade(slot),
+            submitted_count: 0,
+            durable_count: 0,
+            flush_waiters: VecDeque::new(),
+            is_ticking: false,
+            last_use: BootTime::default(),
+        }
+    }
+
+    /// Runs `action`, and then everything that it has made the state machine ask for.
+    pub fn run_action(&mut self, action: impl FnOnce(&mut Self)) {
+        // The clock is read under the lock, so no version is assigned after the time that a deadline saw.
+        self.conditions = self.target.get_conditions();
+        self.last_use = self.conditions.now;
+        action(self);
+        self.perform_outputs();
+    }
+
+    /// A tick is not a use, so a replica that only retries in vain is unloaded.
+    pub fn handle_tick(&mut self) {
+        self.is_ticking = false;
+        self.conditions = self.target.get_conditions();
+        self.replica.handle_tick(self.conditions);
+        self.perform_outputs();
+    }
+
+    pub fn can_unload(&self, now: BootTime) -> bool {
+        now - self.last_use >= self.target.node.options.idle_timeout
+            && self.replica.can_unload()
+            && self.catch_up.as_ref().is_none_or(|progress| progress.can_discard(now))
+    }
+
+    /// Completes when all records so far are durable and visible in the store.
+    pub fn wait_until_flushed(&mut self) -> impl Future<Output = Result<(), StorageError>> + Send + use<> {
+        self.perform_outputs();
+        let (sender, receiver) = oneshot::channel();
+        self.flush_waiters.push_back((self.submitted_count, sender));
+        self.wake_flush_waiters();
+        let replica = self.id;
+        async move { receiver.await.map_err(|_| StorageError::MissingReplica(replica)) }
+    }
+
+    fn wake_flush_waiters(&mut self) {
+        while let Some((_, sender)) =
+            self.flush_waiters.pop_front_if(|(count, _)| *count <= self.durable_count)
+        {
+            _ = sender.send(());
+        }
+    }
+
+    fn perform_outputs(&mut self) {
+        while let Some(output) = self.replica.poll_output() {
+            match output {
+                Output::Persist(record) => self.submit_record(record),
+                Output::Commit { last, versions, extents } => {
+                    self.target.store.commit_entries(self.id, last);
+                    let write_set = &self.replica.get_state().write_set;
+                    self.subscribers.forward_extents(&self.target.node, write_set, versions, extents);
+                }
+                Output::Send(message) => self.target.node.send_message(&message),
+                Output::Reply(token, result) => token.finish_request(&self.target, self.id, result),
+                Output::Report(epoch, problem) => {
+                    self.target.node.problems.add_report(self.replica.get_state().identity, epoch, problem);
+                }
+            }
+        }
+        if !self.is_ticking && self.replica.needs_ticks() {
+            self.is_ticking = true;
+            self.target.ticking.lock().extend(self.slot.upgrade());
+        }
+    }
+
+    fn submit_record(&mut self, record: Record) {
+        self.submitted_count += 1;
+        let slot = self.slot.clone();
+        let completion = move |result| finish_record(&slot, result);
+        self.target.store.submit_change(self.id, Change::Apply(record), Box::new(completion));
+    }
+}
+
+fn finish_record(slot: &Weak<Mutex<SlotState>>, result: Result<(), StoreError>) {
+    let Some(slot) = slot.upgrade() else { return };
+    let mut state = slot.lock();
+    let SlotState::Loaded(driver) = &mut *state else { return };
+    match result {
+        Ok(()) => driver.run_action(|driver| {
+            driver.durable_count += 1;
+            driver.replica.handle_durable(driver.conditions);
+            driver.wake_flush_waiters();
+        }),
+        Err(error) => {
+            let (target, replica) = (driver.target.clone(), driver.id);
+            tracing::error!(target = %target.id, %replica, %error, "cannot store a record");
+            target.remove_slot(replica, &mut state);
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! The settings of a storage server.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use stripefs_layout::MIB;
+use stripefs_replication::Defect;
+
+#[derive(Clone, Debug)]
+pub struct StorageOptions {
+    /// Identifies the server across restarts and disk replacements.
+    pub name: String,
+    /// The address at which other nodes reach the server.
+    pub address: SocketAddr,
+    /// No two replicas of an object are placed in one failure domain.
+    pub failure_domain: String,
+    pub pool: Option<String>,
+    /// An unused replica leaves memory after this.
+    pub idle_timeout: Duration,
+    /// The pause before each pass of the scrub.
+    pub scrub_interval: Duration,
+    /// Bytes per second and target.
+    pub scrub_rate: u64,
+    /// For testing the checkers; see [`Defect`].
+    pub defect: Option<Defect>,
+}
+
+impl StorageOptions {
+    /// Returns the defaults, with the server as its own failure domain.
+    pub fn new(name: String, address: SocketAddr) -> Self {
+        Self {
+            failure_domain: name.clone(),
+            name,
+            address,
+            pool: None,
+            idle_timeout: Duration::from_secs(10),
+            scrub_interval: Duration::from_secs(3600),
+            // Reads a full 30 TB disk in three weeks.
+            scrub_rate: 16 * MIB,
+            defect: None,
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Replaces bytes that fail their checksum with another replica's.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use stripefs_engine::StoreError;
+use stripefs_layout::{MIB, ReplicaId, Sequence};
+use stripefs_protocol::VersionSet;
+use stripefs_protocol::history::CommittedPrefix;
+use stripefs_protocol::metadata::Problem;
+use stripefs_protocol::object::ReplicaLocation;
+use stripefs_protocol::storage::{CopyPriority, Fetch, StorageError};
+
+use crate::copy::{fetch_extents, import_extents};
+use crate::target::Target;
+
+/// Succeeds once no corrupt byte of version `sequence` is left in `range`.
+///
+/// Fails with `NotReady` if a member that may have the bytes is unreachable, and with `DataLost` if none has.
+pub(crate) async fn repair_range(
+    target: &Arc<Target>,
+    replica: ReplicaId,
+    sequence: Sequence,
+    range: Range<u64>,
+) -> Result<(), StorageError> {
+    tracing::warn!(target = %target.id, %replica, %sequence, ?range, "stored bytes do not match their checksum");
+    let state = target.query_replica(replica, None, |driver| {
+        let state = driver.replica.get_state();
+        (state.identity, state.fenced_epoch, state.write_set.clone(), state.get_committed_prefix())
+    });
+    let (identity, epoch, write_set, committed) = state.await?;
+    let versions = VersionSet::from_sequence(sequence);
+    let (mut has_answer, mut is_any_unreachable) = (false, false);
+    for source in
+        write_set.iter().map(|member| member.location).filter(|location| location.replica != replica)
+    {
+        match copy_range(target, replica, source, &committed, &versions, range.clone()).await {
+            Ok(()) => has_answer = true,
+            Err(StorageError::MemberUnreachable(_)) => is_any_unreachable = true,
+            Err(_) => {}
+        }
+        let (versions, checked_range) = (versions.clone(), range.clone());
+        match target
+            .read_store(move |store| store.read_extents(replica, &versions, checked_range, u64::MAX))
+            .await
+        {
+            Err(StoreError::Corrupt { .. }) => {}
+            result => {
+                tracing::info!(%replica, ?range, source = %source.replica, "repaired corrupt bytes");
+                return result.map(drop).map_err(|error| target.convert_error(error));
+            }
+        }
+    }
+    if is_any_unreachable {
+        return Err(StorageError::NotReady);
+    }
+    tracing::error!(file = %identity.file, %replica, ?range, "no other member has an intact copy");
+    // Without any answer the write set is outdated, so this replica is a standby or a destination.
+    let problem = if has_answer {
+        Problem::DataLost { replica, range: range.clone() }
+    } else {
+        Problem::ReplicaCorrupt(replica)
+    };
+    target.node.problems.add_report(identity, epoch, problem);
+    Err(StorageError::DataLost(range))
+}
+
+async fn copy_range(
+    target: &Arc<Target>,
+    replica: ReplicaId,
+    source: ReplicaLocation,
+    committed: &CommittedPrefix,
+    versions: &VersionSet,
+    mut range: Range<u64>,
+) -> Result<(), StorageError> {
+    while !range.is_empty() {
+        let fetch = Fetch {
+            source,
+            versions: versions.clone(),
+            range: range.clone(),
+            committed: committed.clone(),
+            subscriber: None,
+            priority: CopyPriority::Blocking,
+            max_bytes: 4 * MIB,
+        };
+        let response = fetch_extents(target, fetch).await?;
+        range.start = response.end.max(range.start + 1);
+        import_extents(target, replica, response.extents, VersionSet::default()).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,266 @@
+//! Starts a storage server, and dispatches what it receives.
+
+use std::sync::Arc;
+
+use stripefs_engine::Store;
+use stripefs_layout::{MAX_FILE_SIZE, MAX_STRIPE_SIZE, ServerId, TargetId};
+use stripefs_protocol::history::Entry;
+use stripefs_protocol::metadata::{MetadataError, RegisterServer};
+use stripefs_protocol::peer::{MemberMessage, PeerBody, PeerMessage, PrimaryMessage, Refusal};
+use stripefs_protocol::storage::{
+    CatchUp, Configure, DeleteReplicas, Fetch, Forward, ListReplicas, Mutate, ObjectAccess, ReadClock,
+    StorageError, StorageRequest,
+};
+use stripefs_protocol::{AccessMode, Call, CapabilityKey, Frame, Payload};
+use stripefs_replication::{MutationRequest, RequestKind};
+use stripefs_rpc::{CallError, MetadataClient, Peer, Responder, Role, Service, Transport};
+use stripefs_runtime::Runtime;
+use tokio::sync::SetOnce;
+
+use crate::StorageOptions;
+use crate::client_requests::{Continuation, Token, check_operation, check_range, respond_with_error};
+use crate::controller_link::{ProblemQueue, send_heartbeats};
+use crate::copy::{run_catch_up, serve_fetch, store_forwarded};
+use crate::node::Node;
+use crate::scrub::run_scrub;
+use crate::target::Target;
+
+const REPLICAS_PER_PAGE: usize = 4096;
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot register with the metadata service: {0}")]
+pub struct StartError(#[from] CallError<MetadataError>);
+
+pub struct StorageServer {
+    id: ServerId,
+    node: Arc<Node>,
+    targets: Vec<Arc<Target>>,
+    capability_key: CapabilityKey,
+    shutdown: SetOnce<()>,
+}
+
+impl StorageServer {
+    /// Registers the server, waiting for the metadata service if necessary, and starts its tasks.
+    pub async fn start(
+        runtime: Runtime,
+        transport: Arc<dyn Transport>,
+        metadata: MetadataClient,
+        options: StorageOptions,
+        stores: Vec<Arc<dyn Store>>,
+    ) -> Result<Arc<Self>, StartError> {
+        let request = RegisterServer {
+            name: options.name.clone(),
+            address: options.address,
+            failure_domain: options.failure_domain.clone(),
+            pool: options.pool.clone(),
+            disks: stores.iter().map(|store| (store.get_identity(), store.get_usage())).collect(),
+        };
+        let registration = metadata.call(request, None).await?;
+        tracing::info!(server = %registration.server, epoch = %registration.epoch, "registered");
+        let problems = ProblemQueue::default();
+        let node = Arc::new(Node {
+            runtime: runtime.clone(),
+            transport,
+            options,
+            registration: registration.epoch,
+            problems,
+        });
+        let targets = registration.targets.into_iter().zip(stores);
+        let server = Arc::new(Self {
+            id: registration.server,
+            targets: targets
+                .map(|(target, store)| Arc::new(Target::new(node.clone(), target, store)))
+                .collect(),
+            node,
+            capability_key: registration.capability_key,
+            shutdown: SetOnce::new(),
+        });
+        for target in &server.targets {
+            runtime.spawn(run_scrub(target.clone()));
+            let target = target.clone();
+            runtime.spawn(async move { target.run_timers().await });
+        }
+        let (node, reporter) = (server.node.clone(), metadata.clone());
+        runtime.spawn(async move { node.problems.send_reports(&reporter).await });
+        let this = server.clone();
+        runtime.spawn(async move {
+            send_heartbeats(&this.node, &metadata, this.id, &this.targets).await;
+            _ = this.shutdown.set(());
+        });
+        Ok(server)
+    }
+
+    pub fn get_id(&self) -> ServerId {
+        self.id
+    }
+
+    /// Completes when the server was removed, or another process has registered under its name.
+    pub async fn wait_for_shutdown(&self) {
+        self.shutdown.wait().await;
+    }
+
+    fn find_target(&self, id: TargetId) -> Result<&Arc<Target>, StorageError> {
+        self.targets.iter().find(|target| target.id == id).ok_or(StorageError::TargetOffline(id))
+    }
+
+    fn submit_client_request(
+        &self,
+        access: ObjectAccess,
+        kind: Result<RequestKind, StorageError>,
+        continuation: Continuation,
+        responder: Responder,
+    ) {
+        let is_permitted = self.capability_key.is_signer_of(&access.capability)
+            && (access.capability.mode == AccessMode::ReadWrite
+                || !matches!(continuation, Continuation::Mutate));
+        let kind = if is_permitted { kind } else { Err(StorageError::PermissionDenied) };
+        match kind.and_then(|kind| Ok((kind, self.find_target(access.target)?))) {
+            Ok((kind, target)) => target.submit_request(access, kind, Token { responder, continuation }),
+            Err(error) => respond_with_error(responder, error),
+        }
+    }
+
+    fn configure_object(&self, configure: Configure, responder: Responder) {
+        let configuration = &configure.configuration;
+        let Some(primary) = configuration.write_set.first().copied() else {
+            return respond_with_error(
+                responder,
+                StorageError::InvalidRequest("the write set is empty".into()),
+            );
+        };
+        let creation = primary.is_new.then_some((configuration.identity, configuration.epoch));
+        match self.find_target(primary.location.target) {
+            Ok(target) => target.run_action(primary.location.replica, creation, move |driver| match driver {
+                Ok(driver) => {
+                    let token = Token { responder, continuation: Continuation::Configure };
+                    driver.replica.handle_configure(driver.conditions, token, configure);
+                }
+                Err(error) => respond_with_error(responder, error),
+            }),
+            Err(error) => respond_with_error(responder, error),
+        }
+    }
+
+    /// Answers a call from a task of its own.
+    fn spawn_call<C, F>(&self, target: TargetId, responder: Responder, serve: impl FnOnce(Arc<Target>) -> F)
+    where
+        C: Call<Error = StorageError>,
+        F: Future<Output = Result<C::Response, StorageError>> + Send + 'static,
+    {
+        match self.find_target(target).cloned().map(serve) {
+            Ok(response) => self.node.runtime.spawn(async move { responder.respond::<C>(response.await) }),
+            Err(error) => respond_with_error(responder, error),
+        }
+    }
+}
+
+impl Service for StorageServer {
+    fn handle_call(self: Arc<Self>, peer: &Peer, request: Frame, responder: Responder) {
+        let request = match request.decode() {
+            Ok(request) => request,
+            Err(error) => {
+                return respond_with_error(responder, StorageError::InvalidRequest(error.to_string()));
+            }
+        };
+        match request {
+            StorageRequest::ReadClock(_) => responder.respond::<ReadClock>(Ok(self.node.get_clock())),
+            StorageRequest::Mutate(Mutate { access, id, deadline, modification_time, operation }) => {
+                let kind = check_operation(&operation).map(|()| {
+                    RequestKind::Mutate(MutationRequest { id, deadline, modification_time, operation })
+                });
+                self.submit_client_request(access, kind, Continuation::Mutate, responder);
+            }
+            StorageRequest::Read(read) => {
+                let kind = check_range(&read.range, MAX_STRIPE_SIZE).map(|()| RequestKind::ReadData);
+                let continuation = Continuation::Read(read.range, read.access.capability.generation);
+                self.submit_client_request(read.access, kind, continuation, responder);
+            }
+            StorageRequest::MapObject(map) => {
+                let kind = check_range(&map.range, MAX_FILE_SIZE).map(|()| RequestKind::ReadData);
+                let continuation = Continuation::Map(map.range, map.access.capability.generation);
+                self.submit_client_request(map.access, kind, continuation, responder);
+            }
+            StorageRequest::StatObject(stat) => {
+                self.submit_client_request(
+                    stat.access,
+                    Ok(RequestKind::ReadAttributes),
+                    Continuation::Stat,
+                    responder,
+                );
+            }
+            _ if peer.role != Role::Server => respond_with_error(responder, StorageError::PermissionDenied),
+            StorageRequest::Configure(configure) => self.configure_object(configure, responder),
+            StorageRequest::CatchUp(call) => {
+                self.spawn_call::<CatchUp, _>(call.destination.target, responder, |target| {
+                    run_catch_up(target, call)
+                });
+            }
+            StorageRequest::Fetch(call) => {
+                self.spawn_call::<Fetch, _>(call.source.target, responder, |target| {
+                    serve_fetch(target, call)
+                });
+            }
+            StorageRequest::Forward(call) => {
+                self.spawn_call::<Forward, _>(call.destination.target, responder, |target| {
+                    store_forwarded(target, call)
+                });
+            }
+            StorageRequest::DeleteReplicas(call) => {
+                self.spawn_call::<DeleteReplicas, _>(call.target, responder, |target| async move {
+                    target.delete_replicas(call.replicas, call.epoch).await
+                });
+            }
+            StorageRequest::ListReplicas(call) => {
+                self.spawn_call::<ListReplicas, _>(call.target, responder, |target| async move {
+                    let page = target
+                        .read_store(move |store| store.list_replicas(call.after, REPLICAS_PER_PAGE))
+                        .await;
+                    page.map_err(|error| target.convert_error(error))
+                });
+            }
+        }
+    }
+
+    fn handle_message(self: Arc<Self>, peer: &Peer, message: Frame) {
+        let message =
+            message.decode().ok().filter(|message| peer.role == Role::Server && has_intact_data(message));
+        let Some(message): Option<PeerMessage> = message else {
+            return tracing::warn!(peer = %peer.address, "dropped a replication message that is malformed, corrupt or not from a server");
+        };
+        let creation = match &message.body {
+            PeerBody::ToMember(PrimaryMessage::Fence { create, .. }) => {
+                create.map(|identity| (identity, message.epoch))
+            }
+            _ => None,
+        };
+        match self.find_target(message.to.target) {
+            Ok(target) => {
+                let node = self.node.clone();
+                target.run_action(message.to.replica, creation, move |driver| match driver {
+                    Ok(driver) => driver.replica.handle_message(driver.conditions, message),
+                    Err(error) => refuse_message(&node, &message, &error),
+                });
+            }
+            Err(error) => refuse_message(&self.node, &message, &error),
+        }
+    }
+}
+
+fn has_intact_data(message: &PeerMessage) -> bool {
+    let entries: &[Entry] = match &message.body {
+        PeerBody::ToMember(PrimaryMessage::Append { entry, .. }) => std::slice::from_ref(entry),
+        PeerBody::ToMember(PrimaryMessage::Activate(activation)) => &activation.entries,
+        PeerBody::ToPrimary(MemberMessage::Fenced(summary)) => &summary.tail,
+        _ => &[],
+    };
+    entries.iter().filter_map(|entry| entry.mutation.get_data()).all(Payload::is_intact)
+}
+
+fn refuse_message(node: &Node, message: &PeerMessage, error: &StorageError) {
+    if let PeerBody::ToMember(_) = message.body {
+        let refusal =
+            if let StorageError::EpochTooOld(_) = error { Refusal::EpochTooOld } else { Refusal::Missing };
+        let body = PeerBody::ToPrimary(MemberMessage::Refuse(refusal));
+        node.send_message(&PeerMessage { from: message.to, to: message.from, epoch: message.epoch, body });
+    }
+}

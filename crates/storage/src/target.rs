@@ -1,0 +1,281 @@
+//! The replicas of one target that are in memory: loading, creating, unloading and deleting them.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::{FxHashMap, FxHashSet};
+use stripefs_engine::{Change, Store, StoreError};
+use stripefs_layout::{BootTime, Epoch, ReplicaId, TargetId};
+use stripefs_protocol::metadata::{DiskHealth, TargetRegistration};
+use stripefs_protocol::object::{ObjectIdentity, ReplicaLocation};
+use stripefs_protocol::storage::StorageError;
+use stripefs_replication::{Conditions, ReplicaState, TICK_INTERVAL};
+use tokio::sync::oneshot;
+
+use crate::driver::Driver;
+use crate::node::Node;
+
+/// A deleted ID is remembered this long. After that only its epoch is, which makes the controller renew
+/// any permission to create a replica that is equally old.
+const DELETION_MEMORY: Duration = Duration::from_secs(60);
+
+/// The controller's permission to create a replica, and the epoch at which it gave it.
+pub(crate) type Creation = (ObjectIdentity, Epoch);
+type Action = Box<dyn FnOnce(Result<&mut Driver, StorageError>) + Send>;
+
+pub(crate) enum SlotState {
+    /// The actions wait, in order of arrival, for the store to be read.
+    Loading(Vec<(Option<Creation>, Action)>),
+    Loaded(Box<Driver>),
+    /// The slot has left the table, so a lookup must start again.
+    Removed,
+}
+
+/// Lock a slot before the table, never after it.
+pub(crate) type Slot = Arc<Mutex<SlotState>>;
+
+#[derive(Default)]
+struct ReplicaTable {
+    slots: FxHashMap<ReplicaId, Slot>,
+    deleted: FxHashSet<ReplicaId>,
+    /// The durable deletions in `deleted`, oldest first.
+    deletions: VecDeque<(BootTime, Epoch, Vec<ReplicaId>)>,
+    /// A lower epoch may belong to a replica whose deletion is forgotten.
+    lowest_creation_epoch: Epoch,
+}
+
+pub(crate) struct Target {
+    pub id: TargetId,
+    pub rollback_epoch: Epoch,
+    pub store: Arc<dyn Store>,
+    pub node: Arc<Node>,
+    table: RwLock<ReplicaTable>,
+    /// The slots whose replica has asked for the next tick.
+    pub ticking: Mutex<Vec<Slot>>,
+}
+
+impl Target {
+    pub fn new(node: Arc<Node>, registration: TargetRegistration, store: Arc<dyn Store>) -> Self {
+        let table = ReplicaTable { lowest_creation_epoch: node.registration, ..ReplicaTable::default() };
+        let TargetRegistration { target: id, rollback_epoch } = registration;
+        Self { id, rollback_epoch, store, node, table: RwLock::new(table), ticking: Mutex::default() }
+    }
+
+    pub fn get_location(&self, replica: ReplicaId) -> ReplicaLocation {
+        ReplicaLocation { replica, target: self.id, address: self.node.options.address }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.store.get_usage().available_bytes == 0
+    }
+
+    pub fn get_conditions(&self) -> Conditions {
+        Conditions { now: self.node.runtime.get_boot_time(), is_full: self.is_full() }
+    }
+
+    pub fn convert_error(&self, error: StoreError) -> StorageError {
+        match error {
+            StoreError::MissingReplica(replica) => StorageError::MissingReplica(replica),
+            StoreError::Corrupt { range, .. } => StorageError::DataLost(range),
+            StoreError::Failed(_) => StorageError::TargetOffline(self.id),
+        }
+    }
+
+    /// Runs `read` on a thread that may block.
+    pub async fn read_store<R: Send + 'static>(
+        &self,
+        read: impl FnOnce(&dyn Store) -> R + Send + 'static,
+    ) -> R {
+        let store = self.store.clone();
+        self.node.runtime.run_blocking(move || read(&*store)).await
+    }
+
+    /// Runs `action` on the replica, at once if it is loaded. Actions on one replica keep their order.
+    pub fn run_action(
+        self: &Arc<Self>,
+        replica: ReplicaId,
+        creation: Option<Creation>,
+        action: impl FnOnce(Result<&mut Driver, StorageError>) + Send + 'static,
+    ) {
+        loop {
+            let slot = match self.find_slot(replica) {
+                Ok(slot) => slot,
+                Err(error) => return action(Err(error)),
+            };
+            match &mut *slot.lock() {
+                SlotState::Loaded(driver) => return driver.run_action(|driver| action(Ok(driver))),
+                SlotState::Loading(actions) => {
+                    actions.push((creation, Box::new(action)));
+                    if actions.len() == 1 {
+                        let (target, slot) = (self.clone(), slot.clone());
+                        // A task starts the read, because a runtime may run it on this thread, under the lock.
+                        self.node.runtime.spawn(async move {
+                            let result = target.read_store(move |store| store.load_replica(replica)).await;
+                            target.finish_loading(replica, &slot, result);
+                        });
+                    }
+                    return;
+                }
+                SlotState::Removed => {}
+            }
+        }
+    }
+
+    /// Returns the result of `action`, which is queued before this function returns.
+    pub fn query_replica<R: Send + 'static, A: FnOnce(&mut Driver) -> R + Send + 'static>(
+        self: &Arc<Self>,
+        replica: ReplicaId,
+        creation: Option<Creation>,
+        action: A,
+    ) -> impl Future<Output = Result<R, StorageError>> + Send + use<R, A> {
+        let (sender, receiver) = oneshot::channel();
+        self.run_action(replica, creation, move |driver| drop(sender.send(driver.map(action))));
+        async move { receiver.await.unwrap_or(Err(StorageError::MissingReplica(replica))) }
+    }
+
+    fn find_slot(&self, replica: ReplicaId) -> Result<Slot, StorageError> {
+        if self.store.get_health() == DiskHealth::Failed {
+            return Err(StorageError::TargetOffline(self.id));
+        }
+        if let Some(slot) = self.table.read().slots.get(&replica) {
+            return Ok(slot.clone());
+        }
+        let mut table = self.table.write();
+        if table.deleted.contains(&replica) {
+            return Err(StorageError::MissingReplica(replica));
+        }
+        Ok(table
+            .slots
+            .entry(replica)
+            .or_insert_with(|| Arc::new(Mutex::new(SlotState::Loading(Vec::new()))))
+            .clone())
+    }
+
+    fn finish_loading(
+        self: &Arc<Self>,
+        replica: ReplicaId,
+        slot: &Slot,
+        result: Result<ReplicaState, StoreError>,
+    ) {
+        let mut guard = slot.lock();
+        // A deletion has refused the actions already.
+        let SlotState::Loading(actions) = &mut *guard else { return };
+        let actions = std::mem::take(actions);
+        let state = match result {
+            Err(StoreError::MissingReplica(_)) => self.create_replica(replica, &actions),
+            Err(error @ StoreError::Corrupt { .. }) => {
+                tracing::error!(%replica, %error, "the tail of a replica is corrupt; reporting it as missing");
+                Err(StorageError::MissingReplica(replica))
+            }
+            result => result.map_err(|error| self.convert_error(error)),
+        };
+        let mut driver = state.map(|state| Box::new(Driver::new(self.clone(), slot, replica, state)));
+        for (_, action) in actions {
+            match &mut driver {
+                Ok(driver) => driver.run_action(|driver| action(Ok(driver))),
+                Err(error) => action(Err(error.clone())),
+            }
+        }
+        match driver {
+            Ok(driver) => *guard = SlotState::Loaded(driver),
+            Err(_) => self.remove_slot(replica, &mut guard),
+        }
+    }
+
+    fn create_replica(
+        &self,
+        replica: ReplicaId,
+        actions: &[(Option<Creation>, Action)],
+    ) -> Result<ReplicaState, StorageError> {
+        let creation = actions.iter().filter_map(|(creation, _)| *creation).max_by_key(|(_, epoch)| *epoch);
+        let (identity, epoch) = creation.ok_or(StorageError::MissingReplica(replica))?;
+        if epoch < self.table.read().lowest_creation_epoch {
+            return Err(StorageError::EpochTooOld(self.id));
+        }
+        // A failure also fails the replica's next record, which is what its caller waits for.
+        self.store.submit_change(replica, Change::Create(identity), Box::new(drop));
+        Ok(ReplicaState::new(identity))
+    }
+
+    /// Takes a slot out of the table, and refuses everything that waits for it.
+    pub fn remove_slot(&self, replica: ReplicaId, state: &mut SlotState) {
+        match std::mem::replace(state, SlotState::Removed) {
+            SlotState::Loading(actions) => {
+                actions
+                    .into_iter()
+                    .for_each(|(_, action)| action(Err(StorageError::MissingReplica(replica))));
+            }
+            SlotState::Loaded(mut driver) => driver.run_action(|driver| driver.replica.step_down()),
+            SlotState::Removed => return,
+        }
+        self.table.write().slots.remove(&replica);
+    }
+
+    pub async fn delete_replicas(&self, replicas: Vec<ReplicaId>, epoch: Epoch) -> Result<(), StorageError> {
+        let mut completions = Vec::with_capacity(replicas.len());
+        self.table.write().deleted.extend(&replicas);
+        for &replica in &replicas {
+            let slot = self.table.read().slots.get(&replica).cloned();
+            slot.into_iter().for_each(|slot| self.remove_slot(replica, &mut slot.lock()));
+            let (sender, receiver) = oneshot::channel();
+            self.store.submit_change(
+                replica,
+                Change::Delete,
+                Box::new(move |result| drop(sender.send(result))),
+            );
+            completions.push(receiver);
+        }
+        for completion in completions {
+            completion
+                .await
+                .map_err(|_| StorageError::TargetOffline(self.id))?
+                .map_err(|error| self.convert_error(error))?;
+        }
+        self.table.write().deletions.push_back((self.node.runtime.get_boot_time(), epoch, replicas));
+        Ok(())
+    }
+
+    /// Delivers ticks, unloads idle replicas and forgets old deletions.
+    pub async fn run_timers(&self) {
+        let (runtime, idle_timeout) = (&self.node.runtime, self.node.options.idle_timeout);
+        let mut next_sweep = runtime.get_boot_time();
+        loop {
+            runtime.sleep(TICK_INTERVAL).await;
+            let ticking = std::mem::take(&mut *self.ticking.lock());
+            for slot in ticking {
+                if let SlotState::Loaded(driver) = &mut *slot.lock() {
+                    driver.handle_tick();
+                }
+            }
+            let now = runtime.get_boot_time();
+            if now >= next_sweep {
+                next_sweep = now + idle_timeout / 2;
+                self.unload_idle_replicas(now);
+                self.forget_deletions(now);
+            }
+        }
+    }
+
+    fn unload_idle_replicas(&self, now: BootTime) {
+        let slots: Vec<_> =
+            self.table.read().slots.iter().map(|(replica, slot)| (*replica, slot.clone())).collect();
+        for (replica, slot) in slots {
+            let mut state = slot.lock();
+            if matches!(&*state, SlotState::Loaded(driver) if driver.can_unload(now)) {
+                self.remove_slot(replica, &mut state);
+            }
+        }
+    }
+
+    fn forget_deletions(&self, now: BootTime) {
+        let table = &mut *self.table.write();
+        while let Some((_, epoch, replicas)) =
+            table.deletions.pop_front_if(|(time, ..)| now - *time > DELETION_MEMORY)
+        {
+            table.lowest_creation_epoch = table.lowest_creation_epoch.max(epoch);
+            replicas.iter().for_each(|replica| _ = table.deleted.remove(replica));
+        }
+    }
+}
