@@ -6,6 +6,8 @@
 mod connector;
 mod listener;
 mod socket;
+#[cfg(test)]
+mod tests;
 mod wire;
 
 use std::time::Duration;

@@ -1,0 +1,106 @@
+//! Tests with peers that do not follow the protocol.
+
+use std::sync::Arc;
+
+use stripefs_protocol::{Frame, WIRE_VERSION};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use super::*;
+use crate::credential::SERVER_NAME;
+use crate::{Authority, Credential, Lane, Peer, Responder, Role, RpcError, Service, Transport};
+
+/// Returns the result of a call to a server that presents a certificate of `role` and sends `version`.
+async fn call_server(role: Role, version: u32) -> Result<Frame, RpcError> {
+    let credential = Authority::generate().unwrap().issue_credential(role, "node").unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let reply = TlsTransport::new(&credential).call_frame(
+        listener.local_addr().unwrap(),
+        Lane::Control,
+        Frame::default(),
+    );
+    tokio::spawn(async move {
+        let mut stream =
+            TlsAcceptor::from(credential.server_config).accept(listener.accept().await?.0).await?;
+        stream.write_u32(version).await?;
+        stream.read_u32().await
+    });
+    reply.await
+}
+
+#[tokio::test]
+async fn a_client_refuses_a_server_without_the_server_role() {
+    let result = call_server(Role::Administrator, WIRE_VERSION).await;
+    assert!(
+        matches!(result, Err(RpcError::Refused { reason, .. }) if reason.contains("not a server certificate"))
+    );
+}
+
+#[tokio::test]
+async fn a_client_refuses_an_unknown_wire_version() {
+    let result = call_server(Role::Server, 999).await;
+    assert!(matches!(result, Err(RpcError::Refused { reason, .. }) if reason.contains("wire version 999")));
+}
+
+struct Echo;
+
+impl Service for Echo {
+    fn handle_call(self: Arc<Self>, _: &Peer, request: Frame, responder: Responder) {
+        responder.respond_with_frame(request);
+    }
+
+    fn handle_message(self: Arc<Self>, _: &Peer, _: Frame) {}
+}
+
+/// Sends `version` and one call with the given sizes but no content, and returns the first packet back.
+async fn send_raw_call(
+    change_credential: impl FnOnce(&mut Credential),
+    version: u32,
+    header_size: usize,
+    attachment_size: usize,
+) -> std::io::Result<wire::Packet> {
+    let authority = Authority::generate().unwrap();
+    let [server, mut client] =
+        [Role::Server, Role::Client].map(|role| authority.issue_credential(role, "node").unwrap());
+    change_credential(&mut client);
+    let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), &server)?;
+    let socket = TcpStream::connect(listener.get_address()).await?;
+    tokio::spawn(listener.serve(Arc::new(Echo)));
+    let mut stream =
+        TlsConnector::from(client.client_config).connect(SERVER_NAME.try_into().unwrap(), socket).await?;
+    stream.read_u32().await?;
+    let sizes = [header_size as u32, 1, attachment_size as u32].map(u32::to_be_bytes).concat();
+    stream.write_all(&[&version.to_be_bytes()[..], &[0; 9], &sizes].concat()).await?;
+    wire::read_packet(&mut stream, MAX_FRAME_SIZE).await
+}
+
+#[tokio::test]
+async fn a_server_closes_the_connection_after_an_unknown_version_or_an_oversized_prefix() {
+    assert_eq!(send_raw_call(|_| {}, WIRE_VERSION, 0, 0).await.unwrap().kind, wire::Kind::Reply);
+    assert!(send_raw_call(|_| {}, 999, 0, 0).await.is_err());
+    assert!(send_raw_call(|_| {}, WIRE_VERSION, MAX_HEADER_SIZE + 1, 0).await.is_err());
+    assert!(send_raw_call(|_| {}, WIRE_VERSION, 0, MAX_CLIENT_FRAME_SIZE + 1).await.is_err());
+}
+
+#[derive(Debug)]
+struct NoCertificate;
+
+impl rustls::client::ResolvesClientCert for NoCertificate {
+    fn resolve(&self, _: &[&[u8]], _: &[rustls::SignatureScheme]) -> Option<Arc<rustls::sign::CertifiedKey>> {
+        None
+    }
+
+    fn has_certs(&self) -> bool {
+        false
+    }
+}
+
+#[tokio::test]
+async fn a_server_refuses_a_client_without_a_certificate() {
+    let remove_certificate = |credential: &mut Credential| {
+        Arc::make_mut(&mut credential.client_config).client_auth_cert_resolver = Arc::new(NoCertificate);
+    };
+    let error = send_raw_call(remove_certificate, WIRE_VERSION, 0, 0).await.unwrap_err();
+    assert!(error.to_string().contains("CertificateRequired"), "{error}");
+}

@@ -1,0 +1,115 @@
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use stripefs_protocol::Frame;
+use stripefs_protocol::timing::SILENCE_TIMEOUT;
+use stripefs_rpc::{Lane, RpcError, TlsTransport, Transport};
+
+use crate::support::{LinkState, Proxy, Server, create_frame, wait_until};
+
+#[tokio::test]
+async fn a_slow_service_does_not_fail_the_call() {
+    let mut server = Server::start();
+    let reply = server.create_transport().call_frame(server.address, Lane::Control, Frame::default());
+    tokio::time::sleep(SILENCE_TIMEOUT * 3).await;
+    server.echo_call().await;
+    assert_eq!(reply.await, Ok(Frame::default()));
+}
+
+#[tokio::test]
+async fn a_saturated_link_does_not_fail_the_call() {
+    let mut server = Server::start();
+    let proxy = Proxy::start(server.address).await;
+    proxy.set_state(LinkState::Slow);
+    let (frame, start) = (create_frame(0, &[512 << 10]), Instant::now());
+    let reply = server.create_transport().call_frame(proxy.address, Lane::Data(0), frame.clone());
+    server.echo_call().await;
+    assert!(reply.await.unwrap() == frame);
+    assert!(start.elapsed() > SILENCE_TIMEOUT * 3);
+}
+
+#[tokio::test]
+async fn a_silent_peer_fails_calls_and_handshakes_until_it_returns() {
+    let mut server = Server::start();
+    let (proxy, transport) = (Proxy::start(server.address).await, server.create_transport());
+    let reply = transport.call_frame(proxy.address, Lane::Control, Frame::default());
+    let _unanswered = server.receive_frame().await;
+    proxy.set_state(LinkState::Stalled);
+    assert!(matches!(reply.await, Err(RpcError::ConnectionLost { reason, .. }) if reason.contains("silent")));
+
+    let start = Instant::now();
+    let result = transport.call_frame(proxy.address, Lane::Control, create_frame(1, &[])).await;
+    assert!(matches!(result, Err(RpcError::ConnectFailed { .. })));
+    assert!(start.elapsed() >= SILENCE_TIMEOUT);
+
+    proxy.set_state(LinkState::Normal);
+    let reply = transport.call_frame(proxy.address, Lane::Control, create_frame(2, &[]));
+    server.echo_call().await;
+    assert_eq!(reply.await, Ok(create_frame(2, &[])), "a call that failed to connect was sent later");
+}
+
+#[tokio::test]
+async fn messages_keep_a_live_connection_and_replace_a_silent_one() {
+    let mut server = Server::start();
+    let (proxy, transport) = (Proxy::start(server.address).await, server.create_transport());
+    transport.send_frame(proxy.address, Lane::Control, Frame::default());
+    let first_address = server.receive_frame().await.peer.address;
+    tokio::time::sleep(SILENCE_TIMEOUT * 2).await;
+    transport.send_frame(proxy.address, Lane::Control, Frame::default());
+    assert_eq!(server.receive_frame().await.peer.address, first_address);
+
+    proxy.set_state(LinkState::Stalled);
+    let data = bytes::Bytes::from(vec![0; 1 << 20]);
+    for _ in 0..100 {
+        let frame = Frame { attachments: vec![data.clone()], ..Frame::default() };
+        transport.send_frame(proxy.address, Lane::Control, frame);
+    }
+    wait_until(|| transport.get_connection_count() == 0).await;
+    assert!(data.is_unique(), "the queue of a failed connection was not dropped");
+}
+
+#[tokio::test]
+async fn a_stopped_caller_does_not_fail_its_own_calls() {
+    let mut server = Server::start();
+    let reply = server.create_transport().call_frame(server.address, Lane::Control, Frame::default());
+    let call = server.receive_frame().await;
+    // This runtime has one thread, so no keepalive is sent or received during the sleep.
+    std::thread::sleep(SILENCE_TIMEOUT * 2);
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    call.responder.unwrap().respond_with_frame(call.frame);
+    assert_eq!(reply.await, Ok(Frame::default()));
+}
+
+#[tokio::test]
+async fn a_stopped_listener_closes_its_connections() {
+    let mut server = Server::start();
+    let reply = server.create_transport().call_frame(server.address, Lane::Control, Frame::default());
+    let _unanswered = server.receive_frame().await;
+    server.task.abort();
+    assert!(
+        matches!(reply.await, Err(RpcError::ConnectionLost { reason, .. }) if !reason.contains("silent"))
+    );
+}
+
+#[tokio::test]
+async fn a_refused_connect_fails_without_a_timeout() {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(crate::support::ANY_PORT.parse().unwrap()).unwrap();
+    let transport = Server::start().create_transport();
+    let result = transport.call_frame(socket.local_addr().unwrap(), Lane::Control, Frame::default()).await;
+    assert!(matches!(result, Err(RpcError::ConnectFailed { reason, .. }) if reason.contains("refused")));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn many_clients_can_connect_at_once() {
+    let mut server = Server::start();
+    let (address, credential) = (server.address, server.issue_credential(stripefs_rpc::Role::Client));
+    tokio::spawn(async move {
+        loop {
+            server.echo_call().await;
+        }
+    });
+    let calls =
+        (0..200).map(|_| TlsTransport::new(&credential).call_frame(address, Lane::Control, Frame::default()));
+    assert_eq!(join_all(calls).await, vec![Ok(Frame::default()); 200]);
+}

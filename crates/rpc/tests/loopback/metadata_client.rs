@@ -1,0 +1,101 @@
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use stripefs_protocol::Frame;
+use stripefs_protocol::metadata::{CheckLeader, GetStatus, MetadataError, MetadataRequest, SessionRequest};
+use stripefs_rpc::*;
+use stripefs_runtime::Runtime;
+
+use crate::support::{LinkState, Proxy, start_listener};
+
+/// The leader answers every request other than a probe with `RoleDenied`.
+struct Replica {
+    /// `None` on the leader.
+    error: Mutex<Option<MetadataError>>,
+    probe_count: AtomicUsize,
+}
+
+impl Replica {
+    fn follow_leader(&self, leader: Option<SocketAddr>) {
+        *self.error.lock() = Some(MetadataError::NotLeader { leader });
+    }
+}
+
+impl Service for Replica {
+    fn handle_call(self: Arc<Self>, _: &Peer, request: Frame, responder: Responder) {
+        let is_probe =
+            matches!(request.decode(), Ok(MetadataRequest::Session(SessionRequest::CheckLeader(_))));
+        self.probe_count.fetch_add(is_probe.into(), Ordering::Relaxed);
+        let error = self.error.lock().clone().or((!is_probe).then_some(MetadataError::RoleDenied));
+        responder.respond::<CheckLeader>(error.map_or(Ok(()), Err));
+    }
+
+    fn handle_message(self: Arc<Self>, _: &Peer, _: Frame) {}
+}
+
+fn start_replica(authority: &Authority) -> (Arc<Replica>, SocketAddr) {
+    let replica = Arc::new(Replica { error: Mutex::default(), probe_count: AtomicUsize::new(0) });
+    (replica.clone(), start_listener(authority, replica).0)
+}
+
+fn create_client(authority: &Authority, addresses: Vec<SocketAddr>) -> MetadataClient {
+    let transport = TlsTransport::new(&authority.issue_credential(Role::Client, "client").unwrap());
+    MetadataClient::new(Runtime::from_tokio(tokio::runtime::Handle::current()), transport, addresses)
+}
+
+async fn assert_leader_answers(client: &MetadataClient) {
+    assert_eq!(client.call(GetStatus, None).await.err(), Some(CallError::Service(MetadataError::RoleDenied)));
+}
+
+#[tokio::test]
+async fn concurrent_callers_share_one_discovery_and_learn_hinted_addresses() {
+    let authority = Authority::generate().unwrap();
+    let [(follower, follower_address), (leader, leader_address)] =
+        [(); 2].map(|()| start_replica(&authority));
+    follower.follow_leader(Some(leader_address));
+    let client = create_client(&authority, vec![follower_address]);
+    join_all((0..50).map(|_| assert_leader_answers(&client))).await;
+    assert_eq!(leader.probe_count.load(Ordering::Relaxed), 1);
+    assert_eq!(client.get_addresses(), [follower_address, leader_address]);
+}
+
+#[tokio::test]
+async fn a_paused_leader_and_a_stale_hint_do_not_hide_the_new_leader() {
+    let authority = Authority::generate().unwrap();
+    let [old, follower, new] = [(); 3].map(|()| start_replica(&authority));
+    let proxy = Proxy::start(old.1).await;
+    follower.0.follow_leader(Some(proxy.address));
+    new.0.follow_leader(Some(proxy.address));
+    let client = create_client(&authority, vec![proxy.address, follower.1, new.1]);
+    assert_leader_answers(&client).await;
+
+    proxy.set_state(LinkState::Stalled);
+    *new.0.error.lock() = None;
+    let old_probe_count = new.0.probe_count.load(Ordering::Relaxed);
+    join_all((0..50).map(|_| assert_leader_answers(&client))).await;
+    assert!(new.0.probe_count.load(Ordering::Relaxed) <= old_probe_count + 2);
+}
+
+#[tokio::test]
+async fn a_call_without_a_leader_ends_at_its_timeout() {
+    let authority = Authority::generate().unwrap();
+    let (follower, address) = start_replica(&authority);
+    follower.follow_leader(None);
+    let result =
+        create_client(&authority, vec![address]).call(GetStatus, Some(Duration::from_millis(300))).await;
+    assert_eq!(result.err(), Some(CallError::Service(MetadataError::NotLeader { leader: None })));
+}
+
+#[tokio::test]
+async fn a_refusal_is_final_only_if_no_replica_accepts_the_credential() {
+    let [authority, other_authority] = [(); 2].map(|()| Authority::generate().unwrap());
+    let [own_address, other_address] =
+        [&authority, &other_authority].map(|authority| start_replica(authority).1);
+    assert_leader_answers(&create_client(&authority, vec![other_address, own_address])).await;
+    let result = create_client(&authority, vec![other_address]).call(GetStatus, None).await;
+    assert!(matches!(result, Err(CallError::Rpc(RpcError::Refused { .. }))));
+}
