@@ -104,6 +104,7 @@ impl Authority {
 #[derive(Clone)]
 pub struct Credential {
     pem: String,
+    cluster_id: String,
     role: Role,
     name: Arc<str>,
     pub(crate) client_config: Arc<ClientConfig>,
@@ -118,6 +119,11 @@ impl Credential {
     /// Replaces `path` atomically with a file that only its owner can read.
     pub fn save(&self, path: impl AsRef<Path>) -> Result<(), CredentialError> {
         write_secret_file(path.as_ref(), CREDENTIAL_FORMAT, &self.pem)
+    }
+
+    /// Returns 32 hexadecimal digits that all credentials of one authority share.
+    pub fn get_cluster_id(&self) -> &str {
+        &self.cluster_id
     }
 
     pub fn get_role(&self) -> Role {
@@ -135,6 +141,8 @@ impl Credential {
             .map_err(|found| format!("expected 2 certificates, found {}", found.len()))?;
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes()).map_err(|_| "the private key is missing")?;
         let (role, name) = parse_identity(&certificate)?;
+
+        let cluster_id = blake3::hash(&authority).to_hex()[..32].to_owned();
 
         let mut roots = RootCertStore::empty();
         roots.add(authority)?;
@@ -156,7 +164,14 @@ impl Credential {
             .with_client_cert_verifier(verifier)
             .with_single_cert(vec![certificate], key)?;
         server_config.send_tls13_tickets = 0;
-        Ok(Self { pem, role, name, client_config: client_config.into(), server_config: server_config.into() })
+        Ok(Self {
+            pem,
+            cluster_id,
+            role,
+            name,
+            client_config: client_config.into(),
+            server_config: server_config.into(),
+        })
     }
 }
 

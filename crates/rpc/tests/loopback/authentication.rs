@@ -81,3 +81,13 @@ async fn only_a_server_credential_can_listen() {
     let error = Listener::bind(ANY_PORT.parse().unwrap(), &credential).err().unwrap();
     assert!(error.to_string().contains("role Server"));
 }
+
+#[test]
+fn the_cluster_id_depends_only_on_the_authority() {
+    let [first, second] = [(); 2].map(|()| Authority::generate().unwrap());
+    let get_id = |authority: &Authority, role| {
+        authority.issue_credential(role, "node").unwrap().get_cluster_id().to_owned()
+    };
+    assert_eq!(get_id(&first, Role::Client), get_id(&first, Role::Server));
+    assert_ne!(get_id(&first, Role::Client), get_id(&second, Role::Client));
+}
