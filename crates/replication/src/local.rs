@@ -24,6 +24,11 @@ impl Checkpoint {
     fn new(state: &ReplicaState) -> Self {
         Self { position: state.get_position(), is_complete: state.is_complete() }
     }
+
+    /// Completeness counts only with its epoch: a new replica is complete until it learns of any commit.
+    pub fn get_complete_epoch(&self) -> Option<Epoch> {
+        Some(self.position.activated_epoch).filter(|epoch| self.is_complete && *epoch > Epoch(0))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

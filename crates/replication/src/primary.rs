@@ -128,7 +128,7 @@ impl Primary {
                     requests.unassigned.push_back(request);
                 }
             }
-            RequestKind::ReadData if !local.durable.is_complete || !local.state.is_complete() => {
+            RequestKind::ReadData if local.durable.get_complete_epoch() != Some(self.epoch) => {
                 requests.defer_request(request, Obstacle::NotReady, tick_count);
             }
             RequestKind::ReadData | RequestKind::ReadAttributes => {

@@ -65,9 +65,7 @@ impl<T> Replica<T> {
 
     /// Returns the activated epoch, if the replica durably holds all data that it knows to be committed.
     pub fn get_complete_epoch(&self) -> Option<Epoch> {
-        let durable = self.local.durable;
-        (durable.is_complete && durable.position.activated_epoch > Epoch(0))
-            .then_some(durable.position.activated_epoch)
+        self.local.durable.get_complete_epoch()
     }
 
     /// Returns whether the replica is a primary whose activation is durable.
@@ -165,7 +163,7 @@ impl<T> Replica<T> {
         let previous = std::mem::replace(&mut self.local.durable, durable);
         match &mut self.role {
             Role::Member if durable != previous => self.local.send_acknowledgement(),
-            Role::Primary(primary) if durable.is_complete && !previous.is_complete => {
+            Role::Primary(primary) if durable.get_complete_epoch() != previous.get_complete_epoch() => {
                 primary.retry_deferred(&mut self.local, &mut self.requests);
             }
             _ => {}
