@@ -1,0 +1,190 @@
+//! Queries and changes of a path's striping through its mount, so that a user needs no credential.
+//!
+//! They are virtual extended attributes, which `listxattr` omits. The mount checks the caller's identity as
+//! for any other call.
+//!
+//! | Attribute | `getxattr` | `setxattr` |
+//! |---|---|---|
+//! | `system.stripefs.identity.N` | page `N` of a [`FileIdentity`] | |
+//! | `system.stripefs.striping.N` | page `N` of a [`StripingReport`] | an `Option<Striping>`, with `N` = 0 |
+//!
+//! Each value is a format version byte and then postcard data. A report can exceed the kernel's limit of
+//! 64 KiB, so it is read in pages that each carry the length and the checksum of the whole.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use fuser::Errno;
+use rustix::fs::XattrFlags;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use stripefs_client::{Bytes, FileId, Striping, StripingReport};
+use stripefs_layout::StripingError;
+use stripefs_protocol::compute_checksum;
+
+/// Changes with the encoding of any type in a value.
+const FORMAT_VERSION: u8 = 1;
+const IDENTITY_PREFIX: &str = "system.stripefs.identity.";
+const STRIPING_PREFIX: &str = "system.stripefs.striping.";
+/// The kernel's `XATTR_SIZE_MAX`.
+const MAX_VALUE_SIZE: usize = 65_536;
+const PAGE_DATA_SIZE: usize = MAX_VALUE_SIZE - 64;
+/// How often a read starts over because the report changed between two pages.
+const MAX_READ_ATTEMPT_COUNT: usize = 100;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileIdentity {
+    pub file: FileId,
+    /// The metadata replicas with which the mount was started.
+    pub metadata_addresses: Vec<SocketAddr>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ControlError {
+    #[error("{0:?} is not in a stripefs mount")]
+    NotStripefs(PathBuf),
+    #[error(
+        "the mount of {0:?} runs another version of stripefs, whose control format is not {FORMAT_VERSION}"
+    )]
+    UnknownFormat(PathBuf),
+    #[error("the layout of {0:?} changed during each of {MAX_READ_ATTEMPT_COUNT} attempts to read it")]
+    Unstable(PathBuf),
+    #[error(transparent)]
+    Striping(#[from] StripingError),
+    #[error("{path:?}: {error}")]
+    Io { path: PathBuf, error: io::Error },
+}
+
+/// Returns the ID of the file at `path`, and the cluster that it belongs to. Symbolic links are followed.
+pub fn get_file_identity(path: &Path) -> Result<FileIdentity, ControlError> {
+    read_value(path, |page_index| read_attribute(path, &format!("{IDENTITY_PREFIX}{page_index}")))
+}
+
+/// Returns a file's layout, or a directory's default for new files.
+pub fn get_striping(path: &Path) -> Result<StripingReport, ControlError> {
+    read_value(path, |page_index| read_attribute(path, &format!("{STRIPING_PREFIX}{page_index}")))
+}
+
+/// Sets a directory's default for new files, or the striping of a file that was never written. `None`
+/// restores the cluster's default.
+pub fn set_striping(path: &Path, striping: Option<&Striping>) -> Result<(), ControlError> {
+    striping.map(Striping::validate).transpose()?;
+    // Some other file systems would store the attribute.
+    get_file_identity(path)?;
+    let to_error = |error| ControlError::Io { path: path.into(), error };
+    let value = encode_value(&striping).map_err(|error| to_error(io::Error::other(error)))?;
+    rustix::fs::setxattr(path, format!("{STRIPING_PREFIX}0"), &value, XattrFlags::empty())
+        .map_err(|errno| to_error(errno.into()))
+}
+
+fn read_attribute(path: &Path, name: &str) -> Result<Vec<u8>, ControlError> {
+    let mut value = Vec::with_capacity(MAX_VALUE_SIZE);
+    match rustix::fs::getxattr(path, name, rustix::buffer::spare_capacity(&mut value)) {
+        Ok(_) => Ok(value),
+        Err(rustix::io::Errno::OPNOTSUPP | rustix::io::Errno::NODATA) => {
+            Err(ControlError::NotStripefs(path.into()))
+        }
+        Err(errno) => Err(ControlError::Io { path: path.into(), error: errno.into() }),
+    }
+}
+
+fn read_value<T: DeserializeOwned>(
+    path: &Path,
+    mut read_page: impl FnMut(usize) -> Result<Vec<u8>, ControlError>,
+) -> Result<T, ControlError> {
+    let to_format_error = || ControlError::UnknownFormat(path.into());
+    for _ in 0..MAX_READ_ATTEMPT_COUNT {
+        let mut content = Vec::new();
+        for page_index in 0.. {
+            let value = read_page(page_index)?;
+            let page: Page = decode_value(&value).ok_or_else(to_format_error)?;
+            content.extend_from_slice(page.data);
+            if page.data.is_empty() || content.len() >= page.total_length {
+                if content.len() == page.total_length && compute_checksum(&content) == page.total_checksum {
+                    return postcard::from_bytes(&content).map_err(|_| to_format_error());
+                }
+                break;
+            }
+        }
+    }
+    Err(ControlError::Unstable(path.into()))
+}
+
+#[derive(Serialize, Deserialize)]
+struct Page<'a> {
+    total_length: usize,
+    total_checksum: u32,
+    data: &'a [u8],
+}
+
+fn encode_value(value: &impl Serialize) -> postcard::Result<Vec<u8>> {
+    postcard::to_extend(value, vec![FORMAT_VERSION])
+}
+
+fn decode_value<'a, T: Deserialize<'a>>(value: &'a [u8]) -> Option<T> {
+    postcard::from_bytes(value.strip_prefix(&[FORMAT_VERSION])?).ok()
+}
+
+pub(crate) enum VirtualAttribute {
+    Identity { page_index: usize },
+    Striping { page_index: usize },
+}
+
+impl VirtualAttribute {
+    pub(crate) fn parse(name: &[u8]) -> Option<Self> {
+        let name = str::from_utf8(name).ok()?;
+        let parse_index = |prefix| name.strip_prefix(prefix)?.parse().ok();
+        parse_index(IDENTITY_PREFIX)
+            .map(|page_index| Self::Identity { page_index })
+            .or_else(|| parse_index(STRIPING_PREFIX).map(|page_index| Self::Striping { page_index }))
+    }
+}
+
+/// A page past the end has no data.
+pub(crate) fn encode_page(value: &impl Serialize, page_index: usize) -> Result<Bytes, Errno> {
+    let content = postcard::to_stdvec(value).map_err(|_| Errno::EIO)?;
+    let page = Page {
+        total_length: content.len(),
+        total_checksum: compute_checksum(&content),
+        data: content.chunks(PAGE_DATA_SIZE).nth(page_index).unwrap_or_default(),
+    };
+    encode_value(&page).map(Bytes::from).map_err(|_| Errno::EIO)
+}
+
+pub(crate) fn decode_striping(value: &[u8]) -> Result<Option<Striping>, Errno> {
+    decode_value(value).ok_or(Errno::EINVAL)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_value_that_changes_between_pages_is_read_again() {
+        let [old, new] = [1u8, 2].map(|byte| vec![byte; 3 * MAX_VALUE_SIZE]);
+        let mut read_count = 0;
+        let value: Vec<u8> = read_value(Path::new("file"), |page_index| {
+            read_count += 1;
+            let page = encode_page(if read_count <= 2 { &old } else { &new }, page_index).unwrap();
+            assert!(page.len() <= MAX_VALUE_SIZE);
+            Ok(page.into())
+        })
+        .unwrap();
+        assert!(value == new);
+        assert_eq!(read_count, 8);
+    }
+
+    #[test]
+    fn unknown_format_version_is_refused() {
+        let result = read_value::<FileIdentity>(Path::new("file"), |_| Ok(vec![FORMAT_VERSION + 1, 0, 0, 0]));
+        assert!(matches!(result, Err(ControlError::UnknownFormat(_))));
+        assert_eq!(decode_striping(&[FORMAT_VERSION + 1, 0]), Err(Errno::EINVAL));
+        assert_eq!(decode_striping(&[FORMAT_VERSION, 0]), Ok(None));
+    }
+
+    #[test]
+    fn path_on_another_file_system_is_named() {
+        assert!(matches!(get_striping(Path::new("/proc")), Err(ControlError::NotStripefs(_))));
+    }
+}

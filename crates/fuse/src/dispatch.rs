@@ -1,0 +1,364 @@
+//! Maps each FUSE request to an operation, and its result to the reply.
+
+use std::ffi::OsStr;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use fuser::*;
+use stripefs_client::{Bytes, ExtendedAttributeChange, LockFamily, LockRequest, NewFile};
+
+use crate::convert::*;
+use crate::operations::{FileSystem, WriteRequest, to_lock_range};
+use crate::reply::{ExtendedAttributeReply, Respond};
+use crate::request::{Effect, RequestRunner};
+
+/// The kernel lowers this to `fs.fuse.max_pages_limit`, which is 1 MiB unless an administrator raises it.
+const MAX_REQUEST_SIZE: u32 = 8 << 20;
+/// Bounds the write-backs of mappings and the releases that are in flight.
+const MAX_BACKGROUND_REQUEST_COUNT: u16 = 256;
+
+pub(crate) struct Dispatcher {
+    file_system: Arc<FileSystem>,
+    runner: RequestRunner,
+}
+
+impl Dispatcher {
+    pub(crate) fn new(file_system: Arc<FileSystem>) -> Self {
+        Self { file_system, runner: RequestRunner::new() }
+    }
+}
+
+/// Runs `$body`, with the file system and the caller in scope, as the task of a request.
+macro_rules! run {
+    ($self:ident, $request:ident, $reply:expr, |$file_system:ident, $caller:pat_param| $body:expr) => {
+        run!($self, $request, $reply, Effect::None, |$file_system, $caller| $body)
+    };
+    ($self:ident, $request:ident, $reply:expr, $effect:path, |$file_system:ident, $caller:pat_param| $body:expr) => {{
+        let $file_system = $self.file_system.clone();
+        $self.runner.start($request, $effect, $reply, |caller| async move {
+            let $caller = &caller;
+            $body
+        })
+    }};
+}
+
+fn copy_name(name: impl AsRef<OsStr>) -> Bytes {
+    Bytes::copy_from_slice(name.as_ref().as_bytes())
+}
+
+impl Dispatcher {
+    fn create_entry(
+        &self,
+        request: &Request,
+        (parent, name): (INodeNo, &OsStr),
+        mode: u16,
+        new_file: NewFile,
+        reply: ReplyEntry,
+    ) {
+        let name = copy_name(name);
+        run!(self, request, reply, |file_system, caller| {
+            let user = caller.get_user();
+            let result = file_system.client.create(&user, to_file_id(parent), &name, mode, new_file).await;
+            file_system.report_attributes(result)
+        });
+    }
+
+    fn change_extended_attribute(
+        &self,
+        request: &Request,
+        node: INodeNo,
+        name: &OsStr,
+        change: ExtendedAttributeChange,
+        reply: ReplyEmpty,
+    ) {
+        let name = copy_name(name);
+        run!(self, request, reply, |file_system, caller| {
+            file_system.change_extended_attribute(&caller.get_user(), to_file_id(node), &name, change).await
+        });
+    }
+}
+
+// The kernel has already applied the umask to each `mode`.
+#[rustfmt::skip]
+impl Filesystem for Dispatcher {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        let required = InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS | InitFlags::FUSE_PARALLEL_DIROPS
+            | InitFlags::FUSE_AUTO_INVAL_DATA | InitFlags::FUSE_HANDLE_KILLPRIV_V2;
+        let optional = InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP | InitFlags::FUSE_CACHE_SYMLINKS;
+        config.add_capabilities(required | (optional & config.capabilities())).map_err(|missing| {
+            io::Error::other(format!("the kernel lacks {missing:?}; stripefs needs Linux 5.11 or later"))
+        })?;
+        // With these, writes outlive the inode lock and short reads complete out of order. Either can leave
+        // an inflated size visible; see `kernel_inode`.
+        config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO | InitFlags::FUSE_ASYNC_READ);
+        config.set_max_write(MAX_REQUEST_SIZE).map_err(|_| io::ErrorKind::InvalidInput)?;
+        config.set_max_background(MAX_BACKGROUND_REQUEST_COUNT).map_err(|_| io::ErrorKind::InvalidInput)?;
+        Ok(())
+    }
+
+    fn interrupt(&self, _: &Request, id: RequestId) -> Result<(), Errno> {
+        // fuser repeats an interrupt that arrives before its request's handler has returned.
+        self.runner.interrupt(id);
+        Ok(())
+    }
+
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let name = copy_name(name);
+        run!(self, request, reply, |file_system, caller| {
+            let result = file_system.client.lookup(&caller.get_user(), to_file_id(parent), &name).await;
+            file_system.report_attributes(result)
+        });
+    }
+
+    fn getattr(&self, request: &Request, node: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        run!(self, request, reply, |file_system, _| {
+            file_system.report_attributes(file_system.client.get_attributes(to_file_id(node)).await)
+        });
+    }
+
+    fn statx(&self, request: &Request, node: INodeNo, _: Option<FileHandle>, _: StatxMask, reply: ReplyStatx) {
+        run!(self, request, reply, |file_system, _| {
+            file_system.report_attributes(file_system.client.get_attributes(to_file_id(node)).await)
+        });
+    }
+
+    fn setattr(
+        &self, request: &Request, node: INodeNo, changes: SetAttr, handle: Option<FileHandle>,
+        clears_privileges: bool, reply: ReplyAttr,
+    ) {
+        let changes = to_attribute_changes(changes, clears_privileges);
+        run!(self, request, reply, |file_system, caller| {
+            file_system.set_attributes(caller, to_file_id(node), changes, handle).await
+        });
+    }
+
+    fn readlink(&self, request: &Request, node: INodeNo, reply: ReplyData) {
+        run!(self, request, reply, |file_system, _| {
+            file_system.client.read_link(to_file_id(node)).await.map_err(to_errno)
+        });
+    }
+
+    fn mknod(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, file_type: FileType, mode: Mode, _: Mode,
+        device: u32, _: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry,
+    ) {
+        let new_file = match file_type {
+            FileType::RegularFile => NewFile::Regular { striping: None },
+            _ => NewFile::Special { kind: to_file_kind(file_type), device },
+        };
+        self.create_entry(request, (parent, name), mode.bits(), new_file, reply);
+    }
+
+    fn mkdir(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, _: Owner,
+        _: &[SecurityContext<'_>], reply: ReplyEntry,
+    ) {
+        self.create_entry(request, (parent, name), mode.bits(), NewFile::Directory, reply);
+    }
+
+    fn symlink(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, target: &Path, _: Owner,
+        _: &[SecurityContext<'_>], reply: ReplyEntry,
+    ) {
+        let new_file = NewFile::SymbolicLink { target: copy_name(target) };
+        self.create_entry(request, (parent, name), 0o777, new_file, reply);
+    }
+
+    fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = copy_name(name);
+        run!(self, request, reply, |file_system, caller| {
+            file_system.client.unlink(&caller.get_user(), to_file_id(parent), &name).await.map_err(to_errno)
+        });
+    }
+
+    fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let name = copy_name(name);
+        run!(self, request, reply, |file_system, caller| {
+            let user = caller.get_user();
+            file_system.client.remove_directory(&user, to_file_id(parent), &name).await.map_err(to_errno)
+        });
+    }
+
+    fn rename(
+        &self, request: &Request, old_parent: INodeNo, old_name: &OsStr, new_parent: INodeNo,
+        new_name: &OsStr, flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty,
+    ) {
+        let (old_name, new_name) = (copy_name(old_name), copy_name(new_name));
+        run!(self, request, reply, |file_system, caller| {
+            let (old, new) = ((to_file_id(old_parent), &*old_name), (to_file_id(new_parent), &*new_name));
+            file_system.rename(&caller.get_user(), old, new, flags).await
+        });
+    }
+
+    fn link(&self, request: &Request, node: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let name = copy_name(name);
+        run!(self, request, reply, |file_system, caller| {
+            let user = caller.get_user();
+            let result = file_system.client.link(&user, to_file_id(node), to_file_id(parent), &name).await;
+            file_system.report_attributes(result)
+        });
+    }
+
+    fn open(&self, request: &Request, node: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        run!(self, request, reply, |file_system, caller| {
+            file_system.open(caller, to_file_id(node), flags).await
+        });
+    }
+
+    fn create(
+        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, flags: OpenFlags,
+        clears_privileges: bool, _: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate,
+    ) {
+        let (parent, name) = (to_file_id(parent), copy_name(name));
+        run!(self, request, reply, |file_system, caller| {
+            let user = caller.get_user();
+            file_system.create_file(&user, parent, &name, mode.bits(), flags, clears_privileges).await
+        });
+    }
+
+    fn read(
+        &self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, length: u32, _: OpenFlags,
+        lock_owner: Option<LockOwner>, reply: ReplyData,
+    ) {
+        // The kernel names a lock owner in every direct read.
+        let fills_page_cache = lock_owner.is_none();
+        run!(self, request, reply, |file_system, _| {
+            file_system.read(handle, offset, length as usize, fills_page_cache).await
+        });
+    }
+
+    fn write(
+        &self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, data: &[u8],
+        flags: WriteFlags, open_flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
+    ) {
+        let (length, appends) = (data.len() as u32, open_flags.0 & libc::O_APPEND != 0);
+        let write = WriteRequest { handle, offset, data: Bytes::copy_from_slice(data), flags, appends };
+        run!(self, request, reply, Effect::WritesData, |file_system, caller| {
+            file_system.write(caller, write).await.map(|()| length)
+        });
+    }
+
+    fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+        run!(self, request, reply, |file_system, _| file_system.flush(handle, owner).await);
+    }
+
+    fn release(
+        &self, request: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
+        reply: ReplyEmpty,
+    ) {
+        run!(self, request, reply, |file_system, _| file_system.release(handle));
+    }
+
+    fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
+        run!(self, request, reply, |file_system, _| file_system.sync(handle).await);
+    }
+
+    fn opendir(&self, request: &Request, node: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        run!(self, request, reply, |file_system, caller| {
+            Ok(file_system.open_directory(caller.get_user(), to_file_id(node)))
+        });
+    }
+
+    fn readdir(&self, request: &Request, _: INodeNo, handle: FileHandle, after: u64, reply: ReplyDirectory) {
+        run!(self, request, reply, |file_system, _| file_system.read_directory(handle, after).await);
+    }
+
+    fn releasedir(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+        reply.respond(self.file_system.release_directory(handle));
+    }
+
+    fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        // Every change of a directory is durable when it returns.
+        reply.ok();
+    }
+
+    fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
+        run!(self, request, reply, |file_system, _| file_system.client.get_capacity().await.map_err(to_errno));
+    }
+
+    fn setxattr(
+        &self, request: &Request, node: INodeNo, name: &OsStr, value: &[u8], flags: XattrFlags, _: u32, _: bool,
+        reply: ReplyEmpty,
+    ) {
+        let value = Bytes::copy_from_slice(value);
+        let change = match flags {
+            XattrFlags::XATTR_CREATE => ExtendedAttributeChange::Create(value),
+            XattrFlags::XATTR_REPLACE => ExtendedAttributeChange::Replace(value),
+            _ if flags.is_empty() => ExtendedAttributeChange::Set(value),
+            _ => return reply.error(Errno::EINVAL),
+        };
+        self.change_extended_attribute(request, node, name, change, reply);
+    }
+
+    fn removexattr(&self, request: &Request, node: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.change_extended_attribute(request, node, name, ExtendedAttributeChange::Remove, reply);
+    }
+
+    fn getxattr(&self, request: &Request, node: INodeNo, name: &OsStr, buffer_size: u32, reply: ReplyXattr) {
+        let name = copy_name(name);
+        run!(self, request, ExtendedAttributeReply { reply, buffer_size }, |file_system, caller| {
+            file_system.get_extended_attribute(&caller.get_user(), to_file_id(node), &name).await
+        });
+    }
+
+    fn listxattr(&self, request: &Request, node: INodeNo, buffer_size: u32, reply: ReplyXattr) {
+        run!(self, request, ExtendedAttributeReply { reply, buffer_size }, |file_system, caller| {
+            file_system.list_extended_attributes(&caller.get_user(), to_file_id(node)).await
+        });
+    }
+
+    fn getlk(
+        &self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, first_offset: u64,
+        last_offset: u64, lock_type: LockType, reply: ReplyLock,
+    ) {
+        let (kind, range) = (to_lock_kind(lock_type), to_lock_range(first_offset, last_offset));
+        let lock = LockRequest { owner: owner.0, pid: 0, family: LockFamily::Fcntl, kind, range };
+        run!(self, request, reply, |file_system, _| file_system.test_lock(handle, lock).await);
+    }
+
+    fn setlk(
+        &self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, first_offset: u64,
+        last_offset: u64, lock_type: LockType, pid: u32, waits: bool, reply: ReplyEmpty,
+    ) {
+        let (kind, range) = (to_lock_kind(lock_type), to_lock_range(first_offset, last_offset));
+        let lock = LockRequest { owner: owner.0, pid, family: LockFamily::Fcntl, kind, range };
+        run!(self, request, reply, |file_system, caller| file_system.set_lock(caller, handle, lock, waits).await);
+    }
+
+    fn flock(
+        &self, request: &Request, _: INodeNo, handle: FileHandle, _: LockOwner, lock_type: LockType, pid: u32,
+        waits: bool, reply: ReplyEmpty,
+    ) {
+        // The kernel's owner is an address, which a new open can reuse before the old one's release has run.
+        let (owner, kind) = (handle.0, to_lock_kind(lock_type));
+        let lock = LockRequest { owner, pid, family: LockFamily::Flock, kind, range: 0..u64::MAX };
+        run!(self, request, reply, |file_system, caller| file_system.set_lock(caller, handle, lock, waits).await);
+    }
+
+    fn fallocate(
+        &self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, length: u64,
+        mode: FallocateFlags, reply: ReplyEmpty,
+    ) {
+        run!(self, request, reply, Effect::WritesData, |file_system, caller| {
+            file_system.allocate(caller, handle, offset..offset.saturating_add(length), mode).await
+        });
+    }
+
+    fn lseek(
+        &self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, whence: Whence, reply: ReplyLseek,
+    ) {
+        run!(self, request, reply, |file_system, _| file_system.seek(handle, offset, whence).await);
+    }
+
+    fn copy_file_range(
+        &self, request: &Request, _: INodeNo, source: FileHandle, source_offset: u64, _: INodeNo,
+        destination: FileHandle, destination_offset: u64, length: u64, _: CopyFileRangeFlags,
+        reply: ReplyCopyFileRange,
+    ) {
+        run!(self, request, reply, Effect::WritesData, |file_system, caller| {
+            file_system.copy_range(caller, (source, source_offset), (destination, destination_offset), length).await
+        });
+    }
+}

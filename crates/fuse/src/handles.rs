@@ -1,0 +1,59 @@
+//! The files and directories that the kernel has open.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use fuser::{Errno, FileHandle};
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
+use stripefs_client::File;
+
+use crate::kernel_inode::KernelInode;
+
+pub(crate) struct HandleTable<T> {
+    next_number: AtomicU64,
+    entries: RwLock<FxHashMap<FileHandle, Arc<T>>>,
+}
+
+impl<T> Default for HandleTable<T> {
+    fn default() -> Self {
+        Self { next_number: AtomicU64::new(1), entries: RwLock::default() }
+    }
+}
+
+impl<T> HandleTable<T> {
+    pub(crate) fn insert(&self, entry: T) -> FileHandle {
+        let handle = FileHandle(self.next_number.fetch_add(1, Ordering::Relaxed));
+        self.entries.write().insert(handle, Arc::new(entry));
+        handle
+    }
+
+    pub(crate) fn get(&self, handle: FileHandle) -> Result<Arc<T>, Errno> {
+        self.entries.read().get(&handle).cloned().ok_or(Errno::EBADF)
+    }
+
+    pub(crate) fn remove(&self, handle: FileHandle) -> Result<Arc<T>, Errno> {
+        self.entries.write().remove(&handle).ok_or(Errno::EBADF)
+    }
+}
+
+/// An open file description of a regular file.
+pub(crate) struct OpenFile {
+    pub(crate) file: File,
+    pub(crate) inode: Arc<KernelInode>,
+    pub(crate) is_writable: bool,
+    /// Opened with `O_APPEND`.
+    pub(crate) appends: bool,
+    /// The threads whose last write on this handle did not succeed, or is still running.
+    pub(crate) unconfirmed_writers: Mutex<Vec<u32>>,
+}
+
+impl OpenFile {
+    /// Returns whether `thread_id` was in `unconfirmed_writers`.
+    pub(crate) fn remove_unconfirmed_writer(&self, thread_id: u32) -> bool {
+        let mut writers = self.unconfirmed_writers.lock();
+        let previous_count = writers.len();
+        writers.retain(|writer| *writer != thread_id);
+        writers.len() < previous_count
+    }
+}

@@ -1,0 +1,292 @@
+//! The size and the pages that the kernel caches for an open file, despite direct I/O.
+//!
+//! The kernel serializes writes that end past its cached size. For a file that several threads extend, the
+//! mount *inflates* that size by storing one byte far past the largest file size. `read` ignores the cached
+//! size, and `stat` and `lseek` replace it with the true one, after which the next write inflates it again.
+//!
+//! The kernel discards the size in a reply if a write on the inode completed during the request. Two callers
+//! depend on such a reply, an `O_APPEND` open and a page cache read at the end of the file, so for them the
+//! mount pauses the file's writes and makes the kernel repeat the request.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use fuser::{FileHandle, INodeNo, Notifier};
+use parking_lot::Mutex;
+use stripefs_client::{Attributes, FileId};
+use stripefs_layout::MAX_FILE_SIZE;
+use tokio::sync::{OwnedRwLockWriteGuard, RwLock, RwLockReadGuard, oneshot, watch};
+
+const INFLATED_SIZE: u64 = 4 * MAX_FILE_SIZE;
+/// The kernel may apply a reply after the store that followed it, so an inflation is repeated.
+const INFLATION_INTERVAL: Duration = Duration::from_millis(10);
+/// Bounds a pause of writes if the kernel does not repeat the request.
+const WRITE_PAUSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time that the kernel gets to apply a reply before paused writes resume.
+const WRITE_RESUME_DELAY: Duration = Duration::from_millis(20);
+const SET_ID_BITS: u16 = (libc::S_ISUID | libc::S_ISGID) as u16;
+
+/// Identifies a writer. The thread ID alone is 0 for all threads of other PID namespaces.
+pub(crate) type Writer = (FileHandle, u32);
+
+#[derive(Default)]
+struct State {
+    /// The kernel's size, were it not inflated.
+    size: u64,
+    /// `None` until an attribute reply.
+    mode: Option<u16>,
+    /// The writer and the end of the latest write.
+    last_write: Option<(Writer, u64)>,
+    has_concurrent_writers: bool,
+    /// `None` if an attribute reply followed.
+    inflation_time: Option<Instant>,
+    has_been_inflated: bool,
+    /// False once the kernel has replaced the inflated size for certain.
+    may_be_inflated: bool,
+    append_handle_count: usize,
+    has_had_locks: bool,
+    uses_page_cache: bool,
+    /// A handle has had `O_DIRECT`, as programs that use asynchronous I/O set it.
+    uses_direct_flag: bool,
+    /// Writes are paused until this is dropped, or its receiver times out.
+    write_pause: Option<oneshot::Sender<()>>,
+    /// The threads that are repeating an `O_APPEND` open.
+    reopening_threads: Vec<u32>,
+}
+
+impl State {
+    fn are_writes_paused(&self) -> bool {
+        self.write_pause.as_ref().is_some_and(|pause| !pause.is_closed())
+    }
+
+    /// Records a write, and returns whether to inflate the size before its reply.
+    fn record_write(&mut self, writer: Writer, range: Range<u64>, now: Instant) -> bool {
+        // Threads that continue each other's writes share a file position, which serializes them anyway.
+        let previous_write = self.last_write.replace((writer, range.end));
+        self.has_concurrent_writers |=
+            previous_write.is_some_and(|(previous, end)| previous != writer && end != range.start);
+        let inflates = range.end > self.size
+            && self.has_concurrent_writers
+            // The file position after an append, and the end of a cached page, come from the kernel's size.
+            && self.append_handle_count == 0
+            && !self.uses_page_cache
+            && !self.are_writes_paused()
+            && self.inflation_time.is_none_or(|time| now - time >= INFLATION_INTERVAL);
+        if inflates {
+            self.inflation_time = Some(now);
+            self.has_been_inflated = true;
+            self.may_be_inflated = true;
+        }
+        inflates
+    }
+}
+
+/// Exists while the file is open on this mount.
+pub(crate) struct KernelInode {
+    node: INodeNo,
+    notifier: Notifier,
+    state: Mutex<State>,
+    /// Held shared by each direct write, and exclusively by a pause.
+    write_gate: Arc<RwLock<()>>,
+    /// The number of lock releases that are still running although their `close` has returned.
+    pub(crate) pending_release_count: watch::Sender<usize>,
+}
+
+impl KernelInode {
+    pub(crate) fn new(file: FileId, notifier: Notifier) -> Self {
+        Self {
+            node: INodeNo(file.0),
+            notifier,
+            state: Mutex::default(),
+            write_gate: Arc::default(),
+            pending_release_count: watch::Sender::new(0),
+        }
+    }
+
+    pub(crate) fn record_open(&self, appends: bool, has_direct_flag: bool) {
+        let mut state = self.state.lock();
+        state.append_handle_count += usize::from(appends);
+        state.uses_direct_flag |= has_direct_flag;
+    }
+
+    pub(crate) fn record_close(&self, appends: bool) {
+        self.state.lock().append_handle_count -= usize::from(appends);
+    }
+
+    /// Records attributes that are about to be sent to the kernel.
+    pub(crate) fn record_attributes(&self, attributes: &Attributes) {
+        let mut state = self.state.lock();
+        state.size = attributes.size;
+        state.mode = Some(attributes.mode);
+        state.inflation_time = None;
+    }
+
+    /// Records a completed request with which the kernel raises its size to `end`.
+    pub(crate) fn record_extension(&self, end: u64) {
+        let mut state = self.state.lock();
+        state.size = state.size.max(end);
+    }
+
+    pub(crate) fn record_lock(&self) {
+        self.state.lock().has_had_locks = true;
+    }
+
+    pub(crate) fn has_had_locks(&self) -> bool {
+        self.state.lock().has_had_locks
+    }
+
+    pub(crate) fn record_mode(&self, mode: u16) {
+        self.state.lock().mode = Some(mode);
+    }
+
+    pub(crate) fn may_have_set_id_bits(&self) -> bool {
+        self.state.lock().mode.is_none_or(|mode| mode & SET_ID_BITS != 0)
+    }
+
+    /// Returns whether the kernel took `offset` from the inflated size, as it does for `RWF_APPEND`.
+    pub(crate) fn is_inflated_offset(&self, offset: u64) -> bool {
+        offset >= INFLATED_SIZE && self.state.lock().has_been_inflated
+    }
+
+    /// Admits a direct write, which must keep the guard until it completes.
+    ///
+    /// Only here may the size be inflated: the writer holds the kernel's inode lock until the reply, which
+    /// keeps `lseek(SEEK_END)` from reading the size that it has just refreshed.
+    pub(crate) async fn begin_write(&self, writer: Writer, range: Range<u64>) -> RwLockReadGuard<'_, ()> {
+        let guard = self.write_gate.read().await;
+        let inflates = self.state.lock().record_write(writer, range, Instant::now());
+        if inflates && let Err(error) = self.notifier.store(self.node, INFLATED_SIZE - 1, &[0]) {
+            tracing::warn!(file = self.node.0, "writes that extend the file stay serialized: {error}");
+        }
+        guard
+    }
+
+    /// Returns whether the kernel must repeat an `O_APPEND` open, which refreshes its size on the way.
+    pub(crate) async fn prepare_append_open(&self, thread_id: u32) -> bool {
+        {
+            let mut state = self.state.lock();
+            if let Some(index) = state.reopening_threads.iter().position(|thread| *thread == thread_id) {
+                state.reopening_threads.swap_remove(index);
+                state.may_be_inflated &= state.write_pause.take().is_none_or(|pause| pause.is_closed());
+                return false;
+            }
+            if !state.may_be_inflated {
+                return false;
+            }
+            state.reopening_threads.push(thread_id);
+        }
+        self.pause_writes().await;
+        true
+    }
+
+    /// Records a read into the page cache, and returns whether it must fail.
+    ///
+    /// A short reply corrects an inflated size. Were the correction discarded, `sendfile` would return zeros
+    /// past the end of the file. The kernel hides the failure of a multi-page read, and reads each page again.
+    pub(crate) async fn record_cached_read(&self, requested_length: usize, length: usize) -> bool {
+        {
+            let mut state = self.state.lock();
+            state.uses_page_cache = true;
+            if length == requested_length || !state.may_be_inflated {
+                return false;
+            }
+            if requested_length <= rustix::param::page_size() {
+                state.may_be_inflated = state.write_pause.take().is_none_or(|pause| pause.is_closed());
+                return false;
+            }
+        }
+        self.pause_writes().await;
+        true
+    }
+
+    /// Waits for running writes, and holds back new ones until `write_pause` is dropped.
+    async fn pause_writes(&self) {
+        if self.state.lock().are_writes_paused() {
+            return;
+        }
+        let guard = self.write_gate.clone().write_owned().await;
+        let (sender, receiver) = oneshot::channel();
+        self.state.lock().write_pause = Some(sender);
+        tokio::spawn(resume_writes(guard, receiver));
+        // The threads whose writes just completed still have to record that in the kernel.
+        tokio::time::sleep(WRITE_RESUME_DELAY).await;
+    }
+
+    /// Returns whether programs read the file in a way that depends on the kernel's cache.
+    pub(crate) fn has_cache_dependent_readers(&self) -> bool {
+        let state = self.state.lock();
+        state.uses_page_cache || state.uses_direct_flag
+    }
+
+    /// Writes back and drops the file's cached pages.
+    pub(crate) async fn invalidate_pages(&self) {
+        if self.state.lock().uses_page_cache {
+            self.notify(|notifier, node| notifier.inval_inode(node, 0, 0)).await;
+        }
+    }
+
+    pub(crate) fn is_size_below(&self, size: u64) -> bool {
+        self.state.lock().size < size
+    }
+
+    /// Raises the kernel's size to `size`. That stores a byte in the page cache, so it must be the true one.
+    pub(crate) async fn push_size(&self, size: u64, last_byte: u8) {
+        {
+            let mut state = self.state.lock();
+            if state.size >= size {
+                return;
+            }
+            state.size = size;
+            // The kernel takes a page that holds only this byte for valid.
+            state.uses_page_cache |= (size - 1).is_multiple_of(rustix::param::page_size() as u64);
+        }
+        self.notify(move |notifier, node| notifier.store(node, size - 1, &[last_byte])).await;
+    }
+
+    /// Sends a notification that may wait for a page, and thus for another request of this mount.
+    async fn notify(&self, send: impl FnOnce(Notifier, INodeNo) -> std::io::Result<()> + Send + 'static) {
+        let (notifier, node) = (self.notifier.clone(), self.node);
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || send(notifier, node)).await {
+            tracing::warn!(file = node.0, "cannot update the kernel's cache: {error}");
+        }
+    }
+}
+
+async fn resume_writes(guard: OwnedRwLockWriteGuard<()>, pause: oneshot::Receiver<()>) {
+    // Either outcome ends the pause.
+    let _ = tokio::time::timeout(WRITE_PAUSE_TIMEOUT, pause).await;
+    tokio::time::sleep(WRITE_RESUME_DELAY).await;
+    drop(guard);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns which of the `(thread_id, range)` writes inflate the size. They are one interval apart.
+    fn list_inflations(mut state: State, writes: [(u32, Range<u64>); 3]) -> [bool; 3] {
+        let mut now = Instant::now();
+        writes.map(|(thread_id, range)| {
+            now += INFLATION_INTERVAL;
+            state.record_write((FileHandle(1), thread_id), range, now)
+        })
+    }
+
+    #[test]
+    fn inflation_is_confined_to_concurrent_extending_writers() {
+        let strided = || [(1, 0..10), (2, 20..30), (2, 40..50)];
+        assert_eq!(list_inflations(State::default(), strided()), [false, true, true]);
+        assert_eq!(list_inflations(State::default(), [(1, 0..10), (1, 20..30), (1, 40..50)]), [false; 3]);
+        assert_eq!(list_inflations(State::default(), [(1, 0..10), (2, 10..20), (3, 20..30)]), [false; 3]);
+        assert_eq!(list_inflations(State { size: 50, ..State::default() }, strided()), [false; 3]);
+        assert_eq!(
+            list_inflations(State { append_handle_count: 1, ..State::default() }, strided()),
+            [false; 3]
+        );
+        assert_eq!(
+            list_inflations(State { uses_page_cache: true, ..State::default() }, strided()),
+            [false; 3]
+        );
+    }
+}

@@ -1,0 +1,77 @@
+//! Listing directories.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::sync::Arc;
+
+use fuser::{FileHandle, FileType, INodeNo};
+use parking_lot::Mutex;
+use stripefs_client::{DirectoryPage, Error, FileError, FileId, User};
+
+use super::{FileSystem, Result};
+use crate::convert::{to_errno, to_file_type};
+
+/// The kernel asks for as few as 100 entries at a time, so one page serves several requests.
+const PAGE_ENTRY_COUNT: u32 = 2048;
+/// The cookie of `..`. That of `.` is 1, and those of stored entries are higher.
+const PARENT_COOKIE: u64 = 2;
+
+pub(super) struct OpenDirectory {
+    directory: FileId,
+    /// The permissions of whoever opened the directory apply to all users of the descriptor.
+    user: User,
+    /// The latest page, and the cookie after which it starts.
+    page: Mutex<Option<(u64, Arc<DirectoryPage>)>>,
+}
+
+/// The entries of a directory whose cookie is above `after`, up to the end of a page.
+pub(crate) struct Listing {
+    directory: FileId,
+    after: u64,
+    page: Arc<DirectoryPage>,
+}
+
+impl Listing {
+    /// Returns each entry's node, cookie, type and name.
+    pub(crate) fn list_entries(&self) -> impl Iterator<Item = (INodeNo, u64, FileType, &OsStr)> {
+        let dots = [(self.directory, 1, "."), (self.page.parent, PARENT_COOKIE, "..")]
+            .into_iter()
+            .filter(|(_, cookie, _)| *cookie > self.after)
+            .map(|(file, cookie, name)| (INodeNo(file.0), cookie, FileType::Directory, OsStr::new(name)));
+        let first_index = self.page.entries.partition_point(|entry| entry.cookie <= self.after);
+        dots.chain(self.page.entries[first_index..].iter().map(|entry| {
+            (INodeNo(entry.file.0), entry.cookie, to_file_type(entry.kind), OsStr::from_bytes(&entry.name.0))
+        }))
+    }
+}
+
+impl FileSystem {
+    pub(crate) fn open_directory(&self, user: User, directory: FileId) -> FileHandle {
+        self.directories.insert(OpenDirectory { directory, user, page: Mutex::default() })
+    }
+
+    pub(crate) fn release_directory(&self, handle: FileHandle) -> Result<()> {
+        self.directories.remove(handle).map(drop)
+    }
+
+    pub(crate) async fn read_directory(&self, handle: FileHandle, after: u64) -> Result<Listing> {
+        let open_directory = self.directories.get(handle)?;
+        let OpenDirectory { directory, ref user, .. } = *open_directory;
+        // `rewinddir` must show the current entries.
+        let cached_page = open_directory.page.lock().clone().filter(|(start, page)| {
+            after > 0
+                && after >= *start
+                && (page.is_last || page.entries.last().is_some_and(|entry| entry.cookie > after))
+        });
+        if let Some((_, page)) = cached_page {
+            return Ok(Listing { directory, after, page });
+        }
+        let page = match self.client.read_directory(user, directory, after, PAGE_ENTRY_COUNT, false).await {
+            // The C library treats this errno, of a removed directory, as the end of the entries.
+            Err(Error::File(FileError::StaleHandle)) => return Err(fuser::Errno::ENOENT),
+            result => Arc::new(result.map_err(to_errno)?),
+        };
+        *open_directory.page.lock() = Some((after, page.clone()));
+        Ok(Listing { directory, after, page })
+    }
+}

@@ -1,0 +1,56 @@
+//! Stored extended attributes, and the virtual ones of [`crate::control`].
+
+use fuser::Errno;
+use stripefs_client::{Bytes, ExtendedAttributeChange, FileId, User};
+
+use super::{FileSystem, Result};
+use crate::control::{self, FileIdentity, VirtualAttribute};
+use crate::convert::to_errno;
+
+/// Access control lists and other `system.` attributes have no effect here, so they are not stored.
+const SYSTEM_PREFIX: &[u8] = b"system.";
+
+impl FileSystem {
+    pub(crate) async fn get_extended_attribute(
+        &self,
+        user: &User,
+        file: FileId,
+        name: &[u8],
+    ) -> Result<Bytes> {
+        match VirtualAttribute::parse(name) {
+            Some(VirtualAttribute::Identity { page_index }) => {
+                let identity = FileIdentity { file, metadata_addresses: self.metadata_addresses.clone() };
+                control::encode_page(&identity, page_index)
+            }
+            // Like `stat`, this needs only the search permission that led to the file.
+            Some(VirtualAttribute::Striping { page_index }) => {
+                control::encode_page(&self.client.get_striping(file).await.map_err(to_errno)?, page_index)
+            }
+            None if name.starts_with(SYSTEM_PREFIX) => Err(Errno::EOPNOTSUPP),
+            None => self.client.get_extended_attribute(user, file, name).await.map_err(to_errno),
+        }
+    }
+
+    /// Returns the names of the stored attributes, each followed by a NUL.
+    pub(crate) async fn list_extended_attributes(&self, user: &User, file: FileId) -> Result<Bytes> {
+        let names = self.client.list_extended_attributes(user, file).await.map_err(to_errno)?;
+        Ok(names.iter().flat_map(|name| name.0.iter().copied().chain([0])).collect())
+    }
+
+    pub(crate) async fn change_extended_attribute(
+        &self,
+        user: &User,
+        file: FileId,
+        name: &[u8],
+        change: ExtendedAttributeChange,
+    ) -> Result<()> {
+        let result = match (VirtualAttribute::parse(name), change) {
+            (Some(VirtualAttribute::Striping { page_index: 0 }), ExtendedAttributeChange::Set(value)) => {
+                self.client.set_striping(user, file, control::decode_striping(&value)?).await
+            }
+            _ if name.starts_with(SYSTEM_PREFIX) => return Err(Errno::EOPNOTSUPP),
+            (_, change) => self.client.set_extended_attribute(user, file, name, change).await,
+        };
+        result.map_err(to_errno)
+    }
+}

@@ -1,0 +1,162 @@
+//! Opening and closing regular files.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::{Errno, FileAttr, FileHandle, LockOwner, OpenAccMode, OpenFlags};
+use stripefs_client::{
+    AccessMode, AttributeChanges, Error, File, FileError, FileId, FileKind, LockFamily, User,
+};
+
+use super::{FileSystem, Result};
+use crate::convert::to_errno;
+use crate::handles::OpenFile;
+use crate::kernel_inode::KernelInode;
+use crate::request::Caller;
+
+/// The kernel's `__FMODE_EXEC`, which marks the open of `execve(2)`.
+const EXECUTE_FLAG: i32 = 0x20;
+/// How long `close` waits for the metadata service to release locks. An exiting process cannot be killed.
+const LOCK_RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
+
+fn is_writable(flags: OpenFlags) -> bool {
+    flags.acc_mode() != OpenAccMode::O_RDONLY
+}
+
+fn is_appending(flags: OpenFlags) -> bool {
+    is_writable(flags) && flags.0 & libc::O_APPEND != 0
+}
+
+fn get_access_mask(flags: OpenFlags) -> u8 {
+    let mask = match flags.acc_mode() {
+        _ if flags.0 & EXECUTE_FLAG != 0 => libc::X_OK,
+        OpenAccMode::O_RDONLY => libc::R_OK,
+        OpenAccMode::O_WRONLY => libc::W_OK,
+        OpenAccMode::O_RDWR => libc::R_OK | libc::W_OK,
+    };
+    mask as u8
+}
+
+/// Keeps later lock requests on this mount behind a release, for as long as it exists.
+struct PendingRelease(Arc<KernelInode>);
+
+impl PendingRelease {
+    fn new(inode: &Arc<KernelInode>) -> Self {
+        inode.pending_release_count.send_modify(|count| *count += 1);
+        Self(inode.clone())
+    }
+}
+
+impl Drop for PendingRelease {
+    fn drop(&mut self) {
+        self.0.pending_release_count.send_modify(|count| *count -= 1);
+    }
+}
+
+impl FileSystem {
+    /// The kernel implements `O_TRUNC` with a separate request, under its inode lock.
+    pub(crate) async fn open(&self, caller: &Caller, file: FileId, flags: OpenFlags) -> Result<FileHandle> {
+        let file =
+            self.client.open(&caller.get_user(), file, get_access_mask(flags)).await.map_err(to_errno)?;
+        if is_appending(flags)
+            && self.acquire_inode(file.get_id()).prepare_append_open(caller.thread_id).await
+        {
+            // The kernel repeats the whole `open` once after this error.
+            return Err(Errno::ESTALE);
+        }
+        Ok(self.insert_file(file, flags))
+    }
+
+    pub(crate) async fn create_file(
+        &self,
+        user: &User,
+        parent: FileId,
+        name: &[u8],
+        mode: u16,
+        flags: OpenFlags,
+        clears_privileges: bool,
+    ) -> Result<(FileAttr, FileHandle)> {
+        let access = if is_writable(flags) { AccessMode::ReadWrite } else { AccessMode::Read };
+        let (file, attributes) = loop {
+            match self.client.create_file(user, parent, name, mode, None, access).await {
+                // Another mount created the name after the kernel's lookup.
+                Err(Error::File(FileError::AlreadyExists)) if flags.0 & libc::O_EXCL == 0 => {}
+                result => break result.map_err(to_errno)?,
+            }
+            match self.open_existing_entry(user, parent, name, flags, clears_privileges).await {
+                Ok(Some(opened)) => break opened,
+                // The kernel repeats the lookup, and handles a link, a directory or a special file itself.
+                Ok(None) => return Err(Errno::ESTALE),
+                Err(Error::File(FileError::NotFound | FileError::StaleHandle)) => {}
+                Err(error) => return Err(to_errno(error)),
+            }
+        };
+        let handle = self.insert_file(file, flags);
+        Ok((self.report_attributes(Ok(attributes))?, handle))
+    }
+
+    /// Returns `None` if the entry is not a regular file.
+    async fn open_existing_entry(
+        &self,
+        user: &User,
+        parent: FileId,
+        name: &[u8],
+        flags: OpenFlags,
+        clears_privileges: bool,
+    ) -> stripefs_client::Result<Option<(File, stripefs_client::Attributes)>> {
+        let mut attributes = self.client.lookup(user, parent, name).await?;
+        if attributes.kind != FileKind::Regular {
+            return Ok(None);
+        }
+        let file = self.client.open(user, attributes.file, get_access_mask(flags)).await?;
+        if flags.0 & libc::O_TRUNC != 0 {
+            let changes = AttributeChanges { size: Some(0), clears_privileges, ..Default::default() };
+            attributes = self.client.set_attributes(user, attributes.file, changes, false).await?;
+        }
+        Ok(Some((file, attributes)))
+    }
+
+    fn insert_file(&self, file: File, flags: OpenFlags) -> FileHandle {
+        let (inode, appends) = (self.acquire_inode(file.get_id()), is_appending(flags));
+        inode.record_open(appends, flags.0 & libc::O_DIRECT != 0);
+        let is_writable = is_writable(flags);
+        self.files.insert(OpenFile {
+            file,
+            inode,
+            is_writable,
+            appends,
+            unconfirmed_writers: Default::default(),
+        })
+    }
+
+    /// Handles each `close(2)`, which releases the process's `fcntl` locks and reports a failed write.
+    pub(crate) async fn flush(&self, handle: FileHandle, owner: LockOwner) -> Result<()> {
+        let open_file = self.files.get(handle)?;
+        if open_file.inode.has_had_locks() {
+            let (open_file, pending_release) = (open_file.clone(), PendingRelease::new(&open_file.inode));
+            let release = tokio::spawn(async move {
+                let _pending_release = pending_release;
+                open_file.file.release_locks(owner.0, LockFamily::Fcntl).await.map_err(to_errno)
+            });
+            // After the timeout the release continues in the background.
+            if let Ok(Ok(result)) = tokio::time::timeout(LOCK_RELEASE_TIMEOUT, release).await {
+                result?;
+            }
+        }
+        open_file.file.sync().await.map_err(to_errno)
+    }
+
+    /// Handles the last close of a handle. `close(2)` does not wait for it.
+    pub(crate) fn release(&self, handle: FileHandle) -> Result<()> {
+        let open_file = self.files.remove(handle)?;
+        open_file.inode.record_close(open_file.appends);
+        let pending_release = PendingRelease::new(&open_file.inode);
+        tokio::spawn(async move {
+            let _pending_release = pending_release;
+            if let Err(error) = open_file.file.close().await {
+                tracing::debug!(file = %open_file.file.get_id(), "close failed: {error}");
+            }
+        });
+        Ok(())
+    }
+}

@@ -1,0 +1,131 @@
+//! Mount options, as `-o` gives them.
+
+use std::net::SocketAddr;
+use std::str::FromStr;
+
+use fuser::{Config, MountOption, SessionACL};
+use stripefs_client::WaitPolicy;
+
+/// The file system type is `fuse.stripefs`.
+const SUBTYPE: &str = "stripefs";
+/// A session thread copies and checksums about 3 GB/s. Each further idle thread adds wake-up latency.
+const MAX_SESSION_THREAD_COUNT: usize = 8;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MountOptions {
+    /// The first column of `/proc/mounts`.
+    pub source_name: String,
+    /// Reported by [`crate::control::get_file_identity`].
+    pub metadata_addresses: Vec<SocketAddr>,
+    /// Calls fail with `EAGAIN` while their data is unreachable. See [`Self::get_wait_policy`].
+    pub is_soft: bool,
+    pub is_read_only: bool,
+    /// The default for root. Any other user needs `user_allow_other` in `/etc/fuse.conf`.
+    pub allows_other_users: bool,
+    pub allows_execution: bool,
+    pub allows_set_id: bool,
+    pub allows_devices: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "unknown mount option {0:?}; expected soft, hard, ro, rw, exec, noexec, suid, nosuid, dev, nodev, \
+     allow_other, noallow_other or fsname=NAME"
+)]
+pub struct UnknownMountOption(pub String);
+
+impl Default for MountOptions {
+    fn default() -> Self {
+        Self {
+            source_name: SUBTYPE.into(),
+            metadata_addresses: Vec::new(),
+            is_soft: false,
+            is_read_only: false,
+            allows_other_users: rustix::process::geteuid().is_root(),
+            allows_execution: true,
+            allows_set_id: false,
+            allows_devices: false,
+        }
+    }
+}
+
+impl FromStr for MountOptions {
+    type Err = UnknownMountOption;
+
+    /// Parses a comma-separated list. A later option overrides an earlier one.
+    fn from_str(list: &str) -> Result<Self, Self::Err> {
+        let mut options = Self::default();
+        for option in list.split(',') {
+            match option {
+                "soft" | "hard" => options.is_soft = option == "soft",
+                "ro" | "rw" => options.is_read_only = option == "ro",
+                "exec" | "noexec" => options.allows_execution = option == "exec",
+                "suid" | "nosuid" => options.allows_set_id = option == "suid",
+                "dev" | "nodev" => options.allows_devices = option == "dev",
+                "allow_other" | "noallow_other" => options.allows_other_users = option == "allow_other",
+                // Every mount already behaves as these request.
+                "" | "defaults" | "default_permissions" | "noatime" | "nodiratime" | "sync" | "dirsync" => {}
+                // These are addressed to mount(8), or only permit a weaker behaviour.
+                "auto" | "noauto" | "nofail" | "_netdev" | "async" | "relatime" => {}
+                _ => match option.strip_prefix("fsname=") {
+                    Some(name) => options.source_name = name.into(),
+                    None => return Err(UnknownMountOption(option.into())),
+                },
+            }
+        }
+        Ok(options)
+    }
+}
+
+impl MountOptions {
+    /// Returns the policy with which the mount's client must be connected.
+    pub fn get_wait_policy(&self) -> WaitPolicy {
+        if self.is_soft { WaitPolicy::Timeout } else { WaitPolicy::Forever }
+    }
+
+    pub(crate) fn build_session_config(&self) -> Config {
+        let mut config = Config::default();
+        config.mount_options = vec![
+            MountOption::FSName(self.source_name.clone()),
+            MountOption::Subtype(SUBTYPE.into()),
+            // The metadata service checks permissions too, but the kernel opens FIFOs, sockets and devices
+            // without any request.
+            MountOption::DefaultPermissions,
+            MountOption::NoAtime,
+            if self.is_read_only { MountOption::RO } else { MountOption::RW },
+            if self.allows_execution { MountOption::Exec } else { MountOption::NoExec },
+            if self.allows_set_id { MountOption::Suid } else { MountOption::NoSuid },
+            if self.allows_devices { MountOption::Dev } else { MountOption::NoDev },
+        ];
+        config.acl = if self.allows_other_users { SessionACL::All } else { SessionACL::Owner };
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        config.n_threads = Some(core_count.clamp(2, MAX_SESSION_THREAD_COUNT));
+        config.clone_fd = true;
+        config
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn later_options_override_earlier_ones() {
+        assert_eq!("".parse(), Ok(MountOptions::default()));
+        assert_eq!(MountOptions::default().get_wait_policy(), WaitPolicy::Forever);
+        let options: MountOptions = "defaults,ro,soft,noexec,rw,fsname=scratch".parse().unwrap();
+        let expected = MountOptions {
+            source_name: "scratch".into(),
+            is_soft: true,
+            allows_execution: false,
+            ..MountOptions::default()
+        };
+        assert_eq!(options, expected);
+        assert_eq!(options.get_wait_policy(), WaitPolicy::Timeout);
+    }
+
+    #[test]
+    fn unknown_option_is_named() {
+        assert_eq!("ro,sotf".parse::<MountOptions>(), Err(UnknownMountOption("sotf".into())));
+    }
+}

@@ -1,0 +1,80 @@
+//! What `/proc` tells about the thread that sent a request.
+//!
+//! A thread outside the mount's PID namespace has the ID 0, and nothing is known about it.
+
+use libc::{SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH};
+
+/// The signals whose default action does not end the process.
+const NON_FATAL_SIGNALS: [i32; 8] = [SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH];
+
+/// The text of `/proc/THREAD/status`.
+pub(crate) struct ThreadStatus(String);
+
+impl ThreadStatus {
+    pub(crate) fn read(thread_id: u32) -> Self {
+        // The thread's name need not be UTF-8. The kernel escapes line breaks in it.
+        let content = std::fs::read(format!("/proc/{thread_id}/status")).unwrap_or_default();
+        Self(String::from_utf8_lossy(&content).into_owned())
+    }
+
+    fn get_field(&self, name: &str) -> &str {
+        self.0.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':')).unwrap_or_default().trim()
+    }
+
+    fn list_ids(&self, name: &str) -> Vec<u32> {
+        self.get_field(name).split_whitespace().filter_map(|id| id.parse().ok()).collect()
+    }
+
+    /// Returns no groups if the request carries credentials other than the thread's own, as with overlayfs.
+    pub(crate) fn list_supplementary_groups(&self, request_uid: u32) -> Vec<u32> {
+        if self.list_ids("Uid").contains(&request_uid) { self.list_ids("Groups") } else { Vec::new() }
+    }
+
+    /// Returns whether a pending signal ends the process as soon as the thread leaves the kernel.
+    pub(crate) fn has_fatal_signal(&self) -> bool {
+        let get_mask = |name| u64::from_str_radix(self.get_field(name), 16).unwrap_or(0);
+        let non_fatal = NON_FATAL_SIGNALS.iter().fold(0, |mask, signal| mask | 1 << (signal - 1));
+        let handled = get_mask("SigBlk") | get_mask("SigIgn") | get_mask("SigCgt");
+        (get_mask("SigPnd") | get_mask("ShdPnd")) & !handled & !non_fatal != 0
+    }
+}
+
+/// Returns whether the thread, which waits for a reply, is inside `io_submit(2)`.
+pub(crate) async fn is_submitting_asynchronous_io(thread_id: u32) -> bool {
+    loop {
+        let content = std::fs::read_to_string(format!("/proc/{thread_id}/syscall")).unwrap_or_default();
+        match content.split_whitespace().next() {
+            // The kernel reports the call only once the thread sleeps.
+            Some("running") => tokio::time::sleep(std::time::Duration::from_millis(1)).await,
+            number => return number.and_then(|number| number.parse().ok()) == Some(libc::SYS_io_submit),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_status(pending_signal: i32, caught_signal: i32) -> ThreadStatus {
+        let (pending, caught) = (1u64 << (pending_signal - 1), 1u64 << (caught_signal - 1));
+        ThreadStatus(format!(
+            "Name:\tGroups: 0\nUid:\t7\t7\t7\t7\nGroups:\t20 30 \nSigPnd:\t0\nShdPnd:\t{pending:016x}\n\
+             SigBlk:\t0\nSigIgn:\t0\nSigCgt:\t{caught:016x}\n"
+        ))
+    }
+
+    #[test]
+    fn only_an_unhandled_terminating_signal_is_fatal() {
+        assert!(build_status(libc::SIGKILL, libc::SIGTERM).has_fatal_signal());
+        assert!(build_status(libc::SIGQUIT, libc::SIGTERM).has_fatal_signal());
+        assert!(!build_status(libc::SIGTERM, libc::SIGTERM).has_fatal_signal());
+        assert!(!build_status(SIGTSTP, libc::SIGTERM).has_fatal_signal());
+        assert!(!ThreadStatus::read(0).has_fatal_signal());
+    }
+
+    #[test]
+    fn groups_belong_to_the_uid_of_the_request() {
+        assert_eq!(build_status(1, 1).list_supplementary_groups(7), [20, 30]);
+        assert_eq!(build_status(1, 1).list_supplementary_groups(8), []);
+    }
+}

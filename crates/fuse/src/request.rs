@@ -1,0 +1,124 @@
+//! Runs each request as a task, and ends it early only for a process that is being killed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::{Errno, Request, RequestId};
+use futures::FutureExt;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use stripefs_client::User;
+use stripefs_protocol::timing::{MAX_CLOCK_RATE_ERROR, WRITE_ATTEMPT_LIFETIME};
+use tokio::runtime::Handle;
+use tokio::sync::SetOnce;
+use tokio::time::sleep;
+
+use crate::process::ThreadStatus;
+use crate::reply::Respond;
+
+/// The kernel reports only the first signal during a request, so a later fatal one is found by polling.
+const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long the request of a killed process may still take to finish normally.
+const KILL_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// The kernel's value for an ID that it cannot map.
+const INVALID_ID: u32 = u32::MAX;
+
+/// The thread that waits for a request.
+#[derive(Clone)]
+pub(crate) struct Caller {
+    pub(crate) uid: u32,
+    gid: u32,
+    pub(crate) thread_id: u32,
+    interrupt: Arc<SetOnce<()>>,
+}
+
+impl Caller {
+    pub(crate) fn get_user(&self) -> User {
+        // Groups decide nothing for root, whether or not it is squashed.
+        let supplementary_groups = match self.uid {
+            0 => Vec::new(),
+            uid => ThreadStatus::read(self.thread_id).list_supplementary_groups(uid),
+        };
+        User { uid: self.uid, gid: self.gid, supplementary_groups }
+    }
+
+    pub(crate) fn has_fatal_signal(&self) -> bool {
+        ThreadStatus::read(self.thread_id).has_fatal_signal()
+    }
+
+    /// Returns once the thread has received any signal.
+    pub(crate) async fn wait_for_interrupt(&self) {
+        self.interrupt.wait().await;
+    }
+
+    async fn wait_for_kill(&self) {
+        self.wait_for_interrupt().await;
+        while !self.has_fatal_signal() {
+            sleep(SIGNAL_POLL_INTERVAL).await;
+        }
+        sleep(KILL_GRACE_PERIOD).await;
+    }
+}
+
+/// What an abandoned request can still do.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Effect {
+    None,
+    /// An attempt that was sent may be applied until its deadline.
+    WritesData,
+}
+
+pub(crate) struct RequestRunner {
+    runtime: Handle,
+    interrupts: Arc<Mutex<FxHashMap<RequestId, Arc<SetOnce<()>>>>>,
+}
+
+impl RequestRunner {
+    pub(crate) fn new() -> Self {
+        Self { runtime: Handle::current(), interrupts: Arc::default() }
+    }
+
+    pub(crate) fn interrupt(&self, id: RequestId) {
+        if let Some(interrupt) = self.interrupts.lock().get(&id) {
+            // A repeated interrupt changes nothing.
+            let _ = interrupt.set(());
+        }
+    }
+
+    /// Starts `operation` and sends its result to `reply`. The result is `EINTR` if the caller is killed.
+    pub(crate) fn start<R: Respond, F: Future<Output = Result<R::Value, Errno>> + Send + 'static>(
+        &self,
+        request: &Request,
+        effect: Effect,
+        reply: R,
+        operation: impl FnOnce(Caller) -> F,
+    ) {
+        let caller = Caller {
+            uid: request.uid().unwrap_or(INVALID_ID),
+            gid: request.gid().unwrap_or(INVALID_ID),
+            thread_id: request.pid(),
+            interrupt: Arc::default(),
+        };
+        let (id, interrupts) = (request.request_id(), self.interrupts.clone());
+        interrupts.lock().insert(id, caller.interrupt.clone());
+        let operation = operation(caller.clone());
+        let mut task = Box::pin(async move {
+            let result = tokio::select! {
+                biased;
+                result = operation => Some(result),
+                () = caller.wait_for_kill() => None,
+            };
+            if result.is_none() && effect == Effect::WritesData {
+                // Once the process is gone, its write must not land on its successor's data.
+                sleep(WRITE_ATTEMPT_LIFETIME.mul_f64(1.0 + 2.0 * MAX_CLOCK_RATE_ERROR)).await;
+            }
+            reply.respond(result.unwrap_or(Err(Errno::EINTR)));
+            interrupts.lock().remove(&id);
+        });
+        // The first poll checksums a write while it is in this core's cache, and sends it without a thread hop.
+        let _runtime_context = self.runtime.enter();
+        if (&mut task).now_or_never().is_none() {
+            self.runtime.spawn(task);
+        }
+    }
+}
