@@ -25,7 +25,6 @@ const INFLATION_INTERVAL: Duration = Duration::from_millis(10);
 const WRITE_PAUSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time that the kernel gets to apply a reply before paused writes resume.
 const WRITE_RESUME_DELAY: Duration = Duration::from_millis(20);
-const SET_ID_BITS: u16 = (libc::S_ISUID | libc::S_ISGID) as u16;
 
 /// Identifies a writer. The thread ID alone is 0 for all threads of other PID namespaces.
 pub(crate) type Writer = (FileHandle, u32);
@@ -140,8 +139,8 @@ impl KernelInode {
         self.state.lock().mode = Some(mode);
     }
 
-    pub(crate) fn may_have_set_id_bits(&self) -> bool {
-        self.state.lock().mode.is_none_or(|mode| mode & SET_ID_BITS != 0)
+    pub(crate) fn get_mode(&self) -> Option<u16> {
+        self.state.lock().mode
     }
 
     /// Returns whether the kernel took `offset` from the inflated size, as it does for `RWF_APPEND`.

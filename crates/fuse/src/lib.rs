@@ -11,6 +11,7 @@ pub mod control;
 mod convert;
 mod dispatch;
 mod handles;
+mod inode_table;
 mod kernel_inode;
 mod mount;
 mod operations;

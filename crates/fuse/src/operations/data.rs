@@ -12,6 +12,8 @@ use crate::request::Caller;
 
 /// The memory of one `copy_file_range` call. A chunk spans several stripe units, which are copied in parallel.
 const COPY_CHUNK_SIZE: u64 = 32 << 20;
+const SET_USER_ID: u16 = libc::S_ISUID as u16;
+const EXECUTABLE_SET_GROUP_ID: u16 = (libc::S_ISGID | libc::S_IXGRP) as u16;
 
 pub(crate) struct WriteRequest {
     pub(crate) handle: FileHandle,
@@ -62,11 +64,20 @@ impl FileSystem {
 
     /// Clears the set-ID bits before an unprivileged user changes the content.
     async fn clear_privileges(&self, caller: &Caller, open_file: &OpenFile) -> Result<()> {
-        if open_file.inode.may_have_set_id_bits() {
+        let OpenFile { file, inode, .. } = open_file;
+        let mode = match inode.get_mode() {
+            Some(mode) => mode,
+            None => {
+                let mode = file.get_attributes().await.map_err(to_errno)?.mode;
+                inode.record_mode(mode);
+                mode
+            }
+        };
+        // Without group execute permission, the set-group-ID bit grants nothing.
+        if mode & SET_USER_ID != 0 || mode & EXECUTABLE_SET_GROUP_ID == EXECUTABLE_SET_GROUP_ID {
             let changes = AttributeChanges { clears_privileges: true, ..Default::default() };
-            let result =
-                self.client.set_attributes(&caller.get_user(), open_file.file.get_id(), changes, true).await;
-            open_file.inode.record_mode(result.map_err(to_errno)?.mode);
+            let result = self.client.set_attributes(&caller.get_user(), file.get_id(), changes, true).await;
+            inode.record_mode(result.map_err(to_errno)?.mode);
         }
         Ok(())
     }

@@ -8,11 +8,10 @@ mod namespace;
 mod open;
 
 use std::net::SocketAddr;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 
 use fuser::{Errno, FileAttr, Notifier};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use stripefs_client::{Attributes, Client, FileId};
 
 pub(crate) use self::data::WriteRequest;
@@ -20,6 +19,7 @@ pub(crate) use self::directory::Listing;
 pub(crate) use self::locks::{to_fuse_lock_range, to_lock_range};
 use crate::convert::{to_errno, to_fuse_attributes};
 use crate::handles::{HandleTable, OpenFile};
+use crate::inode_table::InodeTable;
 use crate::kernel_inode::KernelInode;
 
 type Result<T> = std::result::Result<T, Errno>;
@@ -30,7 +30,7 @@ pub(crate) struct FileSystem {
     notifier: OnceLock<Notifier>,
     files: HandleTable<OpenFile>,
     directories: HandleTable<directory::OpenDirectory>,
-    inodes: Mutex<FxHashMap<FileId, Weak<KernelInode>>>,
+    inodes: Mutex<InodeTable>,
 }
 
 impl FileSystem {
@@ -50,32 +50,14 @@ impl FileSystem {
         self.notifier.get_or_init(|| notifier);
     }
 
-    fn find_inode(&self, file: FileId) -> Option<Arc<KernelInode>> {
-        self.inodes.lock().get(&file)?.upgrade()
-    }
-
     fn acquire_inode(&self, file: FileId) -> Arc<KernelInode> {
-        let mut inodes = self.inodes.lock();
-        // Removing closed files only when the table is full takes constant time per open.
-        if inodes.len() == inodes.capacity() {
-            inodes.retain(|_, inode| inode.strong_count() > 0);
-            let open_count = inodes.len();
-            inodes.reserve(open_count);
-        }
-        let entry = inodes.entry(file).or_default();
-        entry.upgrade().unwrap_or_else(|| {
-            let inode = Arc::new(KernelInode::new(file, self.notifier.wait().clone()));
-            *entry = Arc::downgrade(&inode);
-            inode
-        })
+        self.inodes.lock().acquire_inode(file, self.notifier.wait())
     }
 
     /// Converts attributes for a reply. Every reply with attributes replaces the kernel's size.
     pub(crate) fn report_attributes(&self, result: stripefs_client::Result<Attributes>) -> Result<FileAttr> {
         let attributes = result.map_err(to_errno)?;
-        if let Some(inode) = self.find_inode(attributes.file) {
-            inode.record_attributes(&attributes);
-        }
+        self.inodes.lock().record_attributes(&attributes);
         Ok(to_fuse_attributes(&attributes))
     }
 }
