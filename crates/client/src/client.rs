@@ -1,30 +1,20 @@
 //! The entry point of the library.
-#![allow(unused_variables, missing_docs)]
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use stripefs_layout::{FileId, Striping};
-use stripefs_protocol::metadata::{Attributes, FileError, MetadataError, RequestId, User};
-use stripefs_protocol::{AccessMode, Call};
-use stripefs_rpc::Transport;
+use stripefs_protocol::AccessMode;
+use stripefs_protocol::metadata::{Attributes, Create, FileKind, GetLayout, NewFile, Open, User};
+use stripefs_rpc::{Credential, TlsTransport, Transport};
 use stripefs_runtime::Runtime;
 
-use crate::{ClientOptions, File, Result, SessionOptions};
+use crate::context::Context;
+use crate::open_file::OpenFile;
+use crate::session::LayoutLockReference;
+use crate::{ClientOptions, Error, File, Result, SessionOptions};
 
-pub(crate) struct Context;
-
-impl Context {
-    pub(crate) async fn call_metadata<C: Call<Error = MetadataError>>(&self, call: C) -> Result<C::Response> {
-        Err(FileError::Unsupported.into())
-    }
-    pub(crate) async fn change_metadata<C: Call<Error = MetadataError>>(
-        &self,
-        build_call: impl FnOnce(RequestId) -> C,
-    ) -> Result<C::Response> {
-        Err(FileError::Unsupported.into())
-    }
-}
+const WRITE_MASK: u8 = 2;
 
 /// A connection to one cluster. Clones are cheap and share one session.
 #[derive(Clone)]
@@ -32,10 +22,29 @@ pub struct Client {
     pub(crate) context: Arc<Context>,
 }
 
+/// Unless it is disarmed, drops the layout lock that an unanswered create may have taken.
+struct UnansweredCreate<'a>(Option<&'a Context>);
+
+impl Drop for UnansweredCreate<'_> {
+    fn drop(&mut self) {
+        if let Some(context) = self.0 {
+            context.sessions.layout_locks.lock().request_reassertion();
+        }
+    }
+}
+
 impl Client {
     /// Loads the credential. Connections and the session are opened on demand, on the current tokio runtime.
     pub async fn connect(options: &ClientOptions) -> Result<Self> {
-        Err(FileError::Unsupported.into())
+        let credential = Credential::load(&options.credential_path)
+            .map_err(|error| Error::Credential(error.to_string()))?;
+        let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        Ok(Self::start(
+            Runtime::from_tokio(tokio::runtime::Handle::current()),
+            TlsTransport::new(&credential),
+            options.metadata_addresses.clone(),
+            SessionOptions { wait_policy: options.wait_policy, host_name },
+        ))
     }
 
     /// Returns a client on any runtime and transport.
@@ -45,12 +54,21 @@ impl Client {
         metadata_addresses: Vec<SocketAddr>,
         options: SessionOptions,
     ) -> Self {
-        Self { context: Arc::new(Context) }
+        Self { context: Arc::new(Context::new(runtime, transport, metadata_addresses, options)) }
+    }
+
+    /// Returns the addresses of the metadata replicas that the client knows.
+    pub fn get_metadata_addresses(&self) -> Vec<SocketAddr> {
+        self.context.metadata.get_addresses()
     }
 
     /// Opens a regular file. `mask` has the bits of `access(2)`: 4 read, 2 write, 1 execute.
     pub async fn open(&self, user: &User, file: FileId, mask: u8) -> Result<File> {
-        Err(FileError::Unsupported.into())
+        let mode = if mask & WRITE_MASK == 0 { AccessMode::Read } else { AccessMode::ReadWrite };
+        let layout_lock = LayoutLockReference::new(&self.context, file, mode);
+        let opened =
+            self.context.call_in_session(|session| Open { user: user.clone(), session, file, mask }).await?;
+        Ok(File::new(OpenFile::attach(&self.context, opened.grant), layout_lock, user.clone()))
     }
 
     /// Creates and opens a regular file, whatever `mode` permits. Fails if `name` exists.
@@ -63,15 +81,60 @@ impl Client {
         striping: Option<Striping>,
         access: AccessMode,
     ) -> Result<(File, Attributes)> {
-        Err(FileError::Unsupported.into())
+        let (id, _in_flight) = self.context.allocate_request_id();
+        let call = Create {
+            id,
+            user: user.clone(),
+            parent,
+            name: name.into(),
+            mode,
+            new_file: NewFile::Regular { striping },
+            open: None,
+        };
+        let mut unanswered = UnansweredCreate(Some(&self.context));
+        let result = self
+            .context
+            .call_in_session(|session| Create { open: Some((session, access)), ..call.clone() })
+            .await;
+        unanswered.0.take_if(|_| !result.as_ref().is_err_and(Error::is_retryable));
+        let created = result?;
+        let file = created.attributes.file;
+        let layout_lock = LayoutLockReference::new(&self.context, file, access);
+        let grant = match created.grant {
+            Some(grant) => grant,
+            None => {
+                let build_call = |session| GetLayout {
+                    session: Some(session),
+                    file,
+                    mode: access,
+                    write_range: None,
+                    failures: Vec::new(),
+                };
+                self.context.call_in_session(build_call).await?
+            }
+        };
+        let file = File::new(OpenFile::attach(&self.context, grant), layout_lock, user.clone());
+        // A new file is empty, so its attributes are exact.
+        Ok((file, Attributes { is_exact: true, ..created.attributes }))
     }
 
-    /// Ends the session, which releases its locks. Open files stop working.
+    /// Ends the session, which releases its locks at once: wait for writes in flight first. Later calls
+    /// fail with [`Error::Closed`].
     pub async fn close(&self) -> Result<()> {
-        Ok(())
+        self.context.close_session().await
     }
 
+    /// Adds what the objects of a file with writers know.
     pub(crate) async fn complete_attributes(&self, attributes: Attributes) -> Result<Attributes> {
-        Ok(attributes)
+        if attributes.is_exact || attributes.kind != FileKind::Regular {
+            return Ok(attributes);
+        }
+        Box::pin(async {
+            OpenFile::fetch_for_query(&self.context, attributes.file)
+                .await?
+                .complete_attributes(attributes)
+                .await
+        })
+        .await
     }
 }

@@ -1,7 +1,6 @@
 //! The library's error type and its errno values.
 
 use std::io;
-use std::path::PathBuf;
 
 use stripefs_layout::{FileId, ObjectId};
 use stripefs_protocol::metadata::{FileError, MetadataError};
@@ -27,8 +26,10 @@ pub enum Error {
     /// A server refused the credential or the wire version, or sent a malformed reply.
     #[error(transparent)]
     Rpc(RpcError),
-    #[error("cannot load the credential {path:?}: {reason}")]
-    Credential { path: PathBuf, reason: String },
+    #[error("{0}")]
+    Credential(String),
+    #[error("an append of {0} bytes exceeds the limit of {limit} bytes", limit = crate::MAX_APPEND_SIZE)]
+    AppendTooLarge(u64),
     #[error("the file is not open for writing")]
     NotWritable,
     #[error("the file handle or its client is closed")]
@@ -54,7 +55,8 @@ impl Error {
             Self::Metadata(error) => get_metadata_errno(error),
             Self::Storage { error, .. } => get_storage_errno(error),
             Self::Rpc(_) | Self::LockLost(_) => libc::EIO,
-            Self::Credential { .. } => libc::EACCES,
+            Self::Credential(_) => libc::EACCES,
+            Self::AppendTooLarge(_) => libc::EINVAL,
             Self::NotWritable | Self::Closed => libc::EBADF,
             // Repeating the sync or close cannot bring the data back.
             Self::EarlierWriteFailed(error) if error.is_retryable() => libc::EIO,

@@ -1,104 +1,256 @@
 //! Handles of open files.
-#![allow(unused_variables)]
 
 use std::ops::Range;
+use std::pin::pin;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use stripefs_layout::{FileId, Generation};
-use stripefs_protocol::metadata::{Attributes, FileError, FileLock, LockFamily, LockKind};
+use futures::FutureExt;
+use parking_lot::RwLock;
+use stripefs_layout::{FileId, Generation, MAX_FILE_SIZE, MAX_STRIPE_SIZE};
+use stripefs_protocol::AccessMode;
+use stripefs_protocol::metadata::{
+    AttributeChanges, Attributes, FileError, FileLock, LockFamily, SetAttributes, User,
+};
+use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 
-use crate::Result;
+use crate::open_file::{LockEpoch, LockRequest, OpenFile, SeekTarget};
+use crate::session::LayoutLockReference;
+use crate::{Client, Error, Result};
 
-/// A change of a cluster-wide advisory lock.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct LockRequest {
-    /// Distinguishes the processes or open files of this client.
-    pub owner: u64,
-    /// Reported to whoever tests the lock.
-    pub pid: u32,
-    pub family: LockFamily,
-    pub kind: LockKind,
-    /// An end of `u64::MAX` covers any growth of the file.
-    pub range: Range<u64>,
+/// The longest append. It is stored as one record.
+pub const MAX_APPEND_SIZE: u64 = MAX_STRIPE_SIZE;
+
+/// What a handle holds until it is closed and its last call has returned.
+struct Handle {
+    file: Arc<OpenFile>,
+    /// Identifies the handle in the file's lock table.
+    number: u64,
+    layout_lock: LayoutLockReference,
+    lock_epoch: LockEpoch,
 }
 
-/// An open regular file. Any number of calls may run on it at once.
+enum State {
+    Open(Arc<Handle>),
+    Closed(Generation),
+}
+
+/// An open regular file. Any number of calls may run on it at once, and each may be dropped.
+///
+/// Dropping the handle closes it in the background.
 pub struct File {
     id: FileId,
+    user: User,
+    state: RwLock<State>,
+    write_error: OnceLock<Error>,
+}
+
+fn check_range(offset: u64, length: u64) -> Result<()> {
+    match offset.checked_add(length) {
+        Some(..=MAX_FILE_SIZE) => Ok(()),
+        _ => Err(FileError::FileTooLarge.into()),
+    }
 }
 
 impl File {
+    pub(crate) fn new(file: Arc<OpenFile>, layout_lock: LayoutLockReference, user: User) -> Self {
+        let (id, number, lock_epoch) = (file.id, file.context.runtime.get_random(), file.get_lock_epoch());
+        let handle = Arc::new(Handle { file, number, layout_lock, lock_epoch });
+        Self { id, user, state: RwLock::new(State::Open(handle)), write_error: OnceLock::new() }
+    }
+
+    fn get_handle(&self) -> Result<Arc<Handle>> {
+        match &*self.state.read() {
+            State::Open(handle) => handle.file.context.check_open().map(|()| handle.clone()),
+            State::Closed(_) => Err(Error::Closed),
+        }
+    }
+
+    fn get_writable_handle(&self) -> Result<Arc<Handle>> {
+        let handle = self.get_handle()?;
+        if handle.layout_lock.mode == AccessMode::ReadWrite { Ok(handle) } else { Err(Error::NotWritable) }
+    }
+
+    /// Remembers a failed write, because some I/O libraries check only the result of sync or close.
+    fn record_write<T>(&self, result: Result<T>) -> Result<T> {
+        result.inspect_err(|error| drop(self.write_error.set(error.clone())))
+    }
+
+    fn check_writes(&self) -> Result<()> {
+        self.write_error.get().map_or(Ok(()), |error| Err(Error::EarlierWriteFailed(Box::new(error.clone()))))
+    }
+
     pub fn get_id(&self) -> FileId {
         self.id
     }
+
     /// Returns the generation of the cached layout.
     pub fn get_generation(&self) -> Generation {
-        Generation(0)
+        match &*self.state.read() {
+            State::Open(handle) => handle.file.get_generation(),
+            State::Closed(generation) => *generation,
+        }
     }
+
     /// Returns `length` bytes, or fewer at the end of the file.
     pub async fn read_at(&self, offset: u64, length: usize) -> Result<Bytes> {
-        Err(FileError::Unsupported.into())
+        self.get_handle()?.file.read_at(offset..offset.saturating_add(length as u64).min(MAX_FILE_SIZE)).await
     }
+
     /// Returns once all of `data` is durable.
     pub async fn write_at(&self, offset: u64, data: Bytes) -> Result<()> {
-        Err(FileError::Unsupported.into())
+        let handle = self.get_writable_handle()?;
+        if data.is_empty() {
+            return Ok(());
+        }
+        check_range(offset, data.len() as u64)?;
+        self.record_write(handle.file.write_at(offset, data, handle.lock_epoch).await)
     }
+
     /// Writes `data` at the end of the file, atomically across clients, and returns its offset.
+    ///
+    /// `data` has at most [`MAX_APPEND_SIZE`] bytes. If the call fails or is dropped after it has stored a
+    /// record that crosses a stripe unit's end, the record's rest appears with the next append.
     pub async fn append(&self, data: Bytes) -> Result<u64> {
-        Err(FileError::Unsupported.into())
+        let handle = self.get_writable_handle()?;
+        match data.len() as u64 {
+            0 => handle.file.query_size().await,
+            ..=MAX_APPEND_SIZE => {
+                self.record_write(Box::pin(handle.file.append(data, handle.lock_epoch)).await)
+            }
+            length => Err(Error::AppendTooLarge(length)),
+        }
     }
+
     pub async fn get_attributes(&self) -> Result<Attributes> {
-        Err(FileError::Unsupported.into())
+        let handle = self.get_handle()?;
+        Client { context: handle.file.context.clone() }.get_attributes(self.id).await
     }
+
     /// Returns the exact size. It asks only the storage servers, unless the file has no objects.
     pub async fn get_size(&self) -> Result<u64> {
-        Err(FileError::Unsupported.into())
+        self.get_handle()?.file.query_size().await
     }
+
+    /// Truncates or extends the file.
     pub async fn set_size(&self, size: u64) -> Result<()> {
-        Err(FileError::Unsupported.into())
+        let handle = self.get_writable_handle()?;
+        handle.file.check_locks(handle.lock_epoch)?;
+        let changes = AttributeChanges { size: Some(size), ..AttributeChanges::default() };
+        let build_call = |id| SetAttributes {
+            id,
+            user: self.user.clone(),
+            file: self.id,
+            changes,
+            has_write_handle: true,
+        };
+        handle.file.context.change_metadata(build_call).await.map(drop)
     }
+
     /// Replaces `range` with a hole, and keeps the size.
     pub async fn punch_hole(&self, range: Range<u64>) -> Result<()> {
-        Err(FileError::Unsupported.into())
+        let handle = self.get_writable_handle()?;
+        self.record_write(handle.file.punch_hole(range, handle.lock_epoch).await)
     }
+
     /// Allocates the objects of `range`, and with `extends` raises the size to its end. It reserves no space.
     pub async fn allocate(&self, range: Range<u64>, extends: bool) -> Result<()> {
-        Err(FileError::Unsupported.into())
+        let handle = self.get_writable_handle()?;
+        if range.is_empty() {
+            return Err(FileError::InvalidArgument.into());
+        }
+        check_range(range.end, 0)?;
+        handle.file.allocate(range, extends, handle.lock_epoch).await
     }
+
     /// Returns the first data offset at or after `offset`, or `None` (`ENXIO`).
     pub async fn seek_data(&self, offset: u64) -> Result<Option<u64>> {
-        Err(FileError::Unsupported.into())
+        self.get_handle()?.file.seek(offset, SeekTarget::Data).await
     }
+
     /// Returns the first hole offset at or after `offset`, or `None` (`ENXIO`) at or past the end of the file.
     pub async fn seek_hole(&self, offset: u64) -> Result<Option<u64>> {
-        Err(FileError::Unsupported.into())
+        self.get_handle()?.file.seek(offset, SeekTarget::Hole).await
     }
+
     /// Fails if a write on this handle has failed. Every other write that has returned is durable.
     pub async fn sync(&self) -> Result<()> {
-        Ok(())
+        self.get_handle()?;
+        self.check_writes()
     }
+
     /// Takes, converts or releases a lock. A conflict gives [`FileError::WouldBlock`].
+    ///
+    /// If the session expires while the client holds a lock on a file, every handle that it has open on
+    /// that file refuses writes with [`Error::LockLost`].
     pub async fn set_lock(&self, request: LockRequest) -> Result<()> {
-        Err(FileError::Unsupported.into())
+        let handle = self.get_handle()?;
+        handle.file.set_lock(handle.number, &request, false).await
     }
-    /// Like [`Self::set_lock`], but waits for conflicting locks until `cancellation` completes.
+
+    /// Like [`Self::set_lock`], but waits for conflicting locks.
+    ///
+    /// Within about a second after `cancellation` completes, it returns [`Error::Cancelled`] without the
+    /// lock, or succeeds. Dropping the call instead may leave the lock held until it is released.
     pub async fn wait_for_lock(
         &self,
         request: LockRequest,
         cancellation: impl Future<Output = ()>,
     ) -> Result<()> {
-        Err(FileError::Unsupported.into())
+        let mut cancellation = pin!(cancellation);
+        loop {
+            let handle = self.get_handle()?;
+            match handle.file.set_lock(handle.number, &request, true).await {
+                Err(Error::File(FileError::WouldBlock)) if cancellation.as_mut().now_or_never().is_some() => {
+                    return Err(Error::Cancelled);
+                }
+                Err(Error::File(FileError::WouldBlock)) => {}
+                result => return result,
+            }
+        }
     }
+
     /// Returns a lock that conflicts with `request`.
     pub async fn test_lock(&self, request: LockRequest) -> Result<Option<FileLock>> {
-        Err(FileError::Unsupported.into())
+        self.get_handle()?.file.test_lock(&request).await
     }
+
     /// Releases the locks of `owner` on this file. It sends no request if there are none.
     pub async fn release_locks(&self, owner: u64, family: LockFamily) -> Result<()> {
-        Ok(())
+        let handle = self.get_handle()?;
+        handle.file.release_locks(handle.number, owner, family).await
     }
+
     /// Releases the locks that were taken through this handle, and fails like [`Self::sync`].
     pub async fn close(&self) -> Result<()> {
-        Ok(())
+        let closed = State::Closed(self.get_generation());
+        let state = std::mem::replace(&mut *self.state.write(), closed);
+        let result = match state {
+            State::Open(handle) => release_handle_locks(&handle.file, handle.number).await,
+            State::Closed(_) => Ok(()),
+        };
+        self.check_writes().and(result)
+    }
+}
+
+async fn release_handle_locks(file: &OpenFile, handle: u64) -> Result<()> {
+    for (owner, family) in file.list_lock_owners(handle) {
+        file.release_locks(handle, owner, family).await?;
+    }
+    Ok(())
+}
+
+impl Drop for Handle {
+    /// The session outlives the handle, so nothing else would release the locks that remain.
+    fn drop(&mut self) {
+        if self.file.list_lock_owners(self.number).is_empty() {
+            return;
+        }
+        let (file, number) = (self.file.clone(), self.number);
+        self.file.context.runtime.spawn(async move {
+            while release_handle_locks(&file, number).await.is_err_and(|error| error.is_retryable()) {
+                file.context.runtime.sleep(SESSION_POLL_INTERVAL).await;
+            }
+        });
     }
 }

@@ -26,17 +26,25 @@
 
 mod administration;
 mod client;
+mod clock;
+mod context;
 mod error;
 mod file;
 mod namespace;
+mod numbers;
+mod open_file;
 mod options;
 mod path;
+mod retry;
+mod rounds;
+mod session;
 
 pub use administration::Administration;
 pub use bytes::Bytes;
 pub use client::Client;
 pub use error::{Error, Result};
-pub use file::{File, LockRequest};
+pub use file::{File, MAX_APPEND_SIZE};
+pub use open_file::LockRequest;
 pub use options::{ClientOptions, OpenOptions, SessionOptions, WaitPolicy, get_current_user};
 pub use stripefs_layout::{FileId, Generation, Placement, StripeCount, Striping, Timestamp};
 pub use stripefs_protocol::AccessMode;

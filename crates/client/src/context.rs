@@ -1,0 +1,196 @@
+//! The state that all handles of one client share, and its calls to the metadata service.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use stripefs_layout::{BootTime, ClientId, FileId};
+use stripefs_protocol::Call;
+use stripefs_protocol::metadata::{GetAttributes, MetadataError, RequestId};
+use stripefs_protocol::timing::{SILENCE_TIMEOUT, UNREACHABLE_TIMEOUT};
+use stripefs_rpc::{MetadataClient, Transport};
+use stripefs_runtime::Runtime;
+
+use crate::clock::ClockEstimate;
+use crate::numbers::{InFlightNumber, InFlightNumbers};
+use crate::retry::Retry;
+use crate::session::Sessions;
+use crate::{Error, Result, SessionOptions, WaitPolicy};
+
+/// The metadata service keeps a bounded number of results above a client's watermark.
+const MAX_REQUEST_NUMBER_SPAN: u64 = 2048;
+
+/// The request numbers under one client ID.
+struct RequestSeries {
+    client: ClientId,
+    counter: AtomicU64,
+    numbers: Arc<InFlightNumbers>,
+}
+
+impl RequestSeries {
+    fn new(client: ClientId) -> Self {
+        Self { client, counter: AtomicU64::new(0), numbers: Arc::default() }
+    }
+}
+
+pub(crate) struct Context {
+    pub(crate) runtime: Runtime,
+    pub(crate) transport: Arc<dyn Transport>,
+    pub(crate) metadata: MetadataClient,
+    pub(crate) id: ClientId,
+    pub(crate) options: SessionOptions,
+    pub(crate) sessions: Sessions,
+    pub(crate) write_counter: AtomicU64,
+    pub(crate) is_closed: AtomicBool,
+    requests: Mutex<RequestSeries>,
+    clocks: Mutex<FxHashMap<SocketAddr, Arc<ClockEstimate>>>,
+    /// The [`BootTime`] of the metadata service's last successful reply.
+    last_reply_time: AtomicU64,
+    next_warning_time: Mutex<BootTime>,
+}
+
+impl Context {
+    pub(crate) fn new(
+        runtime: Runtime,
+        transport: Arc<dyn Transport>,
+        metadata_addresses: Vec<SocketAddr>,
+        options: SessionOptions,
+    ) -> Self {
+        let id = ClientId(runtime.get_random());
+        Self {
+            metadata: MetadataClient::new(runtime.clone(), transport.clone(), metadata_addresses),
+            runtime,
+            transport,
+            id,
+            options,
+            sessions: Sessions::default(),
+            write_counter: AtomicU64::new(0),
+            is_closed: AtomicBool::new(false),
+            requests: Mutex::new(RequestSeries::new(id)),
+            clocks: Mutex::default(),
+            last_reply_time: AtomicU64::new(0),
+            next_warning_time: Mutex::default(),
+        }
+    }
+
+    pub(crate) fn check_open(&self) -> Result<()> {
+        if self.is_closed.load(Ordering::SeqCst) { Err(Error::Closed) } else { Ok(()) }
+    }
+
+    pub(crate) fn get_clock(&self, address: SocketAddr) -> Arc<ClockEstimate> {
+        self.clocks.lock().entry(address).or_default().clone()
+    }
+
+    pub(crate) fn start_retry(&self) -> Retry {
+        Retry::new(self.options.wait_policy, self.runtime.get_boot_time())
+    }
+
+    /// Counts a failure. Once the timeout has passed, returns or logs the error from `create_error`.
+    pub(crate) fn record_failure(
+        &self,
+        retry: &mut Retry,
+        create_error: impl FnOnce() -> Error,
+    ) -> Result<()> {
+        self.check_open()?;
+        if retry.record_failure(self.runtime.get_boot_time()) {
+            match retry.get_policy() {
+                WaitPolicy::Timeout => return Err(create_error()),
+                WaitPolicy::Forever => self.log_wait(create_error),
+            }
+        }
+        Ok(())
+    }
+
+    /// Logs why a call waits, at a rate that does not grow with the number of calls.
+    pub(crate) fn log_wait(&self, create_error: impl FnOnce() -> Error) {
+        let now = self.runtime.get_boot_time();
+        let mut next_warning_time = self.next_warning_time.lock();
+        if now >= *next_warning_time {
+            *next_warning_time = now + UNREACHABLE_TIMEOUT;
+            drop(next_warning_time);
+            tracing::warn!("still waiting: {}", create_error());
+        }
+    }
+
+    /// Returns an ID that may be retried until the second value is dropped.
+    pub(crate) fn allocate_request_id(&self) -> (RequestId, InFlightNumber) {
+        let mut series = self.requests.lock();
+        loop {
+            let in_flight = series.numbers.allocate_number(&series.counter);
+            let InFlightNumber { number, watermark, .. } = in_flight;
+            if number - watermark < MAX_REQUEST_NUMBER_SPAN {
+                return (RequestId { client: series.client, number, watermark }, in_flight);
+            }
+            // One slow request must not block the others, so they continue under another ID.
+            *series = RequestSeries::new(ClientId(self.runtime.get_random()));
+        }
+    }
+
+    /// Sends a change that takes effect once, however often it is repeated.
+    pub(crate) async fn change_metadata<C: Call<Error = MetadataError>>(
+        &self,
+        build_call: impl FnOnce(RequestId) -> C,
+    ) -> Result<C::Response> {
+        let (id, _in_flight) = self.allocate_request_id();
+        self.call_metadata(build_call(id)).await
+    }
+
+    /// Repeats `call` until the leader answers it, or the wait policy gives up.
+    pub(crate) async fn call_metadata<C: Call<Error = MetadataError>>(&self, call: C) -> Result<C::Response> {
+        self.check_open()?;
+        let mut retry = self.start_retry();
+        loop {
+            let result = tokio::select! {
+                biased;
+                result = self.call_metadata_once(call.clone(), None) => result,
+                error = self.wait_for_metadata_timeout() => return Err(error),
+            };
+            match result {
+                Err(error) if error.is_retryable() => self.record_failure(&mut retry, || error)?,
+                result => return result,
+            }
+            self.runtime.sleep(retry.get_backoff()).await;
+        }
+    }
+
+    /// Returns the leader's first answer to `call`.
+    pub(crate) async fn call_metadata_once<C: Call<Error = MetadataError>>(
+        &self,
+        call: C,
+        timeout: Option<Duration>,
+    ) -> Result<C::Response> {
+        let response = self.metadata.call(call, timeout).await?;
+        self.last_reply_time.store(self.runtime.get_boot_time().0, Ordering::Relaxed);
+        Ok(response)
+    }
+
+    /// Completes once the service has answered nothing for the timeout. A slow call alone is not an outage.
+    async fn wait_for_metadata_timeout(&self) -> Error {
+        let mut retry = self.start_retry();
+        self.runtime.sleep(SILENCE_TIMEOUT / 2).await;
+        loop {
+            let probe_time = self.runtime.get_boot_time();
+            let result = self
+                .call_metadata_once(GetAttributes { file: FileId::ROOT }, Some(SILENCE_TIMEOUT / 2))
+                .await;
+            match result {
+                Err(error)
+                    if error.is_retryable()
+                        && self.last_reply_time.load(Ordering::Relaxed) < probe_time.0 =>
+                {
+                    if let Err(error) = self.record_failure(&mut retry, || error) {
+                        return error;
+                    }
+                    self.runtime.sleep(retry.get_backoff()).await;
+                }
+                _ => {
+                    retry.reset(self.runtime.get_boot_time());
+                    self.runtime.sleep(SILENCE_TIMEOUT).await;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Appends that are atomic across clients. `docs/protocol.md` describes the overflow.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stripefs_layout::{MAX_FILE_SIZE, ObjectId};
+use stripefs_protocol::Payload;
+use stripefs_protocol::metadata::FileError;
+use stripefs_protocol::storage::Operation;
+
+use super::mutate::{Mutation, Outcome};
+use super::size::Snapshot;
+use super::view::LayoutView;
+use super::write::slice_payload;
+use super::{LockEpoch, OpenFile};
+use crate::Result;
+
+impl Snapshot {
+    /// Returns the object with the last uncopied overflow, and the part of it after the file's end.
+    fn find_uncopied_overflow(&self) -> Option<(ObjectId, Range<u64>)> {
+        let (object, stat) = self.objects.iter().max_by_key(|(_, stat)| stat.attributes.append_end)?;
+        (self.size < stat.attributes.append_end).then_some((*object, self.size..stat.attributes.append_end))
+    }
+}
+
+impl LayoutView {
+    fn is_unit_boundary(&self, offset: u64) -> bool {
+        offset > 0 && self.layout.get_unit(offset).is_none_or(|unit| unit.range.start == offset)
+    }
+}
+
+impl OpenFile {
+    /// `data` is not empty, and fits in one request.
+    pub(crate) async fn append(self: &Arc<Self>, data: Bytes, lock_epoch: LockEpoch) -> Result<u64> {
+        let data = Payload::new(data);
+        let length = data.data.len() as u64;
+        let view = self.get_view();
+        let known_size = view.get_known_size();
+        // The only object of a file knows the size itself.
+        let mut known_end =
+            (view.objects.len() == 1 && !view.is_unit_boundary(known_size)).then_some((view, known_size));
+        loop {
+            let (view, minimum_offset) = match known_end.take() {
+                Some(known_end) => known_end,
+                None => self.find_end(lock_epoch).await?,
+            };
+            let range = minimum_offset..minimum_offset + length;
+            let unit = view.layout.get_unit(minimum_offset).filter(|_| range.end <= MAX_FILE_SIZE);
+            let unit = unit.ok_or(FileError::FileTooLarge)?;
+            let Some(object) = unit.object.filter(|_| view.is_writable(range.clone())) else {
+                self.get_writable_view(range).await?;
+                continue;
+            };
+            let unit_end = unit.range.end;
+            let operation = Operation::Append { minimum_offset, unit_end, data: data.clone() };
+            let mutation = Mutation { object, operation, capability: Some(view.capability), lock_epoch };
+            let Outcome::Applied { offset } = self.apply_mutation(mutation).await? else { continue };
+            if offset + length > unit_end {
+                let overflow = data.data.slice((unit_end.saturating_sub(offset)) as usize..);
+                if !self.write_overflow(&view, unit_end, overflow, lock_epoch).await? {
+                    self.resume_overflow(object, unit_end, lock_epoch).await?;
+                }
+            }
+            return Ok(offset);
+        }
+    }
+
+    /// Returns a layout, and a size that the file had in it with no uncopied overflow.
+    async fn find_end(self: &Arc<Self>, lock_epoch: LockEpoch) -> Result<(Arc<LayoutView>, u64)> {
+        let mut previous_end = None;
+        loop {
+            let snapshot = self.query_snapshot().await?;
+            let (view, size) = (&snapshot.view, snapshot.size);
+            if let Some((object, range)) = snapshot.find_uncopied_overflow() {
+                self.copy_overflow(view, object, range, lock_epoch).await?;
+                continue;
+            }
+            // The objects answer at different times. A size at a boundary may come from the copy of an
+            // overflow's middle, whose origin answered before the append. The next snapshot shows that one.
+            let end = Some((view.get_generation(), size));
+            if !view.is_unit_boundary(size) || std::mem::replace(&mut previous_end, end) == end {
+                return Ok((view.clone(), size));
+            }
+        }
+    }
+
+    /// Finishes the overflow past `unit_end` of `origin` after a generation change, which may have
+    /// truncated it.
+    async fn resume_overflow(
+        self: &Arc<Self>,
+        origin: ObjectId,
+        unit_end: u64,
+        lock_epoch: LockEpoch,
+    ) -> Result<()> {
+        loop {
+            let snapshot = self.query_snapshot().await?;
+            let overflow = snapshot.objects.iter().map(|(object, stat)| (*object, &stat.attributes)).find(
+                |(object, attributes)| {
+                    *object == origin
+                        && attributes.append_unit_end == unit_end
+                        && attributes.append_end > unit_end
+                },
+            );
+            let Some((_, attributes)) = overflow else { return Ok(()) };
+            if self.copy_overflow(&snapshot.view, origin, unit_end..attributes.append_end, lock_epoch).await?
+            {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Copies `range` from `origin` to the objects that own it. Returns false if `view` is outdated.
+    async fn copy_overflow(
+        self: &Arc<Self>,
+        view: &LayoutView,
+        origin: ObjectId,
+        range: Range<u64>,
+        lock_epoch: LockEpoch,
+    ) -> Result<bool> {
+        match self.read_object(view, origin, range.clone()).await? {
+            Some(response) => self.write_overflow(view, range.start, response.data.data, lock_epoch).await,
+            None => Ok(false),
+        }
+    }
+
+    /// Writes the overflow `data` in ascending order, so that the size never passes a missing piece.
+    /// Returns false if `view` is outdated.
+    async fn write_overflow(
+        self: &Arc<Self>,
+        view: &LayoutView,
+        offset: u64,
+        data: Bytes,
+        lock_epoch: LockEpoch,
+    ) -> Result<bool> {
+        let range = offset..offset + data.len() as u64;
+        if !view.is_writable(range.clone()) {
+            self.get_writable_view(range).await?;
+            return Ok(false);
+        }
+        for piece in view.layout.split_range(range) {
+            let object = piece.object.ok_or(FileError::StaleHandle)?;
+            let data = slice_payload(&data, offset, &piece.range);
+            let operation = Operation::CopyOverflow { offset: piece.range.start, data };
+            let mutation = Mutation { object, operation, capability: Some(view.capability), lock_epoch };
+            if let Outcome::Refused = self.apply_mutation(mutation).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}

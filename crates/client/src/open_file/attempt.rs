@@ -1,0 +1,181 @@
+//! Sends one request to an object's primary, and decides what follows a failure.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stripefs_layout::ObjectId;
+use stripefs_protocol::Call;
+use stripefs_protocol::metadata::{FileError, Route, RouteFailure};
+use stripefs_protocol::storage::{ObjectAccess, StorageError};
+use stripefs_protocol::timing::SILENCE_TIMEOUT;
+use stripefs_rpc::{CallError, Lane, RpcError};
+
+use super::OpenFile;
+use super::view::LayoutView;
+use crate::retry::{Retry, create_unreachable_error};
+use crate::{Error, Result};
+
+/// How long the controller gets to move an object off a full target before a write fails.
+const NO_SPACE_TIMEOUT: Duration = Duration::from_millis(2500);
+
+pub(super) type AttemptError = CallError<StorageError>;
+
+impl OpenFile {
+    /// Sends `call` along `route`, and waits until the primary answers or is replaced.
+    pub(super) async fn send_attempt<C: Call<Error = StorageError>>(
+        self: &Arc<Self>,
+        route: &Route,
+        lane: Lane,
+        call: C,
+    ) -> Result<C::Response, AttemptError> {
+        let reply = self.context.transport.call(route.primary.address, lane, call);
+        // A live server with a stalled disk keeps its connection, and a failover revokes no layout.
+        let replacement = async {
+            loop {
+                self.context.runtime.sleep(SILENCE_TIMEOUT / 2).await;
+                let view = self.get_view();
+                match view.get_object(route.object) {
+                    Ok(object) if object.route.primary != route.primary => return object.route.epoch,
+                    _ => {}
+                }
+                if self.context.runtime.get_boot_time() - self.refresh.lock().start_time
+                    >= SILENCE_TIMEOUT / 2
+                {
+                    self.request_refresh(None);
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = reply => result,
+            epoch = replacement => Err(CallError::Service(StorageError::NotPrimary { epoch })),
+        }
+    }
+
+    /// Repeats a request that changes nothing. Returns `None` once the generation of `view` is outdated.
+    pub(super) async fn query_object<C: Call<Error = StorageError>>(
+        self: &Arc<Self>,
+        view: &LayoutView,
+        object: ObjectId,
+        lane: Lane,
+        build_call: impl Fn(ObjectAccess) -> C,
+        is_intact: fn(&C::Response) -> bool,
+    ) -> Result<Option<C::Response>> {
+        let mut retry = self.context.start_retry();
+        loop {
+            let current = self.get_view();
+            if current.get_generation() != view.get_generation() {
+                return Ok(None);
+            }
+            let target = current.get_object(object)?;
+            let call = build_call(target.create_access(current.capability));
+            let error = match self.send_attempt(&target.route, lane, call).await {
+                Ok(response) if is_intact(&response) => return Ok(Some(response)),
+                Ok(_) => CallError::Service(StorageError::ChecksumMismatch),
+                Err(error) => error,
+            };
+            Box::pin(self.prepare_retry(&mut retry, &current, object, error)).await?;
+        }
+    }
+
+    /// Returns when the request that failed with `error` under `view` should be sent again.
+    pub(super) async fn prepare_retry(
+        self: &Arc<Self>,
+        retry: &mut Retry,
+        view: &LayoutView,
+        object: ObjectId,
+        error: AttemptError,
+    ) -> Result<()> {
+        let now = self.context.runtime.get_boot_time();
+        // `Some` reports the route to the controller, with the value of `RouteFailure::is_unreachable`.
+        let report = match &error {
+            // A new connection shows whether the server is at fault.
+            CallError::Rpc(RpcError::ConnectionLost { .. }) if retry.is_inconclusive(now) => None,
+            CallError::Rpc(RpcError::ConnectFailed { .. } | RpcError::ConnectionLost { .. }) => Some(true),
+            // After a move, the address may belong to something else.
+            CallError::Rpc(RpcError::Refused { .. })
+                if retry.get_unreachable_duration() < SILENCE_TIMEOUT =>
+            {
+                None
+            }
+            CallError::Rpc(error) => return Err(Error::Rpc(error.clone())),
+            CallError::Service(error) => match error {
+                StorageError::TargetOffline(_) => Some(true),
+                StorageError::NotPrimary { .. }
+                | StorageError::MissingReplica(_)
+                | StorageError::EpochTooOld(_) => Some(false),
+                // The server asks the controller itself, unless it is cut off from it.
+                StorageError::NotReady | StorageError::MemberUnreachable(_) => {
+                    (retry.get_unreachable_duration() >= SILENCE_TIMEOUT).then_some(false)
+                }
+                StorageError::StaleGeneration { .. }
+                | StorageError::ChecksumMismatch
+                | StorageError::DeadlineExpired(_) => None,
+                StorageError::NoSpace if retry.get_unreachable_duration() < NO_SPACE_TIMEOUT => None,
+                StorageError::NoSpace
+                | StorageError::ObsoleteWrite
+                | StorageError::UnitFull { .. }
+                | StorageError::DataLost(_)
+                | StorageError::PermissionDenied
+                | StorageError::InvalidRequest(_) => {
+                    return Err(Error::Storage { file: self.id, object, error: error.clone() });
+                }
+            },
+        };
+        let epoch = view.get_object(object)?.route.epoch;
+        let failure = report.map(|is_unreachable| RouteFailure { object, epoch, is_unreachable });
+        let is_stale = matches!(error, CallError::Service(StorageError::StaleGeneration { .. }));
+        loop {
+            if is_stale && self.get_generation() > view.get_generation() {
+                retry.reset(self.context.runtime.get_boot_time());
+                return Ok(());
+            }
+            self.record_failure(retry, object, &error)?;
+            let has_changed = |current: &LayoutView| {
+                if is_stale {
+                    current.get_generation() > view.get_generation()
+                } else {
+                    current.differs_for(view, object)
+                }
+            };
+            if !has_changed(&self.get_view()) {
+                self.request_refresh(failure);
+                let _ = self
+                    .context
+                    .runtime
+                    .run_with_timeout(retry.get_backoff(), self.wait_for_view(has_changed))
+                    .await;
+            }
+            // Only a newer generation makes a stale request worth its bandwidth.
+            if !is_stale {
+                return Ok(());
+            }
+        }
+    }
+
+    fn record_failure(&self, retry: &mut Retry, object: ObjectId, error: &AttemptError) -> Result<()> {
+        let refresh_error = self.refresh.lock().error.clone();
+        if let Some(Error::File(FileError::StaleHandle | FileError::NotFound)) = refresh_error {
+            return Err(FileError::StaleHandle.into());
+        }
+        self.context.record_failure(retry, || {
+            let subject = format!("object {object} of file {}", self.id);
+            match refresh_error {
+                Some(refresh_error) => create_unreachable_error(subject, format!("{error}; {refresh_error}")),
+                None => create_unreachable_error(subject, error),
+            }
+        })
+    }
+
+    async fn wait_for_view(&self, is_expected: impl Fn(&LayoutView) -> bool) {
+        loop {
+            let mut change = pin!(self.view_changed.notified());
+            change.as_mut().enable();
+            if is_expected(&self.get_view()) {
+                return;
+            }
+            change.await;
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! Cluster-wide advisory locks, and the fence that stops a holder's writes when its session expires.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use stripefs_layout::{BootTime, SessionId};
+use stripefs_protocol::metadata::{FileError, FileLock, LockFamily, LockKind, SetFileLock, TestFileLock};
+
+use super::OpenFile;
+use crate::session::{Session, detect_expiry};
+use crate::{Error, Result};
+
+/// A change of a cluster-wide advisory lock.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LockRequest {
+    /// Distinguishes the processes or open files of this client.
+    pub owner: u64,
+    /// Reported to whoever tests the lock.
+    pub pid: u32,
+    pub family: LockFamily,
+    pub kind: LockKind,
+    /// An end of `u64::MAX` covers any growth of the file.
+    pub range: Range<u64>,
+}
+
+impl LockRequest {
+    fn create_lock(&self, session: SessionId) -> FileLock {
+        let Self { owner, pid, family, kind, range } = self.clone();
+        FileLock { session, owner, pid, family, kind, range }
+    }
+}
+
+/// Counts how often a file's locks were lost. A handle writes only in the epoch in which it was opened:
+/// an `fcntl` lock also protects its process's writes through other handles.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct LockEpoch(u64);
+
+#[derive(Default)]
+struct Holder {
+    /// The ends of disjoint locked ranges, by their starts.
+    ranges: BTreeMap<u64, u64>,
+    /// Requests that may have taken a lock, but have no answer.
+    unanswered_count: usize,
+    /// The handle of the last request.
+    handle: u64,
+}
+
+impl Holder {
+    fn apply_request(&mut self, request: &LockRequest) {
+        let Range { start, end } =
+            if request.family == LockFamily::Flock { 0..u64::MAX } else { request.range.clone() };
+        while let Some((&old_start, &old_end)) =
+            self.ranges.range(..end).next_back().filter(|(_, old_end)| **old_end > start)
+        {
+            self.ranges.remove(&old_start);
+            self.ranges
+                .extend([(old_start, start), (end, old_end)].into_iter().filter(|(start, end)| start < end));
+        }
+        if request.kind != LockKind::Unlock {
+            self.ranges.insert(start, end);
+        }
+    }
+}
+
+/// The locks that this client holds on one file.
+#[derive(Default)]
+pub(super) struct LockTable {
+    session: Option<Arc<Session>>,
+    holders: BTreeMap<(u64, LockFamily), Holder>,
+    epoch: LockEpoch,
+}
+
+impl LockTable {
+    /// Returns the end of the lease that protects the locks, if there are any.
+    fn get_lease_end(&mut self) -> Option<BootTime> {
+        let session = self.session.as_ref()?;
+        let has_locks = self.holders.values().any(|holder| !holder.ranges.is_empty());
+        if !session.has_ended() {
+            return has_locks.then(|| session.get_lease_end());
+        }
+        *self = Self { epoch: LockEpoch(self.epoch.0 + u64::from(has_locks)), ..Self::default() };
+        None
+    }
+
+    /// Returns the entry of the request's owner, or `None` if `session` has ended.
+    fn get_holder(&mut self, session: &Arc<Session>, request: &LockRequest) -> Option<&mut Holder> {
+        self.get_lease_end();
+        if session.has_ended() {
+            return None;
+        }
+        self.session = Some(session.clone());
+        Some(self.holders.entry((request.owner, request.family)).or_default())
+    }
+
+    /// Returns false if `session` has ended, and the lock with it.
+    fn record_answer(&mut self, session: &Arc<Session>, request: &LockRequest, is_applied: bool) -> bool {
+        let Some(holder) = self.get_holder(session, request) else { return false };
+        holder.unanswered_count = holder.unanswered_count.saturating_sub(1);
+        if is_applied {
+            holder.apply_request(request);
+        }
+        if holder.ranges.is_empty() && holder.unanswered_count == 0 {
+            self.holders.remove(&(request.owner, request.family));
+        }
+        true
+    }
+}
+
+impl OpenFile {
+    pub(crate) fn get_lock_epoch(&self) -> LockEpoch {
+        let mut locks = self.locks.lock();
+        locks.get_lease_end();
+        locks.epoch
+    }
+
+    /// Fails if locks were lost since `epoch`. Otherwise returns the end of the lease on the current ones.
+    pub(crate) fn check_locks(&self, epoch: LockEpoch) -> Result<Option<BootTime>> {
+        let mut locks = self.locks.lock();
+        let lease_end = locks.get_lease_end();
+        if locks.epoch == epoch { Ok(lease_end) } else { Err(Error::LockLost(self.id)) }
+    }
+
+    /// With `waits`, the leader waits up to a second before it reports a conflict.
+    pub(crate) async fn set_lock(&self, handle: u64, request: &LockRequest, waits: bool) -> Result<()> {
+        if request.range.is_empty() {
+            return Err(FileError::InvalidArgument.into());
+        }
+        while request.kind != LockKind::Unlock || self.has_holder(request.owner, request.family) {
+            let session = self.context.get_session().await?;
+            match self.locks.lock().get_holder(&session, request) {
+                Some(holder) => {
+                    (holder.handle, holder.unanswered_count) = (handle, holder.unanswered_count + 1)
+                }
+                None => continue,
+            }
+            let build_call =
+                |id| SetFileLock { id, file: self.id, lock: request.create_lock(session.id), waits };
+            let result = self.context.change_metadata(build_call).await;
+            detect_expiry(&session, &result);
+            if result.as_ref().is_err_and(Error::is_retryable)
+                || self.locks.lock().record_answer(&session, request, result.is_ok())
+            {
+                return result;
+            }
+        }
+        Ok(())
+    }
+
+    fn has_holder(&self, owner: u64, family: LockFamily) -> bool {
+        let mut locks = self.locks.lock();
+        locks.get_lease_end();
+        locks.holders.contains_key(&(owner, family))
+    }
+
+    pub(crate) async fn test_lock(&self, request: &LockRequest) -> Result<Option<FileLock>> {
+        self.context
+            .call_in_session(|session| TestFileLock { file: self.id, lock: request.create_lock(session) })
+            .await
+    }
+
+    pub(crate) async fn release_locks(&self, handle: u64, owner: u64, family: LockFamily) -> Result<()> {
+        let request = LockRequest { owner, pid: 0, family, kind: LockKind::Unlock, range: 0..u64::MAX };
+        self.set_lock(handle, &request, false).await
+    }
+
+    /// Returns the owners whose last request came through `handle`.
+    pub(crate) fn list_lock_owners(&self, handle: u64) -> Vec<(u64, LockFamily)> {
+        let locks = self.locks.lock();
+        locks.holders.iter().filter(|(_, holder)| holder.handle == handle).map(|(owner, _)| *owner).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn apply_requests(requests: &[(LockKind, Range<u64>)]) -> (LockTable, Arc<Session>) {
+        let session = Arc::new(Session::new(SessionId(1), BootTime(0)));
+        let mut table = LockTable::default();
+        for (kind, range) in requests.iter().cloned() {
+            let request = LockRequest { owner: 1, pid: 1, family: LockFamily::Fcntl, kind, range };
+            assert!(table.record_answer(&session, &request, true));
+        }
+        (table, session)
+    }
+
+    #[test]
+    fn an_expiry_loses_a_partly_released_lock() {
+        let (mut table, session) = apply_requests(&[
+            (LockKind::Exclusive, 0..100),
+            (LockKind::Unlock, 10..20),
+            (LockKind::Unlock, 15..100),
+        ]);
+        assert_eq!(table.get_lease_end(), Some(session.get_lease_end()));
+        session.mark_ended();
+        assert_eq!((table.get_lease_end(), table.epoch), (None, LockEpoch(1)));
+    }
+
+    #[test]
+    fn an_expiry_after_the_last_unlock_loses_nothing() {
+        let (mut table, session) = apply_requests(&[
+            (LockKind::Exclusive, 0..100),
+            (LockKind::Shared, 40..60),
+            (LockKind::Unlock, 50..100),
+            (LockKind::Unlock, 0..50),
+        ]);
+        assert_eq!(table.get_lease_end(), None);
+        session.mark_ended();
+        assert_eq!((table.get_lease_end(), table.epoch), (None, LockEpoch(0)));
+    }
+}

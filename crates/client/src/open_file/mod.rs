@@ -1,0 +1,232 @@
+//! The state that all handles of one file share: its cached layout, and the I/O that uses it.
+
+mod append;
+mod attempt;
+mod locks;
+mod mutate;
+mod read;
+mod seek;
+mod size;
+mod view;
+mod write;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub(crate) use locks::LockEpoch;
+pub use locks::LockRequest;
+use locks::LockTable;
+use parking_lot::{Mutex, RwLock};
+pub(crate) use seek::SeekTarget;
+use size::Snapshot;
+use stripefs_layout::{BootTime, FileId, Generation, ObjectId};
+use stripefs_protocol::AccessMode;
+use stripefs_protocol::metadata::{GetLayout, LayoutGrant, RouteFailure};
+use stripefs_protocol::timing::UNREACHABLE_TIMEOUT;
+use tokio::sync::Notify;
+use view::LayoutView;
+
+use crate::context::Context;
+use crate::rounds::Rounds;
+use crate::session::{LayoutLockReference, detect_expiry};
+use crate::{Error, Result};
+
+/// The number of requests that one call keeps in flight.
+const MAX_CONCURRENT_PIECE_COUNT: usize = 32;
+/// Bounds the rate of one file's layout requests.
+const REFRESH_DELAY: Duration = Duration::from_millis(5);
+
+/// The work of the one task that refreshes the layout.
+#[derive(Default)]
+struct RefreshState {
+    is_running: bool,
+    is_requested: bool,
+    failures: BTreeMap<ObjectId, RouteFailure>,
+    start_time: BootTime,
+    /// The error of the last refresh.
+    error: Option<Error>,
+}
+
+pub(crate) struct OpenFile {
+    pub(crate) id: FileId,
+    pub(crate) context: Arc<Context>,
+    /// `None` if this state only serves one query of the attributes.
+    layout_lock: Option<LayoutLockReference>,
+    view: RwLock<Arc<LayoutView>>,
+    view_changed: Notify,
+    refresh: Mutex<RefreshState>,
+    allocations: Rounds<()>,
+    snapshots: Rounds<Arc<Snapshot>>,
+    locks: Mutex<LockTable>,
+}
+
+impl OpenFile {
+    fn new(
+        context: &Arc<Context>,
+        grant: LayoutGrant,
+        layout_lock: Option<LayoutLockReference>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            id: grant.capability.file,
+            context: context.clone(),
+            layout_lock,
+            view: RwLock::new(Arc::new(LayoutView::new(grant, None, |address| context.get_clock(address)))),
+            view_changed: Notify::new(),
+            refresh: Mutex::default(),
+            allocations: Rounds::default(),
+            snapshots: Rounds::default(),
+            locks: Mutex::default(),
+        })
+    }
+
+    /// Returns the shared state of the file that `grant` has opened.
+    pub(crate) fn attach(context: &Arc<Context>, grant: LayoutGrant) -> Arc<Self> {
+        let id = grant.capability.file;
+        let new_file =
+            Self::new(context, grant.clone(), Some(LayoutLockReference::new(context, id, AccessMode::Read)));
+        let mut table = context.sessions.layout_locks.lock();
+        let file = table.get_file(id).unwrap_or_else(|| new_file.clone());
+        table.insert_file(&file);
+        drop(table);
+        file.install_grant(grant);
+        file
+    }
+
+    /// Returns a state through which the attributes of `file` can be queried.
+    pub(crate) async fn fetch_for_query(context: &Arc<Context>, file: FileId) -> Result<Arc<Self>> {
+        let open_file = context.sessions.layout_locks.lock().get_file(file);
+        match open_file {
+            Some(open_file) => Ok(open_file),
+            None => Ok(Self::new(context, context.call_metadata(create_request(file)).await?, None)),
+        }
+    }
+
+    pub(crate) fn get_generation(&self) -> Generation {
+        self.view.read().get_generation()
+    }
+
+    fn get_view(&self) -> Arc<LayoutView> {
+        self.view.read().clone()
+    }
+
+    /// Merges `grant` into the cached layout, and returns the result.
+    fn install_grant(&self, grant: LayoutGrant) -> Arc<LayoutView> {
+        let mut current = self.view.write();
+        if grant.capability.generation >= current.get_generation() {
+            *current =
+                Arc::new(LayoutView::new(grant, Some(&current), |address| self.context.get_clock(address)));
+        }
+        let view = current.clone();
+        drop(current);
+        if self.layout_lock.is_some() {
+            self.context.sessions.layout_locks.lock().record_generation(self.id, view.get_generation());
+        }
+        self.view_changed.notify_waiters();
+        view
+    }
+
+    /// Returns a layout that was current at some time during this call.
+    async fn fetch_view(&self, write_range: Option<Range<u64>>) -> Result<Arc<LayoutView>> {
+        let request = GetLayout { write_range, ..create_request(self.id) };
+        let grant = if request.write_range.is_some() {
+            let mode = AccessMode::ReadWrite;
+            self.context
+                .call_in_session(|id| GetLayout { session: Some(id), mode, ..request.clone() })
+                .await?
+        } else {
+            self.call_get_layout(request, |request| self.context.call_metadata(request)).await?
+        };
+        Ok(self.install_grant(grant))
+    }
+
+    /// Sends `request` in the mode of the layout lock. Without a session it gets a layout for reading.
+    async fn call_get_layout<F: Future<Output = Result<LayoutGrant>>>(
+        &self,
+        request: GetLayout,
+        send_request: impl Fn(GetLayout) -> F,
+    ) -> Result<LayoutGrant> {
+        if let Some(session) = self.context.sessions.get_current().filter(|_| self.layout_lock.is_some()) {
+            let mode = self.context.sessions.layout_locks.lock().get_mode(self.id);
+            let result = send_request(GetLayout { session: Some(session.id), mode, ..request.clone() }).await;
+            if !detect_expiry(&session, &result) {
+                return result;
+            }
+        }
+        send_request(request).await
+    }
+
+    /// Returns a layout that is unsealed and has the objects of `range`.
+    async fn get_writable_view(&self, range: Range<u64>) -> Result<Arc<LayoutView>> {
+        loop {
+            let view = self.get_view();
+            if view.is_writable(range.clone()) {
+                return Ok(view);
+            }
+            // Boxed to keep this rare path out of every write's future.
+            let allocation = Box::pin(self.allocations.run(async {
+                if !self.get_view().is_writable(range.clone())
+                    && !self.fetch_view(Some(range.clone())).await?.is_writable(range.clone())
+                {
+                    self.context.runtime.sleep(REFRESH_DELAY).await;
+                }
+                Ok(())
+            }));
+            allocation.await?;
+        }
+    }
+
+    /// Fetches the layout in the background, so that I/O on the cached one continues during an outage.
+    pub(crate) fn request_refresh(self: &Arc<Self>, failure: Option<RouteFailure>) {
+        let mut refresh = self.refresh.lock();
+        refresh.is_requested = true;
+        if let Some(failure) = failure {
+            let recorded = refresh.failures.entry(failure.object).or_insert(failure);
+            if (failure.epoch, failure.is_unreachable) > (recorded.epoch, recorded.is_unreachable) {
+                *recorded = failure;
+            }
+        }
+        if !std::mem::replace(&mut refresh.is_running, true) {
+            drop(refresh);
+            self.context.runtime.spawn(self.clone().run_refreshes());
+        }
+    }
+
+    /// Returns the failures to report, or `None` if the task has no more work.
+    fn take_refresh_request(&self) -> Option<Vec<RouteFailure>> {
+        let view = self.get_view();
+        let mut refresh = self.refresh.lock();
+        refresh.is_running = std::mem::take(&mut refresh.is_requested);
+        refresh.start_time = self.context.runtime.get_boot_time();
+        let is_current = |failure: &RouteFailure| {
+            view.get_object(failure.object).is_ok_and(|object| object.route.epoch == failure.epoch)
+        };
+        let failures = std::mem::take(&mut refresh.failures).into_values().filter(is_current).collect();
+        refresh.is_running.then_some(failures)
+    }
+
+    async fn run_refreshes(self: Arc<Self>) {
+        let send_request = |request| self.context.call_metadata_once(request, Some(UNREACHABLE_TIMEOUT / 2));
+        while let Some(failures) = self.take_refresh_request() {
+            let has_failures = !failures.is_empty();
+            let result =
+                self.call_get_layout(GetLayout { failures, ..create_request(self.id) }, send_request).await;
+            self.refresh.lock().error = result.as_ref().err().cloned();
+            let grant = match result {
+                // One object that cannot be reconfigured must not hide the new routes of the others.
+                Err(_) if has_failures => self.call_get_layout(create_request(self.id), send_request).await,
+                result => result,
+            };
+            if let Ok(grant) = grant {
+                self.install_grant(grant);
+            }
+            self.context.runtime.sleep(REFRESH_DELAY).await;
+        }
+    }
+}
+
+/// Returns a request that changes nothing and takes no lock.
+fn create_request(file: FileId) -> GetLayout {
+    GetLayout { session: None, file, mode: AccessMode::Read, write_range: None, failures: Vec::new() }
+}

@@ -1,0 +1,156 @@
+//! Applies one mutation to one object exactly once.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stripefs_layout::{BootTime, ObjectId};
+use stripefs_protocol::Capability;
+use stripefs_protocol::history::WriteId;
+use stripefs_protocol::storage::{Mutate, Operation, StorageError};
+use stripefs_protocol::timing::WRITE_ATTEMPT_LIFETIME;
+use stripefs_rpc::{CallError, Lane, RpcError};
+
+use super::attempt::AttemptError;
+use super::{LockEpoch, OpenFile};
+use crate::Result;
+use crate::retry::{MIN_ATTEMPT_LIFETIME, create_unreachable_error};
+
+const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_LIFETIME_EXTENSION: Duration = Duration::from_secs(60);
+
+pub(super) enum Outcome {
+    Applied {
+        offset: u64,
+    },
+    /// The pinned generation is outdated, and the layout is refreshed; or the append's stripe unit is full.
+    Refused,
+}
+
+pub(super) struct Mutation {
+    pub(super) object: ObjectId,
+    pub(super) operation: Operation,
+    /// Pins the generation, for an operation that is valid only in the one that it was computed in. The
+    /// primary recognizes a retry before it checks the generation, so the outcome is definite.
+    pub(super) capability: Option<Capability>,
+    pub(super) lock_epoch: LockEpoch,
+}
+
+/// Returns whether the attempt that failed with `error` may have or still get a version.
+fn is_ambiguous(error: &AttemptError) -> bool {
+    matches!(
+        error,
+        CallError::Rpc(RpcError::ConnectionLost { .. } | RpcError::Malformed(_))
+            | CallError::Service(
+                StorageError::NotPrimary { .. }
+                    | StorageError::NotReady
+                    | StorageError::TargetOffline(_)
+                    | StorageError::MemberUnreachable(_)
+            )
+    )
+}
+
+impl OpenFile {
+    /// An error means that the mutation was applied earlier or never is.
+    pub(super) async fn apply_mutation(self: &Arc<Self>, mutation: Mutation) -> Result<Outcome> {
+        let mut ambiguous_until = BootTime::default();
+        let result = self.send_attempts(&mutation, &mut ambiguous_until).await;
+        while result.is_err() && self.context.runtime.get_boot_time() <= ambiguous_until {
+            let remaining = ambiguous_until - self.context.runtime.get_boot_time();
+            self.context.runtime.sleep(remaining + Duration::from_millis(1)).await;
+        }
+        result
+    }
+
+    /// Raises `ambiguous_until` to the local time at which every attempt without a definite answer expires.
+    async fn send_attempts(
+        self: &Arc<Self>,
+        mutation: &Mutation,
+        ambiguous_until: &mut BootTime,
+    ) -> Result<Outcome> {
+        let (context, object) = (&*self.context, mutation.object);
+        let in_flight =
+            self.get_view().get_object(object)?.write_numbers.allocate_number(&context.write_counter);
+        let id = WriteId { client: context.id, number: in_flight.number, watermark: in_flight.watermark };
+        let mut retry = context.start_retry();
+        let mut lifetime_extension = Duration::ZERO;
+        loop {
+            let view = match mutation.capability {
+                Some(_) => self.get_view(),
+                None => self.get_writable_view(0..0).await?,
+            };
+            let target = view.get_object(object)?;
+            let sample = match target.clock.fetch_sample(context, target.route.primary.address).await {
+                Ok(sample) => sample,
+                Err(error) => {
+                    Box::pin(self.prepare_retry(&mut retry, &view, object, error)).await?;
+                    continue;
+                }
+            };
+            let Some(expiry) =
+                self.get_expiry(mutation.lock_epoch, retry.get_attempt_lifetime() + lifetime_extension)?
+            else {
+                self.wait_for_lease().await;
+                retry.reset(context.runtime.get_boot_time());
+                continue;
+            };
+            let capability = mutation.capability.unwrap_or(view.capability);
+            let call = Mutate {
+                access: target.create_access(capability),
+                id,
+                deadline: sample.get_deadline(expiry),
+                modification_time: context.runtime.get_wall_time(),
+                operation: mutation.operation.clone(),
+            };
+            let error = match self.send_attempt(&target.route, Lane::Data(object.0), call).await {
+                Ok(response) => {
+                    target.clock.record_sample(response.clock, context.runtime.get_boot_time());
+                    return Ok(Outcome::Applied { offset: response.offset });
+                }
+                Err(error) => error,
+            };
+            if is_ambiguous(&error) {
+                *ambiguous_until = expiry.max(*ambiguous_until);
+            }
+            match error {
+                CallError::Service(StorageError::UnitFull { .. }) => return Ok(Outcome::Refused),
+                CallError::Service(StorageError::StaleGeneration { .. }) if mutation.capability.is_some() => {
+                    if view.get_generation() == capability.generation {
+                        Box::pin(self.prepare_retry(&mut retry, &view, object, error)).await?;
+                    }
+                    return Ok(Outcome::Refused);
+                }
+                CallError::Service(StorageError::DeadlineExpired(clock)) => {
+                    let now = context.runtime.get_boot_time();
+                    target.clock.record_sample(clock, now);
+                    // The attempt queued for its whole lifetime, so an equal one might never arrive in time.
+                    if expiry - now < WRITE_ATTEMPT_LIFETIME / 4 {
+                        lifetime_extension =
+                            (2 * lifetime_extension).clamp(MIN_ATTEMPT_LIFETIME, MAX_LIFETIME_EXTENSION);
+                    }
+                    retry.reset(now);
+                    context.runtime.sleep(retry.get_backoff()).await;
+                }
+                error => Box::pin(self.prepare_retry(&mut retry, &view, object, error)).await?,
+            }
+        }
+    }
+
+    /// Returns the local time at which an attempt must expire, or `None` if the lease that protects the
+    /// file's locks is too close to its end.
+    fn get_expiry(&self, lock_epoch: LockEpoch, lifetime: Duration) -> Result<Option<BootTime>> {
+        self.context.check_open()?;
+        let now = self.context.runtime.get_boot_time();
+        let expiry =
+            self.check_locks(lock_epoch)?.map_or(now + lifetime, |lease_end| lease_end.min(now + lifetime));
+        Ok((expiry - now >= MIN_ATTEMPT_LIFETIME).then_some(expiry))
+    }
+
+    /// No session expires during a metadata outage, so the next renewal decides whether the locks are held.
+    async fn wait_for_lease(&self) {
+        self.context.log_wait(|| {
+            let reason = format!("writes to file {} need a renewal of the lease on its locks", self.id);
+            create_unreachable_error("the metadata service", reason)
+        });
+        self.context.runtime.sleep(LEASE_POLL_INTERVAL).await;
+    }
+}

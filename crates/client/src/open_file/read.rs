@@ -1,0 +1,137 @@
+//! Reads, which must tell holes from the end of the file.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use futures::{StreamExt, stream};
+use stripefs_layout::{ObjectId, Piece};
+use stripefs_protocol::storage::{Read, ReadResponse};
+use stripefs_rpc::Lane;
+
+use super::view::LayoutView;
+use super::{MAX_CONCURRENT_PIECE_COUNT, OpenFile};
+use crate::Result;
+
+/// Returns the part of `range` before `size`, from `data` at the range's start and then zeros.
+fn fit_to_size(mut data: Bytes, range: &Range<u64>, size: u64) -> Bytes {
+    let length = size.min(range.end).saturating_sub(range.start) as usize;
+    if length <= data.len() {
+        data.truncate(length);
+        return data;
+    }
+    let mut buffer = BytesMut::zeroed(length);
+    buffer[..data.len()].copy_from_slice(&data);
+    buffer.freeze()
+}
+
+impl OpenFile {
+    /// Each piece is the file's exact content at some time during the call. The result ends with the first
+    /// piece that met the end of the file, so a concurrent truncate leaves no invented zeros in it.
+    pub(crate) async fn read_at(self: &Arc<Self>, range: Range<u64>) -> Result<Bytes> {
+        let mut parts = Vec::new();
+        let mut offset = range.start;
+        'layout: while offset < range.end {
+            let view = self.get_view();
+            if view.layout.get_unit(offset).is_some_and(|unit| range.end <= unit.range.end) {
+                match self.read_piece(offset..range.end).await? {
+                    Some(data) if parts.is_empty() => return Ok(data),
+                    Some(data) => parts.push(data),
+                    None => continue,
+                }
+                break;
+            }
+            let mut pieces = stream::iter(view.layout.split_range(offset..range.end))
+                .map(|Piece { range, .. }| async move { (range.end, self.read_piece(range).await) })
+                .buffered(MAX_CONCURRENT_PIECE_COUNT)
+                .boxed();
+            while let Some((end, result)) = pieces.next().await {
+                let Some(data) = result? else { continue 'layout };
+                offset += data.len() as u64;
+                parts.extend((!data.is_empty()).then_some(data));
+                if offset < end {
+                    break;
+                }
+            }
+            break;
+        }
+        Ok(if parts.len() == 1 { parts.swap_remove(0) } else { parts.concat().into() })
+    }
+
+    /// Returns `None` if `range` is no longer within one stripe unit, because the striping has changed.
+    async fn read_piece(self: &Arc<Self>, range: Range<u64>) -> Result<Option<Bytes>> {
+        loop {
+            let view = self.get_view();
+            let Some(unit) = view.layout.get_unit(range.start).filter(|unit| range.end <= unit.range.end)
+            else {
+                return Ok(None);
+            };
+            let data = match unit.object {
+                Some(object) => self.read_allocated(&view, object, &range).await?,
+                None => {
+                    let (view, size) = Box::pin(self.query_layout_and_size()).await?;
+                    let is_hole = view
+                        .layout
+                        .list_components(range.clone())
+                        .all(|component| component.objects.is_empty());
+                    is_hole.then(|| fit_to_size(Bytes::new(), &range, size))
+                }
+            };
+            if data.is_some() {
+                return Ok(data);
+            }
+        }
+    }
+
+    /// Returns `None` if the read must be repeated.
+    async fn read_allocated(
+        self: &Arc<Self>,
+        view: &LayoutView,
+        object: ObjectId,
+        range: &Range<u64>,
+    ) -> Result<Option<Bytes>> {
+        // A size proves a hole only for a read that starts after the file has reached it.
+        let known_size = view.get_known_size();
+        let Some(response) = self.read_object(view, object, range.clone()).await? else { return Ok(None) };
+        view.raise_known_size(response.size);
+        let size = known_size.max(response.size);
+        if size < range.end && !view.is_sealed && view.objects.len() > 1 {
+            // If no other object is longer now, none was at the time of the read.
+            let snapshot = self.query_snapshot().await?;
+            if snapshot.view.get_generation() != view.get_generation()
+                || snapshot.get_size_without(object) > size.max(range.start)
+            {
+                return Ok(None);
+            }
+        }
+        Ok(Some(fit_to_size(response.data.data, range, size)))
+    }
+
+    /// Returns `None` once the generation of `view` is outdated.
+    pub(super) async fn read_object(
+        self: &Arc<Self>,
+        view: &LayoutView,
+        object: ObjectId,
+        range: Range<u64>,
+    ) -> Result<Option<ReadResponse>> {
+        let build_call = |access| Read { access, range: range.clone() };
+        self.query_object(view, object, Lane::Data(object.0), build_call, |response| {
+            response.data.is_intact()
+        })
+        .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn data_is_cut_or_padded_to_the_size() {
+        let fit = |size| fit_to_size(Bytes::from_static(b"abc"), &(10..15), size);
+        assert_eq!(fit(3), "");
+        assert_eq!(fit(12), "ab");
+        assert_eq!(fit(14), "abc\0");
+        assert_eq!(fit(99), "abc\0\0");
+    }
+}

@@ -1,0 +1,139 @@
+//! Finds data and holes.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use stripefs_layout::Component;
+use stripefs_protocol::storage::{MapObject, MapResponse};
+use stripefs_rpc::Lane;
+
+use super::view::LayoutView;
+use super::{MAX_CONCURRENT_PIECE_COUNT, OpenFile};
+use crate::Result;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum SeekTarget {
+    Data,
+    Hole,
+}
+
+/// One object's share of a component.
+#[derive(Clone, Copy)]
+struct Stripe<'a> {
+    component: &'a Component,
+    index: usize,
+}
+
+impl Stripe<'_> {
+    /// Returns the first offset in `range` that belongs to this stripe.
+    fn find_owned_offset(self, range: Range<u64>) -> Option<u64> {
+        let Component { range: component_range, stripe_size, objects } = self.component;
+        let (unit_index, count) = (range.start / stripe_size, objects.len() as u64);
+        let stripe_index = (unit_index - component_range.start / stripe_size) % count;
+        let distance = (self.index as u64 + count - stripe_index) % count;
+        Some(range.start.max((unit_index + distance) * stripe_size)).filter(|offset| *offset < range.end)
+    }
+
+    /// Searches the part of `range` that `page` describes. The object's other bytes are not the file's.
+    fn search_page(self, page: &MapResponse, range: Range<u64>, target: SeekTarget) -> Option<u64> {
+        let end = range.end.min(page.end);
+        let search =
+            |part: Range<u64>| self.find_owned_offset(part.start.max(range.start)..part.end.min(end));
+        let ranges = page.data_ranges.iter();
+        match target {
+            SeekTarget::Data => ranges.cloned().find_map(search),
+            SeekTarget::Hole => {
+                let starts = [range.start].into_iter().chain(ranges.clone().map(|data| data.end));
+                let ends = ranges.map(|data| data.start).chain([end]);
+                starts.zip(ends).find_map(|(start, end)| search(start..end))
+            }
+        }
+    }
+}
+
+/// The layout's generation changed during a search.
+struct Outdated;
+
+impl OpenFile {
+    pub(crate) async fn seek(self: &Arc<Self>, offset: u64, target: SeekTarget) -> Result<Option<u64>> {
+        loop {
+            let (view, size) = self.query_layout_and_size().await?;
+            if let Ok(found) = self.search_file(&view, offset..size, target).await? {
+                return Ok(found.or((target == SeekTarget::Hole && offset < size).then_some(size)));
+            }
+        }
+    }
+
+    async fn search_file(
+        self: &Arc<Self>,
+        view: &LayoutView,
+        range: Range<u64>,
+        target: SeekTarget,
+    ) -> Result<Result<Option<u64>, Outdated>> {
+        for component in &view.layout.components {
+            let range = range.start.max(component.range.start)..range.end.min(component.range.end);
+            if range.is_empty() {
+                continue;
+            }
+            let mut first =
+                (component.objects.is_empty() && target == SeekTarget::Hole).then_some(range.start);
+            let mut searches = stream::iter(0..component.objects.len())
+                .map(|index| self.search_stripe(view, Stripe { component, index }, range.clone(), target))
+                .buffer_unordered(MAX_CONCURRENT_PIECE_COUNT);
+            while let Some(result) = searches.next().await {
+                let Ok(found) = result? else { return Ok(Err(Outdated)) };
+                first = first.into_iter().chain(found).min();
+            }
+            if first.is_some() {
+                return Ok(Ok(first));
+            }
+        }
+        Ok(Ok(None))
+    }
+
+    async fn search_stripe(
+        self: &Arc<Self>,
+        view: &LayoutView,
+        stripe: Stripe<'_>,
+        mut range: Range<u64>,
+        target: SeekTarget,
+    ) -> Result<Result<Option<u64>, Outdated>> {
+        let object = stripe.component.objects[stripe.index];
+        while let Some(start) = stripe.find_owned_offset(range.clone()) {
+            let build_call = |access| MapObject { access, range: start..range.end };
+            let Some(page) = self.query_object(view, object, Lane::Control, build_call, |_| true).await?
+            else {
+                return Ok(Err(Outdated));
+            };
+            if let Some(found) = stripe.search_page(&page, start..range.end, target) {
+                return Ok(Ok(Some(found)));
+            }
+            range.start = page.end.clamp(start, range.end);
+        }
+        Ok(Ok(None))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stripefs_layout::ObjectId;
+
+    use super::*;
+
+    #[test]
+    fn a_stripe_reports_only_its_own_units() {
+        let component =
+            Component { range: 10..1000, stripe_size: 10, objects: [1, 2, 3].map(ObjectId).to_vec() };
+        // The stripe owns 20..30, 50..60, 80..90 and so on. Bytes 30..35 are the overflow of an append.
+        let stripe = Stripe { component: &component, index: 1 };
+        let page = MapResponse { data_ranges: vec![20..35, 50..57, 82..90], end: 100 };
+        let search = |start, target| stripe.search_page(&page, start..1000, target);
+        assert_eq!(search(10, SeekTarget::Data), Some(20));
+        assert_eq!(search(30, SeekTarget::Data), Some(50));
+        assert_eq!(search(90, SeekTarget::Data), None);
+        assert_eq!(search(10, SeekTarget::Hole), Some(57));
+        assert_eq!(search(60, SeekTarget::Hole), Some(80));
+        assert_eq!(search(82, SeekTarget::Hole), None);
+    }
+}

@@ -1,0 +1,111 @@
+//! The exact size and times of a file, from its objects.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use stripefs_layout::ObjectId;
+use stripefs_protocol::metadata::Attributes;
+use stripefs_protocol::storage::{StatObject, StatResponse};
+use stripefs_rpc::Lane;
+
+use super::OpenFile;
+use super::view::LayoutView;
+use crate::Result;
+
+const MAX_CONCURRENT_STAT_COUNT: usize = 256;
+
+/// The answers of all objects in one generation, each given after the query began.
+pub(super) struct Snapshot {
+    pub(super) view: Arc<LayoutView>,
+    pub(super) objects: Vec<(ObjectId, StatResponse)>,
+    pub(super) size: u64,
+}
+
+impl Snapshot {
+    fn new(view: Arc<LayoutView>, objects: Vec<(ObjectId, StatResponse)>) -> Self {
+        let size = objects.iter().map(|(_, stat)| stat.attributes.size).fold(view.size, u64::max);
+        view.raise_known_size(size);
+        Self { view, objects, size }
+    }
+
+    /// Returns the size that follows from the layout and from all objects but `object`.
+    pub(super) fn get_size_without(&self, object: ObjectId) -> u64 {
+        let others = self.objects.iter().filter(|(other, _)| *other != object);
+        others.map(|(_, stat)| stat.attributes.size).fold(self.view.size, u64::max)
+    }
+}
+
+impl OpenFile {
+    pub(super) async fn query_snapshot(self: &Arc<Self>) -> Result<Arc<Snapshot>> {
+        Box::pin(self.snapshots.run(async {
+            loop {
+                if let Some(snapshot) = self.stat_objects().await? {
+                    return Ok(Arc::new(snapshot));
+                }
+            }
+        }))
+        .await
+    }
+
+    /// Returns `None` if the generation has changed.
+    async fn stat_objects(self: &Arc<Self>) -> Result<Option<Snapshot>> {
+        let view = self.get_view();
+        if view.objects.is_empty() {
+            // No object could refuse an old generation, so only the metadata service can confirm it.
+            let view = self.fetch_view(None).await?;
+            return Ok(view.objects.is_empty().then(|| Snapshot::new(view, Vec::new())));
+        }
+        let mut objects = Vec::with_capacity(view.objects.len());
+        let mut replies = stream::iter(0..view.objects.len())
+            .map(|index| self.stat_object(&view, view.objects[index].route.object))
+            .buffer_unordered(MAX_CONCURRENT_STAT_COUNT);
+        while let Some(reply) = replies.next().await {
+            let Some(reply) = reply? else { return Ok(None) };
+            objects.push(reply);
+        }
+        Ok(Some(Snapshot::new(view.clone(), objects)))
+    }
+
+    async fn stat_object(
+        self: &Arc<Self>,
+        view: &LayoutView,
+        object: ObjectId,
+    ) -> Result<Option<(ObjectId, StatResponse)>> {
+        let response =
+            self.query_object(view, object, Lane::Control, |access| StatObject { access }, |_| true).await?;
+        Ok(response.map(|response| (object, response)))
+    }
+
+    /// Returns a layout that was current during this call, and the file's size in it.
+    pub(super) async fn query_layout_and_size(self: &Arc<Self>) -> Result<(Arc<LayoutView>, u64)> {
+        let view = self.get_view();
+        // No write starts before every object refuses a sealed generation, so one of them confirms it.
+        if let Some(object) = view.objects.first().filter(|_| view.is_sealed)
+            && self.stat_object(&view, object.route.object).await?.is_some()
+        {
+            return Ok((view.clone(), view.size));
+        }
+        let snapshot = self.query_snapshot().await?;
+        Ok((snapshot.view.clone(), snapshot.size))
+    }
+
+    pub(crate) async fn query_size(self: &Arc<Self>) -> Result<u64> {
+        Ok(self.query_layout_and_size().await?.1)
+    }
+
+    /// Replaces the lower bounds in `attributes` with exact values.
+    pub(crate) async fn complete_attributes(self: &Arc<Self>, attributes: Attributes) -> Result<Attributes> {
+        let snapshot = self.query_snapshot().await?;
+        let stats = || snapshot.objects.iter().map(|(_, stat)| stat);
+        let write_time = stats().filter_map(|stat| stat.attributes.modification_time).max();
+        let layout_time = snapshot.view.modification_time;
+        Ok(Attributes {
+            size: snapshot.size,
+            stored_bytes: stats().map(|stat| stat.stored_bytes).fold(0, u64::saturating_add),
+            modification_time: write_time.map_or(layout_time, |time| time.max(layout_time)),
+            change_time: write_time.map_or(attributes.change_time, |time| time.max(attributes.change_time)),
+            is_exact: true,
+            ..attributes
+        })
+    }
+}

@@ -1,0 +1,146 @@
+//! An immutable snapshot of a file's layout and routes.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use stripefs_layout::{Generation, Layout, ObjectId, Timestamp};
+use stripefs_protocol::metadata::{FileError, LayoutGrant, Route};
+use stripefs_protocol::storage::ObjectAccess;
+use stripefs_protocol::{AccessMode, Capability};
+
+use crate::Result;
+use crate::clock::ClockEstimate;
+use crate::numbers::InFlightNumbers;
+
+pub(super) struct ObjectView {
+    pub(super) route: Route,
+    /// The clock of the primary's server.
+    pub(super) clock: Arc<ClockEstimate>,
+    pub(super) write_numbers: Arc<InFlightNumbers>,
+}
+
+impl ObjectView {
+    pub(super) fn create_access(&self, capability: Capability) -> ObjectAccess {
+        let Route { epoch, primary, .. } = self.route;
+        ObjectAccess { target: primary.target, replica: primary.replica, epoch, capability }
+    }
+}
+
+/// A [`LayoutGrant`], merged with the earlier ones.
+pub(super) struct LayoutView {
+    pub(super) capability: Capability,
+    pub(super) layout: Layout,
+    /// Sorted by object ID.
+    pub(super) objects: Vec<ObjectView>,
+    pub(super) is_sealed: bool,
+    pub(super) size: u64,
+    pub(super) modification_time: Timestamp,
+    /// A size that the file has reached in this generation, within which it never shrinks.
+    known_size: Arc<AtomicU64>,
+}
+
+impl LayoutView {
+    /// `previous` is not of a newer generation than `grant`.
+    pub(super) fn new(
+        grant: LayoutGrant,
+        previous: Option<&Self>,
+        get_clock: impl Fn(SocketAddr) -> Arc<ClockEstimate>,
+    ) -> Self {
+        let objects = grant.routes.into_iter().map(|route| {
+            let old = previous.and_then(|previous| previous.get_object(route.object).ok());
+            let route = old.map(|old| old.route).filter(|old| old.epoch > route.epoch).unwrap_or(route);
+            let write_numbers = old.map(|old| old.write_numbers.clone()).unwrap_or_default();
+            ObjectView { route, clock: get_clock(route.primary.address), write_numbers }
+        });
+        let peer = previous.filter(|previous| previous.get_generation() == grant.capability.generation);
+        Self {
+            capability: peer
+                .map(|peer| peer.capability)
+                .filter(|capability| capability.mode > grant.capability.mode)
+                .unwrap_or(grant.capability),
+            layout: grant.layout,
+            objects: objects.collect(),
+            is_sealed: grant.is_sealed,
+            size: grant.size,
+            modification_time: grant.modification_time,
+            known_size: peer.map(|peer| peer.known_size.clone()).unwrap_or_default(),
+        }
+    }
+
+    pub(super) fn get_generation(&self) -> Generation {
+        self.capability.generation
+    }
+
+    pub(super) fn get_object(&self, object: ObjectId) -> Result<&ObjectView> {
+        let index = self.objects.binary_search_by_key(&object, |view| view.route.object);
+        Ok(&self.objects[index.map_err(|_| FileError::StaleHandle)?])
+    }
+
+    pub(super) fn is_writable(&self, range: Range<u64>) -> bool {
+        self.capability.mode == AccessMode::ReadWrite
+            && !self.is_sealed
+            && self.layout.list_components(range).all(|component| !component.objects.is_empty())
+    }
+
+    pub(super) fn get_known_size(&self) -> u64 {
+        self.known_size.load(Ordering::SeqCst).max(self.size)
+    }
+
+    pub(super) fn raise_known_size(&self, size: u64) {
+        if size > self.get_known_size() {
+            self.known_size.fetch_max(size, Ordering::SeqCst);
+        }
+    }
+
+    /// Returns whether a request that failed under `other` would go out differently under this view.
+    pub(super) fn differs_for(&self, other: &Self, object: ObjectId) -> bool {
+        let get_route = |view: &Self| view.get_object(object).ok().map(|object| object.route);
+        self.get_generation() != other.get_generation() || get_route(self) != get_route(other)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stripefs_layout::{Epoch, FileId, ReplicaId, Striping, TargetId};
+    use stripefs_protocol::CapabilityKey;
+    use stripefs_protocol::object::ReplicaLocation;
+
+    use super::*;
+
+    fn merge_grant(
+        previous: Option<&LayoutView>,
+        generation: u64,
+        epoch: u64,
+        mode: AccessMode,
+    ) -> LayoutView {
+        let address = ([127, 0, 0, 1], 1).into();
+        let primary = ReplicaLocation { replica: ReplicaId(epoch), target: TargetId(0), address };
+        let grant = LayoutGrant {
+            capability: CapabilityKey([0; 32]).sign_capability(FileId(2), Generation(generation), mode),
+            layout: Layout::new(&Striping::default()),
+            routes: vec![Route { object: ObjectId(1), epoch: Epoch(epoch), primary }],
+            is_sealed: false,
+            size: 10,
+            modification_time: Timestamp::default(),
+        };
+        LayoutView::new(grant, previous, |_| Arc::default())
+    }
+
+    #[test]
+    fn a_delayed_grant_lowers_neither_the_epoch_nor_the_mode() {
+        let first = merge_grant(None, 1, 9, AccessMode::ReadWrite);
+        let second = merge_grant(Some(&first), 1, 8, AccessMode::Read);
+        assert_eq!(second.objects[0].route, first.objects[0].route);
+        assert_eq!(second.capability.mode, AccessMode::ReadWrite);
+    }
+
+    #[test]
+    fn the_known_size_ends_with_its_generation() {
+        let first = merge_grant(None, 1, 1, AccessMode::Read);
+        first.raise_known_size(500);
+        assert_eq!(merge_grant(Some(&first), 1, 2, AccessMode::Read).get_known_size(), 500);
+        assert_eq!(merge_grant(Some(&first), 2, 2, AccessMode::Read).get_known_size(), 10);
+    }
+}

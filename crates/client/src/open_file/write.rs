@@ -1,0 +1,106 @@
+//! Writes, hole punches and allocation.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use stripefs_layout::ObjectId;
+use stripefs_protocol::Payload;
+use stripefs_protocol::metadata::FileError;
+use stripefs_protocol::storage::Operation;
+
+use super::mutate::Mutation;
+use super::{LockEpoch, MAX_CONCURRENT_PIECE_COUNT, OpenFile};
+use crate::Result;
+
+/// Returns the bytes at `range` of `data`, which starts at the file offset `offset`.
+pub(super) fn slice_payload(data: &Bytes, offset: u64, range: &Range<u64>) -> Payload {
+    Payload::new(data.slice((range.start - offset) as usize..(range.end - offset) as usize))
+}
+
+impl OpenFile {
+    /// `data` ends at or before `MAX_FILE_SIZE`.
+    pub(crate) async fn write_at(
+        self: &Arc<Self>,
+        offset: u64,
+        data: Bytes,
+        lock_epoch: LockEpoch,
+    ) -> Result<()> {
+        let range = offset..offset + data.len() as u64;
+        let view = self.get_writable_view(range.clone()).await?;
+        let operations = view.layout.split_range(range).map(|piece| {
+            let data = slice_payload(&data, offset, &piece.range);
+            (piece.object, Operation::Write { offset: piece.range.start, data })
+        });
+        self.apply_operations(operations, lock_epoch).await
+    }
+
+    pub(crate) async fn punch_hole(self: &Arc<Self>, range: Range<u64>, lock_epoch: LockEpoch) -> Result<()> {
+        // The cached layout may lack components that another client has written to.
+        let snapshot = self.query_snapshot().await?;
+        let range = range.start..range.end.min(snapshot.size);
+        let layout = &snapshot.view.layout;
+        let mut operations = Vec::new();
+        for component in layout.list_components(range.clone()) {
+            let range = range.start.max(component.range.start)..range.end.min(component.range.end);
+            // Consecutive pieces name each object of the component once.
+            for piece in layout.split_range(range.clone()).take(component.objects.len()) {
+                operations.push((piece.object, Operation::Punch { range: piece.range.start..range.end }));
+            }
+        }
+        self.apply_operations(operations.into_iter(), lock_epoch).await
+    }
+
+    /// `range` is not empty.
+    pub(crate) async fn allocate(
+        self: &Arc<Self>,
+        range: Range<u64>,
+        extends: bool,
+        lock_epoch: LockEpoch,
+    ) -> Result<()> {
+        let size = range.end;
+        let view = self.get_writable_view(range).await?;
+        let last_piece = view.layout.split_range(size - 1..size).filter(|_| extends);
+        self.apply_operations(last_piece.map(|piece| (piece.object, Operation::Extend { size })), lock_epoch)
+            .await
+    }
+
+    async fn apply_operation(
+        self: &Arc<Self>,
+        (object, operation): (Option<ObjectId>, Operation),
+        lock_epoch: LockEpoch,
+    ) -> Result<()> {
+        let object = object.ok_or(FileError::StaleHandle)?;
+        self.apply_mutation(Mutation { object, operation, capability: None, lock_epoch }).await.map(drop)
+    }
+
+    /// Applies `operations` in parallel. After an error it starts no more of them, but waits for the rest,
+    /// so that none is applied after the error is returned.
+    async fn apply_operations(
+        self: &Arc<Self>,
+        mut operations: impl Iterator<Item = (Option<ObjectId>, Operation)>,
+        lock_epoch: LockEpoch,
+    ) -> Result<()> {
+        let Some(first) = operations.next() else { return Ok(()) };
+        let Some(second) = operations.next() else { return self.apply_operation(first, lock_epoch).await };
+        let mut running: FuturesUnordered<_> = [first, second]
+            .into_iter()
+            .map(|operation| self.apply_operation(operation, lock_epoch))
+            .collect();
+        let mut result = Ok(());
+        loop {
+            while result.is_ok()
+                && running.len() < MAX_CONCURRENT_PIECE_COUNT
+                && let Some(operation) = operations.next()
+            {
+                running.push(self.apply_operation(operation, lock_epoch));
+            }
+            match running.next().await {
+                Some(piece_result) => result = result.and(piece_result),
+                None => return result,
+            }
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! The client's lease on the metadata service: opened on demand, renewed in the background, and replaced
+//! after an expiry.
+
+mod layout_locks;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+pub(crate) use layout_locks::LayoutLockReference;
+use layout_locks::LayoutLockTable;
+use parking_lot::Mutex;
+use stripefs_layout::{BootTime, SessionId};
+use stripefs_protocol::Call;
+use stripefs_protocol::metadata::{CloseSession, MetadataError, OpenSession, RenewSession};
+use stripefs_protocol::timing::{SESSION_TIMEOUT, UNREACHABLE_TIMEOUT};
+
+use crate::clock::shorten_by_rate_error;
+use crate::context::Context;
+use crate::rounds::Rounds;
+use crate::{Error, Result};
+
+/// Lets layout lock updates accumulate, and bounds the rate of renewals that the leader answers at once.
+const RENEWAL_DELAY: Duration = Duration::from_millis(20);
+
+pub(crate) struct Session {
+    pub(crate) id: SessionId,
+    /// The [`BootTime`] before which the metadata service cannot have expired the session.
+    lease_end: AtomicU64,
+    has_ended: AtomicBool,
+}
+
+impl Session {
+    pub(crate) fn new(id: SessionId, send_time: BootTime) -> Self {
+        let session = Self { id, lease_end: AtomicU64::new(0), has_ended: AtomicBool::new(false) };
+        session.extend_lease(send_time);
+        session
+    }
+
+    /// `send_time` is when the answered request was sent, because its reply may have been delayed.
+    fn extend_lease(&self, send_time: BootTime) {
+        self.lease_end.store((send_time + shorten_by_rate_error(SESSION_TIMEOUT)).0, Ordering::SeqCst);
+    }
+
+    pub(crate) fn get_lease_end(&self) -> BootTime {
+        BootTime(self.lease_end.load(Ordering::SeqCst))
+    }
+
+    pub(crate) fn has_ended(&self) -> bool {
+        self.has_ended.load(Ordering::SeqCst)
+    }
+
+    pub(crate) fn mark_ended(&self) {
+        self.has_ended.store(true, Ordering::SeqCst);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Sessions {
+    current: Mutex<Option<Arc<Session>>>,
+    openings: Rounds<Arc<Session>>,
+    pub(crate) layout_locks: Mutex<LayoutLockTable>,
+}
+
+impl Sessions {
+    pub(crate) fn get_current(&self) -> Option<Arc<Session>> {
+        self.current.lock().clone().filter(|session| !session.has_ended())
+    }
+}
+
+/// Returns whether `result` says that `session` has expired, and if so marks it.
+pub(crate) fn detect_expiry<T>(session: &Session, result: &Result<T>) -> bool {
+    let has_expired = matches!(result, Err(Error::Metadata(MetadataError::SessionExpired(_))));
+    if has_expired {
+        session.mark_ended();
+    }
+    has_expired
+}
+
+impl Context {
+    /// Returns the current session, or opens one.
+    pub(crate) async fn get_session(self: &Arc<Self>) -> Result<Arc<Session>> {
+        if let Some(session) = self.sessions.get_current() {
+            return Ok(session);
+        }
+        let opening = async {
+            if let Some(session) = self.sessions.get_current() {
+                return Ok(session);
+            }
+            let send_time = self.runtime.get_boot_time();
+            let call = OpenSession { client: self.id, host_name: self.options.host_name.clone() };
+            let session = Arc::new(Session::new(self.call_metadata(call).await?, send_time));
+            *self.sessions.current.lock() = Some(session.clone());
+            self.runtime.spawn(self.clone().maintain_session(session.clone()));
+            Ok(session)
+        };
+        self.sessions.openings.run(opening).await
+    }
+
+    /// Sends the call that `build_call` builds, again under a new session if the current one has expired.
+    pub(crate) async fn call_in_session<C: Call<Error = MetadataError>>(
+        self: &Arc<Self>,
+        build_call: impl Fn(SessionId) -> C,
+    ) -> Result<C::Response> {
+        loop {
+            let session = self.get_session().await?;
+            let result = self.call_metadata(build_call(session.id)).await;
+            if !detect_expiry(&session, &result) {
+                return result;
+            }
+        }
+    }
+
+    pub(crate) async fn close_session(&self) -> Result<()> {
+        self.is_closed.store(true, Ordering::SeqCst);
+        let Some(session) = self.sessions.get_current() else { return Ok(()) };
+        session.mark_ended();
+        let result =
+            self.call_metadata_once(CloseSession { session: session.id }, Some(UNREACHABLE_TIMEOUT)).await;
+        if detect_expiry(&session, &result) { Ok(()) } else { result }
+    }
+
+    /// Boxed, because this task and [`Self::get_session`] start each other.
+    fn maintain_session(self: Arc<Self>, session: Arc<Session>) -> futures::future::BoxFuture<'static, ()> {
+        Box::pin(async move {
+            self.renew_until_end(&session).await;
+            // The open files need their layout locks again, or an unlink would free them.
+            while self.check_open().is_ok()
+                && !self.sessions.layout_locks.lock().is_empty()
+                && self.get_session().await.is_err()
+            {
+                self.runtime.sleep(UNREACHABLE_TIMEOUT).await;
+            }
+        })
+    }
+
+    async fn renew_until_end(self: &Arc<Self>, session: &Session) {
+        let mut acknowledged = None;
+        while !session.has_ended() {
+            // Only this task remains once the user has dropped every handle.
+            if Arc::strong_count(self) == 1 || self.check_open().is_err() {
+                if let Err(error) = self.close_session().await {
+                    tracing::debug!(%error, "cannot close the session, which will expire instead");
+                }
+                return;
+            }
+            let (is_complete, updates) =
+                self.sessions.layout_locks.lock().take_updates(acknowledged.is_none());
+            let call = RenewSession {
+                session: session.id,
+                acknowledged: acknowledged.filter(|_| !is_complete),
+                updates,
+            };
+            let send_time = self.runtime.get_boot_time();
+            let result = self.call_metadata_once(call, Some(SESSION_TIMEOUT / 3)).await;
+            if detect_expiry(session, &result) {
+                if self.check_open().is_ok() {
+                    tracing::warn!(session = %session.id, "the session has expired, and its file locks are lost");
+                }
+                return;
+            }
+            match result {
+                Ok(renewal) => {
+                    session.extend_lease(send_time);
+                    acknowledged = renewal.id;
+                    let revoked_files = self.sessions.layout_locks.lock().apply_renewal(&renewal);
+                    revoked_files
+                        .iter()
+                        .filter_map(|file| file.upgrade())
+                        .for_each(|file| file.request_refresh(None));
+                }
+                Err(error) => {
+                    tracing::debug!(%error, "cannot renew the session");
+                    // The updates may be lost, so the next renewal lists all locks.
+                    acknowledged = None;
+                }
+            }
+            self.runtime.sleep(RENEWAL_DELAY).await;
+        }
+    }
+}
