@@ -115,7 +115,7 @@ impl File {
         let handle = self.get_writable_handle()?;
         match data.len() as u64 {
             0 => handle.file.query_size().await,
-            ..=MAX_APPEND_SIZE => {
+            1..=MAX_APPEND_SIZE => {
                 self.record_write(Box::pin(handle.file.append(data, handle.lock_epoch)).await)
             }
             length => Err(Error::AppendTooLarge(length)),
