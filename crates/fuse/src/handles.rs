@@ -1,7 +1,7 @@
 //! The files and directories that the kernel has open.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use fuser::{Errno, FileHandle};
 use parking_lot::{Mutex, RwLock};
@@ -44,6 +44,8 @@ pub(crate) struct OpenFile {
     pub(crate) is_writable: bool,
     /// Opened with `O_APPEND`.
     pub(crate) appends: bool,
+    /// A write on this handle has already looked for file capabilities.
+    pub(crate) has_checked_capabilities: AtomicBool,
     /// The threads whose last write on this handle did not succeed, or is still running.
     pub(crate) unconfirmed_writers: Mutex<Vec<u32>>,
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use fuser::{Errno, FallocateFlags, FileHandle, Whence, WriteFlags};
-use stripefs_client::{AttributeChanges, Bytes};
+use stripefs_client::Bytes;
 
 use super::{FileSystem, Result};
 use crate::convert::to_errno;
@@ -12,8 +12,6 @@ use crate::request::Caller;
 
 /// The memory of one `copy_file_range` call. A chunk spans several stripe units, which are copied in parallel.
 const COPY_CHUNK_SIZE: u64 = 32 << 20;
-const SET_USER_ID: u16 = libc::S_ISUID as u16;
-const EXECUTABLE_SET_GROUP_ID: u16 = (libc::S_ISGID | libc::S_IXGRP) as u16;
 
 pub(crate) struct WriteRequest {
     pub(crate) handle: FileHandle,
@@ -59,26 +57,6 @@ impl FileSystem {
             open_file.inode.record_extension(end);
         }
         open_file.remove_unconfirmed_writer(caller.thread_id);
-        Ok(())
-    }
-
-    /// Clears the set-ID bits before an unprivileged user changes the content.
-    async fn clear_privileges(&self, caller: &Caller, open_file: &OpenFile) -> Result<()> {
-        let OpenFile { file, inode, .. } = open_file;
-        let mode = match inode.get_mode() {
-            Some(mode) => mode,
-            None => {
-                let mode = file.get_attributes().await.map_err(to_errno)?.mode;
-                inode.record_mode(mode);
-                mode
-            }
-        };
-        // Without group execute permission, the set-group-ID bit grants nothing.
-        if mode & SET_USER_ID != 0 || mode & EXECUTABLE_SET_GROUP_ID == EXECUTABLE_SET_GROUP_ID {
-            let changes = AttributeChanges { clears_privileges: true, ..Default::default() };
-            let result = self.client.set_attributes(&caller.get_user(), file.get_id(), changes, true).await;
-            inode.record_mode(result.map_err(to_errno)?.mode);
-        }
         Ok(())
     }
 

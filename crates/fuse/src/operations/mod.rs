@@ -6,6 +6,7 @@ mod extended_attributes;
 mod locks;
 mod namespace;
 mod open;
+mod privileges;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};

@@ -125,6 +125,7 @@ impl FileSystem {
             inode,
             is_writable,
             appends,
+            has_checked_capabilities: Default::default(),
             unconfirmed_writers: Default::default(),
         })
     }
