@@ -12,7 +12,7 @@ use super::{FileSystem, Result};
 use crate::convert::{to_errno, to_file_type};
 
 /// The kernel asks for as few as 100 entries at a time, so one page serves several requests.
-const PAGE_ENTRY_COUNT: u32 = 2048;
+const PAGE_ENTRY_COUNT: u32 = 1024;
 /// The cookie of `..`. That of `.` is 1, and those of stored entries are higher.
 const PARENT_COOKIE: u64 = 2;
 
