@@ -24,7 +24,7 @@ pub enum ConsensusError {
     Store(#[from] StoreError),
 }
 
-/// A consistent state of the store.
+/// A consistent state of the store. A key has 1 to 65,535 bytes, and its first byte is below 255.
 pub trait View: Send + Sync {
     fn get_value(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError>;
     /// Returns the first `limit` pairs in `range`, in ascending key order.
@@ -61,7 +61,7 @@ pub trait ReplicatedStore: Send + Sync + 'static {
     fn get_view(&self) -> Arc<dyn View>;
 
     /// Returns the term in which this replica believes that it leads, once it has applied all commands
-    /// of earlier terms.
+    /// of earlier terms. Terms increase, and one that has ended never resumes.
     fn get_leader_term(&self) -> Result<u64, ConsensusError>;
 
     /// Completes when `get_leader_term().ok()` differs from `known_term`.

@@ -5,8 +5,10 @@
 mod interface;
 mod memory;
 mod overlay;
+mod raft;
 mod table;
 
 pub use interface::*;
 pub use memory::{LeaderChange, MemoryCluster, MemoryStore, MemoryView};
+pub use raft::{MAX_COMMAND_SIZE, RaftOptions, RaftStore};
 pub use table::{Key, Table, decode_value, encode_value};

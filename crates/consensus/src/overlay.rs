@@ -10,6 +10,60 @@ use crate::{StateMachine, StoreError, Transaction, View};
 /// The new value of each changed key. `None` deletes the key.
 pub(crate) type Changes = BTreeMap<Bytes, Option<Bytes>>;
 
+/// A sorted map from keys to their new values.
+pub(crate) trait ChangeSet {
+    fn iterate_range<'a>(
+        &'a self,
+        start: &'a [u8],
+        end: &'a [u8],
+    ) -> impl Iterator<Item = (&'a Bytes, &'a Option<Bytes>)>;
+}
+
+impl ChangeSet for Changes {
+    fn iterate_range<'a>(
+        &'a self,
+        start: &'a [u8],
+        end: &'a [u8],
+    ) -> impl Iterator<Item = (&'a Bytes, &'a Option<Bytes>)> {
+        self.range::<[u8], _>((Bound::Included(start), Bound::Excluded(end)))
+    }
+}
+
+/// Returns the first `limit` rows in `range` that result from applying `changes` to the rows of `scan_base`.
+pub(crate) fn scan_merged(
+    range: Range<&[u8]>,
+    limit: usize,
+    changes: &impl ChangeSet,
+    scan_base: impl Fn(Range<&[u8]>, usize) -> Result<Vec<(Bytes, Bytes)>, StoreError>,
+) -> Result<Vec<(Bytes, Bytes)>, StoreError> {
+    let mut rows = Vec::new();
+    let mut start = range.start.to_vec();
+    let mut page_size = limit;
+    while rows.len() < limit && start.as_slice() < range.end {
+        let page = scan_base(&start..range.end, page_size)?;
+        // A full page says nothing about the keys after its last one.
+        let end = match page.last() {
+            Some((key, _)) if page.len() == page_size => [key, &[0][..]].concat(),
+            _ => range.end.to_vec(),
+        };
+        let mut page = page.into_iter().peekable();
+        for (key, value) in changes.iterate_range(&start, &end) {
+            rows.extend(std::iter::from_fn(|| page.next_if(|row| row.0 < key)));
+            page.next_if(|row| row.0 == key);
+            rows.extend(value.clone().map(|value| (key.clone(), value)));
+            if rows.len() >= limit {
+                break;
+            }
+        }
+        rows.extend(page);
+        start = end;
+        // Doubling bounds the number of scans when `changes` deletes a long run of keys.
+        page_size = page_size.saturating_mul(2);
+    }
+    rows.truncate(limit);
+    Ok(rows)
+}
+
 pub(crate) struct Overlay<'a> {
     base: &'a dyn View,
     changes: Changes,
@@ -47,34 +101,7 @@ impl View for Overlay<'_> {
     }
 
     fn scan_range(&self, range: Range<&[u8]>, limit: usize) -> Result<Vec<(Bytes, Bytes)>, StoreError> {
-        let mut rows = Vec::new();
-        let mut start = range.start.to_vec();
-        let mut page_size = limit;
-        while rows.len() < limit && start.as_slice() < range.end {
-            let page = self.base.scan_range(&start..range.end, page_size)?;
-            // A full page says nothing about the keys after its last one.
-            let end = match page.last() {
-                Some((key, _)) if page.len() == page_size => [key, &[0][..]].concat(),
-                _ => range.end.to_vec(),
-            };
-            let mut page = page.into_iter().peekable();
-            for (key, value) in
-                self.changes.range::<[u8], _>((Bound::Included(&*start), Bound::Excluded(&*end)))
-            {
-                rows.extend(std::iter::from_fn(|| page.next_if(|row| row.0 < key)));
-                page.next_if(|row| row.0 == key);
-                rows.extend(value.clone().map(|value| (key.clone(), value)));
-                if rows.len() >= limit {
-                    break;
-                }
-            }
-            rows.extend(page);
-            start = end;
-            // Doubling bounds the number of scans when the overlay deletes a long run of keys.
-            page_size = page_size.saturating_mul(2);
-        }
-        rows.truncate(limit);
-        Ok(rows)
+        scan_merged(range, limit, &self.changes, |range, limit| self.base.scan_range(range, limit))
     }
 }
 

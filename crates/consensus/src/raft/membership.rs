@@ -1,0 +1,215 @@
+//! Adds, replaces and removes replicas. The membership itself records all progress, so a new leader
+//! continues where the previous one stopped.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use openraft::ChangeMembers;
+use openraft::async_runtime::watch::WatchReceiver;
+use openraft::errors::{ClientWriteError, RaftError};
+use tokio::time::sleep;
+
+use super::leadership::{Leadership, POLL_INTERVAL, get_lag, is_reachable};
+use super::store::Replica;
+use super::{Metrics, NodeId, Raft};
+use crate::ConsensusError;
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
+/// A learner that lacks at most this many entries becomes a voter.
+const MAX_PROMOTION_LAG: u64 = 16;
+/// `Add` gives up on a learner that is unreachable for this long.
+const LEARNER_TIMEOUT: Duration = Duration::from_secs(10);
+
+fn get_metrics(raft: &Raft) -> Metrics {
+    raft.metrics().borrow_watched().clone()
+}
+
+fn is_voter(metrics: &Metrics, node_id: NodeId) -> bool {
+    metrics.membership_config.voter_ids().any(|id| id == node_id)
+}
+
+impl Replica {
+    pub(super) async fn maintain_membership(&self, raft: &Raft, leadership: &Leadership) -> ! {
+        loop {
+            if let Err(error) = self.advance_membership(raft, leadership).await {
+                tracing::debug!(%error, "cannot advance the metadata membership");
+            }
+            sleep(MAINTENANCE_INTERVAL).await;
+        }
+    }
+
+    /// Promotes learners, and adds each empty replica that has taken over a member's address.
+    async fn advance_membership(&self, raft: &Raft, leadership: &Leadership) -> Result<(), ConsensusError> {
+        let metrics = get_metrics(raft);
+        let unreachable = metrics.membership_config.nodes().filter(|(id, _)| !is_reachable(&metrics, **id));
+        let probes = unreachable.map(|(id, address)| async move {
+            (*id, *address, self.node.send_probe(*address, BTreeMap::new()).await)
+        });
+        let replies = join_all(probes).await;
+        let _guard = self.lock_membership(raft, leadership).await?;
+        for (member_id, address, reply) in replies {
+            if let Ok(reply) = reply
+                && reply.last_log_id.is_none()
+                && get_metrics(raft).membership_config.get_node(&member_id).is_some()
+            {
+                self.add_learner(raft, reply.node_id, address).await?;
+            }
+        }
+        let metrics = get_metrics(raft);
+        let membership = metrics.membership_config.membership();
+        let has_caught_up = |id: &NodeId| {
+            let matched = metrics.replication.as_ref().and_then(|replication| *replication.get(id)?);
+            matched.is_some() && is_reachable(&metrics, *id) && get_lag(&metrics, *id) <= MAX_PROMOTION_LAG
+        };
+        if let Some(learner) = membership.non_write_voter_ids().find(has_caught_up) {
+            let kept =
+                membership.voter_ids().filter(|id| membership.get_node(id) != membership.get_node(&learner));
+            self.set_voters(raft, kept.chain([learner]).collect()).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn add_replica(
+        &self,
+        raft: &Raft,
+        leadership: &Leadership,
+        address: SocketAddr,
+    ) -> Result<(), ConsensusError> {
+        let refuse =
+            |reason: String| ConsensusError::InvalidMembership(format!("the replica at {address} {reason}"));
+        let reply = self.node.send_probe(address, BTreeMap::new()).await;
+        let reply = reply.map_err(|error| refuse(format!("does not answer: {error}")))?;
+        let guard = self.lock_membership(raft, leadership).await?;
+        match get_metrics(raft).membership_config.get_node(&reply.node_id) {
+            Some(known) if *known == address => {}
+            Some(known) => return Err(refuse(format!("is already a member at {known}"))),
+            None if reply.last_log_id.is_some() => {
+                return Err(refuse("is not empty; restart it with an empty directory".into()));
+            }
+            None => self.add_learner(raft, reply.node_id, address).await?,
+        }
+        drop(guard);
+        let mut last_contact = Instant::now();
+        loop {
+            let metrics = get_metrics(raft);
+            if metrics
+                .committed_membership_config
+                .get_joint_config()
+                .iter()
+                .all(|voters| voters.contains(&reply.node_id))
+            {
+                return Ok(());
+            } else if is_reachable(&metrics, reply.node_id) {
+                last_contact = Instant::now();
+            } else if last_contact.elapsed() > LEARNER_TIMEOUT {
+                return Err(refuse("became unreachable before it caught up".into()));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    pub(super) async fn remove_replica(
+        &self,
+        raft: &Raft,
+        leadership: &Leadership,
+        node_id: NodeId,
+    ) -> Result<(), ConsensusError> {
+        let _guard = self.lock_membership(raft, leadership).await?;
+        let metrics = get_metrics(raft);
+        let membership = &metrics.membership_config;
+        if let Some(address) = membership.get_node(&node_id) {
+            if is_voter(&metrics, node_id) {
+                self.set_voters(raft, membership.voter_ids().filter(|id| *id != node_id).collect()).await?;
+            } else {
+                self.commit_change(raft, ChangeMembers::RemoveNodes([node_id].into())).await?;
+            }
+            tracing::info!(node_id, %address, "removed a metadata replica");
+        }
+        Ok(())
+    }
+
+    /// Also completes a change that an earlier leader or a cancelled call left in its joint phase.
+    async fn lock_membership<'a>(
+        &self,
+        raft: &Raft,
+        leadership: &'a Leadership,
+    ) -> Result<tokio::sync::MutexGuard<'a, ()>, ConsensusError> {
+        let guard = leadership.membership_lock.lock().await;
+        self.wait_for_committed_membership(raft).await?;
+        if let [_, voters] = get_metrics(raft).membership_config.get_joint_config().as_slice() {
+            self.commit_change(raft, ChangeMembers::ReplaceAllVoters(voters.clone())).await?;
+        }
+        Ok(guard)
+    }
+
+    /// Afterwards the metrics show the current membership.
+    async fn wait_for_committed_membership(&self, raft: &Raft) -> Result<(), ConsensusError> {
+        let log_id = raft.with_raft_state(|state| *state.membership_state.effective().log_id()).await;
+        let log_id = log_id.map_err(|_| self.create_error())?;
+        let is_committed = |metrics: &Metrics| *metrics.committed_membership_config.log_id() >= log_id;
+        raft.wait(None)
+            .metrics(is_committed, "commit the membership")
+            .await
+            .map(drop)
+            .map_err(|_| self.create_error())
+    }
+
+    async fn add_learner(
+        &self,
+        raft: &Raft,
+        node_id: NodeId,
+        address: SocketAddr,
+    ) -> Result<(), ConsensusError> {
+        let metrics = get_metrics(raft);
+        let membership = metrics.membership_config.membership();
+        if membership.get_node(&node_id).is_some() {
+            return Ok(());
+        }
+        let replaced: BTreeSet<_> =
+            membership.non_write_voter_ids().filter(|id| membership.get_node(id) == Some(&address)).collect();
+        if !replaced.is_empty() {
+            self.commit_change(raft, ChangeMembers::RemoveNodes(replaced)).await?;
+        }
+        tracing::info!(node_id, %address, "adding an empty metadata replica as a learner");
+        self.commit_change(raft, ChangeMembers::AddNodes([(node_id, address)].into())).await
+    }
+
+    async fn set_voters(&self, raft: &Raft, voters: BTreeSet<NodeId>) -> Result<(), ConsensusError> {
+        // Heartbeat times can be a timeout old, and a change without a quorum cannot be undone.
+        let membership = get_metrics(raft).membership_config;
+        let probes =
+            membership.nodes().filter(|(id, _)| voters.contains(id)).map(|(id, address)| async move {
+                *id == self.node.id
+                    || self
+                        .node
+                        .send_probe(*address, BTreeMap::new())
+                        .await
+                        .is_ok_and(|reply| reply.node_id == *id)
+            });
+        let answered_count = join_all(probes).await.into_iter().filter(|has_answered| *has_answered).count();
+        if 2 * answered_count <= voters.len() {
+            return Err(ConsensusError::InvalidMembership(format!(
+                "only {answered_count} of the {} remaining voters answer, which is no quorum",
+                voters.len()
+            )));
+        }
+        tracing::info!(?voters, "changing the metadata voters");
+        self.commit_change(raft, ChangeMembers::ReplaceAllVoters(voters)).await
+    }
+
+    async fn commit_change(
+        &self,
+        raft: &Raft,
+        change: ChangeMembers<NodeId, SocketAddr>,
+    ) -> Result<(), ConsensusError> {
+        match raft.change_membership(change, false).await {
+            Ok(_) => self.wait_for_committed_membership(raft).await,
+            Err(RaftError::APIError(ClientWriteError::ChangeMembershipError(error))) => {
+                Err(ConsensusError::InvalidMembership(error.to_string()))
+            }
+            Err(_) => Err(self.create_error()),
+        }
+    }
+}

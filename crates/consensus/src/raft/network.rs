@@ -1,0 +1,151 @@
+//! Sends openraft's requests over the transport.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::type_config::alias::SnapshotOf;
+use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use serde::de::DeserializeOwned;
+use stripefs_rpc::Lane;
+
+use super::message::{RaftRequest, Refusal, Request, SnapshotChunk};
+use super::node::Node;
+use super::state::{Checkpoint, SnapshotData};
+use super::{BATCH_SIZE, NodeId, Types, Vote};
+
+impl From<Refusal> for RPCError<Types> {
+    fn from(refusal: Refusal) -> Self {
+        Self::Unreachable(Unreachable::new(&refusal))
+    }
+}
+
+pub(super) struct Network(pub(super) Arc<Node>);
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Connection;
+
+    async fn new_client(&mut self, target: NodeId, address: &SocketAddr) -> Connection {
+        Connection { node: self.0.clone(), target, address: *address }
+    }
+}
+
+pub(super) struct Connection {
+    node: Arc<Node>,
+    target: NodeId,
+    address: SocketAddr,
+}
+
+impl Connection {
+    async fn call_target<T: DeserializeOwned>(&self, lane: Lane, request: RaftRequest) -> Result<T, Refusal> {
+        let vote = request.get_vote();
+        let result =
+            self.node.call_replica(self.address, lane, Request::Raft { target: self.target, request }).await;
+        if vote.committed && matches!(result, Err(Refusal::Fenced)) {
+            self.node.resign_leadership(vote.leader_id);
+        }
+        result
+    }
+
+    fn check_candidacy(&self) -> Result<(), Refusal> {
+        match self.node.get_required_log_id() {
+            Some(log_id) => Err(Refusal::Unavailable(format!("the local log is behind entry {log_id}"))),
+            None => Ok(()),
+        }
+    }
+
+    async fn send_snapshot(
+        &self,
+        vote: Vote,
+        checkpoint: Arc<Checkpoint>,
+    ) -> Result<SnapshotResponse<Types>, Refusal> {
+        let transfer_id = rand::random();
+        let create_request = |index, chunk| RaftRequest::Snapshot { vote, transfer_id, index, chunk };
+        let start_read = |start: Vec<u8>| {
+            let checkpoint = checkpoint.clone();
+            tokio::task::spawn_blocking(move || checkpoint.read_chunk(&start, BATCH_SIZE))
+        };
+        // Only a target that answers may delay log compaction.
+        let mut transfer_token = None;
+        let (mut index, mut read) = (0, start_read(vec![0]));
+        loop {
+            let rows = read.await.map_err(Refusal::from_cause)?;
+            let rows = rows.inspect_err(|error| self.node.storage.directory.report_failure(&error.0));
+            let rows = rows.map_err(Refusal::from_cause)?;
+            let Some((last_key, _)) = rows.last() else {
+                let end = SnapshotChunk::End(checkpoint.progress.clone());
+                return self.call_target(Lane::Background, create_request(index, end)).await;
+            };
+            read = start_read([last_key, &[0][..]].concat());
+            self.call_target::<()>(Lane::Background, create_request(index, SnapshotChunk::Rows(rows)))
+                .await?;
+            transfer_token.get_or_insert_with(|| self.node.storage.state.transfer_token.clone());
+            index += 1;
+        }
+    }
+}
+
+impl RaftNetworkV2<Types> for Connection {
+    type SnapshotData = SnapshotData;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let lane = if request.entries.is_empty() { Lane::Control } else { Lane::Data(0) };
+        let result: StreamAppendResult<Types> = self.call_target(lane, RaftRequest::Append(request)).await?;
+        Ok(result.map_err(Into::into))
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.check_candidacy()?;
+        Ok(self.call_target(Lane::Control, RaftRequest::Vote(request)).await?)
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.check_candidacy()?;
+        if self.node.storage.log.is_election_paused() {
+            return Err(Refusal::from_cause("the previous election may still complete").into());
+        }
+        Ok(self.call_target(Lane::Control, RaftRequest::PreVote(request)).await?)
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        Ok(self.call_target(Lane::Control, RaftRequest::TransferLeader(request)).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: SnapshotOf<Types, SnapshotData>,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let convert_error = |refusal| StreamingError::Unreachable(Unreachable::new(&refusal));
+        let SnapshotData::Local(checkpoint) = snapshot.snapshot else {
+            return Err(convert_error(Refusal::from_cause("the snapshot is not installed")));
+        };
+        tokio::select! {
+            closed = cancel => Err(closed.into()),
+            result = self.send_snapshot(vote, checkpoint) => result.map_err(convert_error),
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! Elections, failover and the leader's calls.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::try_join_all;
+use stripefs_consensus::{ConsensusError, MAX_COMMAND_SIZE, ReplicatedStore};
+use stripefs_protocol::Frame;
+use stripefs_rpc::Role;
+
+use crate::cluster::{Cluster, Echo, OBSERVATION_TIME, call_service, get_address, wait_until};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn concurrent_proposals_apply_once_and_in_order() {
+    let cluster = Cluster::start(3).await;
+    let [leader, follower, _] = cluster.wait_for_roles().await;
+    let store = &cluster.stores[&leader];
+    let earlier_view = store.get_view();
+    let replies = try_join_all((0..2000).map(|_| store.propose_command("key=x".into()))).await.unwrap();
+    assert!(replies.into_iter().eq((1..=2000).map(|length| length.to_string().into_bytes())));
+    assert_eq!(store.get_view().get_value(b"key").unwrap().unwrap().len(), 2000);
+    assert_eq!(earlier_view.get_value(b"key"), Ok(None));
+    assert_eq!(store.confirm_leadership().await, Ok(store.get_leader_term().unwrap()));
+    cluster.wait_for_value("key", &"x".repeat(2000)).await;
+
+    let expected = ConsensusError::NotLeader { leader: Some(get_address(leader)) };
+    assert_eq!(cluster.stores[&follower].propose_command("key=y".into()).await, Err(expected));
+    let oversized = store.propose_command(vec![b'x'; MAX_COMMAND_SIZE + 1]).await;
+    assert!(matches!(oversized, Err(ConsensusError::Store(_))));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_leader_has_every_committed_command_and_a_higher_term() {
+    let mut cluster = Cluster::start(3).await;
+    let mut last_term = 0;
+    for round in 1..=3 {
+        let leader = cluster.wait_for_leader().await;
+        let term = cluster.stores[&leader].get_leader_term().unwrap();
+        assert!(term > std::mem::replace(&mut last_term, term));
+        assert_eq!(
+            cluster.stores[&leader].propose_command("key=x".into()).await,
+            Ok(round.to_string().into())
+        );
+        cluster.crash_replicas([leader]).await;
+        cluster.wait_for_leader().await;
+        cluster.start_replicas([leader]).await;
+        cluster.wait_for_value("key", &"x".repeat(round)).await;
+        cluster.commit_command(&format!("round{round}=done")).await;
+        cluster.wait_for_value(&format!("round{round}"), "done").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_isolated_leader_cannot_confirm_or_commit_and_resigns() {
+    let cluster = Cluster::start(3).await;
+    let store = &cluster.stores[&cluster.wait_for_leader().await];
+    let term = store.confirm_leadership().await.unwrap();
+    let leader_change = store.wait_for_leader_change(Some(term));
+    assert!(store.wait_for_leader_change(Some(term)).now_or_never().is_none());
+    cluster.isolate_replica(cluster.wait_for_leader().await);
+    let (confirmation, proposal) =
+        tokio::join!(store.confirm_leadership(), store.propose_command("key=lost".into()));
+    assert!(matches!(confirmation, Err(ConsensusError::NotLeader { .. })));
+    assert!(matches!(proposal, Err(ConsensusError::NotLeader { .. })));
+    assert!(leader_change.now_or_never().is_some() && store.get_leader_term().is_err());
+    cluster.commit_command("key=kept").await;
+    cluster.heal_network();
+    cluster.wait_for_value("key", "kept").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_term_does_not_resume_when_its_quorum_returns() {
+    let cluster = Cluster::start(3).await;
+    let store = &cluster.stores[&cluster.wait_for_leader().await];
+    let term = store.get_leader_term().unwrap();
+    (0..3).for_each(|index| cluster.isolate_replica(index));
+    store.wait_for_leader_change(Some(term)).await;
+    cluster.assert_no_leader().await;
+    cluster.heal_network();
+    assert!(cluster.stores[&cluster.wait_for_leader().await].confirm_leadership().await.unwrap() > term);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_follower_that_returns_from_a_partition_or_a_restart_causes_no_election() {
+    let mut cluster = Cluster::start(3).await;
+    let [leader, follower, _] = cluster.wait_for_roles().await;
+    let term = cluster.stores[&leader].get_leader_term().unwrap();
+    cluster.isolate_replica(follower);
+    tokio::time::sleep(OBSERVATION_TIME).await;
+    assert!(!cluster.stores[&leader].list_replicas()[follower].is_reachable);
+    cluster.heal_network();
+    cluster.commit_command("key=a").await;
+    cluster.wait_for_value("key", "a").await;
+    cluster.crash_replicas([follower]).await;
+    cluster.start_replicas([follower]).await;
+    cluster.commit_command("key=b").await;
+    cluster.wait_for_value("key", "ab").await;
+    assert_eq!(cluster.stores[&leader].confirm_leadership().await, Ok(term));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_shutdown_returns_once_another_replica_leads() {
+    let cluster = Cluster::start(3).await;
+    cluster.commit_command("key=a").await;
+    let [leader, followers @ ..] = cluster.wait_for_roles::<3>().await;
+    cluster.stores[&leader].shutdown().await;
+    let leads = |index: &usize| cluster.stores[index].list_replicas()[*index].is_leader;
+    assert!(followers.iter().any(leads));
+    assert!(cluster.stores[&leader].get_leader_term().is_err());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_raft_frames_from_servers_bypass_the_inner_service() {
+    let cluster = Cluster::start(1).await;
+    wait_until("the replica leads", || cluster.find_leader()).await;
+    let service = cluster.stores[&0].create_service(Arc::new(Echo));
+    for (role, header, is_echoed) in [
+        (Role::Server, &[0u8, 1][..], true),
+        (Role::Server, &[], true),
+        (Role::Client, &[0x7f, 1], true),
+        (Role::Administrator, &[0x7f, 1], true),
+        (Role::Server, &[0x7f, 1], false),
+        (Role::Server, &[0x7f, 2], false),
+    ] {
+        let request = Frame { header: header.to_vec().into(), attachments: Vec::new() };
+        let reply = call_service(service.clone(), role, request.clone()).await.unwrap();
+        assert_eq!(reply == request, is_echoed, "{role:?} {header:?}");
+    }
+}

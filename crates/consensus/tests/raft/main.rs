@@ -1,0 +1,7 @@
+//! Tests of `RaftStore` with several replicas in one process.
+
+mod cluster;
+mod leadership;
+mod membership;
+mod recovery;
+mod storage;

@@ -1,0 +1,92 @@
+//! Empty disks and membership changes.
+
+use stripefs_consensus::{ConsensusError, ReplicatedStore};
+use stripefs_protocol::metadata::ChangeMetadataMembership::{Add, Remove};
+
+use crate::cluster::{Cluster, get_address};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_empty_disk_replaces_the_member_at_its_address_under_a_new_id() {
+    let mut cluster = Cluster::format(3).await;
+    cluster.options.snapshot_entry_count = 4;
+    cluster.start_replicas(0..3).await;
+    for (round, index) in (0..3).enumerate() {
+        for _ in 0..10 {
+            cluster.commit_command("key=x").await;
+        }
+        let old_id = cluster.stores[&index].get_node_id();
+        cluster.crash_replicas([index]).await;
+        std::fs::remove_dir_all(cluster.get_directory(index)).unwrap();
+        cluster.start_replicas([index]).await;
+        assert_ne!(cluster.stores[&index].get_node_id(), old_id);
+        cluster.wait_for_membership().await;
+        cluster.wait_for_value("key", &"x".repeat(10 * (round + 1))).await;
+    }
+    cluster.crash_replicas(0..3).await;
+    cluster.start_replicas(0..3).await;
+    cluster.commit_command("key=y").await;
+    cluster.wait_for_value("key", &("x".repeat(30) + "y")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn empty_disks_never_form_a_quorum() {
+    let mut cluster = Cluster::start(3).await;
+    let [_, survivor, _] = cluster.wait_for_roles().await;
+    let erased: Vec<_> = (0..3).filter(|index| *index != survivor).collect();
+    cluster.crash_replicas(erased.clone()).await;
+    erased.iter().for_each(|index| std::fs::remove_dir_all(cluster.get_directory(*index)).unwrap());
+    cluster.start_replicas(erased).await;
+    cluster.assert_no_leader().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replicas_are_added_and_removed_online_and_idempotently() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.commit_command("key=a").await;
+    cluster.start_replicas(1..4).await;
+    for index in [1, 2, 2, 3, 0] {
+        cluster.stores[&0].change_membership(Add { address: get_address(index) }).await.unwrap();
+        let id = cluster.stores[&index].get_node_id();
+        assert!(
+            cluster.stores[&0].list_replicas().iter().any(|replica| replica.id == id && replica.is_voter)
+        );
+    }
+    cluster.wait_for_membership().await;
+    let removed = cluster.stores.remove(&0).unwrap();
+    let id = removed.get_node_id();
+    removed.change_membership(Remove { id }).await.unwrap();
+    let leader = &cluster.stores[&cluster.wait_for_leader().await];
+    leader.change_membership(Remove { id }).await.unwrap();
+    cluster.wait_for_membership().await;
+    cluster.commit_command("key=b").await;
+    cluster.wait_for_value("key", "ab").await;
+    assert!(removed.confirm_leadership().await.is_err());
+    let error = leader.change_membership(Add { address: get_address(0) }).await.unwrap_err();
+    assert!(error.to_string().contains("is not empty"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_change_that_would_lose_the_quorum_is_refused() {
+    let mut cluster = Cluster::start(3).await;
+    let [leader, follower, failed] = cluster.wait_for_roles().await;
+    let [leader_id, follower_id, failed_id] =
+        [leader, follower, failed].map(|index| cluster.stores[&index].get_node_id());
+    cluster.crash_replicas([failed]).await;
+    for (change, is_allowed) in [
+        (Remove { id: follower_id }, false),
+        (Remove { id: leader_id }, false),
+        (Add { address: get_address(9) }, false),
+        (Remove { id: failed_id }, true),
+        (Remove { id: follower_id }, true),
+        (Remove { id: leader_id }, false),
+    ] {
+        match cluster.stores[&leader].change_membership(change.clone()).await {
+            Ok(()) => assert!(is_allowed, "{change:?}"),
+            Err(error) => assert!(
+                !is_allowed && matches!(error, ConsensusError::InvalidMembership(_)),
+                "{change:?}: {error}"
+            ),
+        }
+        cluster.commit_command("key=x").await;
+    }
+}
