@@ -17,7 +17,14 @@ pub(super) struct Directory {
     pub(super) path: PathBuf,
     /// The first error that stopped the replica.
     pub(super) failure: watch::Sender<Option<StoreError>>,
-    _lock: File,
+    lock: File,
+}
+
+impl Drop for Directory {
+    /// Closing the file is not enough while a child process that is being spawned shares it.
+    fn drop(&mut self) {
+        drop(self.lock.unlock());
+    }
 }
 
 impl Directory {
@@ -46,7 +53,7 @@ impl Directory {
             }
             Err(error) => return Err(error),
         }
-        Ok(Arc::new(Self { path: path.to_owned(), failure: watch::Sender::new(None), _lock: lock }))
+        Ok(Arc::new(Self { path: path.to_owned(), failure: watch::Sender::new(None), lock }))
     }
 
     /// Stops the replica. After a failed flush the disk's content is unknown, so nothing is retried.

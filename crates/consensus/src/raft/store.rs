@@ -278,13 +278,15 @@ impl RaftStore {
         let entry = Entry { log_id: LogId::new(LeaderId { term: 0, node_id: 0 }, 0), payload };
         let format = || {
             let storage = Storage::open(directory)?;
-            if storage.get_last_log_id().is_some() {
-                return Err(StoreError("the directory already holds a metadata replica".into()));
-            }
-            futures::executor::block_on(tokio::task::unconstrained(
-                storage.log.initialize(node_id.0, entry),
-            ))?;
-            Ok(())
+            let result = if storage.get_last_log_id().is_some() {
+                Err(std::io::Error::other("the directory already holds a metadata replica"))
+            } else {
+                futures::executor::block_on(tokio::task::unconstrained(
+                    storage.log.initialize(node_id.0, entry),
+                ))
+            };
+            storage.close();
+            result.map_err(StoreError::from)
         };
         format().map_err(|error| StoreError(format!("cannot format {directory:?}: {}", error.0)))
     }

@@ -59,12 +59,16 @@ impl State {
         // no progress.
         let mut checkpoints = Vec::new();
         for name in database.list_keyspace_names() {
-            checkpoints.push(Checkpoint::load(&database, database.keyspace(&name, Default::default)?)?);
+            checkpoints.push(Checkpoint::load(
+                &database,
+                &directory,
+                database.keyspace(&name, Default::default)?,
+            )?);
         }
         checkpoints.sort_by_key(|checkpoint| checkpoint.progress.log_id);
         let checkpoint = match checkpoints.pop_if(|checkpoint| checkpoint.progress.log_id.is_some()) {
             Some(checkpoint) => checkpoint,
-            None => Checkpoint::load(&database, create_keyspace(&database)?)?,
+            None => Checkpoint::load(&database, &directory, create_keyspace(&database)?)?,
         };
         for obsolete in checkpoints {
             database.delete_keyspace(obsolete.keyspace)?;
@@ -167,8 +171,7 @@ impl State {
             view.frozen = std::mem::take(&mut view.active);
             view.active_size = 0;
         });
-        let checkpoint =
-            Checkpoint::write(&self.database, &view.checkpoint.keyspace, &view.frozen, &view.progress)?;
+        let checkpoint = Checkpoint::write(self, &view.checkpoint.keyspace, &view.frozen, &view.progress)?;
         let checkpoint = Arc::new(checkpoint);
         self.update_view(|view| {
             view.frozen = Buffer::default();

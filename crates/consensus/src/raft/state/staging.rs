@@ -12,15 +12,14 @@ use crate::StoreError;
 
 /// The rows of a snapshot on disk. They are deleted unless they are installed.
 pub(in crate::raft) struct StagedSnapshot {
-    state: Arc<State>,
     keyspace: Keyspace,
+    state: Arc<State>,
 }
 
 impl StagedSnapshot {
     /// The caller holds the checkpoint lock.
     pub(super) fn install(mut self, progress: &Progress) -> Result<(), StoreError> {
-        let checkpoint =
-            Checkpoint::write(&self.state.database, &self.keyspace, &Buffer::default(), progress)?;
+        let checkpoint = Checkpoint::write(&self.state, &self.keyspace, &Buffer::default(), progress)?;
         // The drop now deletes the replaced keyspace, whose files remain until its last view is dropped.
         self.keyspace = self.state.get_view().checkpoint.keyspace.clone();
         self.state.update_view(|view| *view = StateView::new(checkpoint));

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use fjall::{Database, Keyspace, Readable};
 use serde::{Deserialize, Serialize};
 
+use super::State;
 use crate::overlay::{ChangeSet, scan_merged};
+use crate::raft::directory::Directory;
 use crate::raft::{LogId, Membership};
 use crate::{StoreError, View, decode_value, encode_value};
 
@@ -51,20 +53,26 @@ pub(in crate::raft) struct Checkpoint {
     pub progress: Progress,
     pub(super) keyspace: Keyspace,
     snapshot: fjall::Snapshot,
+    /// Keeps the directory locked while the keyspace is open.
+    _directory: Arc<Directory>,
 }
 
 impl Checkpoint {
-    pub(super) fn load(database: &Database, keyspace: Keyspace) -> Result<Self, StoreError> {
+    pub(super) fn load(
+        database: &Database,
+        directory: &Arc<Directory>,
+        keyspace: Keyspace,
+    ) -> Result<Self, StoreError> {
         let snapshot = database.snapshot();
         let progress =
             snapshot.get(&keyspace, PROGRESS_KEY)?.map(|bytes| decode_value(&bytes)).transpose()?;
-        Ok(Self { progress: progress.unwrap_or_default(), keyspace, snapshot })
+        Ok(Self { progress: progress.unwrap_or_default(), keyspace, snapshot, _directory: directory.clone() })
     }
 
     /// Adds `changes` and `progress` to `keyspace` atomically and durably. The Raft log makes a second
     /// journal needless, so they go straight into sorted files.
     pub(super) fn write(
-        database: &Database,
+        state: &State,
         keyspace: &Keyspace,
         changes: &Buffer,
         progress: &Progress,
@@ -78,7 +86,7 @@ impl Checkpoint {
         }
         ingestion.write(PROGRESS_KEY, encode_value(progress))?;
         ingestion.finish()?;
-        Self::load(database, keyspace.clone())
+        Self::load(&state.database, &state.directory, keyspace.clone())
     }
 
     /// Returns the rows from `start`, up to the one that reaches `size_limit`.
