@@ -37,11 +37,13 @@ pub struct DiskIdentity {
     pub durable_counter: u64,
 }
 
-/// Sent at every start, before the server serves anything. Each attempt is a new registration.
+/// Sent at every start, before the server serves anything.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RegisterServer {
     /// Identifies the server across restarts and disk replacements.
     pub name: String,
+    /// Chosen at random at each start. A repeated or delayed request is then not a new registration.
+    pub incarnation: u64,
     pub address: SocketAddr,
     pub failure_domain: String,
     pub pool: Option<String>,

@@ -1,0 +1,335 @@
+//! What the leader knows about servers, disks and links: their records, and what heartbeats and reports add.
+//!
+//! Time is counted in ticks of the monitor task. A leader that is paused or overloaded counts fewer ticks,
+//! so it does not mistake its own delay for the silence of others.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stripefs_layout::{Epoch, ServerId, TargetId};
+use stripefs_protocol::metadata::{DiskHealth, Heartbeat, ServerState, TargetUsage};
+use stripefs_protocol::object::ReplicaLocation;
+use stripefs_protocol::timing::SILENCE_TIMEOUT;
+
+use crate::command::membership::HeartbeatSample;
+use crate::state::{ObjectRecord, Replica, ServerRecord, TargetRecord};
+
+pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
+
+pub const fn count_ticks(duration: Duration) -> u64 {
+    (duration.as_millis() / TICK_INTERVAL.as_millis()) as u64
+}
+
+const DOWN_TICKS: u64 = count_ticks(SILENCE_TIMEOUT);
+/// Two missed heartbeats. Enough to avoid a server, and with a complaint about it to replace it.
+const SUSPECT_TICKS: u64 = 6;
+/// Applies when most servers are silent, which more likely is the leader's fault than theirs.
+const MASS_SILENCE_DOWN_TICKS: u64 = 50;
+/// The time that servers get to find a new leader.
+const DISCOVERY_TICKS: u64 = 20;
+/// A server gets replicas back after it has sent regular heartbeats for this long.
+const STABLE_TICKS: u64 = 10;
+const STALL_TICKS: u64 = 5;
+/// Stalls within this time of each other count as simultaneous.
+const STALL_MEMORY_TICKS: u64 = 30;
+pub const LINK_MEMORY_TICKS: u64 = 100;
+
+#[derive(Clone, Debug)]
+pub struct Server {
+    pub record: ServerRecord,
+    /// `None` until this leader hears from the server.
+    pub last_heartbeat_tick: Option<u64>,
+    /// Tells whether a heartbeat has arrived since some event.
+    pub heartbeat_count: u64,
+    regular_since_tick: u64,
+    pub is_up: bool,
+    /// Why a drain last failed to move a replica, and the tick at which it did.
+    pub drain_obstacle: Option<(String, u64)>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Target {
+    pub record: TargetRecord,
+    pub durable_counter: u64,
+    pub usage: TargetUsage,
+    pub health: DiskHealth,
+    stalled_tick_count: u64,
+    last_stall_tick: Option<u64>,
+    /// Stalled while most other disks are not, so that a failover helps.
+    is_stalled_alone: bool,
+    /// The tick since which the target has been unavailable.
+    outage_tick: Option<u64>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct ClusterMap {
+    pub tick: u64,
+    pub membership_revision: u64,
+    /// Increases when a change may allow work that was impossible.
+    pub topology_revision: u64,
+    grace_ticks: u64,
+    pub servers: BTreeMap<ServerId, Server>,
+    pub targets: BTreeMap<TargetId, Target>,
+    /// The tick of the last complaint about each pair of servers, lower ID first.
+    failed_links: BTreeMap<(ServerId, ServerId), u64>,
+}
+
+impl ClusterMap {
+    pub fn new(repair_grace_period: Duration) -> Self {
+        Self { grace_ticks: count_ticks(repair_grace_period), ..Self::default() }
+    }
+
+    /// Takes over the records of a newer `revision`.
+    pub fn update_membership(
+        &mut self,
+        revision: u64,
+        servers: Vec<(ServerId, ServerRecord)>,
+        targets: Vec<(TargetId, TargetRecord)>,
+    ) {
+        if revision <= self.membership_revision {
+            return;
+        }
+        for (id, record) in targets {
+            let registration = servers.iter().find(|(id, _)| *id == record.server).map(|(_, server)| server.registration);
+            let known_registration = self.servers.get(&record.server).map(|server| server.record.registration);
+            match self.targets.get_mut(&id) {
+                Some(target) if registration == known_registration => target.record = record,
+                _ => drop(self.targets.insert(id, Target::new(record))),
+            }
+        }
+        for (id, record) in servers {
+            match self.servers.get_mut(&id) {
+                Some(server) if server.record.registration == record.registration => server.record = record,
+                _ => {
+                    self.failed_links.retain(|link, _| link.0 != id && link.1 != id);
+                    let server = Server {
+                        is_up: record.state != ServerState::Removed,
+                        record,
+                        last_heartbeat_tick: (self.tick > 0).then_some(self.tick),
+                        heartbeat_count: 0,
+                        regular_since_tick: self.tick,
+                        drain_obstacle: None,
+                    };
+                    self.servers.insert(id, server);
+                }
+            }
+        }
+        self.membership_revision = revision;
+        self.topology_revision += 1;
+    }
+
+    /// Returns whether the sender is the registered process of its server.
+    pub fn record_heartbeat(&mut self, heartbeat: &Heartbeat) -> bool {
+        let is_suspect = self.servers.get(&heartbeat.server).is_some_and(|server| self.is_suspect(server));
+        let Some(server) = self.servers.get_mut(&heartbeat.server) else { return false };
+        if server.record.registration != heartbeat.registration {
+            return false;
+        }
+        if is_suspect {
+            server.regular_since_tick = self.tick;
+        }
+        let mut has_changed = !server.is_up;
+        (server.is_up, server.last_heartbeat_tick) = (true, Some(self.tick));
+        server.heartbeat_count += 1;
+        for report in &heartbeat.targets {
+            if let Some(target) = self.targets.get_mut(&report.target)
+                && target.record.server == heartbeat.server
+                && target.health != DiskHealth::Failed
+            {
+                has_changed |= report.health == DiskHealth::Failed;
+                target.durable_counter = target.durable_counter.max(report.durable_counter);
+                (target.usage, target.health) = (report.usage, report.health);
+            }
+        }
+        self.topology_revision += u64::from(has_changed);
+        true
+    }
+
+    pub fn advance_tick(&mut self) {
+        self.tick += 1;
+        let tick = self.tick;
+        self.failed_links.retain(|_, report_tick| tick - *report_tick < LINK_MEMORY_TICKS);
+        let has_changed = self.detect_silent_servers() | self.detect_stalled_disks();
+        self.topology_revision += u64::from(has_changed);
+        for target in self.targets.values_mut() {
+            let server = &self.servers[&target.record.server];
+            let is_available = target.is_reachable(server) && !target.is_stalled_alone;
+            target.outage_tick = (!is_available).then(|| target.outage_tick.unwrap_or(tick));
+            let has_expired = target.outage_tick.is_some_and(|start| tick - start == self.grace_ticks);
+            let has_become_stable = tick - server.regular_since_tick == STABLE_TICKS;
+            self.topology_revision += u64::from(has_expired || has_become_stable);
+        }
+    }
+
+    fn detect_silent_servers(&mut self) -> bool {
+        let list_up_servers = || self.servers.values().filter(|server| server.is_up);
+        let suspect_count = list_up_servers().filter(|server| self.is_suspect(server)).count();
+        let is_mass_silence = suspect_count > 1 && suspect_count * 2 > list_up_servers().count();
+        let timeout = if is_mass_silence { MASS_SILENCE_DOWN_TICKS } else { DOWN_TICKS };
+        let mut has_changed = false;
+        for (id, server) in &mut self.servers {
+            if server.is_up && server.count_silent_ticks(self.tick) > timeout {
+                tracing::warn!(server = %id, name = ?server.record.name, "storage server is down");
+                (server.is_up, has_changed) = (false, true);
+            }
+        }
+        has_changed
+    }
+
+    fn detect_stalled_disks(&mut self) -> bool {
+        let mut stalled_count = 0;
+        for target in self.targets.values_mut() {
+            if target.health == DiskHealth::Stalled && target.is_reachable(&self.servers[&target.record.server]) {
+                target.stalled_tick_count += 1;
+                target.last_stall_tick = Some(self.tick);
+            } else {
+                target.stalled_tick_count = 0;
+            }
+            stalled_count += usize::from(target.last_stall_tick.is_some_and(|tick| self.tick - tick < STALL_MEMORY_TICKS));
+        }
+        let is_rare = stalled_count <= (self.targets.len() / 10).max(1);
+        let mut has_changed = false;
+        for target in self.targets.values_mut() {
+            let is_stalled_alone = (is_rare || target.is_stalled_alone) && target.stalled_tick_count >= STALL_TICKS;
+            has_changed |= std::mem::replace(&mut target.is_stalled_alone, is_stalled_alone) != is_stalled_alone;
+        }
+        has_changed
+    }
+
+    /// Returns the heartbeat values that differ from the records, and takes them as recorded.
+    pub fn take_heartbeat_samples(&mut self) -> Vec<HeartbeatSample> {
+        let changed = self.targets.iter_mut().filter(|(_, target)| target.durable_counter > target.record.durable_counter);
+        let take_sample = |(id, target): (&TargetId, &mut Target)| {
+            target.record.durable_counter = target.durable_counter;
+            let registration = self.servers[&target.record.server].record.registration;
+            HeartbeatSample { target: *id, registration, durable_counter: target.durable_counter, usage: target.usage }
+        };
+        changed.map(take_sample).collect()
+    }
+
+    /// Panics on a target that is newer than the map; `Controller::get_view` keeps the map current.
+    pub fn get_target(&self, target: TargetId) -> &Target {
+        &self.targets[&target]
+    }
+
+    pub fn get_server_id(&self, target: TargetId) -> ServerId {
+        self.get_target(target).record.server
+    }
+
+    pub fn get_server(&self, target: TargetId) -> &Server {
+        &self.servers[&self.get_server_id(target)]
+    }
+
+    pub fn get_domain(&self, target: TargetId) -> &str {
+        &self.get_server(target).record.failure_domain
+    }
+
+    pub fn get_registration(&self, target: TargetId) -> Epoch {
+        self.get_server(target).record.registration
+    }
+
+    pub fn get_location(&self, replica: &Replica) -> ReplicaLocation {
+        let address = self.get_server(replica.target).record.address;
+        ReplicaLocation { replica: replica.id, target: replica.target, address }
+    }
+
+    pub fn is_suspect(&self, server: &Server) -> bool {
+        server.count_silent_ticks(self.tick) >= SUSPECT_TICKS
+    }
+
+    /// Returns whether the target can be expected to answer, however slowly.
+    pub fn is_reachable(&self, target: TargetId) -> bool {
+        self.get_target(target).is_reachable(self.get_server(target))
+    }
+
+    /// Returns whether the target may stay in a write set.
+    pub fn is_available(&self, target: TargetId) -> bool {
+        self.is_reachable(target) && !self.get_target(target).is_stalled_alone
+    }
+
+    /// Returns whether the target is available and has shown no recent sign of failure.
+    pub fn is_stable(&self, target: TargetId) -> bool {
+        let server = self.get_server(target);
+        self.is_available(target)
+            && server.last_heartbeat_tick.is_some()
+            && !self.is_suspect(server)
+            && self.tick - server.regular_since_tick >= STABLE_TICKS
+    }
+
+    pub fn is_draining(&self, target: TargetId) -> bool {
+        self.get_server(target).record.state == ServerState::Draining
+    }
+
+    /// Returns whether the target's data is gone, as far as anyone knows.
+    pub fn is_lost(&self, target: TargetId) -> bool {
+        self.get_target(target).record.is_lost || self.get_server(target).record.state == ServerState::Removed
+    }
+
+    /// Returns whether the target's replicas are to be rebuilt without waiting for its return.
+    pub fn needs_repair(&self, id: TargetId) -> bool {
+        let target = self.get_target(id);
+        self.is_lost(id)
+            || target.health == DiskHealth::Failed
+            || target.outage_tick.is_some_and(|start| self.tick - start >= self.grace_ticks && !self.is_available(id))
+    }
+
+    /// Returns whether the target remembers all that it did in `epoch`.
+    pub fn is_reliable(&self, target: TargetId, epoch: Epoch) -> bool {
+        self.get_target(target).record.rollback_epoch <= epoch
+    }
+
+    pub fn is_complete(&self, object: &ObjectRecord, replica: &Replica) -> bool {
+        replica.is_complete && self.is_reliable(replica.target, object.get_epoch())
+    }
+
+    fn get_link(&self, first: TargetId, second: TargetId) -> (ServerId, ServerId) {
+        let (first, second) = (self.get_server_id(first), self.get_server_id(second));
+        (first.min(second), first.max(second))
+    }
+
+    pub fn record_link_failure(&mut self, first: TargetId, second: TargetId) {
+        let link = self.get_link(first, second);
+        if link.0 != link.1 {
+            self.failed_links.insert(link, self.tick);
+        }
+    }
+
+    /// Returns whether the link between two targets has failed within the last `tick_count` ticks.
+    pub fn has_link_failed(&self, first: TargetId, second: TargetId, tick_count: u64) -> bool {
+        self.failed_links.get(&self.get_link(first, second)).is_some_and(|tick| self.tick - tick < tick_count)
+    }
+
+    /// Returns how many servers with regular heartbeats have a failed link to the target's server.
+    pub fn count_failed_links(&self, target: TargetId) -> usize {
+        let server = self.get_server_id(target);
+        let peers = self.failed_links.keys().filter_map(|&(first, second)| {
+            (first == server).then_some(second).or((second == server).then_some(first))
+        });
+        peers.filter(|peer| !self.is_suspect(&self.servers[peer])).count()
+    }
+}
+
+impl Server {
+    fn count_silent_ticks(&self, tick: u64) -> u64 {
+        tick.saturating_sub(self.last_heartbeat_tick.unwrap_or(DISCOVERY_TICKS))
+    }
+}
+
+impl Target {
+    fn new(record: TargetRecord) -> Self {
+        Self {
+            durable_counter: record.durable_counter,
+            usage: record.usage,
+            record,
+            health: DiskHealth::Healthy,
+            stalled_tick_count: 0,
+            last_stall_tick: None,
+            is_stalled_alone: false,
+            outage_tick: None,
+        }
+    }
+
+    fn is_reachable(&self, server: &Server) -> bool {
+        server.is_up && !self.record.is_lost && self.health != DiskHealth::Failed
+    }
+}

@@ -1,0 +1,118 @@
+//! The command with which a file's reconciler changes its record.
+
+use serde::{Deserialize, Serialize};
+use stripefs_consensus::Transaction;
+use stripefs_layout::{Epoch, FileId, Generation, ObjectId, TargetId, Timestamp};
+
+use super::object::{self, ObjectChange};
+use super::{UpdateError, check_condition};
+use crate::migration::{self, MigrationChange};
+use crate::state::{FileUpdate, ObjectRecord, Replica, SealState, TargetMembership, WriteSet};
+
+/// Applies all of `changes` or none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UpdateFile {
+    pub file: FileId,
+    /// The revision of the record that the changes were planned from.
+    pub revision: u64,
+    pub now: Timestamp,
+    pub changes: Vec<FileChange>,
+}
+
+/// The file's attributes according to its objects, in a generation in which nobody writes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObjectTotals {
+    pub size: u64,
+    pub modification_time: Option<Timestamp>,
+    /// `None` if a primary is incomplete.
+    pub stored_bytes: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FileChange {
+    /// Unseals the file, and gives each listed component one object per write set.
+    PrepareWrite { components: Vec<(u16, Vec<Vec<TargetId>>)> },
+    BeginSeal,
+    /// Every object has committed `generation`. Finishes a seal if that is still the file's generation.
+    ConfirmGeneration { generation: Generation, totals: ObjectTotals },
+    /// Applies only while `epoch` is the object's.
+    Object { object: ObjectId, epoch: Epoch, change: ObjectChange },
+    Migration(MigrationChange),
+}
+
+pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Result<(), UpdateError> {
+    let mut update = FileUpdate::load(transaction, command.file)?;
+    check_condition(update.record.revision == command.revision, "the file has changed")?;
+    update.record.revision += 1;
+    for change in command.changes {
+        match change {
+            FileChange::PrepareWrite { components } => prepare_write(&mut update, components)?,
+            FileChange::BeginSeal => {
+                update.record.seal_state = SealState::Sealing;
+                update.record.start_barrier(None, false);
+            }
+            FileChange::ConfirmGeneration { generation, totals } => {
+                confirm_generation(&mut update, generation, totals);
+            }
+            FileChange::Object { object, epoch, change } => {
+                object::apply_change(&mut update, object, epoch, change, command.now)?;
+            }
+            FileChange::Migration(change) => migration::apply_change(&mut update, change, command.now)?,
+        }
+    }
+    object::retire_standbys(&mut update)?;
+    migration::activate::update_phase(&mut update, command.now)?;
+    Ok(update.store_record()?)
+}
+
+/// Returns a replica on a target that may get new data. Since this is checked here, a drain that has
+/// finished stays finished.
+pub fn place_replica(update: &mut FileUpdate, target: TargetId) -> Result<Replica, UpdateError> {
+    let accepts_replicas = TargetMembership::load(update.transaction, target)?.accepts_replicas();
+    check_condition(accepts_replicas, "a target takes no new replicas")?;
+    Ok(Replica::new(update.counters.allocate_replica(), target))
+}
+
+fn prepare_write(update: &mut FileUpdate, components: Vec<(u16, Vec<Vec<TargetId>>)>) -> Result<(), UpdateError> {
+    update.record.seal_state = SealState::Unsealed;
+    update.record.start_barrier(None, false);
+    for (component_index, write_sets) in components {
+        let epoch = update.counters.allocate_epoch();
+        for (stripe_index, targets) in (0..).zip(write_sets) {
+            check_condition(!targets.is_empty(), "a write set is empty")?;
+            let mut replicas = Vec::new();
+            for target in targets {
+                // The history is empty, and these members take all of it.
+                replicas.push(Replica { is_complete: true, ..place_replica(update, target)? });
+            }
+            let members = replicas.iter().map(|replica| replica.id).collect();
+            update.record.objects.push(ObjectRecord {
+                id: update.counters.allocate_object(),
+                component_index,
+                stripe_index,
+                replicas,
+                write_set: WriteSet { epoch, members, is_read_only: false },
+                is_activated: false,
+                prior_write_sets: Vec::new(),
+                failover_time: None,
+                damaged_ranges: Vec::new(),
+            });
+        }
+    }
+    Ok(())
+}
+
+fn confirm_generation(update: &mut FileUpdate, generation: Generation, totals: ObjectTotals) {
+    let record = &mut update.record;
+    record.confirm_generation(generation);
+    if record.seal_state == SealState::Sealing && record.generation == generation {
+        record.seal_state = SealState::Sealed;
+        record.size = record.size.max(totals.size);
+        // Too low a figure would make `tar --sparse` and `cp` skip data.
+        record.stored_bytes = totals.stored_bytes.unwrap_or(record.size);
+        if let Some(time) = totals.modification_time {
+            record.modification_time = record.modification_time.max(time);
+            record.change_time = record.change_time.max(time);
+        }
+    }
+}

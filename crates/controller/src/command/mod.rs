@@ -1,0 +1,101 @@
+//! Deterministic changes of the replicated state.
+
+pub mod file;
+pub mod membership;
+pub mod namespace;
+pub mod object;
+mod retirement;
+
+use serde::{Deserialize, Serialize};
+use stripefs_consensus::{StoreError, Transaction, decode_value, encode_value};
+use stripefs_layout::{Epoch, FileId, MigrationId, ReplicaId, StripingError, TargetId, Timestamp};
+use stripefs_protocol::metadata::{FileError, MetadataError, SetServerState};
+
+use crate::migration;
+
+/// Commands whose first byte is at least this belong to [`apply_command`]. The byte is the format version.
+pub const FIRST_COMMAND_TAG: u8 = 128;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum UpdateError {
+    /// Must stop the replica.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The caller must roll the command back.
+    #[error(transparent)]
+    Refused(#[from] MetadataError),
+}
+
+impl From<FileError> for UpdateError {
+    fn from(error: FileError) -> Self {
+        Self::Refused(error.into())
+    }
+}
+
+impl From<StripingError> for UpdateError {
+    fn from(error: StripingError) -> Self {
+        Self::Refused(error.into())
+    }
+}
+
+impl UpdateError {
+    /// Returns the refusal of a command that was planned from an older state.
+    pub(crate) fn from_conflict(condition: &str) -> Self {
+        Self::Refused(MetadataError::Unavailable(format!("the plan is out of date: {condition}")))
+    }
+}
+
+pub(crate) fn check_condition(holds: bool, violation: &str) -> Result<(), UpdateError> {
+    if holds { Ok(()) } else { Err(UpdateError::from_conflict(violation)) }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    UpdateFile(file::UpdateFile),
+    RegisterServer(membership::Register),
+    SetServerState(SetServerState),
+    RecordHeartbeats(Vec<membership::HeartbeatSample>),
+    FinishRollbackCheck { target: TargetId, rollback_epoch: Epoch },
+    RetireOrphans { target: TargetId, replicas: Vec<(FileId, ReplicaId)> },
+    ForgetRetiredReplicas { target: TargetId, replicas: Vec<ReplicaId> },
+    CancelMigration { id: MigrationId, now: Timestamp },
+    ForgetMigrations(Vec<(u64, MigrationId)>),
+}
+
+impl Command {
+    pub fn encode_command(&self) -> Vec<u8> {
+        encode_value(&(FIRST_COMMAND_TAG, self))
+    }
+}
+
+/// Applies one of the controller's commands, and returns an encoded `Result<(), MetadataError>`.
+pub fn apply_command(transaction: &mut dyn Transaction, command: &[u8]) -> Result<Vec<u8>, StoreError> {
+    let Some((&FIRST_COMMAND_TAG, body)) = command.split_first() else {
+        let version = command.first();
+        return Err(StoreError(format!("controller command format {version:?} is not {FIRST_COMMAND_TAG}")));
+    };
+    let result = match decode_value(body)? {
+        Command::UpdateFile(update) => file::update_file(transaction, update),
+        Command::RegisterServer(register) => membership::register_server(transaction, register),
+        Command::SetServerState(request) => membership::set_server_state(transaction, &request),
+        Command::RecordHeartbeats(samples) => membership::record_heartbeats(transaction, &samples),
+        Command::FinishRollbackCheck { target, rollback_epoch } => {
+            membership::finish_rollback_check(transaction, target, rollback_epoch)
+        }
+        Command::RetireOrphans { target, replicas } => retirement::retire_orphans(transaction, target, &replicas),
+        Command::ForgetRetiredReplicas { target, replicas } => {
+            retirement::forget_replicas(transaction, target, &replicas)
+        }
+        Command::CancelMigration { id, now } => migration::abort::cancel_migration(transaction, id, now),
+        Command::ForgetMigrations(keys) => migration::queue::forget_migrations(transaction, &keys),
+    };
+    let reply = match result {
+        Ok(()) => Ok(()),
+        Err(UpdateError::Store(error)) => return Err(error),
+        Err(UpdateError::Refused(error)) => {
+            transaction.roll_back_command();
+            Err(error)
+        }
+    };
+    Ok(encode_value(&reply))
+}

@@ -1,0 +1,43 @@
+//! The settings of a controller.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct ControllerOptions {
+    /// The smallest write set that takes writes. With 1, writes continue on one disk when no other failure
+    /// domain is available, and the loss of that disk loses them.
+    pub min_copies: u8,
+    /// How long a failed replica may take to return before its data is rebuilt from the other copies.
+    pub repair_grace_period: Duration,
+    /// How long after its last writer leaves a file is sealed.
+    pub seal_delay: Duration,
+    /// How many large files may migrate from or to one target at once. Small files use part of a slot.
+    pub target_slot_count: u16,
+    /// How many files each scan (of a target, of the migration queue, of unfinished work) handles at once.
+    pub scan_concurrency: usize,
+    /// How long the record of a finished or aborted migration is kept.
+    pub migration_retention: Duration,
+    /// The interval between searches of a target for replicas that no layout references. A target is also
+    /// searched after each registration.
+    pub orphan_scan_interval: Duration,
+    /// Swaps on a readiness report from any epoch, and frees the sources on the strength of it. This loses
+    /// acknowledged writes.
+    #[cfg(feature = "fault-injection")]
+    pub skips_swap_epoch_check: bool,
+}
+
+impl Default for ControllerOptions {
+    fn default() -> Self {
+        Self {
+            min_copies: 2,
+            repair_grace_period: Duration::from_secs(300),
+            seal_delay: Duration::from_secs(5),
+            target_slot_count: 4,
+            scan_concurrency: 256,
+            migration_retention: Duration::from_secs(3600),
+            orphan_scan_interval: Duration::from_secs(6 * 3600),
+            #[cfg(feature = "fault-injection")]
+            skips_swap_epoch_check: false,
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! Chooses the target of one replica.
+//!
+//! Targets form a ring in a fixed pseudo-random order. A replica goes to one of the few targets that follow
+//! its object's other replica there, which bounds the number of copysets and with it the number of disk
+//! pairs whose loss loses data.
+
+use std::collections::BTreeMap;
+
+use stripefs_layout::{MIB, Placement, ServerId, TargetId};
+use stripefs_protocol::metadata::ServerState;
+
+use crate::cluster::ClusterMap;
+use crate::state::ObjectRecord;
+
+/// How many targets may hold the second replica of one target's objects.
+pub const SCATTER_WIDTH: usize = 8;
+/// A target with less space gets no new replicas.
+const MIN_AVAILABLE_BYTES: u64 = MIB;
+
+/// The finalizer of SplitMix64.
+pub fn hash_pair(seed: u64, value: u64) -> u64 {
+    let mut bits = seed.wrapping_add(value.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    bits ^ (bits >> 31)
+}
+
+fn get_ring_position(target: TargetId) -> u64 {
+    hash_pair(0, target.0.into())
+}
+
+/// How many of one file's replicas, or primaries, each server and target holds.
+#[derive(Clone, Debug, Default)]
+pub struct Load {
+    servers: BTreeMap<ServerId, u32>,
+    targets: BTreeMap<TargetId, u32>,
+}
+
+impl Load {
+    pub fn new(cluster: &ClusterMap, targets: impl IntoIterator<Item = TargetId>) -> Self {
+        let mut load = Self::default();
+        targets.into_iter().for_each(|target| load.add_target(cluster, target));
+        load
+    }
+
+    /// Counts the replicas that `objects` have once their migration has swapped.
+    pub fn from_objects(cluster: &ClusterMap, objects: &[ObjectRecord]) -> Self {
+        let replicas = objects.iter().flat_map(|object| {
+            object.list_copies().filter(|replica| !replica.is_leaving).chain(object.list_destinations())
+        });
+        Self::new(cluster, replicas.map(|replica| replica.target))
+    }
+
+    pub fn add_target(&mut self, cluster: &ClusterMap, target: TargetId) {
+        *self.servers.entry(cluster.get_server_id(target)).or_default() += 1;
+        *self.targets.entry(target).or_default() += 1;
+    }
+
+    /// Returns the count of the target's server, and of the target.
+    pub fn get_counts(&self, cluster: &ClusterMap, target: TargetId) -> (u32, u32) {
+        let server_count = self.servers.get(&cluster.get_server_id(target));
+        (server_count.copied().unwrap_or(0), self.targets.get(&target).copied().unwrap_or(0))
+    }
+
+    /// Returns the sum of the squared counts, which is lowest for an even spread.
+    pub fn get_imbalance(&self) -> u64 {
+        self.servers.values().map(|&count| u64::from(count).pow(2)).sum()
+    }
+}
+
+/// The targets on which one file may get new replicas.
+pub struct Candidates<'a> {
+    pub cluster: &'a ClusterMap,
+    placement: &'a Placement,
+    /// In ring order.
+    pub targets: Vec<TargetId>,
+    /// Some target was left out only for its lack of space.
+    pub has_full_target: bool,
+}
+
+impl<'a> Candidates<'a> {
+    /// Lists the available targets of the placement's pool that have room for `required_bytes`.
+    pub fn new(cluster: &'a ClusterMap, placement: &'a Placement, required_bytes: u64, includes_draining: bool) -> Self {
+        let is_eligible = |&target: &TargetId| {
+            let server = &cluster.get_server(target).record;
+            cluster.is_available(target)
+                && (includes_draining || server.state == ServerState::Active)
+                && (placement.pool.is_none() || placement.pool == server.pool)
+        };
+        let has_space = |&target: &TargetId| {
+            cluster.get_target(target).usage.available_bytes >= required_bytes.saturating_add(MIN_AVAILABLE_BYTES)
+        };
+        let (mut targets, full_targets): (Vec<_>, Vec<_>) =
+            cluster.targets.keys().copied().filter(is_eligible).partition(has_space);
+        targets.sort_by_key(|&target| get_ring_position(target));
+        Self { cluster, placement, targets, has_full_target: !full_targets.is_empty() }
+    }
+
+    /// Returns whether the placement's list of servers admits `target`.
+    pub fn is_listed(&self, target: TargetId) -> bool {
+        self.placement.servers.is_empty() || self.placement.servers.contains(&self.cluster.get_server_id(target))
+    }
+
+    /// Returns a target outside the failure domains of `peers`, the object's other replicas.
+    ///
+    /// `get_penalty` excludes a target with `None`. Among the rest, the order of preference is: a listed
+    /// server, regular heartbeats, a low penalty, the copyset of the first peer, and a random draw weighted
+    /// by free space. Draws depend on the distance from that peer, so with one `seed` all of a file's objects
+    /// prefer the same distance, and their backups land on distinct targets.
+    pub fn choose_target<P: Ord>(
+        &self,
+        peers: &[TargetId],
+        seed: u64,
+        get_penalty: impl Fn(TargetId) -> Option<P>,
+    ) -> Option<TargetId> {
+        let cluster = self.cluster;
+        let domains: Vec<_> = peers.iter().map(|&peer| cluster.get_domain(peer)).collect();
+        let start = peers.first().map_or(0, |&peer| {
+            self.targets.partition_point(|&target| get_ring_position(target) <= get_ring_position(peer))
+        });
+        let (before, after) = self.targets.split_at(start);
+        let ring = after.iter().chain(before).filter(|&&target| !domains.contains(&cluster.get_domain(target)));
+        let ranked = ring.enumerate().filter_map(|(distance, &target)| {
+            let preference = (!self.is_listed(target), cluster.is_suspect(cluster.get_server(target)));
+            let copyset_index = if peers.is_empty() { 0 } else { distance / SCATTER_WIDTH };
+            let draw = draw_weighted(hash_pair(seed, distance as u64), cluster.get_target(target).usage.available_bytes);
+            Some(((preference, get_penalty(target)?, copyset_index, draw), target))
+        });
+        ranked.min().map(|(_, target)| target)
+    }
+}
+
+/// Returns an exponential variate with rate `weight`, as bits that sort as it does. Each of several is the
+/// lowest with a probability in proportion to its weight.
+fn draw_weighted(random_bits: u64, weight: u64) -> u64 {
+    let uniform = ((random_bits >> 11) + 1) as f64 / (1_u64 << 53) as f64;
+    (uniform.ln().abs() / weight as f64).to_bits()
+}

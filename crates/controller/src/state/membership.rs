@@ -1,0 +1,62 @@
+//! The records of storage servers and their disks.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use stripefs_consensus::{StoreError, View};
+use stripefs_layout::{Epoch, ServerId, TargetId};
+use stripefs_protocol::metadata::{ServerState, TargetUsage};
+
+use super::tables::{SERVERS, TARGETS};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ServerRecord {
+    pub name: String,
+    pub address: SocketAddr,
+    pub failure_domain: String,
+    pub pool: Option<String>,
+    pub state: ServerState,
+    /// The server takes part in no lower epoch.
+    pub registration: Epoch,
+    /// The most recent processes that registered, the current one last.
+    pub incarnations: Vec<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TargetRecord {
+    pub server: ServerId,
+    pub disk: u128,
+    /// A disk that registers with a lower counter was rolled back.
+    pub durable_counter: u64,
+    pub usage: TargetUsage,
+    pub rollback_epoch: Epoch,
+    /// Some write set with this target may still have an epoch below `rollback_epoch`.
+    pub needs_rollback_check: bool,
+    /// Its server last registered without this disk.
+    pub is_lost: bool,
+}
+
+/// A target's record together with its server's.
+pub struct TargetMembership {
+    pub target: TargetRecord,
+    pub server: ServerRecord,
+}
+
+impl TargetMembership {
+    pub fn load(view: &dyn View, id: TargetId) -> Result<Self, StoreError> {
+        let describe_absence = || StoreError(format!("target {id} or its server has no record"));
+        let target = TARGETS.get_row(view, &id)?.ok_or_else(describe_absence)?;
+        let server = SERVERS.get_row(view, &target.server)?.ok_or_else(describe_absence)?;
+        Ok(Self { target, server })
+    }
+
+    pub fn accepts_replicas(&self) -> bool {
+        !self.target.is_lost && self.server.state == ServerState::Active
+    }
+
+    /// Returns whether what the target reported in `epoch` still holds. A restart, the loss of the disk
+    /// and the removal of the server each raise the registration.
+    pub fn is_unchanged_since(&self, epoch: Epoch) -> bool {
+        self.server.registration <= epoch
+    }
+}

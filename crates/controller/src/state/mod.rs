@@ -1,0 +1,12 @@
+//! The replicated records.
+
+mod file;
+mod membership;
+mod object;
+pub mod tables;
+mod update;
+
+pub use file::*;
+pub use membership::*;
+pub use object::*;
+pub use update::FileUpdate;

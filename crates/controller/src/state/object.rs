@@ -1,0 +1,157 @@
+//! The record of one object: its replicas and its configuration.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use stripefs_layout::{Epoch, FileId, ObjectId, ReplicaId, TargetId, Timestamp};
+use stripefs_protocol::object::ObjectIdentity;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replica {
+    pub id: ReplicaId,
+    pub target: TargetId,
+    /// The controller has not seen the replica exist, so it may be created.
+    pub is_new: bool,
+    /// A member that holds every committed version, unless its disk was rolled back after the object's epoch.
+    pub is_complete: bool,
+    /// Stands in for a failed replica, and has never been complete.
+    pub is_replacement: bool,
+    /// Never joins a write set again. It is kept as a source until the write set is complete.
+    pub is_abandoned: bool,
+    /// A migration moves, or has moved, this replica away.
+    pub is_leaving: bool,
+    /// For a migration destination: the member whose position it takes at the swap.
+    pub replaces: Option<ReplicaId>,
+}
+
+impl Replica {
+    pub fn new(id: ReplicaId, target: TargetId) -> Self {
+        Self {
+            id,
+            target,
+            is_new: true,
+            is_complete: false,
+            is_replacement: false,
+            is_abandoned: false,
+            is_leaving: false,
+            replaces: None,
+        }
+    }
+
+    pub fn is_destination(&self) -> bool {
+        self.replaces.is_some()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteSet {
+    pub epoch: Epoch,
+    /// The first is the primary.
+    pub members: Vec<ReplicaId>,
+    /// Too small to take writes. It exists only in a sealed generation and commits nothing, so the earlier
+    /// write sets still hold the whole history, and it must be fenced only to stop its reads.
+    pub is_read_only: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObjectRecord {
+    pub id: ObjectId,
+    pub component_index: u16,
+    pub stripe_index: u16,
+    /// Members, migration destinations and standby replicas.
+    pub replicas: Vec<Replica>,
+    pub write_set: WriteSet,
+    pub is_activated: bool,
+    /// The write sets that an activation must fence.
+    pub prior_write_sets: Vec<WriteSet>,
+    /// When the oldest replacement joined the write set.
+    pub failover_time: Option<Timestamp>,
+    /// Bytes of which no intact copy is known.
+    pub damaged_ranges: Vec<Range<u64>>,
+}
+
+impl ObjectRecord {
+    pub fn get_epoch(&self) -> Epoch {
+        self.write_set.epoch
+    }
+
+    pub fn get_identity(&self, file: FileId) -> ObjectIdentity {
+        ObjectIdentity {
+            object: self.id,
+            file,
+            component_index: self.component_index,
+            stripe_index: self.stripe_index,
+        }
+    }
+
+    pub fn find_replica(&self, id: ReplicaId) -> Option<&Replica> {
+        self.replicas.iter().find(|replica| replica.id == id)
+    }
+
+    pub fn find_replica_mut(&mut self, id: ReplicaId) -> Option<&mut Replica> {
+        self.replicas.iter_mut().find(|replica| replica.id == id)
+    }
+
+    pub fn is_member(&self, id: ReplicaId) -> bool {
+        self.write_set.members.contains(&id)
+    }
+
+    pub fn get_primary(&self) -> &Replica {
+        self.list_members().next().expect("commands never leave a write set empty")
+    }
+
+    pub fn list_replicas<'a>(&'a self, write_set: &'a WriteSet) -> impl Iterator<Item = &'a Replica> {
+        write_set.members.iter().filter_map(|&id| self.find_replica(id))
+    }
+
+    /// Returns the write set, the primary first.
+    pub fn list_members(&self) -> impl Iterator<Item = &Replica> {
+        self.list_replicas(&self.write_set)
+    }
+
+    /// Returns the members that count toward the copy count: all but mirrored migration destinations.
+    pub fn list_copies(&self) -> impl Iterator<Item = &Replica> {
+        self.list_members().filter(|replica| !replica.is_destination())
+    }
+
+    pub fn list_destinations(&self) -> impl Iterator<Item = &Replica> {
+        self.replicas.iter().filter(|replica| replica.is_destination())
+    }
+
+    pub fn find_destination(&self, source: ReplicaId) -> Option<&Replica> {
+        self.replicas.iter().find(|replica| replica.replaces == Some(source))
+    }
+
+    /// Returns the replicas that have left the write set, or no longer are destinations.
+    pub fn list_standbys(&self) -> impl Iterator<Item = &Replica> {
+        self.replicas.iter().filter(|replica| !replica.is_destination() && !self.is_member(replica.id))
+    }
+
+    pub fn is_degraded(&self, copy_count: u8) -> bool {
+        self.list_copies().filter(|replica| replica.is_complete).count() < copy_count.into()
+    }
+
+    pub fn has_outstanding_work(&self, copy_count: u8) -> bool {
+        !self.is_activated
+            || self.is_degraded(copy_count)
+            || self.replicas.len() > copy_count.into()
+            || !self.damaged_ranges.is_empty()
+    }
+
+    /// Makes `write_set` current, and keeps the previous one for its activation to fence.
+    pub fn start_epoch(&mut self, write_set: WriteSet) {
+        let previous = std::mem::replace(&mut self.write_set, write_set);
+        // A fenced member of an earlier subset also fences `previous`, and is reliable for its later epoch.
+        let is_implied = self.prior_write_sets.iter().any(|prior| {
+            (!prior.is_read_only || previous.is_read_only)
+                && prior.members.iter().all(|member| previous.members.contains(member))
+        });
+        if !is_implied {
+            self.prior_write_sets.push(previous);
+        }
+        self.is_activated = false;
+        for replica in &mut self.replicas {
+            replica.is_complete &= self.write_set.members.contains(&replica.id);
+        }
+    }
+}
