@@ -43,8 +43,6 @@ pub struct Server {
     pub heartbeat_count: u64,
     regular_since_tick: u64,
     pub is_up: bool,
-    /// Why a drain last failed to move a replica, and the tick at which it did.
-    pub drain_obstacle: Option<(String, u64)>,
 }
 
 #[derive(Clone, Debug)]
@@ -65,8 +63,8 @@ pub struct Target {
 pub struct ClusterMap {
     pub tick: u64,
     pub membership_revision: u64,
-    /// Increases when a change may allow work that was impossible.
-    pub topology_revision: u64,
+    /// Set by a change that may need work, or allow work that was impossible.
+    pub has_unannounced_change: bool,
     grace_ticks: u64,
     pub servers: BTreeMap<ServerId, Server>,
     pub targets: BTreeMap<TargetId, Target>,
@@ -90,8 +88,10 @@ impl ClusterMap {
             return;
         }
         for (id, record) in targets {
-            let registration = servers.iter().find(|(id, _)| *id == record.server).map(|(_, server)| server.registration);
-            let known_registration = self.servers.get(&record.server).map(|server| server.record.registration);
+            let registration =
+                servers.iter().find(|(id, _)| *id == record.server).map(|(_, server)| server.registration);
+            let known_registration =
+                self.servers.get(&record.server).map(|server| server.record.registration);
             match self.targets.get_mut(&id) {
                 Some(target) if registration == known_registration => target.record = record,
                 _ => drop(self.targets.insert(id, Target::new(record))),
@@ -108,14 +108,13 @@ impl ClusterMap {
                         last_heartbeat_tick: (self.tick > 0).then_some(self.tick),
                         heartbeat_count: 0,
                         regular_since_tick: self.tick,
-                        drain_obstacle: None,
                     };
                     self.servers.insert(id, server);
                 }
             }
         }
         self.membership_revision = revision;
-        self.topology_revision += 1;
+        self.has_unannounced_change = true;
     }
 
     /// Returns whether the sender is the registered process of its server.
@@ -141,7 +140,7 @@ impl ClusterMap {
                 (target.usage, target.health) = (report.usage, report.health);
             }
         }
-        self.topology_revision += u64::from(has_changed);
+        self.has_unannounced_change |= has_changed;
         true
     }
 
@@ -150,14 +149,14 @@ impl ClusterMap {
         let tick = self.tick;
         self.failed_links.retain(|_, report_tick| tick - *report_tick < LINK_MEMORY_TICKS);
         let has_changed = self.detect_silent_servers() | self.detect_stalled_disks();
-        self.topology_revision += u64::from(has_changed);
+        self.has_unannounced_change |= has_changed;
         for target in self.targets.values_mut() {
             let server = &self.servers[&target.record.server];
             let is_available = target.is_reachable(server) && !target.is_stalled_alone;
             target.outage_tick = (!is_available).then(|| target.outage_tick.unwrap_or(tick));
             let has_expired = target.outage_tick.is_some_and(|start| tick - start == self.grace_ticks);
             let has_become_stable = tick - server.regular_since_tick == STABLE_TICKS;
-            self.topology_revision += u64::from(has_expired || has_become_stable);
+            self.has_unannounced_change |= has_expired || has_become_stable;
         }
     }
 
@@ -179,35 +178,48 @@ impl ClusterMap {
     fn detect_stalled_disks(&mut self) -> bool {
         let mut stalled_count = 0;
         for target in self.targets.values_mut() {
-            if target.health == DiskHealth::Stalled && target.is_reachable(&self.servers[&target.record.server]) {
+            if target.health == DiskHealth::Stalled
+                && target.is_reachable(&self.servers[&target.record.server])
+            {
                 target.stalled_tick_count += 1;
                 target.last_stall_tick = Some(self.tick);
             } else {
                 target.stalled_tick_count = 0;
             }
-            stalled_count += usize::from(target.last_stall_tick.is_some_and(|tick| self.tick - tick < STALL_MEMORY_TICKS));
+            stalled_count +=
+                usize::from(target.last_stall_tick.is_some_and(|tick| self.tick - tick < STALL_MEMORY_TICKS));
         }
         let is_rare = stalled_count <= (self.targets.len() / 10).max(1);
         let mut has_changed = false;
         for target in self.targets.values_mut() {
-            let is_stalled_alone = (is_rare || target.is_stalled_alone) && target.stalled_tick_count >= STALL_TICKS;
-            has_changed |= std::mem::replace(&mut target.is_stalled_alone, is_stalled_alone) != is_stalled_alone;
+            let is_stalled_alone =
+                (is_rare || target.is_stalled_alone) && target.stalled_tick_count >= STALL_TICKS;
+            has_changed |=
+                std::mem::replace(&mut target.is_stalled_alone, is_stalled_alone) != is_stalled_alone;
         }
         has_changed
     }
 
     /// Returns the heartbeat values that differ from the records, and takes them as recorded.
     pub fn take_heartbeat_samples(&mut self) -> Vec<HeartbeatSample> {
-        let changed = self.targets.iter_mut().filter(|(_, target)| target.durable_counter > target.record.durable_counter);
+        let changed = self
+            .targets
+            .iter_mut()
+            .filter(|(_, target)| target.durable_counter > target.record.durable_counter);
         let take_sample = |(id, target): (&TargetId, &mut Target)| {
             target.record.durable_counter = target.durable_counter;
             let registration = self.servers[&target.record.server].record.registration;
-            HeartbeatSample { target: *id, registration, durable_counter: target.durable_counter, usage: target.usage }
+            HeartbeatSample {
+                target: *id,
+                registration,
+                durable_counter: target.durable_counter,
+                usage: target.usage,
+            }
         };
         changed.map(take_sample).collect()
     }
 
-    /// Panics on a target that is newer than the map; `Controller::get_view` keeps the map current.
+    /// Panics on a target that is newer than the map; `Controller::read_state` keeps the map current.
     pub fn get_target(&self, target: TargetId) -> &Target {
         &self.targets[&target]
     }
@@ -270,7 +282,9 @@ impl ClusterMap {
         let target = self.get_target(id);
         self.is_lost(id)
             || target.health == DiskHealth::Failed
-            || target.outage_tick.is_some_and(|start| self.tick - start >= self.grace_ticks && !self.is_available(id))
+            || target
+                .outage_tick
+                .is_some_and(|start| self.tick - start >= self.grace_ticks && !self.is_available(id))
     }
 
     /// Returns whether the target remembers all that it did in `epoch`.

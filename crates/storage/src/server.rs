@@ -50,6 +50,7 @@ impl StorageServer {
     ) -> Result<Arc<Self>, StartError> {
         let request = RegisterServer {
             name: options.name.clone(),
+            incarnation: runtime.get_random(),
             address: options.address,
             failure_domain: options.failure_domain.clone(),
             pool: options.pool.clone(),

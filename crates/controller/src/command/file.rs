@@ -31,12 +31,21 @@ pub struct ObjectTotals {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FileChange {
     /// Unseals the file, and gives each listed component one object per write set.
-    PrepareWrite { components: Vec<(u16, Vec<Vec<TargetId>>)> },
+    PrepareWrite {
+        components: Vec<(u16, Vec<Vec<TargetId>>)>,
+    },
     BeginSeal,
     /// Every object has committed `generation`. Finishes a seal if that is still the file's generation.
-    ConfirmGeneration { generation: Generation, totals: ObjectTotals },
+    ConfirmGeneration {
+        generation: Generation,
+        totals: ObjectTotals,
+    },
     /// Applies only while `epoch` is the object's.
-    Object { object: ObjectId, epoch: Epoch, change: ObjectChange },
+    Object {
+        object: ObjectId,
+        epoch: Epoch,
+        change: ObjectChange,
+    },
     Migration(MigrationChange),
 }
 
@@ -73,7 +82,10 @@ pub fn place_replica(update: &mut FileUpdate, target: TargetId) -> Result<Replic
     Ok(Replica::new(update.counters.allocate_replica(), target))
 }
 
-fn prepare_write(update: &mut FileUpdate, components: Vec<(u16, Vec<Vec<TargetId>>)>) -> Result<(), UpdateError> {
+fn prepare_write(
+    update: &mut FileUpdate,
+    components: Vec<(u16, Vec<Vec<TargetId>>)>,
+) -> Result<(), UpdateError> {
     update.record.seal_state = SealState::Unsealed;
     update.record.start_barrier(None, false);
     for (component_index, write_sets) in components {

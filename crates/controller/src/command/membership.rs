@@ -47,7 +47,9 @@ pub fn register_server(transaction: &mut dyn Transaction, register: Register) ->
         None => (ServerId(servers.len() as u32), ServerState::Active, Vec::new()),
     };
     if state == ServerState::Removed {
-        return refuse_request(format!("storage server {name:?} was removed; use another name and empty disks"));
+        return refuse_request(format!(
+            "storage server {name:?} was removed; use another name and empty disks"
+        ));
     } else if incarnations.last() == Some(&incarnation) {
         return Ok(());
     } else if incarnations.contains(&incarnation) {
@@ -58,7 +60,8 @@ pub fn register_server(transaction: &mut dyn Transaction, register: Register) ->
     let mut counters = Counters::load(transaction)?;
     let registration = counters.allocate_epoch();
 
-    let mut targets: BTreeMap<_, _> = TARGETS.scan_rows(transaction, &(), None, usize::MAX)?.into_iter().collect();
+    let mut targets: BTreeMap<_, _> =
+        TARGETS.scan_rows(transaction, &(), None, usize::MAX)?.into_iter().collect();
     targets.values_mut().filter(|target| target.server == server).for_each(|target| target.is_lost = true);
     for ((identity, usage), observed_counter) in disks.into_iter().zip(observed_counters) {
         let disk = identity.disk;
@@ -79,7 +82,9 @@ pub fn register_server(transaction: &mut dyn Transaction, register: Register) ->
         });
         if target.server != server {
             let owner = target.server;
-            return refuse_request(format!("disk {disk:032x} belongs to storage server {owner}, not {name:?}"));
+            return refuse_request(format!(
+                "disk {disk:032x} belongs to storage server {owner}, not {name:?}"
+            ));
         } else if !target.is_lost {
             return refuse_request(format!("disk {disk:032x} is listed twice"));
         }
@@ -97,7 +102,10 @@ pub fn register_server(transaction: &mut dyn Transaction, register: Register) ->
     Ok(())
 }
 
-pub fn set_server_state(transaction: &mut dyn Transaction, request: &SetServerState) -> Result<(), UpdateError> {
+pub fn set_server_state(
+    transaction: &mut dyn Transaction,
+    request: &SetServerState,
+) -> Result<(), UpdateError> {
     let mut counters = Counters::load(transaction)?;
     for id in &request.servers {
         let mut server = SERVERS.get_row(transaction, id)?.ok_or(MetadataError::UnknownServer(*id))?;
@@ -116,7 +124,10 @@ pub fn set_server_state(transaction: &mut dyn Transaction, request: &SetServerSt
     Ok(())
 }
 
-pub fn record_heartbeats(transaction: &mut dyn Transaction, samples: &[HeartbeatSample]) -> Result<(), UpdateError> {
+pub fn record_heartbeats(
+    transaction: &mut dyn Transaction,
+    samples: &[HeartbeatSample],
+) -> Result<(), UpdateError> {
     for sample in samples {
         let TargetMembership { mut target, server } = TargetMembership::load(transaction, sample.target)?;
         if server.registration == sample.registration && target.durable_counter <= sample.durable_counter {

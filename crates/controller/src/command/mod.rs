@@ -82,7 +82,9 @@ pub fn apply_command(transaction: &mut dyn Transaction, command: &[u8]) -> Resul
         Command::FinishRollbackCheck { target, rollback_epoch } => {
             membership::finish_rollback_check(transaction, target, rollback_epoch)
         }
-        Command::RetireOrphans { target, replicas } => retirement::retire_orphans(transaction, target, &replicas),
+        Command::RetireOrphans { target, replicas } => {
+            retirement::retire_orphans(transaction, target, &replicas)
+        }
         Command::ForgetRetiredReplicas { target, replicas } => {
             retirement::forget_replicas(transaction, target, &replicas)
         }

@@ -44,7 +44,10 @@ pub(crate) fn check_placement(view: &dyn View, placement: &Placement) -> Result<
         SERVERS.get_row(view, server)?.ok_or(MetadataError::UnknownServer(*server))?;
     }
     if let Some(pool) = &placement.pool
-        && !SERVERS.scan_rows(view, &(), None, usize::MAX)?.iter().any(|(_, server)| server.pool == placement.pool)
+        && !SERVERS
+            .scan_rows(view, &(), None, usize::MAX)?
+            .iter()
+            .any(|(_, server)| server.pool == placement.pool)
     {
         return Err(MetadataError::InvalidRequest(format!("no storage server is in pool {pool:?}")).into());
     }
@@ -103,7 +106,8 @@ pub fn set_striping(
     check_striping(transaction, striping)?;
     let mut update = FileUpdate::load(transaction, file)?;
     if !update.record.objects.is_empty() {
-        let reason = "the file already has objects; only a file that was never written can change its striping";
+        let reason =
+            "the file already has objects; only a file that was never written can change its striping";
         return Err(MetadataError::InvalidRequest(reason.into()).into());
     }
     update.record.set_striping(striping.clone());
@@ -113,7 +117,11 @@ pub fn set_striping(
 }
 
 /// Ends the migrations of a file that is unlinked and unlocked, and retires its replicas.
-pub fn delete_file(transaction: &mut dyn Transaction, file: FileId, now: Timestamp) -> Result<(), UpdateError> {
+pub fn delete_file(
+    transaction: &mut dyn Transaction,
+    file: FileId,
+    now: Timestamp,
+) -> Result<(), UpdateError> {
     let mut update = FileUpdate::load(transaction, file)?;
     abort_all_migrations(&mut update, now)?;
     Ok(update.delete_record()?)

@@ -62,14 +62,19 @@ pub fn apply_change(
             if !object.write_set.is_read_only {
                 object.prior_write_sets.clear();
             }
-            for replica in object.replicas.iter_mut().filter(|replica| object.write_set.members.contains(&replica.id)) {
+            for replica in
+                object.replicas.iter_mut().filter(|replica| object.write_set.members.contains(&replica.id))
+            {
                 replica.is_new = false;
                 replica.is_complete = complete_replicas.contains(&replica.id);
                 replica.is_replacement &= !replica.is_complete;
             }
         }
         ObjectChange::RecordCompletion(id) => {
-            check_condition(object.is_activated && object.is_member(id), "the replica is not an active member")?;
+            check_condition(
+                object.is_activated && object.is_member(id),
+                "the replica is not an active member",
+            )?;
             if let Some(replica) = object.find_replica_mut(id) {
                 (replica.is_complete, replica.is_replacement) = (true, false);
             }
@@ -94,10 +99,16 @@ pub fn apply_change(
                 replica.is_leaving &= members.contains(&replica.id) || replica.is_abandoned;
             }
             let epoch = update.counters.allocate_epoch();
-            start_epoch(update.transaction, object, WriteSet { epoch, members, is_read_only: plan.is_read_only })?;
+            start_epoch(
+                update.transaction,
+                object,
+                WriteSet { epoch, members, is_read_only: plan.is_read_only },
+            )?;
         }
         ObjectChange::AddDamage(range) => {
-            if object.damaged_ranges.len() < MAX_DAMAGED_RANGE_COUNT && !object.damaged_ranges.contains(&range) {
+            if object.damaged_ranges.len() < MAX_DAMAGED_RANGE_COUNT
+                && !object.damaged_ranges.contains(&range)
+            {
                 object.damaged_ranges.push(range);
             }
         }
@@ -107,13 +118,18 @@ pub fn apply_change(
 }
 
 /// The one step behind failover, restart, mirror, swap and abort.
-pub fn start_epoch(view: &dyn View, object: &mut ObjectRecord, write_set: WriteSet) -> Result<(), UpdateError> {
+pub fn start_epoch(
+    view: &dyn View,
+    object: &mut ObjectRecord,
+    write_set: WriteSet,
+) -> Result<(), UpdateError> {
     let eligible_count = object.list_replicas(&write_set).filter(|replica| !replica.is_abandoned).count();
     let is_valid = eligible_count > 0 && eligible_count == write_set.members.len();
     check_condition(is_valid, "a member of the new write set is retired or abandoned")?;
     let previous_epoch = object.get_epoch();
     for replica in object.replicas.iter_mut().filter(|replica| replica.is_complete) {
-        replica.is_complete = TargetMembership::load(view, replica.target)?.target.rollback_epoch <= previous_epoch;
+        replica.is_complete =
+            TargetMembership::load(view, replica.target)?.target.rollback_epoch <= previous_epoch;
     }
     // Dropped before `ObjectRecord::start_epoch` too, which must not let them stand for a later write set.
     drop_ended_read_only_sets(view, object)?;
@@ -133,7 +149,11 @@ fn drop_ended_read_only_sets(view: &dyn View, object: &mut ObjectRecord) -> Resu
 }
 
 /// Returns whether every member's server still takes part in the epoch of `write_set`.
-pub fn is_write_set_unchanged(view: &dyn View, object: &ObjectRecord, write_set: &WriteSet) -> Result<bool, StoreError> {
+pub fn is_write_set_unchanged(
+    view: &dyn View,
+    object: &ObjectRecord,
+    write_set: &WriteSet,
+) -> Result<bool, StoreError> {
     for replica in object.list_replicas(write_set) {
         if !TargetMembership::load(view, replica.target)?.is_unchanged_since(write_set.epoch) {
             return Ok(false);
@@ -153,7 +173,9 @@ pub fn retire_standbys(update: &mut FileUpdate) -> Result<(), StoreError> {
             && object.list_standbys().next().is_some()
             && is_write_set_unchanged(update.transaction, object, &object.write_set)?
         {
-            object.replicas.retain(|replica| replica.is_destination() || object.write_set.members.contains(&replica.id));
+            object
+                .replicas
+                .retain(|replica| replica.is_destination() || object.write_set.members.contains(&replica.id));
             object.failover_time = None;
         }
     }

@@ -64,13 +64,20 @@ fn choose_primaries(
     (0..requested_count.min(usable_count)).map_while(choose_primary).collect()
 }
 
-fn add_backups(candidates: &Candidates, primaries: &[TargetId], copy_count: u8, seed: u64) -> (Vec<Vec<TargetId>>, Load) {
+fn add_backups(
+    candidates: &Candidates,
+    primaries: &[TargetId],
+    copy_count: u8,
+    seed: u64,
+) -> (Vec<Vec<TargetId>>, Load) {
     let cluster = candidates.cluster;
     let mut load = Load::new(cluster, primaries.iter().copied());
     let mut write_sets: Vec<_> = primaries.iter().map(|&primary| vec![primary]).collect();
     for _ in 1..copy_count {
         for write_set in &mut write_sets {
-            if let Some(backup) = candidates.choose_target(write_set, seed, |target| Some(load.get_counts(cluster, target))) {
+            if let Some(backup) =
+                candidates.choose_target(write_set, seed, |target| Some(load.get_counts(cluster, target)))
+            {
                 load.add_target(cluster, backup);
                 write_set.push(backup);
             }

@@ -61,7 +61,8 @@ impl Draft<'_> {
 /// Returns whether a server that `object` needs refuses its epoch, because it has registered since.
 pub fn is_epoch_stale(cluster: &ClusterMap, object: &ObjectRecord) -> bool {
     let priors = object.prior_write_sets.iter().filter(|_| !object.is_activated);
-    let mut replicas = priors.chain([&object.write_set]).flat_map(|write_set| object.list_replicas(write_set));
+    let mut replicas =
+        priors.chain([&object.write_set]).flat_map(|write_set| object.list_replicas(write_set));
     replicas.any(|replica| cluster.get_registration(replica.target) > object.get_epoch())
 }
 
@@ -78,7 +79,11 @@ pub fn list_unfenced_write_sets<'a>(
 
 impl FailoverPlanner<'_> {
     /// Returns `None` if the write set is right, or no better one could be activated.
-    pub fn plan_reconfiguration(&mut self, object: &ObjectRecord, symptoms: &Symptoms) -> Option<Reconfiguration> {
+    pub fn plan_reconfiguration(
+        &mut self,
+        object: &ObjectRecord,
+        symptoms: &Symptoms,
+    ) -> Option<Reconfiguration> {
         let cluster = self.cluster;
         let can_activate = list_unfenced_write_sets(cluster, object).all(|write_set| {
             object.list_replicas(write_set).any(|replica| {
@@ -173,7 +178,12 @@ impl FailoverPlanner<'_> {
         }
     }
 
-    fn choose_replacement(&mut self, draft: &Draft, peers: &[TargetId], is_last_resort: bool) -> Option<TargetId> {
+    fn choose_replacement(
+        &mut self,
+        draft: &Draft,
+        peers: &[TargetId],
+        is_last_resort: bool,
+    ) -> Option<TargetId> {
         let Draft { object, symptoms, .. } = draft;
         let cluster = self.cluster;
         let link_memory_ticks = if is_last_resort { LINK_RETRY_TICKS } else { LINK_MEMORY_TICKS };
@@ -190,7 +200,8 @@ impl FailoverPlanner<'_> {
                 .list_destinations()
                 .any(|destination| cluster.get_domain(destination.target) == cluster.get_domain(target));
             let penalty = (list_residents().count(), displaces_destination, load.get_counts(cluster, target));
-            (!is_excluded && !peers.is_empty() && self.is_compatible(target, peers, link_memory_ticks)).then_some(penalty)
+            (!is_excluded && !peers.is_empty() && self.is_compatible(target, peers, link_memory_ticks))
+                .then_some(penalty)
         });
         target.into_iter().for_each(|target| load.add_target(cluster, target));
         self.load = Some(load);
@@ -199,7 +210,8 @@ impl FailoverPlanner<'_> {
 
     /// Replaces one member at a time, so that the write set keeps a survivor.
     fn replace_unfit_member(&mut self, draft: &mut Draft) {
-        let Some(index) = draft.kept.iter().rposition(|replica| draft.symptoms.unfit.contains(&replica.id)) else {
+        let Some(index) = draft.kept.iter().rposition(|replica| draft.symptoms.unfit.contains(&replica.id))
+        else {
             return;
         };
         let unfit = draft.kept.remove(index);
@@ -216,7 +228,8 @@ impl FailoverPlanner<'_> {
     /// Gives a standby that has returned its position back from a replacement that is still incomplete.
     fn restore_standbys(&self, draft: &mut Draft) {
         let object = draft.object;
-        for standby in object.list_standbys().filter(|standby| object.is_activated && !standby.is_replacement) {
+        for standby in object.list_standbys().filter(|standby| object.is_activated && !standby.is_replacement)
+        {
             let Some(index) = draft.kept.iter().rposition(|replica| replica.is_replacement) else { return };
             let mut peers = draft.list_targets();
             peers.remove(index);
@@ -247,10 +260,12 @@ impl FailoverPlanner<'_> {
     /// Keeps the destinations that are healthy and whose swap would still leave distinct failure domains.
     fn finish_plan(&self, mut draft: Draft, is_read_only: bool) -> Reconfiguration {
         let object = draft.object;
-        let mut members: Vec<_> = draft.kept.iter().map(|replica| MemberChoice::Existing(replica.id)).collect();
+        let mut members: Vec<_> =
+            draft.kept.iter().map(|replica| MemberChoice::Existing(replica.id)).collect();
         members.extend(draft.replacements.iter().map(|&target| MemberChoice::Replacement(target)));
         let staying = draft.kept.iter().filter(|replica| object.find_destination(replica.id).is_none());
-        let mut peers: Vec<_> = staying.map(|replica| replica.target).chain(draft.replacements.clone()).collect();
+        let mut peers: Vec<_> =
+            staying.map(|replica| replica.target).chain(draft.replacements.clone()).collect();
         let mut promoted = Vec::new();
         let mut mirrors = Vec::new();
         for destination in object.list_destinations() {

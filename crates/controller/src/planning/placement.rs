@@ -80,7 +80,12 @@ pub struct Candidates<'a> {
 
 impl<'a> Candidates<'a> {
     /// Lists the available targets of the placement's pool that have room for `required_bytes`.
-    pub fn new(cluster: &'a ClusterMap, placement: &'a Placement, required_bytes: u64, includes_draining: bool) -> Self {
+    pub fn new(
+        cluster: &'a ClusterMap,
+        placement: &'a Placement,
+        required_bytes: u64,
+        includes_draining: bool,
+    ) -> Self {
         let is_eligible = |&target: &TargetId| {
             let server = &cluster.get_server(target).record;
             cluster.is_available(target)
@@ -88,7 +93,8 @@ impl<'a> Candidates<'a> {
                 && (placement.pool.is_none() || placement.pool == server.pool)
         };
         let has_space = |&target: &TargetId| {
-            cluster.get_target(target).usage.available_bytes >= required_bytes.saturating_add(MIN_AVAILABLE_BYTES)
+            cluster.get_target(target).usage.available_bytes
+                >= required_bytes.saturating_add(MIN_AVAILABLE_BYTES)
         };
         let (mut targets, full_targets): (Vec<_>, Vec<_>) =
             cluster.targets.keys().copied().filter(is_eligible).partition(has_space);
@@ -98,7 +104,8 @@ impl<'a> Candidates<'a> {
 
     /// Returns whether the placement's list of servers admits `target`.
     pub fn is_listed(&self, target: TargetId) -> bool {
-        self.placement.servers.is_empty() || self.placement.servers.contains(&self.cluster.get_server_id(target))
+        self.placement.servers.is_empty()
+            || self.placement.servers.contains(&self.cluster.get_server_id(target))
     }
 
     /// Returns a target outside the failure domains of `peers`, the object's other replicas.
@@ -119,11 +126,15 @@ impl<'a> Candidates<'a> {
             self.targets.partition_point(|&target| get_ring_position(target) <= get_ring_position(peer))
         });
         let (before, after) = self.targets.split_at(start);
-        let ring = after.iter().chain(before).filter(|&&target| !domains.contains(&cluster.get_domain(target)));
+        let ring =
+            after.iter().chain(before).filter(|&&target| !domains.contains(&cluster.get_domain(target)));
         let ranked = ring.enumerate().filter_map(|(distance, &target)| {
             let preference = (!self.is_listed(target), cluster.is_suspect(cluster.get_server(target)));
             let copyset_index = if peers.is_empty() { 0 } else { distance / SCATTER_WIDTH };
-            let draw = draw_weighted(hash_pair(seed, distance as u64), cluster.get_target(target).usage.available_bytes);
+            let draw = draw_weighted(
+                hash_pair(seed, distance as u64),
+                cluster.get_target(target).usage.available_bytes,
+            );
             Some(((preference, get_penalty(target)?, copyset_index, draw), target))
         });
         ranked.min().map(|(_, target)| target)

@@ -113,7 +113,11 @@ impl FileRecord {
     pub fn get_placement(&self) -> Placement {
         let requested = self.migration.as_ref().map(|migration| &migration.intent.placement);
         let stored = self.striping.as_ref().map(|striping| &striping.placement);
-        requested.filter(|placement| **placement != Placement::default()).or(stored).cloned().unwrap_or_default()
+        requested
+            .filter(|placement| **placement != Placement::default())
+            .or(stored)
+            .cloned()
+            .unwrap_or_default()
     }
 
     pub fn get_layout(&self) -> Layout {
@@ -133,6 +137,10 @@ impl FileRecord {
         components.map(|(index, _)| index).collect()
     }
 
+    pub fn is_writable(&self, range: &Range<u64>) -> bool {
+        self.seal_state == SealState::Unsealed && self.list_unallocated_components(range).is_empty()
+    }
+
     pub fn find_object(&self, id: ObjectId) -> Option<&ObjectRecord> {
         self.objects.get(self.objects.binary_search_by_key(&id, |object| object.id).ok()?)
     }
@@ -148,7 +156,11 @@ impl FileRecord {
         self.barrier_generation = self.generation;
         if truncate_offset.is_some() || clears_modification_time {
             let generation = self.generation;
-            self.pending_changes.push(GenerationChange { generation, truncate_offset, clears_modification_time });
+            self.pending_changes.push(GenerationChange {
+                generation,
+                truncate_offset,
+                clears_modification_time,
+            });
         }
         if self.seal_state == SealState::Sealed {
             self.seal_state = SealState::Sealing;

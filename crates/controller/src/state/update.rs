@@ -32,11 +32,15 @@ impl IndexEntries {
         };
         for object in &record.objects {
             let replicas = object.replicas.iter();
-            entries.replicas.extend(replicas.map(|replica| ((replica.target, replica.id), replica.is_leaving)));
+            entries
+                .replicas
+                .extend(replicas.map(|replica| ((replica.target, replica.id), replica.is_leaving)));
             if object.is_degraded(record.get_copy_count()) {
                 entries.degraded_object_count += 1;
             } else {
-                entries.healthy_members.extend(object.list_copies().map(|replica| (replica.target, replica.id)));
+                entries
+                    .healthy_members
+                    .extend(object.list_copies().map(|replica| (replica.target, replica.id)));
             }
         }
         entries
@@ -104,7 +108,8 @@ impl<'a> FileUpdate<'a> {
         }
         for (target, (referenced_delta, healthy_delta)) in deltas {
             let mut counts = TargetCounts::load(transaction, target)?;
-            counts.referenced_replica_count = counts.referenced_replica_count.saturating_add_signed(referenced_delta);
+            counts.referenced_replica_count =
+                counts.referenced_replica_count.saturating_add_signed(referenced_delta);
             counts.healthy_member_count = counts.healthy_member_count.saturating_add_signed(healthy_delta);
             TARGET_COUNTS.put_row(transaction, &target, &counts);
         }

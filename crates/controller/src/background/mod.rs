@@ -1,0 +1,35 @@
+//! The tasks that run for a whole leadership term.
+
+mod monitor;
+mod scan;
+mod targets;
+
+use std::sync::Arc;
+
+use stripefs_protocol::metadata::MetadataError;
+
+use crate::Controller;
+
+/// How many rows a scan reads, or a command changes, at once.
+const PAGE_SIZE: usize = 1024;
+
+pub fn start_tasks(controller: &Arc<Controller>) {
+    controller.spawn_task(monitor::run_ticks);
+    controller.spawn_task(monitor::record_heartbeats);
+    controller.spawn_task(scan::scan_unfinished_work);
+    controller.spawn_task(scan::scan_migration_queue);
+    controller.spawn_task(scan::expire_migration_records);
+    controller.spawn_task(targets::supervise_targets);
+}
+
+/// Background work is repeated, so its errors need no more than a record.
+fn log_failure<T>(task: &str, result: Result<T, MetadataError>) -> Option<T> {
+    match &result {
+        Err(error @ MetadataError::StoreFailed(_)) => {
+            tracing::error!(task, %error, "a background task failed")
+        }
+        Err(error) => tracing::debug!(task, %error, "a background task failed"),
+        Ok(_) => {}
+    }
+    result.ok()
+}

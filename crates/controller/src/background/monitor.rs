@@ -1,0 +1,44 @@
+//! Detects failures, and persists what heartbeats report.
+
+use std::sync::Arc;
+
+use stripefs_protocol::timing::HEARTBEAT_INTERVAL;
+
+use super::log_failure;
+use crate::Controller;
+use crate::cluster::TICK_INTERVAL;
+use crate::command::Command;
+
+pub async fn run_ticks(controller: Arc<Controller>) {
+    loop {
+        controller.runtime.sleep(TICK_INTERVAL).await;
+        controller.cluster.write().advance_tick();
+        controller.announce_topology_change();
+    }
+}
+
+/// One command covers all targets, and an idle cluster needs none.
+pub async fn record_heartbeats(controller: Arc<Controller>) {
+    loop {
+        controller.runtime.sleep(HEARTBEAT_INTERVAL).await;
+        let samples = controller.cluster.write().take_heartbeat_samples();
+        if !samples.is_empty() {
+            log_failure(
+                "record heartbeats",
+                controller.propose_command(&Command::RecordHeartbeats(samples)).await,
+            );
+        }
+    }
+}
+
+impl Controller {
+    /// Wakes the reconcilers and the scans if the cluster has changed. Files in use thus fail over at once,
+    /// while idle ones wait for their next use or for repair.
+    pub(crate) fn announce_topology_change(&self) {
+        log_failure("load the membership", self.read_state(|_, _| Ok(())));
+        if std::mem::take(&mut self.cluster.write().has_unannounced_change) {
+            self.mailboxes.lock().values().for_each(|mailbox| mailbox.wake_signal.notify_one());
+            self.topology_change.notify_waiters();
+        }
+    }
+}

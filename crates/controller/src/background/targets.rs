@@ -1,0 +1,190 @@
+//! Work that covers a whole target: drain, repair, the check after a rollback, deletion and orphan collection.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stripefs_layout::{BootTime, Epoch, TargetId};
+use stripefs_protocol::metadata::MetadataError;
+use stripefs_protocol::storage::{DeleteReplicas, ListReplicas};
+use stripefs_rpc::Lane;
+
+use super::scan::Scanner;
+use super::{PAGE_SIZE, log_failure};
+use crate::Controller;
+use crate::command::Command;
+use crate::state::tables::{FILES, RETIRED_REPLICAS, TARGET_REPLICAS, TargetCounts};
+
+const SUPERVISION_INTERVAL: Duration = Duration::from_millis(200);
+const MIN_RESCAN_DELAY: Duration = Duration::from_millis(250);
+const MAX_RESCAN_DELAY: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Job {
+    Evacuate,
+    CheckRollback,
+    DeleteRetired,
+    CollectOrphans,
+}
+
+#[derive(Default)]
+struct Schedule {
+    running_jobs: BTreeSet<(TargetId, Job)>,
+    /// The registration and the time of each target's last complete orphan collection.
+    orphan_collections: BTreeMap<TargetId, (Epoch, BootTime)>,
+}
+
+/// Runs each job that a target needs in a task of its own, so that a slow target delays no other.
+pub async fn supervise_targets(controller: Arc<Controller>) {
+    let schedule = Arc::new(Mutex::new(Schedule::default()));
+    loop {
+        let topology_change = controller.topology_change.notified();
+        for (target, job) in
+            log_failure("list target jobs", list_jobs(&controller, &schedule)).unwrap_or_default()
+        {
+            if schedule.lock().running_jobs.insert((target, job)) {
+                controller.spawn_task(|controller| run_job(controller, schedule.clone(), target, job));
+            }
+        }
+        _ = controller.runtime.run_with_timeout(SUPERVISION_INTERVAL, topology_change).await;
+    }
+}
+
+fn list_jobs(
+    controller: &Controller,
+    schedule: &Mutex<Schedule>,
+) -> Result<Vec<(TargetId, Job)>, MetadataError> {
+    let now = controller.runtime.get_boot_time();
+    controller.read_state(|view, counters| {
+        let (cluster, schedule) = (controller.cluster.read(), schedule.lock());
+        let mut jobs = Vec::new();
+        for (&id, target) in &cluster.targets {
+            let needs_evacuation = (cluster.is_draining(id) || cluster.needs_repair(id))
+                && TargetCounts::load(view, id)?.referenced_replica_count > 0;
+            let needs_deletion = counters.retired_replica_count > 0
+                && (cluster.is_available(id) || cluster.is_lost(id))
+                && !RETIRED_REPLICAS.scan_rows(view, &id, None, 1)?.is_empty();
+            let needs_collection = cluster.is_stable(id)
+                && schedule.orphan_collections.get(&id).is_none_or(|&(registration, time)| {
+                    registration < cluster.get_registration(id)
+                        || now - time > controller.options.orphan_scan_interval
+                });
+            let needs = [
+                (Job::Evacuate, needs_evacuation),
+                (Job::CheckRollback, target.record.needs_rollback_check),
+                (Job::DeleteRetired, needs_deletion),
+                (Job::CollectOrphans, needs_collection),
+            ];
+            jobs.extend(needs.into_iter().filter(|(_, is_needed)| *is_needed).map(|(job, _)| (id, job)));
+        }
+        Ok(jobs)
+    })
+}
+
+async fn run_job(controller: Arc<Controller>, schedule: Arc<Mutex<Schedule>>, target: TargetId, job: Job) {
+    let start_time = controller.runtime.get_boot_time();
+    let registration = controller.cluster.read().get_registration(target);
+    let result = match job {
+        Job::Evacuate => evacuate_target(&controller, target).await,
+        Job::CheckRollback => check_rollback(&controller, target).await,
+        Job::DeleteRetired => delete_retired_replicas(&controller, target).await,
+        Job::CollectOrphans => collect_orphans(&controller, target).await,
+    };
+    let has_succeeded = log_failure(&format!("{job:?} on target {target}"), result).is_some();
+    if has_succeeded && job == Job::CollectOrphans {
+        schedule.lock().orphan_collections.insert(target, (registration, start_time));
+    }
+    // Work that cannot finish now is repeated with a bounded share of the leader's time.
+    let duration = controller.runtime.get_boot_time() - start_time;
+    controller.runtime.sleep((4 * duration).clamp(MIN_RESCAN_DELAY, MAX_RESCAN_DELAY)).await;
+    schedule.lock().running_jobs.remove(&(target, job));
+}
+
+/// Starts the reconciler of each file on the target, which migrates or repairs it as the target requires.
+async fn evacuate_target(controller: &Arc<Controller>, target: TargetId) -> Result<(), MetadataError> {
+    let select_file = |&(_, (file, _)): &(TargetId, (_, _)), _: &()| {
+        let cluster = controller.cluster.read();
+        if cluster.is_draining(target) || cluster.needs_repair(target) {
+            Ok(Some(file))
+        } else {
+            Err(MetadataError::Unavailable("the target no longer needs to be evacuated".into()))
+        }
+    };
+    Scanner::new(controller.clone()).visit_files(TARGET_REPLICAS, target, select_file).await.map(drop)
+}
+
+/// Gives each write set with a rolled-back target a new epoch, whose activation finds out what it lacks.
+async fn check_rollback(controller: &Arc<Controller>, target: TargetId) -> Result<(), MetadataError> {
+    let rollback_epoch = controller.cluster.read().get_target(target).record.rollback_epoch;
+    let select_file = |&(_, (file, replica)): &(TargetId, (_, _)), _: &()| {
+        let record = controller.read_state(|view, _| FILES.get_row(view, &file))?;
+        let mut objects = record.iter().flat_map(|record| &record.objects);
+        Ok(objects
+            .any(|object| object.is_member(replica) && object.get_epoch() < rollback_epoch)
+            .then_some(file))
+    };
+    if Scanner::new(controller.clone()).visit_files(TARGET_REPLICAS, target, select_file).await? == 0 {
+        controller.propose_command(&Command::FinishRollbackCheck { target, rollback_epoch }).await?;
+    }
+    Ok(())
+}
+
+fn get_address(controller: &Controller, target: TargetId) -> std::net::SocketAddr {
+    controller.cluster.read().get_server(target).record.address
+}
+
+fn convert_call_error(error: impl std::fmt::Display) -> MetadataError {
+    MetadataError::Unavailable(error.to_string())
+}
+
+async fn delete_retired_replicas(controller: &Controller, target: TargetId) -> Result<(), MetadataError> {
+    let mut cursor = None;
+    loop {
+        let mut rows = controller
+            .read_state(|view, _| RETIRED_REPLICAS.scan_rows(view, &target, cursor.as_ref(), PAGE_SIZE))?;
+        let Some(&(last_key, _)) = rows.last() else { return Ok(()) };
+        cursor = Some(last_key);
+        rows.retain(|(_, retired)| {
+            retired.swap.is_none_or(|(file, generation)| !controller.locks.has_older_lock(file, generation))
+        });
+        let Some(epoch) = rows.iter().map(|(_, retired)| retired.epoch).max() else { continue };
+        let replicas: Vec<_> = rows.iter().map(|((_, replica), _)| *replica).collect();
+        // If a lost disk returns, its replicas are collected as orphans.
+        if !controller.cluster.read().is_lost(target) {
+            let call = DeleteReplicas { target, replicas: replicas.clone(), epoch };
+            controller
+                .call_storage(get_address(controller, target), Lane::Control, call)
+                .await
+                .map_err(convert_call_error)?;
+        }
+        controller.propose_command(&Command::ForgetRetiredReplicas { target, replicas }).await?;
+    }
+}
+
+/// The command checks each candidate again, so a stale view cannot delete a replica.
+async fn collect_orphans(controller: &Controller, target: TargetId) -> Result<(), MetadataError> {
+    let mut after = None;
+    loop {
+        let listing = controller.call_storage(
+            get_address(controller, target),
+            Lane::Background,
+            ListReplicas { target, after },
+        );
+        let page = listing.await.map_err(convert_call_error)?;
+        let Some(last) = page.last() else { return Ok(()) };
+        after = Some(last.replica);
+        let replicas = controller.read_state(|view, _| {
+            let mut orphans = Vec::new();
+            for key in page.iter().map(|stored| (stored.identity.file, stored.replica)) {
+                if TARGET_REPLICAS.get_row(view, &(target, key))?.is_none() {
+                    orphans.push(key);
+                }
+            }
+            Ok(orphans)
+        })?;
+        if !replicas.is_empty() {
+            controller.propose_command(&Command::RetireOrphans { target, replicas }).await?;
+        }
+    }
+}

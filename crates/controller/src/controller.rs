@@ -1,0 +1,166 @@
+//! The state that the controller's tasks share during one leadership term.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{Either, select};
+use parking_lot::{Mutex, RwLock};
+use stripefs_consensus::{ConsensusError, ReplicatedStore, StoreError, View, decode_value};
+use stripefs_layout::{BootTime, FileId, Generation, ServerId};
+use stripefs_protocol::metadata::{FileError, MetadataError};
+use stripefs_protocol::storage::StorageError;
+use stripefs_protocol::{Call, CapabilityKey};
+use stripefs_rpc::{CallError, Lane, RpcError, Transport};
+use stripefs_runtime::Runtime;
+use tokio::sync::{Notify, SetOnce};
+
+use crate::cluster::ClusterMap;
+use crate::command::Command;
+use crate::reconciler::{Mailbox, TargetSlots};
+use crate::state::FileRecord;
+use crate::state::tables::{Counters, FILES, SERVERS, TARGETS};
+use crate::{ControllerOptions, background};
+
+/// Every call to a storage server is idempotent, so one that takes longer is repeated.
+const STORAGE_CALL_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The layout locks that clients hold. The methods must not block, or call the controller.
+pub trait LayoutLocks: Send + Sync + 'static {
+    /// Tells the holders of older locks that `file` is now at `generation`. May be repeated.
+    fn revoke_locks(&self, file: FileId, generation: Generation);
+    /// Returns whether a client may still hold a lock on `file` that is older than `generation`.
+    fn has_older_lock(&self, file: FileId, generation: Generation) -> bool;
+    /// Returns whether a client holds `file` for writing. This only decides when the file is sealed.
+    fn has_writers(&self, file: FileId) -> bool;
+}
+
+pub struct Controller {
+    pub(crate) runtime: Runtime,
+    transport: Arc<dyn Transport>,
+    store: Arc<dyn ReplicatedStore>,
+    pub(crate) locks: Arc<dyn LayoutLocks>,
+    pub(crate) capability_key: CapabilityKey,
+    pub(crate) options: ControllerOptions,
+    pub(crate) cluster: RwLock<ClusterMap>,
+    /// One for each file that has a reconciler.
+    pub(crate) mailboxes: Mutex<BTreeMap<FileId, Arc<Mailbox>>>,
+    pub(crate) migration_slots: TargetSlots,
+    /// Separate, so that a repair never queues behind a migration.
+    pub(crate) repair_slots: TargetSlots,
+    /// Why each server's drain last failed to move a replica, and when.
+    pub(crate) drain_obstacles: Mutex<BTreeMap<ServerId, (String, BootTime)>>,
+    pub(crate) topology_change: Notify,
+    pub(crate) queue_change: Notify,
+    pub(crate) migration_end: Notify,
+    stop_signal: SetOnce<()>,
+}
+
+pub(crate) fn convert_store_error(error: StoreError) -> MetadataError {
+    MetadataError::StoreFailed(error.0)
+}
+
+impl Controller {
+    /// Starts the controller of one leadership term. `store` must have applied all earlier terms.
+    pub fn start(
+        runtime: Runtime,
+        transport: Arc<dyn Transport>,
+        store: Arc<dyn ReplicatedStore>,
+        locks: Arc<dyn LayoutLocks>,
+        capability_key: CapabilityKey,
+        options: ControllerOptions,
+    ) -> Result<Arc<Self>, StoreError> {
+        let controller = Arc::new(Self {
+            runtime,
+            transport,
+            store,
+            locks,
+            capability_key,
+            cluster: RwLock::new(ClusterMap::new(options.repair_grace_period)),
+            mailboxes: Mutex::default(),
+            migration_slots: TargetSlots::new(options.target_slot_count),
+            repair_slots: TargetSlots::new(options.target_slot_count),
+            options,
+            drain_obstacles: Mutex::default(),
+            topology_change: Notify::new(),
+            queue_change: Notify::new(),
+            migration_end: Notify::new(),
+            stop_signal: SetOnce::new(),
+        });
+        controller.load_view()?;
+        background::start_tasks(&controller);
+        Ok(controller)
+    }
+
+    /// Ends all tasks. Requests that are waiting fail with `NotLeader`.
+    pub fn stop(&self) {
+        _ = self.stop_signal.set(());
+    }
+
+    pub(crate) async fn run_until_stopped<F: Future>(&self, future: F) -> Result<F::Output, MetadataError> {
+        match select(pin!(self.stop_signal.wait()), pin!(future)).await {
+            Either::Left(_) => Err(MetadataError::NotLeader { leader: None }),
+            Either::Right((output, _)) => Ok(output),
+        }
+    }
+
+    pub(crate) fn spawn_task<F>(self: &Arc<Self>, create_task: impl FnOnce(Arc<Self>) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let (controller, task) = (self.clone(), create_task(self.clone()));
+        self.runtime.spawn(async move { _ = controller.run_until_stopped(task).await });
+    }
+
+    /// Returns the applied state, after making sure that the cluster map knows all of its targets.
+    fn load_view(&self) -> Result<(Arc<dyn View>, Counters), StoreError> {
+        let view = self.store.get_view();
+        let counters = Counters::load(&*view)?;
+        if self.cluster.read().membership_revision < counters.membership_revision {
+            let servers = SERVERS.scan_rows(&*view, &(), None, usize::MAX)?;
+            let targets = TARGETS.scan_rows(&*view, &(), None, usize::MAX)?;
+            self.cluster.write().update_membership(counters.membership_revision, servers, targets);
+        }
+        Ok((view, counters))
+    }
+
+    /// Runs `read` on one snapshot. The caller must not hold the lock of the cluster map.
+    pub(crate) fn read_state<T>(
+        &self,
+        read: impl FnOnce(&dyn View, Counters) -> Result<T, StoreError>,
+    ) -> Result<T, MetadataError> {
+        self.load_view().and_then(|(view, counters)| read(&*view, counters)).map_err(convert_store_error)
+    }
+
+    pub(crate) fn load_file(&self, file: FileId) -> Result<FileRecord, MetadataError> {
+        self.read_state(|view, _| FILES.get_row(view, &file))?.ok_or(FileError::StaleHandle.into())
+    }
+
+    pub(crate) fn propose_command(
+        &self,
+        command: &Command,
+    ) -> impl Future<Output = Result<(), MetadataError>> + Send + use<> {
+        let reply = self.store.propose_command(command.encode_command());
+        async move {
+            match reply.await {
+                Ok(reply) => decode_value(&reply).map_err(convert_store_error)?,
+                Err(ConsensusError::NotLeader { leader }) => Err(MetadataError::NotLeader { leader }),
+                Err(error) => Err(MetadataError::StoreFailed(error.to_string())),
+            }
+        }
+    }
+
+    pub(crate) fn call_storage<C: Call<Error = StorageError>>(
+        &self,
+        address: std::net::SocketAddr,
+        lane: Lane,
+        call: C,
+    ) -> impl Future<Output = Result<C::Response, CallError<StorageError>>> + Send + use<C> {
+        let (runtime, reply) = (self.runtime.clone(), self.transport.call(address, lane, call));
+        async move {
+            let result = runtime.run_with_timeout(STORAGE_CALL_TIMEOUT, reply).await;
+            result.map_err(|error| RpcError::ConnectionLost { address, reason: error.to_string() })?
+        }
+    }
+}

@@ -1,0 +1,33 @@
+//! Decides when a destination outside the write set is close enough to its source to be mirrored.
+
+use stripefs_layout::MIB;
+use stripefs_protocol::storage::CatchUpStatus;
+
+/// After a pass this short, the versions that it skipped are few.
+const SHORT_PASS_BYTES: u64 = 8 * MIB;
+/// Once mirrored, a destination misses no more writes, so a hot file ends its copy phase too.
+const MAX_PASS_COUNT: u32 = 4;
+
+#[derive(Clone, Debug, Default)]
+pub struct CopyProgress {
+    pass_count: u32,
+    /// Bytes that were written but not forwarded during the current pass.
+    skipped_bytes: u64,
+    pub is_ready: bool,
+    pub copied_bytes: u64,
+    pub total_bytes: u64,
+}
+
+impl CopyProgress {
+    pub fn record_status(&mut self, status: &CatchUpStatus) {
+        self.total_bytes = status.source_stored_bytes.max(status.stored_bytes);
+        self.copied_bytes = status.stored_bytes;
+        self.skipped_bytes += status.skipped_bytes;
+        if status.has_finished_pass {
+            self.pass_count = self.pass_count.saturating_add(1);
+            self.is_ready |= std::mem::take(&mut self.skipped_bytes) == 0
+                || status.pass_bytes <= SHORT_PASS_BYTES
+                || self.pass_count >= MAX_PASS_COUNT;
+        }
+    }
+}

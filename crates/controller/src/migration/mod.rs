@@ -1,0 +1,107 @@
+//! Moves a file's replicas while it is in use. Each phase has a module with its plan and its change.
+//!
+//! A migration marks the members that leave, and gives each a destination. Its phase follows from the
+//! destinations: it is copying while one is outside the write set, and mirroring once all are inside.
+//! Failover needs no knowledge of phases: it promotes the destination of a failed source, and abandons a
+//! failed destination, which the migration then places again.
+
+pub mod abort;
+pub mod activate;
+pub mod begin;
+pub mod copy;
+pub mod mirror;
+pub mod queue;
+pub mod swap;
+
+use serde::{Deserialize, Serialize};
+use stripefs_consensus::StoreError;
+use stripefs_layout::{MigrationId, ReplicaId, Timestamp};
+use stripefs_protocol::metadata::MigrationPhase;
+
+use crate::UpdateError;
+use crate::state::tables::{ENDED_MIGRATIONS, MIGRATIONS, QUEUED_MIGRATIONS, RUNNING_MIGRATIONS};
+use crate::state::{FileRecord, FileUpdate, MigrationRecord, RunningMigration};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MigrationChange {
+    /// Starts the `queued` migration, or with `None` one that moves replicas off draining servers.
+    Begin {
+        queued: Option<MigrationId>,
+        moves: Vec<begin::Move>,
+        starts_at_mirror: bool,
+    },
+    ReplaceDestinations(Vec<begin::Move>),
+    /// Adds these destinations, which have been seen to exist, to their write sets.
+    Mirror(Vec<ReplicaId>),
+    Swap {
+        objects: Vec<swap::ObjectSwap>,
+        moved_bytes: u64,
+    },
+    Abort {
+        id: MigrationId,
+        reason: String,
+    },
+    #[cfg(feature = "fault-injection")]
+    SwapWithoutEpochCheck(Vec<swap::ObjectSwap>),
+}
+
+pub fn apply_change(
+    update: &mut FileUpdate,
+    change: MigrationChange,
+    now: Timestamp,
+) -> Result<(), UpdateError> {
+    match change {
+        MigrationChange::Begin { queued, moves, starts_at_mirror } => {
+            begin::begin_migration(update, queued, &moves, starts_at_mirror)
+        }
+        MigrationChange::ReplaceDestinations(moves) => begin::replace_destinations(update, &moves),
+        MigrationChange::Mirror(destinations) => mirror::mirror_destinations(update, &destinations),
+        MigrationChange::Swap { objects, moved_bytes } => swap::swap_replicas(update, objects, moved_bytes),
+        MigrationChange::Abort { id, reason } => abort::abort_migration(update, id, reason, now),
+        #[cfg(feature = "fault-injection")]
+        MigrationChange::SwapWithoutEpochCheck(objects) => swap::swap_without_epoch_check(update, objects),
+    }
+}
+
+fn get_unswapped_migration(record: &mut FileRecord) -> Result<&mut RunningMigration, UpdateError> {
+    let migration = record.migration.as_mut().filter(|migration| migration.swap_generation.is_none());
+    migration.ok_or_else(|| UpdateError::from_conflict("the migration has swapped or ended"))
+}
+
+fn update_report(
+    update: &mut FileUpdate,
+    id: MigrationId,
+    change: impl FnOnce(&mut MigrationRecord),
+) -> Result<MigrationRecord, StoreError> {
+    let report = MIGRATIONS.get_row(update.transaction, &id)?;
+    let mut report = report.ok_or_else(|| StoreError(format!("migration {id} has no record")))?;
+    change(&mut report);
+    MIGRATIONS.put_row(update.transaction, &id, &report);
+    Ok(report)
+}
+
+/// Returns whether migration `id` was queued.
+fn dequeue_migration(update: &mut FileUpdate, id: MigrationId) -> bool {
+    let was_queued = update.record.queued_migrations.extract_if(.., |queued| *queued == id).count() > 0;
+    if was_queued {
+        QUEUED_MIGRATIONS.delete_row(update.transaction, &id);
+        update.counters.queued_migration_count -= 1;
+    }
+    was_queued
+}
+
+/// Ends the file's queued or running migration `id` with `phase`.
+fn end_migration(
+    update: &mut FileUpdate,
+    id: MigrationId,
+    phase: MigrationPhase,
+    now: Timestamp,
+) -> Result<(), StoreError> {
+    if !dequeue_migration(update, id) {
+        update.record.migration = None;
+        RUNNING_MIGRATIONS.delete_row(update.transaction, &id);
+        update.counters.running_migration_count -= 1;
+    }
+    ENDED_MIGRATIONS.put_row(update.transaction, &(now.seconds.try_into().unwrap_or(0), id), &());
+    update_report(update, id, |report| report.phase = phase).map(drop)
+}

@@ -1,0 +1,65 @@
+//! The durable queue of intents, and the records of migrations that have ended.
+
+use stripefs_consensus::Transaction;
+use stripefs_layout::MigrationId;
+use stripefs_protocol::metadata::{MetadataError, MigrationPhase, StartMigration};
+use stripefs_protocol::storage::CopyPriority;
+
+use crate::UpdateError;
+use crate::command::namespace::check_placement;
+use crate::state::tables::{ENDED_MIGRATIONS, MIGRATIONS, QUEUED_MIGRATIONS};
+use crate::state::{FileUpdate, MigrationIntent, MigrationRecord};
+
+const MAX_QUEUED_MIGRATIONS_PER_FILE: usize = 256;
+
+/// Queues a migration behind the file's earlier ones. The caller makes a retried request take effect once.
+pub fn start_migration(
+    transaction: &mut dyn Transaction,
+    request: &StartMigration,
+) -> Result<MigrationId, UpdateError> {
+    check_placement(transaction, &request.placement)?;
+    if request.bandwidth_limit == Some(0) {
+        return Err(MetadataError::InvalidRequest("bandwidth_limit must be above 0".into()).into());
+    }
+    let mut update = FileUpdate::load(transaction, request.file)?;
+    if update.record.queued_migrations.len() >= MAX_QUEUED_MIGRATIONS_PER_FILE {
+        let reason = format!("the file already has {MAX_QUEUED_MIGRATIONS_PER_FILE} queued migrations");
+        return Err(MetadataError::InvalidRequest(reason).into());
+    }
+    let intent = MigrationIntent {
+        priority: CopyPriority::Rebalance,
+        placement: request.placement.clone(),
+        bandwidth_limit: request.bandwidth_limit,
+    };
+    let id = enqueue_migration(&mut update, intent);
+    update.store_record()?;
+    Ok(id)
+}
+
+pub(super) fn enqueue_migration(update: &mut FileUpdate, intent: MigrationIntent) -> MigrationId {
+    let id = update.counters.allocate_migration();
+    let report = MigrationRecord {
+        file: update.file,
+        intent,
+        phase: MigrationPhase::Queued,
+        moved_bytes: 0,
+        old_generation: update.record.generation,
+        new_generation: None,
+    };
+    MIGRATIONS.put_row(update.transaction, &id, &report);
+    QUEUED_MIGRATIONS.put_row(update.transaction, &id, &update.file);
+    update.record.queued_migrations.push(id);
+    update.counters.queued_migration_count += 1;
+    id
+}
+
+pub fn forget_migrations(
+    transaction: &mut dyn Transaction,
+    keys: &[(u64, MigrationId)],
+) -> Result<(), UpdateError> {
+    for key in keys {
+        ENDED_MIGRATIONS.delete_row(transaction, key);
+        MIGRATIONS.delete_row(transaction, &key.1);
+    }
+    Ok(())
+}

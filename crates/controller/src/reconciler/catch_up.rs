@@ -1,0 +1,190 @@
+//! Keeps the copies running that repair members and fill migration destinations.
+
+use std::time::{Duration, SystemTime};
+
+use futures::FutureExt;
+use stripefs_layout::{BootTime, Epoch, ReplicaId};
+use stripefs_protocol::storage::{CatchUp, CatchUpStatus, CopyPriority, StorageError};
+use stripefs_rpc::{CallError, Lane};
+
+use super::symptoms::Complaint;
+use super::{Backoff, CallResult, Event, Reconciler, Step};
+use crate::migration::begin::is_small_file;
+use crate::migration::copy::CopyProgress;
+use crate::migration::mirror::list_unmirrored_destinations;
+use crate::state::{ObjectRecord, Replica};
+
+/// Progress is reported, and priorities and limits apply, at this interval.
+const CALL_DURATION: Duration = Duration::from_millis(500);
+/// A destination that is ready renews its subscription at this interval until the others are ready too.
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+/// After this many consecutive failures to reach each other, a destination is given up.
+const MAX_UNREACHABLE_COUNT: u32 = 3;
+
+#[derive(Default)]
+pub struct CopyState {
+    is_in_flight: bool,
+    backoff: Backoff,
+    unreachable_count: u32,
+    complete_epoch: Option<Epoch>,
+    /// How many consecutive passes met no error and still left the member incomplete.
+    pub fruitless_pass_count: u32,
+    pub progress: CopyProgress,
+}
+
+impl CopyState {
+    pub fn start_epoch(&mut self) {
+        (self.backoff, self.unreachable_count, self.fruitless_pass_count) = (Backoff::default(), 0, 0);
+    }
+
+    pub fn is_complete_in(&self, epoch: Epoch) -> bool {
+        self.complete_epoch == Some(epoch)
+    }
+}
+
+/// Returns whether a replacement should wait for the replica that it stands in for, rather than copy.
+fn awaits_standby(step: &Step, object: &ObjectRecord) -> bool {
+    let (cluster, controller) = (step.cluster, step.controller);
+    let is_within_grace_period = object.failover_time.is_some_and(|time| {
+        let elapsed = SystemTime::from(controller.runtime.get_wall_time()).duration_since(time.into());
+        elapsed.unwrap_or_else(|error| error.duration()) < controller.options.repair_grace_period
+    });
+    let may_return = |standby: &Replica| {
+        !standby.is_abandoned && !standby.is_replacement && !cluster.needs_repair(standby.target)
+    };
+    // No standby is retired before the write set is complete, so waiting would hold up a drain.
+    let must_be_freed = |standby: &Replica| standby.is_leaving || cluster.is_draining(standby.target);
+    let replacement_count = object.list_members().filter(|member| member.is_replacement).count();
+    is_within_grace_period
+        && object.list_standbys().filter(|standby| may_return(standby)).count() >= replacement_count
+        && !object.list_standbys().any(must_be_freed)
+}
+
+/// Returns why `replica` must copy now, if it must.
+fn choose_priority(step: &Step, object: &ObjectRecord, replica: &Replica) -> Option<CopyPriority> {
+    if replica.is_complete || !step.cluster.is_reachable(replica.target) {
+        None
+    } else if replica.is_destination() {
+        step.record.migration.as_ref().map(|migration| migration.intent.priority)
+    } else if replica.id == object.get_primary().id {
+        Some(CopyPriority::Blocking)
+    } else {
+        let is_due =
+            object.is_member(replica.id) && !(replica.is_replacement && awaits_standby(step, object));
+        is_due.then_some(CopyPriority::Repair)
+    }
+}
+
+impl Reconciler {
+    pub(super) fn start_catch_up_calls(&mut self, step: &mut Step) {
+        let (cluster, record) = (step.cluster, step.record);
+        let bandwidth_limit =
+            record.migration.as_ref().and_then(|migration| migration.intent.bandwidth_limit);
+        let bandwidth_share = bandwidth_limit.map(|limit| {
+            let copies = self.objects.values().flat_map(|tracker| tracker.copies.values());
+            let ready_count = copies.filter(|copy| copy.progress.is_ready).count();
+            let copying_count = list_unmirrored_destinations(record).count().saturating_sub(ready_count);
+            (limit / copying_count.max(1) as u64).max(1)
+        });
+        for object in &record.objects {
+            let tracker = self.get_tracker(object);
+            tracker.copies.retain(|&id, copy| {
+                copy.is_in_flight
+                    || object.is_member(id)
+                    || object.find_replica(id).is_some_and(Replica::is_destination)
+            });
+            for replica in object.replicas.iter().filter(|_| object.is_activated && !tracker.is_reconfiguring)
+            {
+                let Some(priority) = choose_priority(step, object, replica) else { continue };
+                let copy = tracker.copies.entry(replica.id).or_default();
+                if copy.is_in_flight
+                    || copy.is_complete_in(object.get_epoch())
+                    || !step.is_due(copy.backoff.next_attempt)
+                {
+                    continue;
+                }
+                copy.is_in_flight = true;
+                let others = object
+                    .list_members()
+                    .chain(object.replicas.iter().filter(|other| !object.is_member(other.id)));
+                let sources: Vec<_> = others
+                    .filter(|source| source.id != replica.id && cluster.is_reachable(source.target))
+                    .filter(|source| !source.is_destination() || source.is_complete)
+                    .map(|source| cluster.get_location(source))
+                    .collect();
+                let targets = sources.iter().take(1).map(|source| source.target).chain([replica.target]);
+                let slots = (priority == CopyPriority::Repair).then(|| {
+                    step.controller.repair_slots.acquire_slots(targets.collect(), is_small_file(record))
+                });
+                let subscribes = !object.is_member(replica.id);
+                let call = CatchUp {
+                    destination: cluster.get_location(replica),
+                    create: replica.is_new.then(|| (object.get_identity(step.file), step.last_epoch)),
+                    sources,
+                    subscribes,
+                    priority,
+                    bandwidth_limit: bandwidth_share.filter(|_| subscribes),
+                    duration: CALL_DURATION,
+                };
+                let (controller, object, replica) = (step.controller.clone(), object.id, replica.id);
+                let copy = async move {
+                    let _permits = futures::future::OptionFuture::from(slots).await;
+                    let result = controller.call_storage(call.destination.address, Lane::Control, call).await;
+                    Event::CatchUp { object, replica, result }
+                };
+                step.calls.push(copy.boxed());
+            }
+        }
+    }
+
+    pub(super) fn handle_catch_up_result(
+        &mut self,
+        object: &ObjectRecord,
+        id: ReplicaId,
+        result: CallResult<CatchUpStatus>,
+        now: BootTime,
+    ) {
+        let copy = self.objects.entry(object.id).or_default().copies.entry(id).or_default();
+        copy.is_in_flight = false;
+        let Some(replica) = object.find_replica(id) else { return };
+        let status = match result {
+            Ok(status) => status,
+            Err(error) => {
+                tracing::debug!(file = %self.file, object = %object.id, replica = %id, %error, "cannot catch up");
+                copy.backoff.record_failure(now);
+                let complaint = match error {
+                    CallError::Service(StorageError::NoSpace) => Complaint::Unfit,
+                    CallError::Service(StorageError::MissingReplica(missing)) if missing == id => {
+                        Complaint::Missing
+                    }
+                    CallError::Rpc(_) | CallError::Service(StorageError::MemberUnreachable(_)) => {
+                        copy.unreachable_count += 1;
+                        // A member's links are watched by its primary, and its other sources may be down.
+                        if object.is_member(id) || copy.unreachable_count < MAX_UNREACHABLE_COUNT {
+                            return;
+                        }
+                        Complaint::Unreachable
+                    }
+                    CallError::Service(_) => return,
+                };
+                return self.add_complaint(object, id, complaint, now);
+            }
+        };
+        (copy.complete_epoch, copy.unreachable_count) = (status.complete_epoch, 0);
+        if replica.is_destination() {
+            copy.progress.record_status(&status);
+        }
+        let is_fruitless =
+            status.has_finished_pass && status.copied_bytes == 0 && !copy.is_complete_in(object.get_epoch());
+        if is_fruitless && object.is_member(id) {
+            copy.fruitless_pass_count += 1;
+            return copy.backoff.record_failure(now);
+        }
+        (copy.backoff, copy.fruitless_pass_count) = (Backoff::default(), 0);
+        if copy.progress.is_ready && status.has_finished_pass && !object.is_member(id) {
+            copy.backoff.next_attempt = now + RENEWAL_INTERVAL;
+        } else {
+            (self.last_activity, self.migration.last_progress) = (now, now);
+        }
+    }
+}

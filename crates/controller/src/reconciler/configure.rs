@@ -1,0 +1,153 @@
+//! Sends each object its configuration and generation, and records what the primary answers.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use stripefs_layout::{BootTime, Generation, ReplicaId};
+use stripefs_protocol::object::{Member, ObjectConfiguration, PriorWriteSet};
+use stripefs_protocol::storage::{Configure, ObjectStatus};
+use stripefs_rpc::Lane;
+
+use super::{Backoff, CallResult, Event, Reconciler, Step};
+use crate::command::object::ObjectChange;
+use crate::state::{ObjectRecord, SealState, WriteSet};
+
+/// How long the record of one object's activation waits for the answers of the file's other objects.
+const BATCH_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct ConfigureState {
+    /// The generation and the start of the newest call in flight for the current epoch.
+    call: Option<(Generation, BootTime)>,
+    backoff: Backoff,
+    /// The primary may have lost the configuration, or its status is out of date.
+    pub is_requested: bool,
+    /// The complete replicas with which the current epoch was activated.
+    activation: Option<Vec<ReplicaId>>,
+    /// The last answer in any epoch, and the generation that was sent for it.
+    pub status: Option<(Generation, ObjectStatus)>,
+    pub is_primary_complete: bool,
+}
+
+impl ConfigureState {
+    pub fn start_epoch(&mut self) {
+        *self = Self {
+            status: self.status.take(),
+            is_primary_complete: self.is_primary_complete,
+            ..Self::default()
+        };
+    }
+
+    pub fn get_committed_generation(&self) -> Generation {
+        self.status.as_ref().map_or(Generation::default(), |(generation, _)| *generation)
+    }
+}
+
+fn build_configuration(step: &Step, object: &ObjectRecord) -> ObjectConfiguration {
+    let list_members = |write_set: &WriteSet| {
+        let replicas = object.list_replicas(write_set);
+        replicas
+            .map(|replica| Member { location: step.cluster.get_location(replica), is_new: replica.is_new })
+            .collect()
+    };
+    let priors = object.prior_write_sets.iter();
+    ObjectConfiguration {
+        identity: object.get_identity(step.file),
+        epoch: object.get_epoch(),
+        write_set: list_members(&object.write_set),
+        prior_write_sets: priors
+            .map(|prior| PriorWriteSet { epoch: prior.epoch, members: list_members(prior) })
+            .collect(),
+    }
+}
+
+impl Reconciler {
+    pub(super) fn start_configure_calls(&mut self, step: &mut Step) {
+        let record = step.record;
+        for object in &record.objects {
+            let tracker = self.get_tracker(object);
+            if tracker.is_reconfiguring {
+                step.is_unsettled = true;
+                continue;
+            }
+            let state = &mut tracker.configure;
+            let generation_changes = record.list_generation_changes(object);
+            let generation = generation_changes.last().map_or(record.generation, |change| change.generation);
+            let is_needed = state.is_requested
+                || (!object.is_activated && state.activation.is_none())
+                || (state.get_committed_generation() < generation
+                    && (record.confirmed_generation < generation || record.seal_state == SealState::Sealing));
+            let is_in_flight = state.call.is_some_and(|(sent_generation, _)| sent_generation >= generation);
+            if is_needed && !is_in_flight && step.is_due(state.backoff.next_attempt) {
+                state.call = Some((generation, step.now));
+                let address = step.cluster.get_location(object.get_primary()).address;
+                let call = Configure { configuration: build_configuration(step, object), generation_changes };
+                let (object, epoch) = (object.id, object.get_epoch());
+                let reply = step.controller.call_storage(address, Lane::Control, call);
+                step.calls.push(
+                    reply.map(move |result| Event::Configure { object, epoch, generation, result }).boxed(),
+                );
+            }
+            step.is_unsettled |= state.call.is_some() && state.backoff.failure_count == 0;
+        }
+    }
+
+    /// `result` is from the current epoch of `object`.
+    pub(super) fn handle_configure_result(
+        &mut self,
+        object: &ObjectRecord,
+        generation: Generation,
+        result: CallResult<ObjectStatus>,
+        now: BootTime,
+    ) {
+        let file = self.file;
+        let tracker = self.get_tracker(object);
+        let state = &mut tracker.configure;
+        state.call.take_if(|(sent_generation, _)| *sent_generation == generation);
+        match result {
+            Ok(status) => {
+                (state.backoff, state.is_requested) = (Backoff::default(), false);
+                state.activation.get_or_insert_with(|| status.complete_replicas.clone());
+                if generation >= state.get_committed_generation() {
+                    let primary = object.get_primary();
+                    state.is_primary_complete = status.complete_replicas.contains(&primary.id)
+                        || (object.is_activated && primary.is_complete);
+                    state.status = Some((generation, status));
+                }
+                tracker.complaints.record_activation();
+            }
+            Err(error) => {
+                tracing::debug!(%file, object = %object.id, epoch = %object.get_epoch(), %error, "cannot configure");
+                state.backoff.record_failure(now);
+                self.handle_configure_error(object, error, now);
+            }
+        }
+    }
+
+    /// Plans to record the activations, completions and committed generations that were observed.
+    pub(super) fn plan_observations(&mut self, step: &mut Step) {
+        for object in &step.record.objects {
+            let tracker = self.get_tracker(object);
+            if object.is_activated {
+                for member in object.list_members().filter(|member| !member.is_complete) {
+                    if tracker
+                        .copies
+                        .get(&member.id)
+                        .is_some_and(|copy| copy.is_complete_in(object.get_epoch()))
+                    {
+                        step.change_object(object, ObjectChange::RecordCompletion(member.id));
+                    }
+                }
+            } else if let Some(complete_replicas) = tracker.configure.activation.clone() {
+                step.change_object(object, ObjectChange::RecordActivation { complete_replicas });
+            }
+        }
+        self.plan_generation_confirmation(step);
+    }
+
+    pub(super) fn has_recent_configure_call(&self, step: &mut Step) -> bool {
+        let calls = self.objects.values().filter(|tracker| tracker.configure.backoff.failure_count == 0);
+        let first_start = calls.filter_map(|tracker| Some(tracker.configure.call?.1)).min();
+        first_start.is_some_and(|start| !step.is_due(start + BATCH_DELAY))
+    }
+}

@@ -1,0 +1,116 @@
+//! Keeps the list of bytes that have no intact copy.
+
+use std::ops::Range;
+
+use futures::FutureExt;
+use stripefs_layout::MAX_STRIPE_SIZE;
+use stripefs_protocol::AccessMode;
+use stripefs_protocol::storage::{ObjectAccess, Read};
+use stripefs_rpc::Lane;
+
+use super::{Event, ObjectTracker, Reconciler, Step};
+use crate::cluster::ClusterMap;
+use crate::command::object::{MAX_DAMAGED_RANGE_COUNT, ObjectChange};
+use crate::planning::failover::list_unfenced_write_sets;
+use crate::state::ObjectRecord;
+
+/// Stands for an object that serves no read at all, so that any successful read disproves it.
+const UNREADABLE_OBJECT: Range<u64> = 0..1;
+const MAX_FRUITLESS_PASS_COUNT: u32 = 3;
+
+#[derive(Default)]
+pub struct DamageState {
+    reported_ranges: Vec<Range<u64>>,
+    intact_ranges: Vec<Range<u64>>,
+    pub needs_probe: bool,
+    probe_count: usize,
+}
+
+impl DamageState {
+    pub fn add_range(&mut self, range: Range<u64>) {
+        if self.reported_ranges.len() < MAX_DAMAGED_RANGE_COUNT && !self.reported_ranges.contains(&range) {
+            self.reported_ranges.push(range);
+        }
+    }
+
+    pub fn record_probe(&mut self, range: Range<u64>, is_intact: bool) {
+        self.probe_count -= 1;
+        if is_intact {
+            self.reported_ranges.retain(|reported| *reported != range);
+            self.intact_ranges.push(range);
+        }
+    }
+}
+
+/// Returns whether some of the object's history exists only on disks that are lost.
+fn is_unrecoverable(cluster: &ClusterMap, object: &ObjectRecord, tracker: &ObjectTracker) -> bool {
+    let lacks_witness = list_unfenced_write_sets(cluster, object).any(|write_set| {
+        let mut members = object.list_replicas(write_set);
+        members.all(|member| {
+            cluster.is_lost(member.target) || !cluster.is_reliable(member.target, write_set.epoch)
+        })
+    });
+    let primary_copy = tracker.copies.get(&object.get_primary().id);
+    let lacks_source = primary_copy.is_some_and(|copy| copy.fruitless_pass_count >= MAX_FRUITLESS_PASS_COUNT)
+        && object
+            .replicas
+            .iter()
+            .all(|replica| cluster.is_reachable(replica.target) || cluster.is_lost(replica.target));
+    lacks_witness || lacks_source
+}
+
+impl Reconciler {
+    pub(super) fn plan_damage_changes(&mut self, step: &mut Step) {
+        for object in &step.record.objects {
+            let tracker = self.get_tracker(object);
+            if is_unrecoverable(step.cluster, object, tracker) {
+                tracker.damage.add_range(UNREADABLE_OBJECT);
+            }
+            let (damage, recorded) = (&mut tracker.damage, &object.damaged_ranges);
+            damage.intact_ranges.retain(|range| recorded.contains(range));
+            damage
+                .reported_ranges
+                .retain(|range| !recorded.contains(range) && recorded.len() < MAX_DAMAGED_RANGE_COUNT);
+            for range in &damage.intact_ranges {
+                step.change_object(object, ObjectChange::ClearDamage(range.clone()));
+            }
+            for range in &damage.reported_ranges {
+                tracing::error!(file = %step.file, object = %object.id, ?range, "bytes have no intact copy");
+                step.change_object(object, ObjectChange::AddDamage(range.clone()));
+            }
+        }
+    }
+
+    /// Reads each damaged range as a client would, to find out whether it was repaired or overwritten.
+    pub(super) fn start_damage_probes(&mut self, step: &mut Step) {
+        for object in &step.record.objects {
+            let damage = &mut self.get_tracker(object).damage;
+            if !std::mem::take(&mut damage.needs_probe) || damage.probe_count > 0 {
+                continue;
+            }
+            for range in object.damaged_ranges.iter().cloned() {
+                let primary = step.cluster.get_location(object.get_primary());
+                let key = &step.controller.capability_key;
+                let capability = key.sign_capability(step.file, step.record.generation, AccessMode::Read);
+                let access = ObjectAccess {
+                    target: primary.target,
+                    replica: primary.replica,
+                    epoch: object.get_epoch(),
+                    capability,
+                };
+                let read = Read {
+                    access,
+                    range: range.start..range.end.min(range.start.saturating_add(MAX_STRIPE_SIZE)),
+                };
+                let (reply, object) =
+                    (step.controller.call_storage(primary.address, Lane::Background, read), object.id);
+                step.calls.push(
+                    reply
+                        .map(move |result| Event::DamageProbe { object, range, is_intact: result.is_ok() })
+                        .boxed(),
+                );
+                damage.probe_count += 1;
+            }
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Unseals, allocates and seals, and finds out when a generation is in effect.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use stripefs_layout::{BootTime, Generation};
+use stripefs_protocol::metadata::MetadataError;
+
+use super::{Reconciler, Step};
+use crate::command::file::{FileChange, ObjectTotals};
+use crate::planning::allocation::plan_component;
+use crate::planning::placement::hash_pair;
+use crate::state::{FileRecord, SealState};
+
+#[derive(Default)]
+pub struct GenerationState {
+    write_ranges: Vec<Range<u64>>,
+    /// Since when the unsealed file has had no writer. It keeps moving while there is one.
+    idle_since: Option<BootTime>,
+    had_writers: bool,
+    revoked_generation: Generation,
+}
+
+impl GenerationState {
+    pub fn add_write_demand(&mut self, range: Range<u64>, now: BootTime) {
+        self.write_ranges.push(range);
+        self.restart_seal_delay(now);
+    }
+
+    pub fn restart_seal_delay(&mut self, now: BootTime) {
+        self.idle_since = Some(now);
+    }
+
+    pub fn has_write_demands(&self) -> bool {
+        !self.write_ranges.is_empty()
+    }
+
+    pub fn awaits_seal(&self) -> bool {
+        self.idle_since.is_some()
+    }
+}
+
+impl Reconciler {
+    /// Revokes the locks on older generations, and returns whether the file has writers.
+    pub(super) fn exchange_lock_state(&mut self, record: &FileRecord) -> bool {
+        let locks = &self.controller.locks;
+        if std::mem::replace(&mut self.generation.revoked_generation, record.generation) < record.generation {
+            locks.revoke_locks(self.file, record.generation);
+        }
+        record.seal_state == SealState::Unsealed && locks.has_writers(self.file)
+    }
+
+    pub(super) fn update_committed_generation(&mut self, record: &FileRecord) {
+        let generations = self.objects.values().map(|tracker| tracker.configure.get_committed_generation());
+        let committed = generations.min().unwrap_or_default().max(record.confirmed_generation);
+        self.progress.committed_generation = self.progress.committed_generation.max(committed);
+        self.generation.write_ranges.retain(|range| !record.is_writable(range));
+    }
+
+    pub(super) fn plan_generation_confirmation(&mut self, step: &mut Step) {
+        let (record, generation) = (step.record, self.progress.committed_generation);
+        let mut totals = ObjectTotals { stored_bytes: Some(0), ..ObjectTotals::default() };
+        let finishes_seal = record.seal_state == SealState::Sealing && generation == record.generation;
+        if finishes_seal {
+            for state in self.objects.values().map(|tracker| &tracker.configure) {
+                let Some((_, status)) = state.status.as_ref().filter(|status| status.0 == generation) else {
+                    return;
+                };
+                totals.size = totals.size.max(status.attributes.size);
+                totals.modification_time = totals.modification_time.max(status.attributes.modification_time);
+                let stored_bytes = totals.stored_bytes.filter(|_| state.is_primary_complete);
+                totals.stored_bytes = stored_bytes.map(|bytes| bytes + status.stored_bytes);
+            }
+        }
+        if finishes_seal || generation > record.confirmed_generation {
+            step.changes.push(FileChange::ConfirmGeneration { generation, totals });
+        }
+    }
+
+    pub(super) fn plan_write_or_seal(&mut self, step: &mut Step) {
+        if self.generation.has_write_demands() {
+            match plan_write(step, &self.generation.write_ranges, hash_pair(self.seed, step.record.revision))
+            {
+                Ok(change) => step.changes.push(change),
+                Err(error) => {
+                    self.generation.write_ranges.clear();
+                    self.progress.write_failure = Some((self.received_number, error));
+                }
+            }
+        }
+        let state = &mut self.generation;
+        if step.record.seal_state != SealState::Unsealed {
+            state.idle_since = None;
+            return;
+        }
+        if std::mem::replace(&mut state.had_writers, step.has_writers)
+            || step.has_writers
+            || state.has_write_demands()
+        {
+            state.restart_seal_delay(step.now);
+        }
+        let idle_since = *state.idle_since.get_or_insert(step.now);
+        // With writers, this polls in case a notification is lost.
+        let delay = step.controller.options.seal_delay.max(crate::cluster::TICK_INTERVAL);
+        if step.is_due(idle_since + delay) {
+            step.changes.push(FileChange::BeginSeal);
+        }
+    }
+}
+
+fn plan_write(step: &Step, ranges: &[Range<u64>], seed: u64) -> Result<FileChange, MetadataError> {
+    let (record, min_copies) = (step.record, step.controller.options.min_copies);
+    // Unsealing could not take effect, and would stop the file's reads too.
+    if let Some(object) = record.objects.iter().find(|object| object.write_set.is_read_only) {
+        let reason =
+            format!("object {} has replicas in fewer than {min_copies} available failure domains", object.id);
+        return Err(MetadataError::Unavailable(reason));
+    }
+    let indexes: BTreeSet<_> =
+        ranges.iter().flat_map(|range| record.list_unallocated_components(range)).collect();
+    let components = indexes.into_iter().map(|index| {
+        Ok((index, plan_component(step.cluster, record, index, min_copies, hash_pair(seed, index.into()))?))
+    });
+    Ok(FileChange::PrepareWrite { components: components.collect::<Result<_, MetadataError>>()? })
+}

@@ -1,0 +1,94 @@
+//! How requests and scans reach a file's reconciler, and learn of its progress.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use stripefs_layout::{FileId, Generation};
+use stripefs_protocol::metadata::{MetadataError, ProblemReport, RouteFailure};
+use tokio::sync::{Notify, OwnedSemaphorePermit};
+
+use super::Reconciler;
+use crate::Controller;
+
+#[derive(Debug)]
+pub enum Demand {
+    /// The record or the cluster may have changed.
+    Check,
+    /// A periodic scan has reached the file.
+    Scan,
+    Write(Range<u64>),
+    RouteFailure(RouteFailure),
+    Problem(ProblemReport),
+    LastWriterLeft,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// Every object has committed this generation, which the record may not show yet.
+    pub committed_generation: Generation,
+    /// The submissions up to this number have been acted on, as far as is possible now.
+    pub settled_number: u64,
+    /// Why the writes of the submissions up to a number cannot be prepared.
+    pub write_failure: Option<(u64, MetadataError)>,
+    /// Changes with the record, so that waiters look at it again.
+    pub record_version: (u64, Generation),
+    pub has_ended: bool,
+}
+
+#[derive(Default)]
+pub struct Inbox {
+    pub demands: Vec<Demand>,
+    pub last_number: u64,
+}
+
+#[derive(Default)]
+pub struct Mailbox {
+    pub inbox: Mutex<Inbox>,
+    pub wake_signal: Notify,
+    pub progress: Mutex<Progress>,
+    pub progress_signal: Notify,
+    /// The copied and total bytes of the running migration.
+    pub migration_bytes: Mutex<(u64, u64)>,
+}
+
+impl Mailbox {
+    pub fn publish_progress(&self, progress: &Progress) {
+        if std::mem::replace(&mut *self.progress.lock(), progress.clone()) != *progress {
+            self.progress_signal.notify_waiters();
+        }
+    }
+}
+
+impl Controller {
+    /// Hands `demands` to the file's reconciler, and returns its mailbox and the submission's number.
+    /// If this starts the reconciler, it holds `permit` until it first has nothing in flight.
+    pub(crate) fn submit_demands(
+        self: &Arc<Self>,
+        file: FileId,
+        demands: impl IntoIterator<Item = Demand>,
+        permit: Option<OwnedSemaphorePermit>,
+    ) -> (Arc<Mailbox>, u64) {
+        let mut is_new = false;
+        // A reconciler ends under this lock, and only with an empty inbox.
+        let mut mailboxes = self.mailboxes.lock();
+        let mailbox = mailboxes.entry(file).or_insert_with(|| {
+            is_new = true;
+            Arc::default()
+        });
+        let mailbox = mailbox.clone();
+        let mut inbox = mailbox.inbox.lock();
+        inbox.demands.extend(demands);
+        inbox.last_number += 1;
+        let number = inbox.last_number;
+        drop((inbox, mailboxes));
+        if is_new {
+            self.spawn_task(|controller| {
+                Reconciler::new(controller, file, mailbox.clone(), permit).run_until_idle()
+            });
+        } else {
+            mailbox.wake_signal.notify_one();
+        }
+        (mailbox, number)
+    }
+}

@@ -1,0 +1,199 @@
+//! Admits a file's next migration, and moves it from phase to phase.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use stripefs_layout::{BootTime, MigrationId, Placement, TargetId};
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::{Event, Reconciler, Step};
+use crate::command::file::FileChange;
+use crate::migration::MigrationChange;
+use crate::migration::begin::{Move, create_drain_intent, is_small_file, plan_moves};
+use crate::migration::mirror::list_unmirrored_destinations;
+use crate::migration::swap::{is_ready_to_swap, plan_swap};
+use crate::planning::placement::hash_pair;
+use crate::state::{MigrationIntent, RunningMigration};
+
+const MAX_RETRY_COUNT: u8 = 8;
+/// How long a migration waits for a target that can take over from a failed destination.
+const DESTINATION_TIMEOUT: Duration = Duration::from_secs(15);
+/// A migration that copies nothing for this long gives up its slots.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// The pause before a drain tries a file again whose migration was aborted.
+const DRAIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+const NO_DESTINATION: &str =
+    "no other active storage server in a suitable failure domain and pool is up and has space";
+
+#[derive(Default)]
+pub struct MigrationState {
+    /// The running migration at the previous step, and whether it had swapped.
+    running: Option<(MigrationId, bool)>,
+    is_awaiting_slots: bool,
+    /// A migration that an earlier leader admitted runs without slots.
+    slots: Option<Vec<OwnedSemaphorePermit>>,
+    blocked_since: Option<BootTime>,
+    next_drain_time: BootTime,
+    pub last_progress: BootTime,
+    /// Varies the placement of successive migrations, but not that of one before and after its admission.
+    ended_count: u64,
+}
+
+impl MigrationState {
+    pub fn receive_slots(&mut self, permits: Vec<OwnedSemaphorePermit>) {
+        (self.is_awaiting_slots, self.slots) = (false, Some(permits));
+    }
+}
+
+impl Reconciler {
+    pub(super) fn plan_migration(&mut self, step: &mut Step) {
+        let (record, state) = (step.record, &mut self.migration);
+        let running =
+            record.migration.as_ref().map(|migration| (migration.id, migration.swap_generation.is_some()));
+        let previous = std::mem::replace(&mut state.running, running);
+        if previous != running {
+            (state.last_progress, state.blocked_since) = (step.now, None);
+        }
+        if let Some((id, has_swapped)) = previous
+            && running.is_none_or(|running| running.0 != id)
+        {
+            (state.slots, state.ended_count) = (None, state.ended_count + 1);
+            state.next_drain_time = step.now + if has_swapped { Duration::ZERO } else { DRAIN_RETRY_DELAY };
+            *self.mailbox.migration_bytes.lock() = (0, 0);
+            let copies = self.objects.values_mut().flat_map(|tracker| tracker.copies.values_mut());
+            copies.for_each(|copy| copy.progress = Default::default());
+        }
+        if running.is_none() {
+            step.controller.migration_end.notify_waiters();
+        }
+        let change = match &record.migration {
+            None => self.plan_begin(step),
+            Some(migration) if migration.swap_generation.is_none() => self.plan_next_phase(step, migration),
+            Some(_) => return self.migration.slots = None,
+        };
+        if let Some(MigrationChange::Abort { id, reason }) = &change {
+            tracing::warn!(file = %step.file, migration = %id, reason, "aborting a migration");
+        }
+        step.changes.extend(change.map(FileChange::Migration));
+    }
+
+    fn get_placement_seed(&self) -> u64 {
+        hash_pair(!self.seed, self.migration.ended_count)
+    }
+
+    fn plan_begin(&mut self, step: &mut Step) -> Option<MigrationChange> {
+        let (cluster, record) = (step.cluster, step.record);
+        let mut copies = record.objects.iter().flat_map(|object| object.list_copies());
+        if copies.any(|copy| cluster.is_draining(copy.target)) && step.is_due(self.migration.next_drain_time)
+        {
+            let intent = create_drain_intent();
+            let plan = plan_moves(cluster, record, &intent, self.get_placement_seed());
+            report_drain_obstacle(step, &plan.blocked_targets, NO_DESTINATION);
+            if !plan.moves.is_empty() {
+                return self.admit_migration(step, None, &intent, plan.moves);
+            }
+        }
+        let Some((id, intent)) = step.first_queued_migration.clone() else {
+            self.migration.slots = None;
+            return None;
+        };
+        let plan = plan_moves(cluster, record, &intent, self.get_placement_seed());
+        // A file that already satisfies an explicit placement has arrived.
+        let is_pointless =
+            plan.moves.is_empty() && !record.objects.is_empty() && intent.placement == Placement::default();
+        if is_pointless || !plan.blocked_targets.is_empty() {
+            return Some(MigrationChange::Abort { id, reason: NO_DESTINATION.into() });
+        }
+        self.admit_migration(step, Some(id), &intent, plan.moves)
+    }
+
+    /// Returns the change that begins the migration, once its sources and destinations have slots.
+    fn admit_migration(
+        &mut self,
+        step: &mut Step,
+        queued: Option<MigrationId>,
+        intent: &MigrationIntent,
+        moves: Vec<Move>,
+    ) -> Option<MigrationChange> {
+        let (record, state) = (step.record, &mut self.migration);
+        if state.slots.is_some() {
+            let starts_at_mirror = is_small_file(record) && intent.bandwidth_limit.is_none();
+            #[cfg(feature = "fault-injection")]
+            let starts_at_mirror = starts_at_mirror && !step.controller.options.skips_swap_epoch_check;
+            return Some(MigrationChange::Begin { queued, moves, starts_at_mirror });
+        }
+        if !std::mem::replace(&mut state.is_awaiting_slots, true) {
+            let sources = moves
+                .iter()
+                .filter_map(|planned| Some(record.find_object(planned.object)?.get_primary().target));
+            let targets = sources.chain(moves.iter().map(|planned| planned.destination)).collect();
+            let slots = step.controller.migration_slots.acquire_slots(targets, is_small_file(record));
+            step.calls.push(slots.map(Event::MigrationSlots).boxed());
+        }
+        None
+    }
+
+    fn plan_next_phase(&mut self, step: &mut Step, migration: &RunningMigration) -> Option<MigrationChange> {
+        let (cluster, record) = (step.cluster, step.record);
+        let total_bytes = self.publish_migration_bytes();
+        let abort = |reason: &str| Some(MigrationChange::Abort { id: migration.id, reason: reason.into() });
+        let lacks_destination = record.objects.iter().any(|object| {
+            object.list_copies().any(|copy| copy.is_leaving && object.find_destination(copy.id).is_none())
+        });
+        if lacks_destination {
+            let seed = hash_pair(self.get_placement_seed(), migration.retry_count.into());
+            let plan = plan_moves(cluster, record, &migration.intent, seed);
+            if migration.retry_count >= MAX_RETRY_COUNT {
+                return abort("its destinations failed repeatedly");
+            } else if plan.blocked_targets.is_empty() {
+                self.migration.blocked_since = None;
+                return Some(MigrationChange::ReplaceDestinations(plan.moves));
+            }
+            step.is_due(step.now + DRAIN_RETRY_DELAY);
+            let blocked_since = *self.migration.blocked_since.get_or_insert(step.now);
+            return abort(NO_DESTINATION).filter(|_| step.is_due(blocked_since + DESTINATION_TIMEOUT));
+        }
+
+        let unmirrored: Vec<_> = list_unmirrored_destinations(record).collect();
+        let copies = self.objects.values().flat_map(|tracker| &tracker.copies);
+        let ready_count =
+            copies.filter(|(id, copy)| copy.progress.is_ready && unmirrored.contains(id)).count();
+        if unmirrored.is_empty() && record.objects.iter().all(is_ready_to_swap) {
+            let moved_bytes = if total_bytes == 0 { record.stored_bytes } else { total_bytes };
+            return Some(MigrationChange::Swap { objects: plan_swap(cluster, record), moved_bytes });
+        } else if !unmirrored.is_empty() && ready_count == unmirrored.len() {
+            #[cfg(feature = "fault-injection")]
+            if step.controller.options.skips_swap_epoch_check {
+                return Some(MigrationChange::SwapWithoutEpochCheck(plan_swap(cluster, record)));
+            }
+            self.migration.last_progress = step.now;
+            return Some(MigrationChange::Mirror(unmirrored));
+        }
+        if !step.is_due(self.migration.last_progress + STALL_TIMEOUT) {
+            return None;
+        }
+        let reason = format!("nothing could be copied for {STALL_TIMEOUT:?}");
+        let sources =
+            record.objects.iter().flat_map(|object| object.list_copies()).filter(|copy| copy.is_leaving);
+        report_drain_obstacle(step, &sources.map(|source| source.target).collect::<Vec<_>>(), &reason);
+        abort(&reason)
+    }
+
+    /// Returns the total.
+    fn publish_migration_bytes(&self) -> u64 {
+        let copies = self.objects.values().flat_map(|tracker| tracker.copies.values());
+        let bytes = copies.fold((0, 0), |(copied, total), copy| {
+            (copied + copy.progress.copied_bytes, total + copy.progress.total_bytes)
+        });
+        *self.mailbox.migration_bytes.lock() = bytes;
+        bytes.1
+    }
+}
+
+fn report_drain_obstacle(step: &Step, targets: &[TargetId], reason: &str) {
+    let cluster = step.cluster;
+    for &target in targets.iter().filter(|&&target| cluster.is_draining(target)) {
+        let obstacle = format!("file {} cannot move: {reason}", step.file);
+        step.controller.drain_obstacles.lock().insert(cluster.get_server_id(target), (obstacle, step.now));
+    }
+}

@@ -1,0 +1,183 @@
+//! Requests about servers, capacity and migrations.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stripefs_layout::{DEFAULT_COPY_COUNT, MigrationId};
+use stripefs_protocol::metadata::{
+    Capacity, DataStatus, DiskHealth, GetMigrations, MetadataError, MigrationPhase, MigrationReport,
+    ServerState, ServerStatus, SetServerState, TargetStatus,
+};
+
+use crate::Controller;
+use crate::command::Command;
+use crate::state::tables::{DAMAGED_FILES, MIGRATIONS, QUEUED_MIGRATIONS, RUNNING_MIGRATIONS, TargetCounts};
+
+const MAX_DAMAGED_FILE_COUNT: usize = 100;
+const MAX_LISTED_MIGRATION_COUNT: usize = 1000;
+const MAX_REQUESTED_MIGRATION_COUNT: usize = 100_000;
+const MIGRATION_WAIT: Duration = Duration::from_secs(1);
+/// A drain that is still blocked reports its obstacle again within this time.
+const OBSTACLE_LIFETIME: Duration = Duration::from_secs(10);
+
+impl Controller {
+    /// Leaves `file_count` zero.
+    pub fn get_capacity(&self) -> Result<Capacity, MetadataError> {
+        let cluster = self.cluster.read();
+        let mut capacity = Capacity::default();
+        for (&id, target) in cluster.targets.iter().filter(|(id, _)| !cluster.is_lost(**id)) {
+            let copy_count = u64::from(DEFAULT_COPY_COUNT);
+            capacity.total_bytes =
+                capacity.total_bytes.saturating_add(target.usage.capacity_bytes / copy_count);
+            if cluster.is_reachable(id) && !cluster.is_draining(id) {
+                capacity.available_bytes =
+                    capacity.available_bytes.saturating_add(target.usage.available_bytes / copy_count);
+            }
+        }
+        Ok(capacity)
+    }
+
+    pub fn list_servers(&self) -> Result<Vec<ServerStatus>, MetadataError> {
+        let now = self.runtime.get_boot_time();
+        self.read_state(|view, _| {
+            let cluster = self.cluster.read();
+            let mut targets = BTreeMap::<_, Vec<_>>::new();
+            for (&id, target) in &cluster.targets {
+                let referenced_replica_count = TargetCounts::load(view, id)?.referenced_replica_count;
+                if !target.record.is_lost || referenced_replica_count > 0 {
+                    let health = if target.record.is_lost { DiskHealth::Failed } else { target.health };
+                    let status = TargetStatus { id, health, usage: target.usage, referenced_replica_count };
+                    targets.entry(target.record.server).or_default().push(status);
+                }
+            }
+            let obstacles = self.drain_obstacles.lock();
+            let servers = cluster.servers.iter().map(|(&id, server)| {
+                let targets = targets.remove(&id).unwrap_or_default();
+                let is_draining = server.record.state == ServerState::Draining
+                    && targets.iter().any(|target| target.referenced_replica_count > 0);
+                let obstacle =
+                    obstacles.get(&id).filter(|(_, time)| is_draining && now - *time < OBSTACLE_LIFETIME);
+                ServerStatus {
+                    id,
+                    name: server.record.name.clone(),
+                    address: server.record.address,
+                    failure_domain: server.record.failure_domain.clone(),
+                    pool: server.record.pool.clone(),
+                    state: server.record.state,
+                    is_up: server.is_up,
+                    targets,
+                    drain_obstacle: obstacle.map(|(reason, _)| reason.clone()),
+                }
+            });
+            Ok(servers.collect())
+        })
+    }
+
+    /// An object with two members offline may count as two degraded objects.
+    pub fn get_data_status(&self) -> Result<DataStatus, MetadataError> {
+        self.read_state(|view, counters| {
+            let cluster = self.cluster.read();
+            let mut degraded_object_count = counters.degraded_object_count;
+            for (&id, target) in &cluster.targets {
+                if !cluster.is_reachable(id) || target.record.needs_rollback_check {
+                    degraded_object_count += TargetCounts::load(view, id)?.healthy_member_count;
+                }
+            }
+            let damaged_files = DAMAGED_FILES.scan_rows(view, &(), None, MAX_DAMAGED_FILE_COUNT)?;
+            Ok(DataStatus {
+                object_count: counters.object_count,
+                degraded_object_count: degraded_object_count.min(counters.object_count),
+                retired_replica_count: counters.retired_replica_count,
+                queued_migration_count: counters.queued_migration_count,
+                running_migration_count: counters.running_migration_count,
+                damaged_files: damaged_files.into_iter().map(|(file, ())| file).collect(),
+            })
+        })
+    }
+
+    pub async fn set_server_state(&self, request: SetServerState) -> Result<(), MetadataError> {
+        self.propose_command(&Command::SetServerState(request.clone())).await?;
+        tracing::info!(servers = ?request.servers, state = ?request.state, "changed the state of storage servers");
+        self.drain_obstacles.lock().clear();
+        self.announce_topology_change();
+        Ok(())
+    }
+
+    pub async fn get_migrations(
+        &self,
+        request: &GetMigrations,
+    ) -> Result<Vec<MigrationReport>, MetadataError> {
+        let id_count = request.ids.len();
+        if id_count > MAX_REQUESTED_MIGRATION_COUNT {
+            let reason =
+                format!("{id_count} migration IDs exceed the limit of {MAX_REQUESTED_MIGRATION_COUNT}");
+            return Err(MetadataError::InvalidRequest(reason));
+        }
+        let Some(&first) = request.ids.first() else {
+            let mut ids = Vec::new();
+            for table in [RUNNING_MIGRATIONS, QUEUED_MIGRATIONS] {
+                let rows = self.read_state(|view, _| {
+                    table.scan_rows(view, &(), None, MAX_LISTED_MIGRATION_COUNT - ids.len())
+                })?;
+                ids.extend(rows.into_iter().map(|(id, _)| id));
+            }
+            // A migration that starts between the two scans is missed, but none is listed twice.
+            return ids.into_iter().map(|id| self.get_migration_report(id)).collect();
+        };
+        if request.waits {
+            self.run_until_stopped(
+                self.runtime.run_with_timeout(MIGRATION_WAIT, self.wait_for_migration(first)),
+            )
+            .await?
+            .ok();
+        }
+        request.ids.iter().map(|&id| self.get_migration_report(id)).collect()
+    }
+
+    async fn wait_for_migration(&self, id: MigrationId) {
+        loop {
+            let signal = self.migration_end.notified();
+            match self.get_migration_report(id).map(|report| report.phase) {
+                Ok(MigrationPhase::Finished | MigrationPhase::Aborted { .. }) | Err(_) => return,
+                Ok(_) => signal.await,
+            }
+        }
+    }
+
+    fn get_migration_report(&self, id: MigrationId) -> Result<MigrationReport, MetadataError> {
+        let record = self
+            .read_state(|view, _| MIGRATIONS.get_row(view, &id))?
+            .ok_or(MetadataError::UnknownMigration(id))?;
+        let (copied_bytes, total_bytes) = match record.phase {
+            MigrationPhase::Copying | MigrationPhase::Mirroring => self
+                .mailboxes
+                .lock()
+                .get(&record.file)
+                .map_or((0, 0), |mailbox| *mailbox.migration_bytes.lock()),
+            _ => (record.moved_bytes, record.moved_bytes),
+        };
+        Ok(MigrationReport {
+            id,
+            file: record.file,
+            priority: record.intent.priority,
+            phase: record.phase,
+            copied_bytes,
+            total_bytes,
+            old_generation: record.old_generation,
+            new_generation: record.new_generation,
+        })
+    }
+
+    /// Aborts a migration unless its swap has won, and returns the outcome.
+    pub async fn cancel_migration(
+        self: &Arc<Self>,
+        id: MigrationId,
+    ) -> Result<MigrationReport, MetadataError> {
+        self.propose_command(&Command::CancelMigration { id, now: self.runtime.get_wall_time() }).await?;
+        let report = self.get_migration_report(id)?;
+        self.notify_file_changed(report.file);
+        self.migration_end.notify_waiters();
+        Ok(report)
+    }
+}

@@ -1,0 +1,210 @@
+//! Requests about one file's layout.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stripefs_layout::{FileId, Generation};
+use stripefs_protocol::AccessMode;
+use stripefs_protocol::metadata::{
+    GetLayout, LayoutGrant, MetadataError, ObjectReport, ReplicaReport, ReplicaRole, Route, StripingReport,
+};
+
+use crate::Controller;
+use crate::planning::failover::is_epoch_stale;
+use crate::reconciler::{Demand, Mailbox, Progress};
+use crate::state::{FileRecord, ObjectRecord, SealState};
+
+/// After this long a request fails with `Unavailable`, and its sender repeats it.
+const MAX_WAIT: Duration = Duration::from_secs(1);
+/// How long a layout that is in effect is held back while some of its routes are being repaired.
+const ROUTE_WAIT: Duration = Duration::from_millis(250);
+/// Keeps a client that repeats an impossible write from spinning.
+const WRITE_FAILURE_DELAY: Duration = Duration::from_millis(100);
+
+/// A request's view of the file's reconciler.
+struct Subscription {
+    mailbox: Arc<Mailbox>,
+    number: u64,
+    progress: Progress,
+}
+
+impl Subscription {
+    fn new((mailbox, number): (Arc<Mailbox>, u64)) -> Self {
+        Self { mailbox, number, progress: Progress::default() }
+    }
+
+    fn is_settled(&self) -> bool {
+        self.progress.settled_number >= self.number
+    }
+
+    async fn wait_for_progress(&mut self) {
+        let signal = self.mailbox.progress_signal.notified();
+        if *self.mailbox.progress.lock() == self.progress {
+            signal.await;
+        }
+        self.progress = self.mailbox.progress.lock().clone();
+    }
+}
+
+fn get_committed_generation(subscription: Option<&Subscription>) -> Generation {
+    subscription.map_or(Generation::default(), |subscription| subscription.progress.committed_generation)
+}
+
+impl Controller {
+    /// Returns the file's layout once it is in effect. A sealed layout's capability permits only reads.
+    pub async fn get_layout(self: &Arc<Self>, request: &GetLayout) -> Result<LayoutGrant, MetadataError> {
+        self.run_until_stopped(self.wait_for_layout(request)).await?
+    }
+
+    async fn wait_for_layout(self: &Arc<Self>, request: &GetLayout) -> Result<LayoutGrant, MetadataError> {
+        let start_time = self.runtime.get_boot_time();
+        let mut subscription: Option<Subscription> = None;
+        loop {
+            let record = self.load_file(request.file)?;
+            let elapsed = self.runtime.get_boot_time() - start_time;
+            let pending_write = request.write_range.clone().filter(|range| !record.is_writable(range));
+            let is_grantable = pending_write.is_none()
+                && record.is_in_effect(get_committed_generation(subscription.as_ref()));
+            let has_good_routes = match &subscription {
+                Some(subscription) => subscription.is_settled() || elapsed >= ROUTE_WAIT,
+                None => !self.needs_reconciler(&record, request),
+            };
+            if is_grantable && has_good_routes {
+                return Ok(self.build_grant(request, &record));
+            } else if let Some(Subscription { number, progress, .. }) = &subscription
+                && let Some((failed_number, error)) = &progress.write_failure
+                && pending_write.is_some()
+                && failed_number >= number
+            {
+                self.runtime.sleep(WRITE_FAILURE_DELAY).await;
+                return Err(error.clone());
+            } else if elapsed >= MAX_WAIT {
+                return Err(describe_obstacle(&record));
+            }
+            // A write that was prepared is undone if the file is sealed again before this request looks.
+            subscription.take_if(|current| {
+                current.progress.has_ended || (current.is_settled() && pending_write.is_some())
+            });
+            let subscription = subscription.get_or_insert_with(|| {
+                let failures = request.failures.iter().copied().map(Demand::RouteFailure);
+                let demands = failures.chain([pending_write.map_or(Demand::Check, Demand::Write)]);
+                Subscription::new(self.submit_demands(request.file, demands, None))
+            });
+            let timeout = if elapsed < ROUTE_WAIT { ROUTE_WAIT } else { MAX_WAIT } - elapsed;
+            _ = self.runtime.run_with_timeout(timeout, subscription.wait_for_progress()).await;
+        }
+    }
+
+    fn needs_reconciler(&self, record: &FileRecord, request: &GetLayout) -> bool {
+        let cluster = self.cluster.read();
+        let needs_attention = |object: &ObjectRecord| {
+            !object.is_activated
+                || is_epoch_stale(&cluster, object)
+                || object.list_members().any(|member| !cluster.is_available(member.target))
+                || request
+                    .failures
+                    .iter()
+                    .any(|failure| (failure.object, failure.epoch) == (object.id, object.get_epoch()))
+        };
+        record.confirmed_generation < record.generation || record.objects.iter().any(needs_attention)
+    }
+
+    fn build_grant(&self, request: &GetLayout, record: &FileRecord) -> LayoutGrant {
+        let cluster = self.cluster.read();
+        let is_sealed = record.seal_state == SealState::Sealed;
+        let mode = if is_sealed { AccessMode::Read } else { request.mode };
+        let build_route = |object: &ObjectRecord| Route {
+            object: object.id,
+            epoch: object.get_epoch(),
+            primary: cluster.get_location(object.get_primary()),
+        };
+        LayoutGrant {
+            capability: self.capability_key.sign_capability(request.file, record.generation, mode),
+            layout: record.get_layout(),
+            routes: record.objects.iter().map(build_route).collect(),
+            is_sealed,
+            size: record.size,
+            modification_time: record.modification_time,
+        }
+    }
+
+    /// Waits until the file's committed truncates and time changes are in effect on all of its objects.
+    /// The caller limits the wait.
+    pub async fn wait_until_in_effect(self: &Arc<Self>, file: FileId) -> Result<(), MetadataError> {
+        let barrier = self.load_file(file)?.barrier_generation;
+        let mut subscription: Option<Subscription> = None;
+        loop {
+            let record = self.load_file(file)?;
+            let committed = get_committed_generation(subscription.as_ref()).max(record.confirmed_generation);
+            if record.is_in_effect(committed) || (committed >= barrier && record.barrier_generation > barrier)
+            {
+                return Ok(());
+            }
+            subscription.take_if(|current| current.progress.has_ended);
+            let subscription = subscription
+                .get_or_insert_with(|| Subscription::new(self.submit_demands(file, [Demand::Check], None)));
+            self.run_until_stopped(subscription.wait_for_progress()).await?;
+        }
+    }
+
+    /// Call after a command of the namespace has changed or deleted the file, or queued a migration of it.
+    pub fn notify_file_changed(self: &Arc<Self>, file: FileId) {
+        let Ok(record) = self.load_file(file) else { return self.wake_reconciler(file) };
+        self.locks.revoke_locks(file, record.generation);
+        if !record.queued_migrations.is_empty() {
+            self.queue_change.notify_one();
+        }
+        if record.has_outstanding_work() {
+            self.submit_demands(file, [Demand::Check], None);
+        } else {
+            self.wake_reconciler(file);
+        }
+    }
+
+    fn wake_reconciler(&self, file: FileId) {
+        self.mailboxes.lock().get(&file).inspect(|mailbox| mailbox.wake_signal.notify_one());
+    }
+
+    /// Starts the delay after which the file is sealed.
+    pub fn notify_last_writer_left(self: &Arc<Self>, file: FileId) {
+        // Every unsealed file has a reconciler, or soon gets one from the scan.
+        if self.mailboxes.lock().contains_key(&file) {
+            self.submit_demands(file, [Demand::LastWriterLeft], None);
+        }
+    }
+
+    pub fn get_striping(&self, file: FileId) -> Result<StripingReport, MetadataError> {
+        let record = self.load_file(file)?;
+        let cluster = self.cluster.read();
+        let report_object = |object: &ObjectRecord| {
+            let others = object.replicas.iter().filter(|replica| !object.is_member(replica.id));
+            let replicas =
+                object.list_members().chain(others).enumerate().map(|(index, replica)| ReplicaReport {
+                    location: cluster.get_location(replica),
+                    server: cluster.get_server_id(replica.target),
+                    role: match index {
+                        0 => ReplicaRole::Primary,
+                        _ if object.is_member(replica.id) => ReplicaRole::Backup,
+                        _ if replica.is_destination() => ReplicaRole::Destination,
+                        _ => ReplicaRole::Standby,
+                    },
+                    is_complete: cluster.is_complete(object, replica) && !cluster.is_lost(replica.target),
+                });
+            ObjectReport { object: object.id, epoch: object.get_epoch(), replicas: replicas.collect() }
+        };
+        Ok(StripingReport::File {
+            striping: record.get_striping().into_owned(),
+            generation: record.generation,
+            layout: record.get_layout(),
+            objects: record.objects.iter().map(report_object).collect(),
+            migration: record.migration.as_ref().map(|migration| migration.id),
+        })
+    }
+}
+
+fn describe_obstacle(record: &FileRecord) -> MetadataError {
+    MetadataError::Unavailable(match record.objects.iter().find(|object| !object.is_activated) {
+        Some(object) => format!("object {} has not activated epoch {}", object.id, object.get_epoch()),
+        None => format!("not every object has committed generation {}", record.generation),
+    })
+}

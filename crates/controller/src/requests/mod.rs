@@ -1,0 +1,5 @@
+//! The methods that answer requests. A read is linearizable if its caller has confirmed the leadership first.
+
+mod administration;
+mod layout;
+mod server;
