@@ -1,1 +1,21 @@
 //! The metadata service: namespace, sessions and locks.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `service` | Answers requests on the leader, and runs its background tasks |
+//! | `session` | The leader's memory: leases, layout locks and lock queues |
+//! | `state` | Commands, and the rows that they change on every replica |
+//! | `namespace` | The POSIX rules for those rows |
+
+mod failure;
+mod limits;
+mod namespace;
+mod options;
+mod service;
+mod session;
+mod state;
+
+pub use options::{MetadataOptions, RootDirectory};
+pub use service::MetadataService;
+pub use state::MetadataStateMachine;
+pub use stripefs_controller::ControllerOptions;

@@ -1,0 +1,118 @@
+//! Size and count limits, checked before a request reaches the log or the leader's memory.
+
+use stripefs_layout::{Placement, Striping};
+use stripefs_protocol::metadata::*;
+
+pub(crate) const MAX_REQUEST_SIZE: usize = 8 << 20;
+pub(crate) const MAX_LAYOUT_LOCK_COUNT: usize = 1 << 18;
+/// Linux's `NGROUPS_MAX`.
+pub(crate) const MAX_GROUP_COUNT: usize = 65_536;
+/// For host, server, pool and failure domain names.
+const MAX_LABEL_LENGTH: usize = 255;
+const MAX_DISK_COUNT: usize = 1024;
+const MAX_LIST_LENGTH: usize = 65_536;
+
+type Result = std::result::Result<(), MetadataError>;
+
+pub(crate) fn check_limit(parameter: &str, value: usize, limit: usize) -> Result {
+    if value > limit {
+        return Err(MetadataError::InvalidRequest(format!(
+            "{parameter} {value} exceeds the limit of {limit}"
+        )));
+    }
+    Ok(())
+}
+
+fn check_length(length: usize, limit: usize, error: FileError) -> Result {
+    if length > limit { Err(error.into()) } else { Ok(()) }
+}
+
+fn check_name(name: &Name) -> Result {
+    check_length(name.0.len(), MAX_NAME_LENGTH, FileError::NameTooLong)
+}
+
+fn check_placement(placement: &Placement) -> Result {
+    check_limit("pool name length", placement.pool.as_ref().map_or(0, String::len), MAX_LABEL_LENGTH)?;
+    check_limit("server count", placement.servers.len(), MAX_LIST_LENGTH)
+}
+
+fn check_striping(striping: Option<&Striping>) -> Result {
+    let Some(striping) = striping else { return Ok(()) };
+    striping.validate()?;
+    check_placement(&striping.placement)
+}
+
+fn check_namespace_request(request: &NamespaceRequest) -> Result {
+    match request {
+        NamespaceRequest::Lookup(Lookup { name, .. })
+        | NamespaceRequest::Link(Link { name, .. })
+        | NamespaceRequest::Unlink(Unlink { name, .. })
+        | NamespaceRequest::GetExtendedAttribute(GetExtendedAttribute { name, .. }) => check_name(name),
+        NamespaceRequest::Rename(request) => check_name(&request.old_name).and(check_name(&request.new_name)),
+        NamespaceRequest::Create(request) => check_name(&request.name).and(match &request.new_file {
+            NewFile::Regular { striping } => check_striping(striping.as_ref()),
+            NewFile::SymbolicLink { target } => {
+                check_length(target.len(), MAX_SYMBOLIC_LINK_LENGTH, FileError::NameTooLong)
+            }
+            NewFile::Directory | NewFile::Special { .. } => Ok(()),
+        }),
+        NamespaceRequest::SetExtendedAttribute(request) => {
+            use ExtendedAttributeChange::{Create, Remove, Replace, Set};
+            let size = match &request.change {
+                Set(value) | Create(value) | Replace(value) => value.len(),
+                Remove => 0,
+            };
+            check_name(&request.name)?;
+            check_length(size, MAX_EXTENDED_ATTRIBUTE_SIZE, FileError::AttributeTooLarge)
+        }
+        NamespaceRequest::CheckAccess(CheckAccess { mask, .. })
+        | NamespaceRequest::Open(Open { mask, .. }) => {
+            check_length((*mask).into(), 7, FileError::InvalidArgument)
+        }
+        _ => Ok(()),
+    }
+}
+
+pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
+    use MetadataRequest::{Administration, Layout, Namespace, Server, Session};
+    match request {
+        Namespace(request) => check_namespace_request(request),
+        Session(SessionRequest::OpenSession(request)) => {
+            check_limit("host name length", request.host_name.len(), MAX_LABEL_LENGTH)
+        }
+        Session(SessionRequest::RenewSession(request)) => {
+            check_limit("update count", request.updates.len(), 2 * MAX_LAYOUT_LOCK_COUNT)
+        }
+        Session(
+            SessionRequest::SetFileLock(SetFileLock { lock, .. })
+            | SessionRequest::TestFileLock(TestFileLock { lock, .. }),
+        ) if lock.range.is_empty() => Err(FileError::InvalidArgument.into()),
+        Layout(LayoutRequest::GetLayout(request)) => {
+            check_limit("route failure count", request.failures.len(), MAX_LIST_LENGTH)
+        }
+        Layout(LayoutRequest::SetStriping(request)) => check_striping(request.striping.as_ref()),
+        Server(ServerRequest::RegisterServer(request)) => {
+            check_limit("server name length", request.name.len(), MAX_LABEL_LENGTH)?;
+            check_limit("failure domain length", request.failure_domain.len(), MAX_LABEL_LENGTH)?;
+            check_limit("pool name length", request.pool.as_ref().map_or(0, String::len), MAX_LABEL_LENGTH)?;
+            check_limit("disk count", request.disks.len(), MAX_DISK_COUNT)
+        }
+        Server(ServerRequest::Heartbeat(request)) => {
+            check_limit("target count", request.targets.len(), MAX_DISK_COUNT)
+        }
+        Server(ServerRequest::ReportProblems(request)) => {
+            check_limit("report count", request.reports.len(), MAX_LIST_LENGTH)
+        }
+        Administration(AdministrationRequest::GetPaths(request)) => {
+            check_limit("file count", request.files.len(), MAX_LIST_LENGTH)
+        }
+        Administration(AdministrationRequest::StartMigration(request)) => check_placement(&request.placement),
+        Administration(AdministrationRequest::GetMigrations(request)) => {
+            check_limit("migration count", request.ids.len(), MAX_LIST_LENGTH)
+        }
+        Administration(AdministrationRequest::SetServerState(request)) => {
+            check_limit("server count", request.servers.len(), MAX_LIST_LENGTH)
+        }
+        Session(_) | Layout(_) | Administration(_) => Ok(()),
+    }
+}

@@ -1,0 +1,131 @@
+//! The stored attributes of a file.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stripefs_consensus::{StoreError, Transaction, View};
+use stripefs_layout::{FileId, Striping, Timestamp};
+use stripefs_protocol::metadata::{FileError, FileKind};
+
+use crate::failure::Result;
+use crate::state::tables::{EXTRA_LINKS, INODES};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Content {
+    /// The controller stores the layout, the size and the modification time.
+    Regular,
+    Directory {
+        entry_count: u64,
+        default_striping: Option<Striping>,
+    },
+    SymbolicLink {
+        target: Bytes,
+    },
+    Special {
+        kind: FileKind,
+        device: u32,
+    },
+}
+
+/// Identifies a directory entry by its directory and cookie.
+pub(crate) type EntryPosition = (FileId, u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Inode {
+    pub file: FileId,
+    pub content: Content,
+    pub mode: u16,
+    pub uid: u32,
+    pub gid: u32,
+    pub link_count: u32,
+    /// One entry that names the file; the others are in `EXTRA_LINKS`. `None` for the root and for orphans.
+    pub first_link: Option<EntryPosition>,
+    pub access_time: Timestamp,
+    pub modification_time: Timestamp,
+    pub change_time: Timestamp,
+    pub creation_time: Timestamp,
+    pub extended_attribute_count: u32,
+    pub extended_attribute_bytes: u32,
+}
+
+pub(crate) fn get_inode(view: &dyn View, file: FileId) -> Result<Inode> {
+    Ok(INODES.get_row(view, &file)?.ok_or(FileError::StaleHandle)?)
+}
+
+impl Inode {
+    pub fn save_inode(&self, transaction: &mut dyn Transaction) {
+        INODES.put_row(transaction, &self.file, self);
+    }
+
+    pub fn get_kind(&self) -> FileKind {
+        match self.content {
+            Content::Regular => FileKind::Regular,
+            Content::Directory { .. } => FileKind::Directory,
+            Content::SymbolicLink { .. } => FileKind::SymbolicLink,
+            Content::Special { kind, .. } => kind,
+        }
+    }
+
+    pub fn is_directory(&self) -> bool {
+        self.get_kind() == FileKind::Directory
+    }
+
+    pub fn is_regular(&self) -> bool {
+        self.get_kind() == FileKind::Regular
+    }
+
+    pub fn has_entries(&self) -> bool {
+        matches!(self.content, Content::Directory { entry_count: 1.., .. })
+    }
+
+    pub fn get_default_striping(&self) -> Option<Striping> {
+        match &self.content {
+            Content::Directory { default_striping, .. } => default_striping.clone(),
+            _ => None,
+        }
+    }
+
+    /// Returns the directory that `..` names.
+    pub fn get_parent(&self) -> FileId {
+        self.first_link.map_or(FileId::ROOT, |(parent, _)| parent)
+    }
+
+    /// Sets the change time. Concurrent commands commit slightly out of the order of their times, which
+    /// must not move it backwards; a larger step back is a corrected clock.
+    pub fn mark_changed(&mut self, now: Timestamp) {
+        let is_reordered = now < self.change_time && self.change_time.seconds.abs_diff(now.seconds) <= 1;
+        if !is_reordered {
+            self.change_time = now;
+        }
+    }
+
+    /// Records that the entry at `position` names this file.
+    pub fn add_link(&mut self, transaction: &mut dyn Transaction, position: EntryPosition) {
+        if self.first_link.is_none() {
+            self.first_link = Some(position);
+        } else {
+            EXTRA_LINKS.put_row(transaction, &(self.file, position), &());
+        }
+        self.link_count += 1;
+    }
+
+    pub fn remove_link(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        position: EntryPosition,
+    ) -> Result<(), StoreError> {
+        self.link_count -= 1;
+        let mut extra_link = Some(position);
+        if self.first_link == Some(position) {
+            extra_link = None;
+            if !self.is_directory() && self.link_count > 0 {
+                let mut rows = EXTRA_LINKS.scan_rows(transaction, &self.file, None, 1)?;
+                extra_link = rows.pop().map(|((_, position), ())| position);
+            }
+            self.first_link = extra_link;
+        }
+        if let Some(position) = extra_link {
+            EXTRA_LINKS.delete_row(transaction, &(self.file, position));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,28 @@
+//! The POSIX namespace, as deterministic functions of a view or a transaction.
+//!
+//! Where several errors apply, the checks run in the order of Linux's VFS.
+
+mod attributes;
+mod create;
+mod directory;
+mod extended_attributes;
+mod inode;
+mod permissions;
+mod queries;
+mod rename;
+mod unlink;
+
+pub(crate) use attributes::{get_attributes, set_attributes, set_striping};
+pub(crate) use create::{create_file, create_root, link_file};
+pub(crate) use directory::StoredEntry;
+pub(crate) use extended_attributes::{
+    get_extended_attribute, list_extended_attributes, set_extended_attribute,
+};
+pub(crate) use inode::{Inode, get_inode};
+pub(crate) use permissions::WRITE;
+pub(crate) use queries::{
+    check_access, check_open, get_directory_striping, get_path, get_regular_file, look_up_name,
+    read_directory, read_link,
+};
+pub(crate) use rename::rename_file;
+pub(crate) use unlink::{delete_orphan, unlink_file};

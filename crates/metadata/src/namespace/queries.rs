@@ -1,0 +1,92 @@
+//! Requests that only read the namespace.
+
+use bytes::Bytes;
+use stripefs_consensus::View;
+use stripefs_layout::FileId;
+use stripefs_protocol::metadata::{
+    Attributes, CheckAccess, DirectoryEntry, DirectoryPage, FileError, Lookup, Open, ReadDirectory,
+    StripingReport,
+};
+
+use super::directory::{StoredEntry, find_entry, get_entry_at, get_searchable_directory, list_entries};
+use super::inode::Content;
+use super::permissions::{EXECUTE, READ};
+use super::{Inode, get_attributes, get_inode};
+use crate::failure::{Result, require_condition};
+use crate::state::tables::INODES;
+
+const MAX_PAGE_ENTRY_COUNT: u32 = 4096;
+
+pub(crate) fn look_up_name(view: &dyn View, request: &Lookup) -> Result<Attributes> {
+    let parent = get_searchable_directory(view, &request.user, request.parent)?;
+    let file = match &*request.name.0 {
+        b"." => parent.file,
+        b".." => parent.get_parent(),
+        _ => find_entry(view, parent.file, &request.name)?.ok_or(FileError::NotFound)?.file,
+    };
+    get_attributes(view, file)
+}
+
+pub(crate) fn check_access(view: &dyn View, request: &CheckAccess) -> Result<()> {
+    get_inode(view, request.file)?.check_permission(&request.user, request.mask)
+}
+
+pub(crate) fn get_regular_file(view: &dyn View, file: FileId) -> Result<Inode> {
+    let inode = get_inode(view, file)?;
+    require_condition(!inode.is_directory(), FileError::IsDirectory)?;
+    require_condition(inode.is_regular(), FileError::InvalidArgument)?;
+    Ok(inode)
+}
+
+pub(crate) fn check_open(view: &dyn View, request: &Open) -> Result<Attributes> {
+    get_regular_file(view, request.file)?.check_permission(&request.user, request.mask)?;
+    get_attributes(view, request.file)
+}
+
+pub(crate) fn read_link(view: &dyn View, file: FileId) -> Result<Bytes> {
+    match get_inode(view, file)?.content {
+        Content::SymbolicLink { target } => Ok(target),
+        _ => Err(FileError::InvalidArgument.into()),
+    }
+}
+
+pub(crate) fn read_directory(view: &dyn View, request: &ReadDirectory) -> Result<DirectoryPage> {
+    let directory = get_inode(view, request.directory)?;
+    require_condition(directory.is_directory(), FileError::NotDirectory)?;
+    directory.check_permission(&request.user, READ)?;
+    let includes_attributes = request.includes_attributes && directory.has_permission(&request.user, EXECUTE);
+    let limit = request.max_entry_count.clamp(1, MAX_PAGE_ENTRY_COUNT) as usize;
+    let entries = list_entries(view, directory.file, request.after, limit + 1)?;
+    let is_last = entries.len() <= limit;
+    let entries = entries.into_iter().take(limit).map(|StoredEntry { name, file, kind, cookie }| {
+        let attributes = includes_attributes.then(|| get_attributes(view, file)).transpose()?;
+        Ok(DirectoryEntry { name, file, kind, cookie, attributes })
+    });
+    Ok(DirectoryPage { parent: directory.get_parent(), entries: entries.collect::<Result<_>>()?, is_last })
+}
+
+/// Returns `None` for a regular file, whose striping the controller reports.
+pub(crate) fn get_directory_striping(view: &dyn View, file: FileId) -> Result<Option<StripingReport>> {
+    match get_inode(view, file)?.content {
+        Content::Regular => Ok(None),
+        Content::Directory { default_striping, .. } => Ok(Some(StripingReport::Directory {
+            is_set: default_striping.is_some(),
+            striping: default_striping.unwrap_or_default(),
+        })),
+        _ => Err(FileError::InvalidArgument.into()),
+    }
+}
+
+/// Returns one absolute path of `file`, or `None` if it is unlinked.
+pub(crate) fn get_path(view: &dyn View, mut file: FileId) -> Result<Option<Bytes>> {
+    let mut names = Vec::new();
+    while file != FileId::ROOT {
+        let Some(position) = INODES.get_row(view, &file)?.and_then(|inode| inode.first_link) else {
+            return Ok(None);
+        };
+        names.push(get_entry_at(view, position)?.name.0);
+        file = position.0;
+    }
+    names.reverse();
+    Ok(Some([b"/".to_vec(), names.join(&b'/')].concat().into()))
+}

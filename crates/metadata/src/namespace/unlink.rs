@@ -1,0 +1,73 @@
+//! Removing names and files.
+
+use stripefs_consensus::Transaction;
+use stripefs_layout::{FileId, Timestamp};
+use stripefs_protocol::metadata::{FileError, Unlink};
+
+use super::directory::{find_entry, get_searchable_directory, is_dot_name, remove_entry};
+use super::extended_attributes::delete_extended_attributes;
+use super::inode::EntryPosition;
+use super::{Inode, get_inode};
+use crate::failure::{Result, require_condition};
+use crate::state::tables::{INODES, ORPHANS, update_counters};
+
+/// Returns the file if it became an orphan.
+pub(crate) fn unlink_file(
+    transaction: &mut dyn Transaction,
+    request: &Unlink,
+    now: Timestamp,
+) -> Result<Option<FileId>> {
+    let Unlink { user, name, is_directory, .. } = request;
+    let parent = get_searchable_directory(transaction, user, request.parent)?;
+    if is_dot_name(name) {
+        let error = match (is_directory, &*name.0) {
+            (false, _) => FileError::IsDirectory,
+            (true, b".") => FileError::InvalidArgument,
+            (true, _) => FileError::NotEmpty,
+        };
+        return Err(error.into());
+    }
+    let entry = find_entry(transaction, parent.file, name)?.ok_or(FileError::NotFound)?;
+    let inode = get_inode(transaction, entry.file)?;
+    parent.check_removal(user, &inode, *is_directory)?;
+    unlink_entry(transaction, (parent.file, entry.cookie), inode, now)
+}
+
+/// Removes one name of `inode`. Returns the file if it became an orphan.
+pub(super) fn unlink_entry(
+    transaction: &mut dyn Transaction,
+    position: EntryPosition,
+    mut inode: Inode,
+    now: Timestamp,
+) -> Result<Option<FileId>> {
+    require_condition(!inode.has_entries(), FileError::NotEmpty)?;
+    remove_entry(transaction, position, &mut inode, now)?;
+    let has_name = inode.first_link.is_some();
+    if !has_name && !inode.is_regular() {
+        delete_inode(transaction, &inode)?;
+        return Ok(None);
+    }
+    inode.save_inode(transaction);
+    if !has_name {
+        ORPHANS.put_row(transaction, &inode.file, &());
+    }
+    Ok((!has_name).then_some(inode.file))
+}
+
+fn delete_inode(transaction: &mut dyn Transaction, inode: &Inode) -> Result<()> {
+    delete_extended_attributes(transaction, inode)?;
+    INODES.delete_row(transaction, &inode.file);
+    update_counters(transaction, |counters| counters.file_count -= 1)?;
+    Ok(())
+}
+
+/// Does nothing if `file` is deleted already.
+pub(crate) fn delete_orphan(transaction: &mut dyn Transaction, file: FileId, now: Timestamp) -> Result<()> {
+    if ORPHANS.get_row(transaction, &file)?.is_some() {
+        ORPHANS.delete_row(transaction, &file);
+        let inode = get_inode(transaction, file)?;
+        delete_inode(transaction, &inode)?;
+        stripefs_controller::delete_file(transaction, file, now)?;
+    }
+    Ok(())
+}

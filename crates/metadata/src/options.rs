@@ -1,0 +1,28 @@
+//! Settings of a metadata replica. Give all replicas of a cluster the same ones.
+
+use serde::{Deserialize, Serialize};
+use stripefs_controller::ControllerOptions;
+
+#[derive(Clone, Debug, Default)]
+pub struct MetadataOptions {
+    /// Maps user and group 0 to 65534 (`nobody`) in requests with a client credential. Administrators are
+    /// exempt. It is off by default because root on a client node then cannot `chown` or restore a
+    /// backup; turn it on where others than the cluster's administrators have root on client nodes.
+    pub squashes_root: bool,
+    /// Used once, when the cluster elects its first leader.
+    pub root_directory: RootDirectory,
+    pub controller: ControllerOptions,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RootDirectory {
+    pub uid: u32,
+    pub gid: u32,
+    pub mode: u16,
+}
+
+impl Default for RootDirectory {
+    fn default() -> Self {
+        Self { uid: 0, gid: 0, mode: 0o755 }
+    }
+}

@@ -1,0 +1,68 @@
+//! Decodes a request, and applies the rules that need no state: roles, limits and root squash.
+
+use stripefs_protocol::Frame;
+use stripefs_protocol::metadata::*;
+use stripefs_rpc::Role;
+
+use crate::limits::{MAX_GROUP_COUNT, MAX_REQUEST_SIZE, check_limit, check_request_limits};
+
+const NOBODY: u32 = 65_534;
+
+fn is_permitted(role: Role, request: &MetadataRequest) -> bool {
+    match request {
+        MetadataRequest::Session(SessionRequest::CheckLeader(_)) => true,
+        MetadataRequest::Namespace(_) | MetadataRequest::Session(_) | MetadataRequest::Layout(_) => {
+            matches!(role, Role::Client | Role::Administrator)
+        }
+        MetadataRequest::Server(_) => role == Role::Server,
+        MetadataRequest::Administration(_) => role == Role::Administrator,
+    }
+}
+
+/// Has no wildcard arm, so that a new request with a user cannot escape root squash.
+fn get_user(request: &mut MetadataRequest) -> Option<&mut User> {
+    use NamespaceRequest as Namespace;
+    match request {
+        MetadataRequest::Namespace(request) => match request {
+            Namespace::Lookup(Lookup { user, .. })
+            | Namespace::SetAttributes(SetAttributes { user, .. })
+            | Namespace::CheckAccess(CheckAccess { user, .. })
+            | Namespace::Create(Create { user, .. })
+            | Namespace::Open(Open { user, .. })
+            | Namespace::Link(Link { user, .. })
+            | Namespace::Unlink(Unlink { user, .. })
+            | Namespace::Rename(Rename { user, .. })
+            | Namespace::ReadDirectory(ReadDirectory { user, .. })
+            | Namespace::GetExtendedAttribute(GetExtendedAttribute { user, .. })
+            | Namespace::ListExtendedAttributes(ListExtendedAttributes { user, .. })
+            | Namespace::SetExtendedAttribute(SetExtendedAttribute { user, .. }) => Some(user),
+            Namespace::GetAttributes(_) | Namespace::ReadLink(_) | Namespace::GetCapacity(_) => None,
+        },
+        MetadataRequest::Layout(LayoutRequest::SetStriping(SetStriping { user, .. })) => Some(user),
+        MetadataRequest::Layout(LayoutRequest::GetLayout(_) | LayoutRequest::GetStriping(_))
+        | MetadataRequest::Session(_)
+        | MetadataRequest::Server(_)
+        | MetadataRequest::Administration(_) => None,
+    }
+}
+
+pub(super) fn admit_request(
+    role: Role,
+    frame: Frame,
+    squashes_root: bool,
+) -> Result<MetadataRequest, MetadataError> {
+    check_limit("request size", frame.get_size(), MAX_REQUEST_SIZE)?;
+    let mut request = frame.decode().map_err(|error| MetadataError::InvalidRequest(error.to_string()))?;
+    if !is_permitted(role, &request) {
+        return Err(MetadataError::RoleDenied);
+    }
+    check_request_limits(&request)?;
+    if let Some(User { uid, gid, supplementary_groups }) = get_user(&mut request) {
+        check_limit("supplementary group count", supplementary_groups.len(), MAX_GROUP_COUNT)?;
+        if squashes_root && role == Role::Client {
+            let ids = [uid, gid].into_iter().chain(supplementary_groups);
+            ids.filter(|id| **id == 0).for_each(|id| *id = NOBODY);
+        }
+    }
+    Ok(request)
+}

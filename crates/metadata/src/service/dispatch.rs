@@ -1,0 +1,215 @@
+//! Maps each request to a read, a command or the controller.
+
+use std::sync::Arc;
+
+use stripefs_consensus::View;
+use stripefs_layout::{FileId, MigrationId};
+use stripefs_protocol::metadata::*;
+use stripefs_protocol::{Call, Frame};
+
+use super::{Leader, MAX_WAIT};
+use crate::failure::Result;
+use crate::namespace;
+use crate::state::Change;
+use crate::state::tables::get_counters;
+
+fn encode_response<C: Call>(response: C::Response) -> Frame {
+    Frame::encode(&Ok::<_, MetadataError>(response))
+}
+
+impl Leader {
+    pub async fn answer_request(self: Arc<Self>, request: MetadataRequest) -> Result<Frame> {
+        match request {
+            MetadataRequest::Namespace(request) => self.answer_namespace_request(request).await,
+            MetadataRequest::Session(request) => self.answer_session_request(request).await,
+            MetadataRequest::Layout(request) => self.answer_layout_request(request).await,
+            MetadataRequest::Server(request) => self.answer_server_request(request).await,
+            MetadataRequest::Administration(request) => self.answer_administration_request(request).await,
+        }
+    }
+
+    async fn answer_query<C: Call>(
+        &self,
+        request: C,
+        read: fn(&dyn View, &C) -> Result<C::Response>,
+    ) -> Result<Frame> {
+        self.read_state(move |view| read(view, &request).map(encode_response::<C>)).await
+    }
+
+    async fn answer_namespace_request(&self, request: NamespaceRequest) -> Result<Frame> {
+        use NamespaceRequest as Request;
+        Ok(match request {
+            Request::Lookup(request) => self.answer_query(request, namespace::look_up_name).await?,
+            Request::GetAttributes(request) => {
+                self.answer_query(request, |view, request| namespace::get_attributes(view, request.file))
+                    .await?
+            }
+            Request::CheckAccess(request) => self.answer_query(request, namespace::check_access).await?,
+            Request::ReadLink(request) => {
+                self.answer_query(request, |view, request| namespace::read_link(view, request.file)).await?
+            }
+            Request::ReadDirectory(request) => self.answer_query(request, namespace::read_directory).await?,
+            Request::GetExtendedAttribute(request) => {
+                self.answer_query(request, namespace::get_extended_attribute).await?
+            }
+            Request::ListExtendedAttributes(request) => {
+                self.answer_query(request, namespace::list_extended_attributes).await?
+            }
+            Request::GetCapacity(_) => {
+                let file_count = self.read_state(|view| Ok(get_counters(view)?.file_count)).await?;
+                encode_response::<GetCapacity>(Capacity { file_count, ..self.controller.get_capacity()? })
+            }
+            Request::Create(request) => encode_response::<Create>(self.create_file(request).await?),
+            Request::Open(request) => encode_response::<Open>(self.open_file(request).await?),
+            Request::Link(request) => {
+                encode_response::<Link>(self.commit_change(Change::Link(request)).await?)
+            }
+            Request::Unlink(request) => {
+                encode_response::<Unlink>(self.remove_name(Change::Unlink(request)).await?)
+            }
+            Request::Rename(request) => {
+                encode_response::<Rename>(self.remove_name(Change::Rename(request)).await?)
+            }
+            Request::SetAttributes(request) => {
+                encode_response::<SetAttributes>(self.set_attributes(request).await?)
+            }
+            Request::SetExtendedAttribute(request) => encode_response::<SetExtendedAttribute>(
+                self.commit_change(Change::SetExtendedAttribute(request)).await?,
+            ),
+        })
+    }
+
+    async fn answer_session_request(&self, request: SessionRequest) -> Result<Frame> {
+        use SessionRequest as Request;
+        Ok(match request {
+            Request::CheckLeader(_) => encode_response::<CheckLeader>(()),
+            Request::OpenSession(request) => {
+                encode_response::<OpenSession>(self.open_session(request).await?)
+            }
+            Request::RenewSession(request) => {
+                encode_response::<RenewSession>(self.renew_session(request).await?)
+            }
+            Request::CloseSession(request) => {
+                encode_response::<CloseSession>(self.close_session(request).await?)
+            }
+            Request::SetFileLock(request) => {
+                encode_response::<SetFileLock>(self.set_file_lock(request).await?)
+            }
+            Request::TestFileLock(request) => {
+                encode_response::<TestFileLock>(self.test_file_lock(request).await?)
+            }
+        })
+    }
+
+    async fn answer_layout_request(&self, request: LayoutRequest) -> Result<Frame> {
+        Ok(match request {
+            LayoutRequest::GetLayout(request) => {
+                encode_response::<GetLayout>(self.get_layout(request).await?)
+            }
+            LayoutRequest::GetStriping(GetStriping { file }) => {
+                let controller = self.controller.clone();
+                let read = move |view: &dyn View| match namespace::get_directory_striping(view, file)? {
+                    Some(report) => Ok(report),
+                    None => Ok(controller.get_striping(file)?),
+                };
+                encode_response::<GetStriping>(self.read_state(read).await?)
+            }
+            LayoutRequest::SetStriping(request) => {
+                let file = request.file;
+                self.commit_change::<()>(Change::SetStriping(request)).await?;
+                self.controller.notify_file_changed(file);
+                encode_response::<SetStriping>(())
+            }
+        })
+    }
+
+    async fn answer_server_request(&self, request: ServerRequest) -> Result<Frame> {
+        let controller = &self.controller;
+        Ok(match request {
+            ServerRequest::RegisterServer(request) => {
+                encode_response::<RegisterServer>(controller.register_server(request).await?)
+            }
+            ServerRequest::Heartbeat(request) => {
+                encode_response::<Heartbeat>(controller.record_heartbeat(request)?)
+            }
+            ServerRequest::ReportProblems(request) => {
+                encode_response::<ReportProblems>(controller.report_problems(request)?)
+            }
+        })
+    }
+
+    async fn answer_administration_request(&self, request: AdministrationRequest) -> Result<Frame> {
+        use AdministrationRequest as Request;
+        let controller = &self.controller;
+        self.confirm_term().await?;
+        Ok(match request {
+            Request::GetStatus(_) => encode_response::<GetStatus>(self.get_status().await?),
+            Request::GetPaths(GetPaths { files }) => {
+                let read = move |view: &dyn View| {
+                    files.iter().map(|&file| namespace::get_path(view, file)).collect()
+                };
+                encode_response::<GetPaths>(self.read_applied_state(read).await?)
+            }
+            Request::StartMigration(request) => {
+                encode_response::<StartMigration>(self.start_migration(request).await?)
+            }
+            Request::GetMigrations(request) => {
+                encode_response::<GetMigrations>(controller.get_migrations(&request).await?)
+            }
+            Request::CancelMigration(request) => {
+                encode_response::<CancelMigration>(controller.cancel_migration(request.id).await?)
+            }
+            Request::SetServerState(request) => {
+                encode_response::<SetServerState>(controller.set_server_state(request).await?)
+            }
+            Request::ChangeMetadataMembership(change) => {
+                encode_response::<ChangeMetadataMembership>(self.store.change_membership(change).await?)
+            }
+        })
+    }
+
+    async fn remove_name(&self, change: Change) -> Result<()> {
+        if let Some(orphan) = self.commit_change::<Option<FileId>>(change).await? {
+            self.with_sessions(|table| table.locks.add_orphan(orphan));
+        }
+        Ok(())
+    }
+
+    async fn set_attributes(&self, request: SetAttributes) -> Result<Attributes> {
+        let file = request.file;
+        let changes_objects = request.changes.size.is_some() || request.changes.modification_time.is_some();
+        let committed: Attributes = self.commit_change(Change::SetAttributes(request)).await?;
+        if !changes_objects || committed.kind != FileKind::Regular {
+            return Ok(committed);
+        }
+        self.controller.notify_file_changed(file);
+        let result =
+            self.runtime.run_with_timeout(MAX_WAIT, self.controller.wait_until_in_effect(file)).await;
+        result.map_err(|_| {
+            MetadataError::Unavailable(format!("the change to file {file} is not in effect"))
+        })??;
+        self.read_applied_state(move |view| namespace::get_attributes(view, file)).await
+    }
+
+    async fn start_migration(&self, request: StartMigration) -> Result<MigrationId> {
+        let file = request.file;
+        let migration = self.commit_change(Change::StartMigration(request)).await?;
+        self.controller.notify_file_changed(file);
+        Ok(migration)
+    }
+
+    async fn get_status(&self) -> Result<ClusterStatus> {
+        let (controller, metadata_replicas) = (self.controller.clone(), self.store.list_replicas());
+        let read = move |view: &dyn View| {
+            let counters = get_counters(view)?;
+            Ok(ClusterStatus {
+                metadata_replicas,
+                servers: controller.list_servers()?,
+                data: controller.get_data_status()?,
+                file_count: counters.file_count,
+                session_count: counters.session_count,
+            })
+        };
+        self.read_applied_state(read).await
+    }
+}

@@ -1,0 +1,97 @@
+//! Hands out layouts, and takes the layout locks that go with them.
+
+use std::time::Duration;
+
+use stripefs_layout::{FileId, SessionId};
+use stripefs_protocol::AccessMode;
+use stripefs_protocol::metadata::{
+    Attributes, Create, Created, FileError, GetLayout, LayoutGrant, LayoutLock, MetadataError, Open, Opened,
+};
+
+use super::{Leader, MAX_WAIT};
+use crate::failure::{Result, require_condition};
+use crate::namespace::{self, WRITE};
+use crate::session::WriteAccess;
+use crate::state::Change;
+
+const WRITE_ACCESS_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+fn build_layout_request(session: SessionId, file: FileId, mode: AccessMode) -> GetLayout {
+    GetLayout { session: Some(session), file, mode, write_range: None, failures: Vec::new() }
+}
+
+/// Request tasks are never cancelled, so each `begin_` call below reaches its `end_` call.
+impl Leader {
+    /// The caller has confirmed the term.
+    async fn grant_layout(&self, request: GetLayout) -> Result<LayoutGrant> {
+        let GetLayout { file, mode, .. } = request;
+        let Some(session) = request.session else { return Ok(self.controller.get_layout(&request).await?) };
+        let pending_grant = self.with_sessions(|table| {
+            table.check_session(session)?;
+            Ok::<_, MetadataError>(table.locks.begin_grant(file, mode)?)
+        })?;
+        let result = self.controller.get_layout(&request).await;
+        self.with_sessions(|table| {
+            let result = result.and_then(|grant| {
+                table.grant_lock(
+                    session,
+                    file,
+                    LayoutLock { generation: grant.capability.generation, mode },
+                )?;
+                Ok(grant)
+            });
+            table.locks.end_grant(file, pending_grant);
+            Ok(result?)
+        })
+    }
+
+    pub async fn open_file(&self, request: Open) -> Result<Opened> {
+        let mode = if request.mask & WRITE != 0 { AccessMode::ReadWrite } else { AccessMode::Read };
+        let layout_request = build_layout_request(request.session, request.file, mode);
+        let attributes = self.read_state(move |view| namespace::check_open(view, &request)).await?;
+        Ok(Opened { attributes, grant: self.grant_layout(layout_request).await? })
+    }
+
+    pub async fn create_file(&self, request: Create) -> Result<Created> {
+        let Some((session, mode)) = request.open else {
+            return Ok(Created {
+                attributes: self.commit_change(Change::Create(request)).await?,
+                grant: None,
+            });
+        };
+        self.check_session(session).await?;
+        let pending_create = self.with_sessions(|table| table.locks.begin_create());
+        let result = async {
+            let attributes: Attributes = self.commit_change(Change::Create(request)).await?;
+            let grant = self.grant_layout(build_layout_request(session, attributes.file, mode)).await?;
+            Ok(Created { attributes, grant: Some(grant) })
+        };
+        let result = result.await;
+        self.with_sessions(|table| table.locks.end_create(pending_create));
+        result
+    }
+
+    pub async fn get_layout(&self, request: GetLayout) -> Result<LayoutGrant> {
+        self.confirm_term().await?;
+        if request.mode == AccessMode::ReadWrite {
+            self.check_write_access(request.session.ok_or(FileError::AccessDenied)?, request.file).await?;
+        } else {
+            require_condition(request.write_range.is_none(), FileError::AccessDenied)?;
+        }
+        self.grant_layout(request).await
+    }
+
+    async fn check_write_access(&self, session: SessionId, file: FileId) -> Result<()> {
+        let deadline = self.runtime.get_boot_time() + MAX_WAIT;
+        let mut access = self.with_sessions(|table| table.check_write_access(session, file, true))?;
+        while access == WriteAccess::Unsettled {
+            if self.runtime.get_boot_time() >= deadline {
+                let reason = format!("session {session} has not asserted its lock on file {file}");
+                return Err(MetadataError::Unavailable(reason).into());
+            }
+            self.runtime.sleep(WRITE_ACCESS_POLL_INTERVAL).await;
+            access = self.with_sessions(|table| table.check_write_access(session, file, false))?;
+        }
+        require_condition(access == WriteAccess::Granted, FileError::AccessDenied)
+    }
+}

@@ -1,0 +1,125 @@
+//! The state of one leadership term, and its access to the store.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use stripefs_consensus::{ReplicatedStore, View, decode_value};
+use stripefs_controller::{Controller, LayoutLocks};
+use stripefs_layout::{FileId, Generation};
+use stripefs_protocol::CapabilityKey;
+use stripefs_protocol::metadata::MetadataError;
+use stripefs_runtime::Runtime;
+
+use super::Replica;
+use crate::failure::{Failure, Result};
+use crate::session::{LockWaiters, SessionTable};
+use crate::state::tables::SESSIONS;
+use crate::state::{Change, Command, Reply, check_schema};
+
+pub(super) struct Leader {
+    pub runtime: Runtime,
+    pub store: Arc<dyn ReplicatedStore>,
+    pub term: u64,
+    pub controller: Arc<Controller>,
+    sessions: Arc<SharedSessions>,
+    pub lock_waiters: Mutex<LockWaiters>,
+}
+
+/// The controller's view of the sessions. It may hold its own locks during these calls, so nothing calls
+/// the controller with this mutex held.
+struct SharedSessions(Mutex<SessionTable>);
+
+impl LayoutLocks for SharedSessions {
+    fn revoke_locks(&self, file: FileId, generation: Generation) {
+        self.0.lock().revoke_locks(file, generation);
+    }
+
+    fn has_older_lock(&self, file: FileId, generation: Generation) -> bool {
+        let table = self.0.lock();
+        !table.is_recovered() || table.locks.get_oldest_generation(file).is_some_and(|held| held < generation)
+    }
+
+    fn has_writers(&self, file: FileId) -> bool {
+        let table = self.0.lock();
+        !table.is_recovered() || table.locks.has_writer(file)
+    }
+}
+
+async fn commit_command<T: DeserializeOwned>(store: &dyn ReplicatedStore, command: Command) -> Result<T> {
+    let reply: Reply = decode_value(&store.propose_command(command.encode_command()).await?)?;
+    Ok(decode_value(&reply?)?)
+}
+
+fn generate_key(runtime: &Runtime) -> CapabilityKey {
+    let mut key = [0; 32];
+    key.as_chunks_mut().0.fill_with(|| runtime.get_random().to_le_bytes());
+    CapabilityKey(key)
+}
+
+impl Leader {
+    pub async fn start(replica: &Replica, term: u64) -> Result<Arc<Self>> {
+        let Replica { runtime, transport, store, options, .. } = replica;
+        let view = store.get_view();
+        runtime.run_blocking(move || check_schema(&*view)).await?;
+        let change = Change::BeginTerm { root: options.root_directory, new_key: generate_key(runtime) };
+        let key = commit_command(&**store, Command { term, time: runtime.get_wall_time(), change }).await?;
+
+        // No command of an earlier term applies from here on, so this view has every inherited session.
+        let view = store.get_view();
+        let rows = runtime.run_blocking(move || SESSIONS.scan_rows(&*view, &(), None, usize::MAX)).await?;
+        let inherited: Vec<_> = rows.into_iter().map(|(id, record)| (id, record.client)).collect();
+        let table = SessionTable::new(term, &inherited, runtime.get_boot_time());
+        let sessions = Arc::new(SharedSessions(Mutex::new(table)));
+        let controller = Controller::start(
+            runtime.clone(),
+            transport.clone(),
+            store.clone(),
+            sessions.clone(),
+            key,
+            options.controller.clone(),
+        )?;
+        let (runtime, store) = (runtime.clone(), store.clone());
+        Ok(Arc::new(Self { runtime, store, term, controller, sessions, lock_waiters: Mutex::default() }))
+    }
+
+    /// Calls `function` with the session table locked, then reports the files that lost their last writer.
+    pub fn with_sessions<T>(&self, function: impl FnOnce(&mut SessionTable) -> T) -> T {
+        let mut table = self.sessions.0.lock();
+        let result = function(&mut table);
+        let files = table.locks.take_files_without_writer();
+        drop(table);
+        files.into_iter().for_each(|file| self.controller.notify_last_writer_left(file));
+        result
+    }
+
+    pub async fn commit_change<T: DeserializeOwned>(&self, change: Change) -> Result<T> {
+        commit_command(&*self.store, Command { term: self.term, time: self.runtime.get_wall_time(), change })
+            .await
+    }
+
+    pub async fn confirm_term(&self) -> Result<()> {
+        if self.store.confirm_leadership().await? != self.term {
+            return Err(Failure::Refused(MetadataError::NotLeader { leader: None }));
+        }
+        Ok(())
+    }
+
+    /// Reads the applied state. The result is linearizable only after `confirm_term` or `commit_change`.
+    pub async fn read_applied_state<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&dyn View) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let store = self.store.clone();
+        self.runtime.run_blocking(move || read(&*store.get_view())).await
+    }
+
+    /// Reads a state that includes every change committed before the call.
+    pub async fn read_state<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&dyn View) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.confirm_term().await?;
+        self.read_applied_state(read).await
+    }
+}

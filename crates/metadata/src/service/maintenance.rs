@@ -1,0 +1,106 @@
+//! The leader's background tasks.
+
+use std::time::Duration;
+
+use futures::future::{join3, try_join_all};
+use stripefs_layout::FileId;
+use stripefs_protocol::metadata::MetadataError;
+
+use super::{Leader, RETRY_INTERVAL};
+use crate::failure::Result;
+use crate::state::Change;
+use crate::state::tables::ORPHANS;
+
+const TICK_INTERVAL: Duration = Duration::from_millis(250);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
+const ORPHAN_PAGE_SIZE: usize = 4096;
+const DELETION_BATCH_SIZE: usize = 256;
+
+impl Leader {
+    /// Runs until it is dropped.
+    pub async fn run_maintenance(&self) {
+        join3(self.expire_sessions(), self.delete_orphans(), self.sweep_clients()).await;
+    }
+
+    async fn retry_until_success<T, F: Future<Output = Result<T>>>(
+        &self,
+        task: &str,
+        attempt: impl Fn() -> F,
+    ) -> T {
+        loop {
+            match attempt().await.map_err(MetadataError::from) {
+                Ok(value) => return value,
+                Err(MetadataError::NotLeader { .. }) => {}
+                Err(error) => tracing::error!(task, %error, "a background task failed"),
+            }
+            self.runtime.sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    async fn expire_sessions(&self) {
+        let run_tick = || async {
+            self.confirm_term().await?;
+            let now = self.runtime.get_boot_time();
+            self.lock_waiters.lock().remove_abandoned_waiters(now);
+            let sessions = self.with_sessions(|table| table.advance_time(now));
+            sessions
+                .iter()
+                .for_each(|session| tracing::warn!(%session, "releasing the locks of an expired session"));
+            try_join_all(sessions.into_iter().map(|session| self.end_session(session))).await
+        };
+        loop {
+            self.runtime.sleep(TICK_INTERVAL).await;
+            self.retry_until_success("session expiry", run_tick).await;
+        }
+    }
+
+    async fn load_orphans(&self) {
+        let mut after = None;
+        loop {
+            let read_page = || {
+                self.read_applied_state(move |view| {
+                    Ok(ORPHANS.scan_rows(view, &(), after.as_ref(), ORPHAN_PAGE_SIZE)?)
+                })
+            };
+            let page = self.retry_until_success("orphan scan", read_page).await;
+            let Some(&(last_file, ())) = page.last() else { return };
+            after = Some(last_file);
+            self.with_sessions(|table| page.into_iter().for_each(|(file, ())| table.locks.add_orphan(file)));
+        }
+    }
+
+    async fn delete_orphans(&self) {
+        self.load_orphans().await;
+        loop {
+            let files: Vec<FileId> = self.with_sessions(|table| {
+                if table.is_recovered() {
+                    table.locks.begin_deletion(DELETION_BATCH_SIZE)
+                } else {
+                    Vec::new()
+                }
+            });
+            if !files.is_empty() {
+                let commit_deletion = || self.commit_change::<()>(Change::DeleteOrphans(files.clone()));
+                self.retry_until_success("orphan deletion", commit_deletion).await;
+                self.with_sessions(|table| table.locks.end_deletion());
+                files.iter().for_each(|&file| self.controller.notify_file_changed(file));
+            }
+            if files.len() < DELETION_BATCH_SIZE {
+                self.runtime.sleep(TICK_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Counts idle time in sweeps, so that a step of the wall clock cannot make a retry take effect twice.
+    async fn sweep_clients(&self) {
+        let mut after = None;
+        loop {
+            if after.is_none() {
+                self.runtime.sleep(SWEEP_INTERVAL).await;
+            }
+            after = self
+                .retry_until_success("client sweep", || self.commit_change(Change::SweepClients { after }))
+                .await;
+        }
+    }
+}

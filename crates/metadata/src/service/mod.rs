@@ -1,0 +1,158 @@
+//! Receives requests, and follows the store's leadership.
+
+mod admission;
+mod dispatch;
+mod file_locks;
+mod grants;
+mod leader;
+mod maintenance;
+mod sessions;
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{AbortHandle, abortable, select};
+use leader::Leader;
+use parking_lot::Mutex;
+use stripefs_consensus::ReplicatedStore;
+use stripefs_protocol::Frame;
+use stripefs_protocol::metadata::MetadataError;
+use stripefs_rpc::{Peer, Responder, Role, Service, Transport};
+use stripefs_runtime::Runtime;
+use tokio::sync::Notify;
+
+use crate::MetadataOptions;
+use crate::failure::{Failure, Result};
+
+/// The longest time for which a request waits for something that its client can wait for by asking again.
+const MAX_WAIT: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Answers every `MetadataRequest` while the store leads, and names the leader otherwise.
+pub struct MetadataService {
+    replica: Arc<Replica>,
+    supervisor: AbortHandle,
+}
+
+struct Replica {
+    runtime: Runtime,
+    transport: Arc<dyn Transport>,
+    store: Arc<dyn ReplicatedStore>,
+    options: MetadataOptions,
+    /// The current term's state, or the reason why this replica leads but cannot serve.
+    leader: Mutex<Option<Result<Arc<Leader>, MetadataError>>>,
+    leader_signal: Notify,
+}
+
+/// Stops the term's leader when the term ends or the service stops.
+struct TermGuard<'a>(&'a Replica);
+
+impl Drop for TermGuard<'_> {
+    fn drop(&mut self) {
+        let leader = self.0.leader.lock().take();
+        if let Some(Ok(leader)) = leader {
+            leader.controller.stop();
+        }
+    }
+}
+
+impl MetadataService {
+    /// `store` must apply its commands with a [`crate::MetadataStateMachine`].
+    pub fn start(
+        runtime: Runtime,
+        transport: Arc<dyn Transport>,
+        store: Arc<dyn ReplicatedStore>,
+        options: MetadataOptions,
+    ) -> Arc<Self> {
+        let (leader, leader_signal) = Default::default();
+        let replica = Arc::new(Replica { runtime, transport, store, options, leader, leader_signal });
+        let (task, supervisor) = abortable(replica.clone().follow_leadership());
+        replica.runtime.spawn(async { task.await.unwrap_or_default() });
+        Arc::new(Self { replica, supervisor })
+    }
+
+    /// Ends the background tasks, as dropping the service does.
+    pub fn stop(&self) {
+        self.supervisor.abort();
+    }
+}
+
+impl Drop for MetadataService {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+impl Replica {
+    async fn follow_leadership(self: Arc<Self>) {
+        loop {
+            let term = self.store.get_leader_term().ok();
+            let change = self.store.wait_for_leader_change(term);
+            match term {
+                Some(term) => drop(select(change, pin!(self.serve_term(term))).await),
+                None => change.await,
+            }
+        }
+    }
+
+    /// Runs until it is dropped.
+    async fn serve_term(&self, term: u64) {
+        let _guard = TermGuard(self);
+        let mut logged_error = None;
+        loop {
+            let result = Leader::start(self, term).await.map_err(MetadataError::from);
+            *self.leader.lock() = Some(result.clone());
+            self.leader_signal.notify_waiters();
+            match result {
+                Ok(leader) => {
+                    tracing::info!(term, "serving as the metadata leader");
+                    return leader.run_maintenance().await;
+                }
+                Err(MetadataError::NotLeader { .. }) => {}
+                Err(error) if logged_error.as_ref() == Some(&error) => {}
+                Err(error) => {
+                    tracing::error!(term, %error, "cannot serve as the metadata leader");
+                    logged_error = Some(error);
+                }
+            }
+            self.runtime.sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Waits briefly if the store leads but the term's state is still loading.
+    async fn get_leader(&self) -> Result<Arc<Leader>> {
+        let started = self.leader_signal.notified();
+        let find_leader = || {
+            let term = self.store.get_leader_term()?;
+            let leader = self.leader.lock().clone().transpose()?;
+            Ok::<_, Failure>(leader.filter(|leader| leader.term == term))
+        };
+        if let Some(leader) = find_leader()? {
+            return Ok(leader);
+        }
+        self.runtime.run_with_timeout(MAX_WAIT, started).await.unwrap_or_default();
+        find_leader()?.ok_or_else(|| MetadataError::NotLeader { leader: None }.into())
+    }
+
+    async fn answer_frame(&self, role: Role, frame: Frame) -> Result<Frame> {
+        let request = admission::admit_request(role, frame, self.options.squashes_root)?;
+        self.get_leader().await?.answer_request(request).await
+    }
+}
+
+impl Service for MetadataService {
+    fn handle_call(self: Arc<Self>, peer: &Peer, request: Frame, responder: Responder) {
+        let (replica, role) = (self.replica.clone(), peer.role);
+        self.replica.runtime.spawn(async move {
+            // An error has the same encoding for every response type.
+            let encode_error = |failure: Failure| Frame::encode(&Err::<(), MetadataError>(failure.into()));
+            responder
+                .respond_with_frame(replica.answer_frame(role, request).await.unwrap_or_else(encode_error));
+        });
+    }
+
+    fn handle_message(self: Arc<Self>, peer: &Peer, _: Frame) {
+        tracing::debug!(peer = ?peer.name, "ignored a one-way message: the metadata service takes only calls");
+    }
+}

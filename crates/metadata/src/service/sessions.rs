@@ -1,0 +1,86 @@
+//! Opens, renews and ends sessions.
+
+use stripefs_consensus::View;
+use stripefs_controller::get_file_summary;
+use stripefs_layout::{FileId, SessionId};
+use stripefs_protocol::metadata::{CloseSession, OpenSession, RenewSession, Renewal};
+use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
+
+use super::Leader;
+use crate::failure::Result;
+use crate::state::Change;
+use crate::state::tables::SESSIONS;
+
+impl Leader {
+    pub async fn check_session(&self, session: SessionId) -> Result<()> {
+        if let Err(error) = self.with_sessions(|table| table.check_session(session)) {
+            // A deposed leader does not know the sessions of its successor.
+            self.confirm_term().await?;
+            return Err(error.into());
+        }
+        Ok(())
+    }
+
+    pub async fn open_session(&self, request: OpenSession) -> Result<SessionId> {
+        let client = request.client;
+        // A retry must not leave a session behind, because a new leader would wait for it to expire.
+        let now = self.runtime.get_boot_time();
+        if let Some(session) = self.with_sessions(|table| table.find_unused_session(client, now)) {
+            let record = self.read_state(move |view| Ok(SESSIONS.get_row(view, &session)?)).await?;
+            if record.is_some_and(|record| record.locked_file_count == 0) {
+                return Ok(session);
+            }
+        }
+        let session = self.commit_change(Change::OpenSession(request)).await?;
+        self.with_sessions(|table| table.add_session(session, client, self.runtime.get_boot_time()));
+        Ok(session)
+    }
+
+    pub async fn renew_session(&self, request: RenewSession) -> Result<Renewal> {
+        // The client times its lease from the send, so any later leader starts its timer after that.
+        self.confirm_term().await?;
+        let now = self.runtime.get_boot_time();
+        let Some(new_files) = self.with_sessions(|table| table.begin_renewal(&request, now))? else {
+            return Ok(Renewal { id: None, revocations: Vec::new(), unsettled_files: Vec::new() });
+        };
+        if !new_files.is_empty() {
+            self.revoke_outdated_locks(new_files).await?;
+        }
+        if let Some(news) = self.with_sessions(|table| table.wait_for_news(request.session)) {
+            self.runtime.run_with_timeout(SESSION_POLL_INTERVAL, news).await.unwrap_or_default();
+        }
+        Ok(self.with_sessions(|table| table.answer_renewal(request.session))?)
+    }
+
+    /// Sends the revocations that reasserted locks missed while this leader did not know them.
+    async fn revoke_outdated_locks(&self, files: Vec<FileId>) -> Result<()> {
+        let read = move |view: &dyn View| {
+            let mut generations = Vec::new();
+            for file in files {
+                generations.extend(get_file_summary(view, file)?.map(|summary| (file, summary.generation)));
+            }
+            Ok(generations)
+        };
+        for (file, generation) in self.read_applied_state(read).await? {
+            self.with_sessions(|table| table.revoke_locks(file, generation));
+        }
+        Ok(())
+    }
+
+    pub async fn close_session(&self, CloseSession { session }: CloseSession) -> Result<()> {
+        match self.with_sessions(|table| table.check_session(session)) {
+            Ok(()) => self.end_session(session).await,
+            // An expired session keeps its locks until its last write has timed out.
+            Err(_) => self.confirm_term().await,
+        }
+    }
+
+    pub async fn end_session(&self, session: SessionId) -> Result<()> {
+        let unlocked_files: Vec<FileId> = self.commit_change(Change::EndSession(session)).await?;
+        self.with_sessions(|table| table.remove_session(session));
+        for file in unlocked_files {
+            self.wake_lock_waiters(file).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,155 @@
+//! The layout locks on each file, and the orphans that wait for their release.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use stripefs_layout::{FileId, Generation, SessionId};
+use stripefs_protocol::AccessMode;
+use stripefs_protocol::metadata::{FileError, LayoutLock};
+
+/// A request that may take a layout lock, numbered in order of arrival.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct GrantId(u64);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Holder {
+    Session(SessionId),
+    /// Protects a layout from the time it is read until its session holds the lock.
+    Grant(GrantId),
+}
+
+#[derive(Default)]
+struct LockedFile {
+    locks: BTreeMap<Holder, LayoutLock>,
+    writer_count: usize,
+    /// A lower bound of the layout's generation.
+    generation: Generation,
+}
+
+#[derive(Default)]
+pub(crate) struct LayoutLockIndex {
+    files: FxHashMap<FileId, LockedFile>,
+    last_grant: GrantId,
+    /// Requests that create and open a file, whose ID is not known yet.
+    pending_creates: BTreeSet<GrantId>,
+    /// Each with the last request that could be its creator.
+    orphan_candidates: Vec<(FileId, GrantId)>,
+    locked_orphans: FxHashSet<FileId>,
+    /// Orphans whose deletion is proposed. They take no new locks.
+    deleted_orphans: FxHashSet<FileId>,
+    files_without_writer: Vec<FileId>,
+}
+
+fn count_writers(lock: Option<LayoutLock>) -> usize {
+    lock.is_some_and(|lock| lock.mode == AccessMode::ReadWrite).into()
+}
+
+impl LayoutLockIndex {
+    pub(super) fn get_lock(&self, file: FileId, holder: Holder) -> Option<LayoutLock> {
+        self.files.get(&file)?.locks.get(&holder).copied()
+    }
+
+    pub(super) fn set_lock(&mut self, file: FileId, holder: Holder, lock: Option<LayoutLock>) {
+        let state = self.files.entry(file).or_default();
+        let previous = match lock {
+            Some(lock) => state.locks.insert(holder, lock),
+            None => state.locks.remove(&holder),
+        };
+        state.writer_count = state.writer_count + count_writers(lock) - count_writers(previous);
+        if count_writers(previous) > state.writer_count {
+            self.files_without_writer.push(file);
+        }
+        if state.locks.is_empty() {
+            self.files.remove(&file);
+            if self.locked_orphans.remove(&file) {
+                self.add_orphan(file);
+            }
+        }
+    }
+
+    pub(super) fn get_generation(&self, file: FileId) -> Generation {
+        self.files.get(&file).map(|state| state.generation).unwrap_or_default()
+    }
+
+    /// Records that the layout has reached `generation`. If that is news, returns the sessions behind it.
+    pub(super) fn raise_generation(&mut self, file: FileId, generation: Generation) -> Vec<SessionId> {
+        let Some(state) = self.files.get_mut(&file).filter(|state| state.generation < generation) else {
+            return Vec::new();
+        };
+        state.generation = generation;
+        let sessions = state.locks.iter().filter_map(|(holder, lock)| match holder {
+            Holder::Session(session) if lock.generation < generation => Some(*session),
+            _ => None,
+        });
+        sessions.collect()
+    }
+
+    pub fn has_writer(&self, file: FileId) -> bool {
+        self.files.get(&file).is_some_and(|state| state.writer_count > 0)
+    }
+
+    pub fn get_oldest_generation(&self, file: FileId) -> Option<Generation> {
+        self.files.get(&file)?.locks.values().map(|lock| lock.generation).min()
+    }
+
+    /// Returns the files that lost their last writer since the previous call.
+    pub fn take_files_without_writer(&mut self) -> Vec<FileId> {
+        std::mem::take(&mut self.files_without_writer)
+    }
+
+    /// Must precede the read of the layout. `end_grant` must follow.
+    pub fn begin_grant(&mut self, file: FileId, mode: AccessMode) -> Result<GrantId, FileError> {
+        if self.deleted_orphans.contains(&file) {
+            return Err(FileError::StaleHandle);
+        }
+        self.last_grant.0 += 1;
+        let lock = LayoutLock { generation: self.get_generation(file), mode };
+        self.set_lock(file, Holder::Grant(self.last_grant), Some(lock));
+        Ok(self.last_grant)
+    }
+
+    pub fn end_grant(&mut self, file: FileId, grant: GrantId) {
+        self.set_lock(file, Holder::Grant(grant), None);
+    }
+
+    /// Keeps files that are unlinked from now on, until `end_create`.
+    pub fn begin_create(&mut self) -> GrantId {
+        self.last_grant.0 += 1;
+        self.pending_creates.insert(self.last_grant);
+        self.last_grant
+    }
+
+    pub fn end_create(&mut self, grant: GrantId) {
+        self.pending_creates.remove(&grant);
+    }
+
+    pub fn add_orphan(&mut self, file: FileId) {
+        self.orphan_candidates.push((file, self.last_grant));
+    }
+
+    /// Returns up to `limit` orphans that nobody has open, and refuses to lock them until `end_deletion`.
+    pub fn begin_deletion(&mut self, limit: usize) -> Vec<FileId> {
+        let first_create = self.pending_creates.first().copied().unwrap_or(GrantId(u64::MAX));
+        let ready_count = self.orphan_candidates.partition_point(|(_, grant)| *grant < first_create);
+        let mut files = Vec::new();
+        let mut examined_count = 0;
+        for &(file, _) in &self.orphan_candidates[..ready_count] {
+            if files.len() == limit {
+                break;
+            }
+            examined_count += 1;
+            if self.files.contains_key(&file) {
+                self.locked_orphans.insert(file);
+            } else if self.deleted_orphans.insert(file) {
+                files.push(file);
+            }
+        }
+        self.orphan_candidates.drain(..examined_count);
+        files
+    }
+
+    /// Must follow the commit of the deletion.
+    pub fn end_deletion(&mut self) {
+        self.deleted_orphans.clear();
+    }
+}

@@ -1,0 +1,9 @@
+//! What a leader keeps in memory about sessions. None of it does I/O, and a new leader rebuilds all of it.
+
+mod layout_locks;
+mod lock_waiters;
+mod table;
+
+pub(crate) use layout_locks::GrantId;
+pub(crate) use lock_waiters::{LockWaiters, WaiterId};
+pub(crate) use table::{SessionTable, WriteAccess};

@@ -1,0 +1,311 @@
+//! Session leases, and the renewal protocol that keeps layout locks in step with each client.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use stripefs_layout::{BootTime, ClientId, FileId, Generation, SessionId};
+use stripefs_protocol::AccessMode;
+use stripefs_protocol::metadata::{
+    FileError, LayoutLock, LayoutLockUpdate, MetadataError, RenewSession, Renewal, RenewalId,
+};
+use stripefs_protocol::timing::{MAX_CLOCK_RATE_ERROR, SESSION_TIMEOUT, WRITE_ATTEMPT_LIFETIME};
+use tokio::sync::Notify;
+
+use super::layout_locks::{Holder, LayoutLockIndex};
+use crate::limits::MAX_LAYOUT_LOCK_COUNT;
+
+/// The most time that counts toward expiry between two confirmations of leadership. The rest of a longer
+/// gap is a pause of the leader or a lost quorum, during which no client could renew.
+const MAX_COUNTED_INTERVAL: Duration = Duration::from_secs(1);
+/// A grant of the previous leader can reach a client just after it has reasserted its locks. The client
+/// reports that lock within this time.
+const MIN_RECOVERY_TIME: Duration = Duration::from_secs(3);
+
+/// Returns the silence after which a session's lease, and the last write sent under it, have ended on
+/// every clock.
+fn get_release_timeout() -> Duration {
+    (SESSION_TIMEOUT + WRITE_ATTEMPT_LIFETIME).mul_f64(1.0 + MAX_CLOCK_RATE_ERROR)
+}
+
+#[derive(Default)]
+struct Session {
+    client: ClientId,
+    heard_at: BootTime,
+    silence: Duration,
+    /// Opened under an earlier leader, and its locks are not reasserted yet.
+    has_unknown_locks: bool,
+    has_renewed: bool,
+    answered_number: u64,
+    acknowledged_number: u64,
+    /// Each locked file, with the value of `answered_number` at its last grant.
+    locked_files: FxHashMap<FileId, Option<u64>>,
+    /// Repeated in every renewal until the lock has caught up.
+    revocations: BTreeMap<FileId, Generation>,
+    /// Repeated in every renewal from the given number on, until an update for the file is accepted.
+    unsettled_files: BTreeMap<FileId, u64>,
+    /// The renewal in flight is to be answered at once.
+    has_news: bool,
+    signal: Arc<Notify>,
+}
+
+impl Session {
+    fn announce_news(&mut self) {
+        self.has_news = true;
+        self.signal.notify_waiters();
+    }
+
+    fn request_update(&mut self, file: FileId) {
+        self.unsettled_files.insert(file, 0);
+        self.announce_news();
+    }
+
+    /// Asks for the file's lock only after the client has had a round trip to receive its grant.
+    fn request_later_update(&mut self, file: FileId) {
+        self.unsettled_files.entry(file).or_insert(self.answered_number + 2);
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum WriteAccess {
+    Granted,
+    /// The client has been asked for its lock, and has not answered.
+    Unsettled,
+    Denied,
+}
+
+#[derive(Default)]
+pub(crate) struct SessionTable {
+    term: u64,
+    sessions: BTreeMap<SessionId, Session>,
+    pub locks: LayoutLockIndex,
+    unknown_session_count: usize,
+    recovery_time_left: Duration,
+    confirmed_at: BootTime,
+}
+
+fn get_live_session(
+    sessions: &mut BTreeMap<SessionId, Session>,
+    id: SessionId,
+) -> Result<&mut Session, MetadataError> {
+    let session = sessions.get_mut(&id).filter(|session| session.silence < SESSION_TIMEOUT);
+    session.ok_or(MetadataError::SessionExpired(id))
+}
+
+impl SessionTable {
+    pub fn new(term: u64, inherited_sessions: &[(SessionId, ClientId)], now: BootTime) -> Self {
+        let sessions = inherited_sessions.iter().map(|&(id, client)| {
+            (id, Session { client, heard_at: now, has_unknown_locks: true, ..Session::default() })
+        });
+        Self {
+            term,
+            sessions: sessions.collect(),
+            locks: LayoutLockIndex::default(),
+            unknown_session_count: inherited_sessions.len(),
+            recovery_time_left: if inherited_sessions.is_empty() {
+                Duration::ZERO
+            } else {
+                MIN_RECOVERY_TIME
+            },
+            confirmed_at: now,
+        }
+    }
+
+    /// Returns whether the table has every lock that a client holds. Nothing is freed until it has.
+    pub fn is_recovered(&self) -> bool {
+        self.unknown_session_count == 0 && self.recovery_time_left.is_zero()
+    }
+
+    pub fn check_session(&mut self, id: SessionId) -> Result<(), MetadataError> {
+        get_live_session(&mut self.sessions, id).map(drop)
+    }
+
+    pub fn add_session(&mut self, id: SessionId, client: ClientId, now: BootTime) {
+        self.sessions.insert(id, Session { client, heard_at: now, ..Session::default() });
+    }
+
+    /// Returns a session that an earlier attempt of the same `OpenSession` may have opened, and renews it.
+    pub fn find_unused_session(&mut self, client: ClientId, now: BootTime) -> Option<SessionId> {
+        let (&id, session) = self.sessions.iter_mut().rev().find(|(_, session)| session.client == client)?;
+        (!session.has_renewed && session.silence < SESSION_TIMEOUT).then(|| {
+            (session.heard_at, session.silence) = (now, Duration::ZERO);
+            id
+        })
+    }
+
+    pub fn remove_session(&mut self, id: SessionId) {
+        let Some(session) = self.sessions.remove(&id) else { return };
+        self.unknown_session_count -= usize::from(session.has_unknown_locks);
+        for &file in session.locked_files.keys() {
+            self.locks.set_lock(file, Holder::Session(id), None);
+        }
+        session.signal.notify_waiters();
+    }
+
+    /// Counts the time up to a confirmation of leadership, and returns the sessions whose locks can be
+    /// released.
+    pub fn advance_time(&mut self, now: BootTime) -> Vec<SessionId> {
+        let interval = (now - std::mem::replace(&mut self.confirmed_at, now)).min(MAX_COUNTED_INTERVAL);
+        self.recovery_time_left = self.recovery_time_left.saturating_sub(interval);
+        let release_timeout = get_release_timeout();
+        let ended = self.sessions.iter_mut().filter_map(|(&id, session)| {
+            session.silence += interval.min(now - session.heard_at);
+            (session.silence >= release_timeout).then_some(id)
+        });
+        ended.collect()
+    }
+
+    /// Extends the lease and applies the updates. Returns the files that the session did not hold before,
+    /// whose current generation the caller must pass to `revoke_locks`, or `None` if the updates are
+    /// relative to a renewal that this leader did not answer.
+    pub fn begin_renewal(
+        &mut self,
+        request: &RenewSession,
+        now: BootTime,
+    ) -> Result<Option<Vec<FileId>>, MetadataError> {
+        let session = get_live_session(&mut self.sessions, request.session)?;
+        (session.heard_at, session.silence) = (now, Duration::ZERO);
+        if request
+            .acknowledged
+            .is_some_and(|id| id.leader_term != self.term || id.number > session.answered_number)
+        {
+            return Ok(None);
+        }
+        let acknowledged = request.acknowledged.map_or(0, |id| id.number);
+        // A delayed duplicate has updates that the client may have superseded.
+        let is_delayed = acknowledged < session.acknowledged_number;
+        session.acknowledged_number = session.acknowledged_number.max(acknowledged);
+        if request.acknowledged.is_none() || acknowledged != session.answered_number {
+            session.has_news = true;
+        }
+        if request.acknowledged.is_none() {
+            let listed_files: BTreeSet<_> = request.updates.iter().map(|update| update.file).collect();
+            let omitted_files = session.locked_files.keys().filter(|file| !listed_files.contains(file));
+            for file in omitted_files.copied().collect::<Vec<_>>() {
+                session.request_later_update(file);
+            }
+        }
+
+        let holder = Holder::Session(request.session);
+        let mut new_files = Vec::new();
+        for &LayoutLockUpdate { file, lock } in &request.updates {
+            let granted_at = session.locked_files.get(&file).copied();
+            if is_delayed || granted_at.flatten().is_some_and(|number| number >= acknowledged) {
+                session.request_update(file);
+                // The lock may be older than the grant that overtook this update.
+                if let (Some(lock), Some(held)) = (lock, self.locks.get_lock(file, holder)) {
+                    self.locks.set_lock(file, holder, Some(merge_locks(lock, held)));
+                }
+                continue;
+            }
+            if lock.is_some() && granted_at.is_none() {
+                if session.locked_files.len() >= MAX_LAYOUT_LOCK_COUNT {
+                    return Err(FileError::TooManyLocks.into());
+                }
+                session.locked_files.insert(file, None);
+                new_files.push(file);
+            } else if lock.is_none() {
+                session.locked_files.remove(&file);
+            }
+            self.locks.set_lock(file, holder, lock);
+            session.unsettled_files.remove(&file);
+            let generation = self.locks.get_generation(file);
+            if lock.is_none_or(|lock| lock.generation >= generation) {
+                session.revocations.remove(&file);
+            } else if session.revocations.insert(file, generation) != Some(generation) {
+                session.announce_news();
+            }
+        }
+        session.has_renewed = true;
+        self.unknown_session_count -= usize::from(std::mem::take(&mut session.has_unknown_locks));
+        Ok(Some(new_files))
+    }
+
+    /// Returns a future that completes when the session has news, or `None` if it has some already.
+    pub fn wait_for_news(&self, id: SessionId) -> Option<impl Future<Output = ()> + use<>> {
+        let session = self.sessions.get(&id).filter(|session| !session.has_news)?;
+        Some(session.signal.clone().notified_owned())
+    }
+
+    pub fn answer_renewal(&mut self, id: SessionId) -> Result<Renewal, MetadataError> {
+        let session = get_live_session(&mut self.sessions, id)?;
+        session.has_news = false;
+        session.answered_number += 1;
+        let number = session.answered_number;
+        let unsettled_files =
+            session.unsettled_files.iter().filter(|(_, first_number)| **first_number <= number);
+        Ok(Renewal {
+            id: Some(RenewalId { leader_term: self.term, number }),
+            revocations: session.revocations.iter().map(|(&file, &generation)| (file, generation)).collect(),
+            unsettled_files: unsettled_files.map(|(&file, _)| file).collect(),
+        })
+    }
+
+    /// Tells the holders of older locks that the layout is at `generation`.
+    pub fn revoke_locks(&mut self, file: FileId, generation: Generation) {
+        for id in self.locks.raise_generation(file, generation) {
+            if let Some(session) = self.sessions.get_mut(&id) {
+                session.revocations.insert(file, generation);
+                session.announce_news();
+            }
+        }
+    }
+
+    /// Records a grant that is about to be sent. It never weakens a lock, because it may be lost.
+    pub fn grant_lock(
+        &mut self,
+        id: SessionId,
+        file: FileId,
+        granted: LayoutLock,
+    ) -> Result<(), MetadataError> {
+        self.revoke_locks(file, granted.generation);
+        let session = get_live_session(&mut self.sessions, id)?;
+        let held = self.locks.get_lock(file, Holder::Session(id));
+        if held.is_none() && session.locked_files.len() >= MAX_LAYOUT_LOCK_COUNT {
+            return Err(FileError::TooManyLocks.into());
+        }
+        let lock = held.map_or(granted, |held| merge_locks(held, granted));
+        self.locks.set_lock(file, Holder::Session(id), Some(lock));
+        session.locked_files.insert(file, Some(session.answered_number));
+        if lock.generation < granted.generation {
+            session.request_later_update(file);
+        }
+        let generation = self.locks.get_generation(file);
+        if granted.generation < generation {
+            session.revocations.insert(file, generation);
+            session.announce_news();
+        }
+        Ok(())
+    }
+
+    /// Returns whether the session has `file` open for writing. A lock from an earlier leader or session
+    /// may still be on its way here, so the first attempt asks the client instead of refusing.
+    pub fn check_write_access(
+        &mut self,
+        id: SessionId,
+        file: FileId,
+        is_first_attempt: bool,
+    ) -> Result<WriteAccess, MetadataError> {
+        let session = get_live_session(&mut self.sessions, id)?;
+        let lock = self.locks.get_lock(file, Holder::Session(id));
+        if session.has_unknown_locks || lock.is_some_and(|lock| lock.mode == AccessMode::ReadWrite) {
+            return Ok(WriteAccess::Granted);
+        }
+        if is_first_attempt {
+            if session.unsettled_files.len() >= MAX_LAYOUT_LOCK_COUNT {
+                return Err(FileError::TooManyLocks.into());
+            }
+            session.request_update(file);
+        }
+        Ok(if session.unsettled_files.contains_key(&file) {
+            WriteAccess::Unsettled
+        } else {
+            WriteAccess::Denied
+        })
+    }
+}
+
+fn merge_locks(first: LayoutLock, second: LayoutLock) -> LayoutLock {
+    LayoutLock { generation: first.generation.min(second.generation), mode: first.mode.max(second.mode) }
+}

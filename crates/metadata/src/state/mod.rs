@@ -1,0 +1,222 @@
+//! The replicated state machine.
+
+pub(crate) mod file_locks;
+mod replies;
+mod sessions;
+pub(crate) mod tables;
+
+use bytes::Bytes;
+pub(crate) use replies::Reply;
+use replies::{RequestState, get_request_state, record_reply};
+use serde::{Deserialize, Serialize};
+use stripefs_consensus::{StateMachine, StoreError, Transaction, View, decode_value, encode_value};
+use stripefs_controller::FIRST_COMMAND_TAG;
+use stripefs_layout::{ClientId, FileId, SessionId, Timestamp};
+use stripefs_protocol::CapabilityKey;
+use stripefs_protocol::metadata::{
+    Create, FileError, Link, MetadataError, OpenSession, Rename, RequestId, SetAttributes,
+    SetExtendedAttribute, SetFileLock, SetStriping, StartMigration, Unlink,
+};
+use tables::{CAPABILITY_KEY, LEADER_TERM, SCHEMA, SCHEMA_VERSION};
+
+use crate::failure::{Failure, Result};
+use crate::{RootDirectory, namespace};
+
+/// Applies the commands of the metadata service and of the controller.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MetadataStateMachine;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Command {
+    /// The term whose memory the proposer consulted. The command is refused once a later term has begun,
+    /// even if the same replica leads again.
+    pub term: u64,
+    pub time: Timestamp,
+    pub change: Change,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Change {
+    /// Also initializes an empty store. Returns the cluster's capability key.
+    BeginTerm {
+        root: RootDirectory,
+        new_key: CapabilityKey,
+    },
+    Create(Create),
+    Link(Link),
+    Unlink(Unlink),
+    Rename(Rename),
+    SetAttributes(SetAttributes),
+    SetExtendedAttribute(SetExtendedAttribute),
+    SetStriping(SetStriping),
+    StartMigration(StartMigration),
+    /// Returns a [`LockOutcome`]. A conflict becomes the request's result only if there is a `refusal`.
+    SetFileLock {
+        request: SetFileLock,
+        refusal: Option<FileError>,
+    },
+    OpenSession(OpenSession),
+    EndSession(SessionId),
+    DeleteOrphans(Vec<FileId>),
+    SweepClients {
+        after: Option<ClientId>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum LockOutcome {
+    Granted,
+    /// Unlike an error, this keeps the command's changes: a refused `flock` conversion releases the lock.
+    Refused(FileError),
+    Waiting,
+}
+
+impl Command {
+    pub fn encode_command(&self) -> Vec<u8> {
+        encode_value(&(SCHEMA_VERSION, self))
+    }
+}
+
+impl Change {
+    fn get_request_id(&self) -> Option<RequestId> {
+        match self {
+            Self::Create(Create { id, .. })
+            | Self::Link(Link { id, .. })
+            | Self::Unlink(Unlink { id, .. })
+            | Self::Rename(Rename { id, .. })
+            | Self::SetAttributes(SetAttributes { id, .. })
+            | Self::SetExtendedAttribute(SetExtendedAttribute { id, .. })
+            | Self::SetStriping(SetStriping { id, .. })
+            | Self::StartMigration(StartMigration { id, .. })
+            | Self::SetFileLock { request: SetFileLock { id, .. }, .. } => Some(*id),
+            Self::BeginTerm { .. }
+            | Self::OpenSession(_)
+            | Self::EndSession(_)
+            | Self::DeleteOrphans(_)
+            | Self::SweepClients { .. } => None,
+        }
+    }
+}
+
+fn check_schema_version(version: u8) -> Result<(), StoreError> {
+    if version != SCHEMA_VERSION {
+        return Err(StoreError(format!(
+            "schema version {version} is not supported; this build supports version {SCHEMA_VERSION}"
+        )));
+    }
+    Ok(())
+}
+
+/// Fails if another version of the schema initialized the store.
+pub(crate) fn check_schema(view: &dyn View) -> Result<(), StoreError> {
+    SCHEMA.get_row(view, &())?.map_or(Ok(()), check_schema_version)
+}
+
+fn begin_term(
+    transaction: &mut dyn Transaction,
+    root: RootDirectory,
+    new_key: CapabilityKey,
+    now: Timestamp,
+) -> Result<CapabilityKey> {
+    check_schema(transaction)?;
+    if let Some(key) = CAPABILITY_KEY.get_row(transaction, &())? {
+        return Ok(key);
+    }
+    SCHEMA.put_row(transaction, &(), &SCHEMA_VERSION);
+    CAPABILITY_KEY.put_row(transaction, &(), &new_key);
+    namespace::create_root(transaction, root, now)?;
+    Ok(new_key)
+}
+
+fn encode_response<T: Serialize>(result: Result<T, impl Into<Failure>>) -> Result<Bytes> {
+    result.map(|response| encode_value(&response).into()).map_err(Into::into)
+}
+
+/// Returns the encoded response, and clears `is_final` if the request is to be tried again.
+fn apply_change(
+    transaction: &mut dyn Transaction,
+    change: Change,
+    now: Timestamp,
+    is_final: &mut bool,
+) -> Result<Bytes> {
+    match change {
+        Change::BeginTerm { root, new_key } => encode_response(begin_term(transaction, root, new_key, now)),
+        Change::Create(request) => encode_response(namespace::create_file(transaction, &request, now)),
+        Change::Link(request) => encode_response(namespace::link_file(transaction, &request, now)),
+        Change::Unlink(request) => encode_response(namespace::unlink_file(transaction, &request, now)),
+        Change::Rename(request) => encode_response(namespace::rename_file(transaction, &request, now)),
+        Change::SetAttributes(request) => {
+            encode_response(namespace::set_attributes(transaction, &request, now))
+        }
+        Change::SetExtendedAttribute(request) => {
+            encode_response(namespace::set_extended_attribute(transaction, &request, now))
+        }
+        Change::SetStriping(request) => encode_response(namespace::set_striping(transaction, &request, now)),
+        Change::StartMigration(request) => {
+            namespace::get_regular_file(transaction, request.file)?;
+            encode_response(stripefs_controller::start_migration(transaction, &request))
+        }
+        Change::SetFileLock { request, refusal } => {
+            let is_granted = file_locks::set_file_lock(transaction, request.file, request.lock)?;
+            let conflict = refusal.map_or(LockOutcome::Waiting, LockOutcome::Refused);
+            let outcome = if is_granted { LockOutcome::Granted } else { conflict };
+            *is_final = outcome != LockOutcome::Waiting;
+            Ok(encode_value(&outcome).into())
+        }
+        Change::OpenSession(request) => encode_response(sessions::open_session(transaction, request)),
+        Change::EndSession(session) => encode_response(sessions::end_session(transaction, session)),
+        Change::DeleteOrphans(files) => encode_response(
+            files.into_iter().try_for_each(|file| namespace::delete_orphan(transaction, file, now)),
+        ),
+        Change::SweepClients { after } => encode_response(replies::sweep_clients(transaction, after)),
+    }
+}
+
+fn apply_once(transaction: &mut dyn Transaction, Command { term, time, change }: Command) -> Result<Reply> {
+    let current_term = LEADER_TERM.get_row(transaction, &())?;
+    if matches!(change, Change::BeginTerm { .. }) && current_term <= Some(term) {
+        LEADER_TERM.put_row(transaction, &(), &term);
+    } else if current_term != Some(term) {
+        return Ok(Err(MetadataError::NotLeader { leader: None }));
+    }
+    let mut new_request = None;
+    if let Some(id) = change.get_request_id() {
+        match get_request_state(transaction, id)? {
+            RequestState::New(record) => new_request = Some((record, id)),
+            RequestState::Answered(reply) => return Ok(reply),
+        }
+    }
+    let mut is_final = true;
+    let reply = convert_to_reply(apply_change(transaction, change, time, &mut is_final))?;
+    if reply.is_err() {
+        transaction.roll_back_command();
+    }
+    if let Some((record, id)) = new_request.filter(|_| is_final) {
+        record_reply(transaction, record, id, &reply);
+    }
+    Ok(reply)
+}
+
+fn convert_to_reply(result: Result<Bytes>) -> Result<Reply, StoreError> {
+    match result {
+        Ok(response) => Ok(Ok(response)),
+        Err(Failure::Refused(error)) => Ok(Err(error)),
+        Err(Failure::Store(error)) => Err(error),
+    }
+}
+
+impl StateMachine for MetadataStateMachine {
+    fn apply_command(
+        &self,
+        transaction: &mut dyn Transaction,
+        command: &[u8],
+    ) -> Result<Vec<u8>, StoreError> {
+        let (&tag, body) = command.split_first().ok_or_else(|| StoreError("the command is empty".into()))?;
+        if tag >= FIRST_COMMAND_TAG {
+            return stripefs_controller::apply_command(transaction, command);
+        }
+        check_schema_version(tag)?;
+        let result = apply_once(transaction, decode_value(body)?).and_then(|reply| Ok(reply?));
+        Ok(encode_value(&convert_to_reply(result)?))
+    }
+}

@@ -1,0 +1,50 @@
+//! The durable part of a session: its existence and its file locks.
+
+use serde::{Deserialize, Serialize};
+use stripefs_consensus::Transaction;
+use stripefs_layout::{ClientId, FileId, SessionId};
+use stripefs_protocol::metadata::{MetadataError, OpenSession};
+
+use super::file_locks::{get_file_locks, put_file_locks};
+use super::tables::{LOCKED_FILES, SESSIONS, update_counters};
+use crate::failure::Result;
+
+const MAX_SESSION_COUNT: u64 = 100_000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SessionRecord {
+    pub client: ClientId,
+    pub host_name: String,
+    pub locked_file_count: u32,
+}
+
+pub(crate) fn open_session(transaction: &mut dyn Transaction, request: OpenSession) -> Result<SessionId> {
+    let counters = update_counters(transaction, |counters| {
+        counters.last_session = counters.last_session.get_next();
+        counters.session_count += 1;
+    })?;
+    if counters.session_count > MAX_SESSION_COUNT {
+        let reason = format!("the cluster has reached its limit of {MAX_SESSION_COUNT} sessions");
+        return Err(MetadataError::InvalidRequest(reason).into());
+    }
+    let record = SessionRecord { client: request.client, host_name: request.host_name, locked_file_count: 0 };
+    SESSIONS.put_row(transaction, &counters.last_session, &record);
+    Ok(counters.last_session)
+}
+
+/// Deletes the session if it exists, and returns the files on which it held file locks.
+pub(crate) fn end_session(transaction: &mut dyn Transaction, session: SessionId) -> Result<Vec<FileId>> {
+    let Some(record) = SESSIONS.get_row(transaction, &session)? else { return Ok(Vec::new()) };
+    let mut files = Vec::new();
+    let row_count = record.locked_file_count as usize;
+    for ((_, file), ()) in LOCKED_FILES.scan_rows(transaction, &session, None, row_count)? {
+        let mut locks = get_file_locks(transaction, file)?;
+        locks.retain(|lock| lock.session != session);
+        put_file_locks(transaction, file, &locks);
+        LOCKED_FILES.delete_row(transaction, &(session, file));
+        files.push(file);
+    }
+    SESSIONS.delete_row(transaction, &session);
+    update_counters(transaction, |counters| counters.session_count -= 1)?;
+    Ok(files)
+}

@@ -1,0 +1,57 @@
+//! The rows of the metadata service. Tags from 128 belong to the controller.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stripefs_consensus::{StoreError, Table, Transaction, View};
+use stripefs_layout::{ClientId, FileId, SessionId};
+use stripefs_protocol::CapabilityKey;
+use stripefs_protocol::metadata::FileLock;
+
+use super::replies::{ClientRecord, Reply};
+use super::sessions::SessionRecord;
+use crate::namespace::{Inode, StoredEntry};
+
+/// The version of all rows and commands, and the first byte of each command.
+pub(crate) const SCHEMA_VERSION: u8 = 1;
+
+pub(crate) const SCHEMA: Table<(), u8> = Table::new(0);
+/// The latest term in which a leader began to serve.
+pub(crate) const LEADER_TERM: Table<(), u64> = Table::new(1);
+pub(crate) const COUNTERS: Table<(), Counters> = Table::new(2);
+pub(crate) const INODES: Table<FileId, Inode> = Table::new(3);
+/// The entries of a directory whose names have one hash.
+pub(crate) const ENTRIES: Table<(FileId, u64), Vec<StoredEntry>> = Table::new(4);
+/// The (directory, cookie) of each hard link other than the one in the inode.
+pub(crate) const EXTRA_LINKS: Table<(FileId, (FileId, u64)), ()> = Table::new(5);
+pub(crate) const EXTENDED_ATTRIBUTES: Table<(FileId, Bytes), Bytes> = Table::new(6);
+/// Regular files without a name, which stay until no client has them open.
+pub(crate) const ORPHANS: Table<FileId, ()> = Table::new(7);
+pub(crate) const CLIENTS: Table<ClientId, ClientRecord> = Table::new(8);
+pub(crate) const REPLIES: Table<(ClientId, u64), Reply> = Table::new(9);
+pub(crate) const SESSIONS: Table<SessionId, SessionRecord> = Table::new(10);
+pub(crate) const FILE_LOCKS: Table<FileId, Vec<FileLock>> = Table::new(11);
+pub(crate) const LOCKED_FILES: Table<(SessionId, FileId), ()> = Table::new(12);
+pub(crate) const CAPABILITY_KEY: Table<(), CapabilityKey> = Table::new(13);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Counters {
+    pub last_file: FileId,
+    pub file_count: u64,
+    pub last_session: SessionId,
+    pub session_count: u64,
+}
+
+pub(crate) fn get_counters(view: &dyn View) -> Result<Counters, StoreError> {
+    Ok(COUNTERS.get_row(view, &())?.unwrap_or_default())
+}
+
+/// Applies `update` and returns the new values.
+pub(crate) fn update_counters(
+    transaction: &mut dyn Transaction,
+    update: impl FnOnce(&mut Counters),
+) -> Result<Counters, StoreError> {
+    let mut counters = get_counters(transaction)?;
+    update(&mut counters);
+    COUNTERS.put_row(transaction, &(), &counters);
+    Ok(counters)
+}
