@@ -4,6 +4,5 @@ mod layout_locks;
 mod lock_waiters;
 mod table;
 
-pub(crate) use layout_locks::GrantId;
 pub(crate) use lock_waiters::{LockWaiters, WaiterId};
 pub(crate) use table::{SessionTable, WriteAccess};

@@ -1,0 +1,69 @@
+//! Roles, root squash, limits, leadership and versions.
+
+use stripefs_consensus::{LeaderChange, MemoryView};
+use stripefs_metadata::{MetadataOptions, MetadataStateMachine};
+use stripefs_protocol::Frame;
+use stripefs_protocol::metadata::*;
+use stripefs_rpc::Role;
+
+use crate::fixture::*;
+
+#[tokio::test(start_paused = true)]
+async fn each_role_sends_only_its_own_requests() {
+    let fixture = Fixture::start();
+    for (role, expected) in [
+        (Role::Client, [true, false, false]),
+        (Role::Administrator, [true, true, false]),
+        (Role::Server, [false, false, true]),
+    ] {
+        let errors = [
+            fixture.call_replica(0, role, GetAttributes { file: ROOT }).await.err(),
+            fixture.call_replica(0, role, GetStatus).await.err(),
+            fixture.call_replica(0, role, ReportProblems { reports: Vec::new() }).await.err(),
+        ];
+        assert_eq!(errors, expected.map(|is_permitted| (!is_permitted).then_some(MetadataError::RoleDenied)));
+        fixture.call_replica(0, role, CheckLeader).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn root_squash_applies_to_clients_and_not_to_administrators() {
+    let fixture = Fixture::start_with_options(MetadataOptions { squashes_root: true, ..Default::default() });
+    let create_as_client =
+        || fixture.call_replica(0, Role::Client, fixture.build_create(ROOT, "a", NewFile::Directory));
+    assert_refused(create_as_client().await, FileError::AccessDenied);
+    let changes = AttributeChanges { mode: Some(0o777), ..Default::default() };
+    fixture.set_attributes(&build_user(0), ROOT, changes).await.unwrap();
+    let attributes = create_as_client().await.unwrap().attributes;
+    assert_eq!((attributes.uid, attributes.gid), (65_534, 65_534));
+}
+
+#[tokio::test(start_paused = true)]
+async fn malformed_and_oversized_requests_are_refused_with_their_cause() {
+    let fixture = Fixture::start();
+    for (size, expected) in [(3, "malformed"), (9 << 20, "request size")] {
+        let frame = Frame { header: vec![0xff; size].into(), attachments: Vec::new() };
+        let reply: Result<()> = fixture.call_frame(0, Role::Client, frame).await.decode().unwrap();
+        assert!(reply.unwrap_err().to_string().contains(expected));
+    }
+    let user = User { supplementary_groups: vec![1; 65_537], ..build_user(1) };
+    let error = fixture.call(CheckAccess { user, file: ROOT, mask: 4 }).await.unwrap_err();
+    assert!(error.to_string().contains("group count 65537"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_current_leader_answers_reads() {
+    let fixture = Fixture::start();
+    fixture.create_file(ROOT, "file").await;
+    let read_replica = |index| fixture.call_replica(index, Role::Client, GetAttributes { file: ROOT });
+    assert_eq!(read_replica(1).await.unwrap_err(), MetadataError::NotLeader { leader: Some(get_address(0)) });
+    fixture.cluster.set_leader(Some(1), LeaderChange { keep_stale_leader: true, ..Default::default() });
+    assert!(matches!(read_replica(0).await, Err(MetadataError::NotLeader { .. })));
+    fixture.look_up_name(ROOT, "file").await.unwrap();
+}
+
+#[test]
+fn a_command_of_an_unknown_schema_version_is_refused() {
+    let error = MemoryView::default().apply_command(&MetadataStateMachine, &[2, 0]).unwrap_err();
+    assert!(error.to_string().contains("schema version 2 is not supported"));
+}

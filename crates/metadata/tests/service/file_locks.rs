@@ -1,0 +1,134 @@
+//! Cluster-wide `fcntl` and `flock` locks.
+
+use std::ops::Range;
+
+use stripefs_layout::SessionId;
+use stripefs_protocol::metadata::LockKind::{Exclusive, Shared, Unlock};
+use stripefs_protocol::metadata::*;
+use stripefs_protocol::timing::{SESSION_TIMEOUT, WRITE_ATTEMPT_LIFETIME};
+use tokio::time::{Instant, sleep};
+
+use crate::fixture::*;
+
+fn build_lock(session: SessionId, kind: LockKind, range: Range<u64>) -> FileLock {
+    FileLock { session, owner: 1, pid: 1, family: LockFamily::Fcntl, kind, range }
+}
+
+fn build_flock(session: SessionId, kind: LockKind) -> FileLock {
+    FileLock { family: LockFamily::Flock, ..build_lock(session, kind, 0..u64::MAX) }
+}
+
+fn set_lock(fixture: &Fixture, lock: FileLock) -> impl Future<Output = Result<()>> + use<> {
+    fixture.call(SetFileLock { id: fixture.allocate_id(), file: ROOT, lock, waits: false })
+}
+
+fn wait_for_lock(fixture: &Fixture, lock: FileLock) -> impl Future<Output = Result<()>> + use<> {
+    fixture.call(SetFileLock { id: fixture.allocate_id(), file: ROOT, lock, waits: true })
+}
+
+async fn open_sessions(fixture: &Fixture) -> [SessionId; 3] {
+    [fixture.open_session(1).await, fixture.open_session(2).await, fixture.open_session(3).await]
+}
+
+#[tokio::test(start_paused = true)]
+async fn locks_conflict_within_their_family_and_survive_a_leader_change() {
+    let fixture = Fixture::start();
+    let [first, second, _] = open_sessions(&fixture).await;
+    set_lock(&fixture, build_lock(first, Exclusive, 0..100)).await.unwrap();
+    set_lock(&fixture, build_lock(first, Shared, 40..60)).await.unwrap();
+    fixture.change_leader();
+    set_lock(&fixture, build_flock(second, Exclusive)).await.unwrap();
+    set_lock(&fixture, build_lock(second, Shared, 40..60)).await.unwrap();
+    assert_refused(set_lock(&fixture, build_lock(second, Shared, 40..61)).await, FileError::WouldBlock);
+    let conflict = fixture.call(TestFileLock { file: ROOT, lock: build_lock(second, Shared, 50..200) }).await;
+    assert_eq!(conflict.unwrap(), Some(build_lock(first, Exclusive, 60..100)));
+    fixture.call(CloseSession { session: first }).await.unwrap();
+    set_lock(&fixture, build_lock(second, Exclusive, 0..100)).await.unwrap();
+    assert_eq!(
+        set_lock(&fixture, build_lock(first, Shared, 200..201)).await,
+        Err(MetadataError::SessionExpired(first))
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiters_are_woken_at_once_in_the_order_of_their_first_request() {
+    let fixture = Fixture::start();
+    let [holder, early, late] = open_sessions(&fixture).await;
+    set_lock(&fixture, build_lock(holder, Exclusive, 0..1)).await.unwrap();
+    let timed_out = wait_for_lock(&fixture, build_lock(early, Exclusive, 0..1));
+    sleep(SECOND * 3 / 4).await;
+    let late_result = wait_for_lock(&fixture, build_lock(late, Exclusive, 0..1));
+    assert_refused(timed_out.await, FileError::WouldBlock);
+    let early_result = wait_for_lock(&fixture, build_lock(early, Exclusive, 0..1));
+    sleep(SECOND / 10).await;
+
+    let start = Instant::now();
+    set_lock(&fixture, build_lock(holder, Unlock, 0..1)).await.unwrap();
+    early_result.await.unwrap();
+    set_lock(&fixture, build_lock(early, Unlock, 0..1)).await.unwrap();
+    late_result.await.unwrap();
+    assert!(start.elapsed().is_zero());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_duplicate_of_a_timed_out_request_takes_no_lock() {
+    let fixture = Fixture::start();
+    let [holder, waiter, _] = open_sessions(&fixture).await;
+    set_lock(&fixture, build_lock(holder, Exclusive, 0..1)).await.unwrap();
+    let request = SetFileLock {
+        id: fixture.allocate_id(),
+        file: ROOT,
+        lock: build_lock(waiter, Shared, 0..1),
+        waits: true,
+    };
+    assert_refused(fixture.call(request.clone()).await, FileError::WouldBlock);
+    set_lock(&fixture, build_lock(holder, Unlock, 0..1)).await.unwrap();
+    assert_refused(fixture.call(request).await, FileError::WouldBlock);
+    set_lock(&fixture, build_lock(holder, Exclusive, 0..1)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_request_that_closes_a_cycle_fails_with_deadlock() {
+    let fixture = Fixture::start();
+    let sessions = open_sessions(&fixture).await;
+    let build_byte_lock = |index: usize, offset| build_lock(sessions[index], Exclusive, offset..offset + 1);
+    for index in 0..3 {
+        set_lock(&fixture, build_byte_lock(index, index as u64)).await.unwrap();
+    }
+    let first_result = wait_for_lock(&fixture, build_byte_lock(0, 1));
+    let second_result = wait_for_lock(&fixture, build_byte_lock(1, 2));
+    sleep(SECOND / 10).await;
+    assert_refused(wait_for_lock(&fixture, build_byte_lock(2, 0)).await, FileError::Deadlock);
+    set_lock(&fixture, build_lock(sessions[2], Unlock, 0..3)).await.unwrap();
+    second_result.await.unwrap();
+    assert_refused(first_result.await, FileError::WouldBlock);
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_flock_readers_can_both_upgrade() {
+    let fixture = Fixture::start();
+    let [first, second, _] = open_sessions(&fixture).await;
+    set_lock(&fixture, build_flock(first, Shared)).await.unwrap();
+    set_lock(&fixture, build_flock(second, Shared)).await.unwrap();
+    let upgrade = async |session| {
+        wait_for_lock(&fixture, build_flock(session, Exclusive)).await.unwrap();
+        set_lock(&fixture, build_flock(session, Unlock)).await.unwrap();
+    };
+    let start = Instant::now();
+    futures::join!(upgrade(first), upgrade(second));
+    assert!(start.elapsed().is_zero());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_expired_holder_keeps_its_lock_until_its_last_write_has_timed_out() {
+    let fixture = Fixture::start();
+    let [holder, waiter, _] = open_sessions(&fixture).await;
+    set_lock(&fixture, build_lock(holder, Exclusive, 0..1)).await.unwrap();
+    let start = Instant::now();
+    while let Err(error) = wait_for_lock(&fixture, build_lock(waiter, Exclusive, 0..1)).await {
+        assert_eq!(error, FileError::WouldBlock.into());
+        assert!(start.elapsed() < SESSION_TIMEOUT + 2 * WRITE_ATTEMPT_LIFETIME);
+        fixture.reassert_locks(waiter, &[]).await.unwrap();
+    }
+    assert!(start.elapsed() > SESSION_TIMEOUT + WRITE_ATTEMPT_LIFETIME);
+}

@@ -1,0 +1,9 @@
+//! Tests of the metadata service on the in-memory store, in virtual time.
+
+mod admission;
+mod file_locks;
+mod fixture;
+mod linux_comparison;
+mod namespace;
+mod retries;
+mod sessions;

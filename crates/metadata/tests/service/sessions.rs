@@ -1,0 +1,190 @@
+//! Session expiry, layout locks and open files that are unlinked.
+
+use stripefs_consensus::LeaderChange;
+use stripefs_layout::{FileId, SessionId};
+use stripefs_protocol::AccessMode;
+use stripefs_protocol::metadata::*;
+use stripefs_protocol::timing::SESSION_TIMEOUT;
+use tokio::time::{Instant, sleep};
+
+use crate::fixture::*;
+
+/// Returns the update that reasserts the new lock.
+async fn open_file(fixture: &Fixture, session: SessionId, file: FileId, mask: u8) -> LayoutLockUpdate {
+    let grant = fixture.call(Open { user: build_user(0), session, file, mask }).await.unwrap().grant;
+    let lock = LayoutLock { generation: grant.capability.generation, mode: grant.capability.mode };
+    LayoutLockUpdate { file, lock: Some(lock) }
+}
+
+async fn renew_session(
+    fixture: &Fixture,
+    session: SessionId,
+    previous: &Renewal,
+    updates: &[LayoutLockUpdate],
+) -> Renewal {
+    fixture
+        .call(RenewSession { session, acknowledged: previous.id, updates: updates.to_vec() })
+        .await
+        .unwrap()
+}
+
+async fn is_deleted_soon(fixture: &Fixture, file: FileId) -> bool {
+    sleep(4 * SECOND).await;
+    fixture.get_attributes(file).await.err() == Some(FileError::StaleHandle.into())
+}
+
+async fn truncate_file(fixture: &Fixture, file: FileId) {
+    let changes = AttributeChanges { size: Some(10), ..Default::default() };
+    fixture.set_attributes(&build_user(0), file, changes).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_session_expires_only_after_silence_under_a_working_leader() {
+    let fixture = Fixture::start();
+    let session = fixture.open_session(1).await;
+    assert_eq!(fixture.open_session(1).await, session, "a retry opens no second session");
+    sleep(SESSION_TIMEOUT - SECOND).await;
+    fixture.reassert_locks(session, &[]).await.unwrap();
+
+    fixture.pause_replicas(600);
+    sleep(SECOND).await;
+    fixture.reassert_locks(session, &[]).await.unwrap();
+
+    fixture.cluster.set_leader(None, LeaderChange { keep_stale_leader: true, ..Default::default() });
+    let renewal = RenewSession { session, acknowledged: None, updates: Vec::new() };
+    let result = fixture.call_replica(0, stripefs_rpc::Role::Client, renewal).await;
+    assert!(matches!(result, Err(MetadataError::NotLeader { .. })), "a deposed leader extends no lease");
+    sleep(3 * SESSION_TIMEOUT).await;
+    fixture.change_leader();
+    sleep(SESSION_TIMEOUT - SECOND).await;
+    fixture.reassert_locks(session, &[]).await.unwrap();
+
+    sleep(SESSION_TIMEOUT + SECOND).await;
+    assert_eq!(
+        fixture.reassert_locks(session, &[]).await.unwrap_err(),
+        MetadataError::SessionExpired(session)
+    );
+    assert_ne!(fixture.open_session(1).await, session);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unlinked_file_stays_until_its_last_holder_leaves() {
+    let fixture = Fixture::start();
+    let file = fixture.create_file(ROOT, "file").await;
+    let (first, second) = (fixture.open_session(1).await, fixture.open_session(2).await);
+    open_file(&fixture, first, file, 4).await;
+    open_file(&fixture, second, file, 6).await;
+    fixture.unlink_file(ROOT, "file").await;
+    fixture.call(CloseSession { session: first }).await.unwrap();
+    assert!(!is_deleted_soon(&fixture, file).await);
+    assert_eq!(fixture.get_attributes(file).await.unwrap().link_count, 0);
+    sleep(SESSION_TIMEOUT).await;
+    assert!(is_deleted_soon(&fixture, file).await);
+    assert_eq!(fixture.call(GetStatus).await.unwrap().session_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_leader_deletes_nothing_until_every_session_has_reasserted() {
+    let fixture = Fixture::start();
+    let (held, unused) = (fixture.create_file(ROOT, "held").await, fixture.create_file(ROOT, "unused").await);
+    let session = fixture.open_session(1).await;
+    let old_renewal = fixture.reassert_locks(session, &[]).await.unwrap();
+    let lock = open_file(&fixture, session, held, 4).await;
+    fixture.unlink_file(ROOT, "held").await;
+    fixture.change_leader();
+    fixture.unlink_file(ROOT, "unused").await;
+    assert_eq!(renew_session(&fixture, session, &old_renewal, &[]).await.id, None);
+    assert!(!is_deleted_soon(&fixture, unused).await);
+
+    let renewal = fixture.reassert_locks(session, &[lock]).await.unwrap();
+    assert!(is_deleted_soon(&fixture, unused).await);
+    assert!(!is_deleted_soon(&fixture, held).await);
+    renew_session(&fixture, session, &renewal, &[LayoutLockUpdate { file: held, lock: None }]).await;
+    assert!(is_deleted_soon(&fixture, held).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_release_that_a_grant_overtook_is_ignored_and_requested_again() {
+    let fixture = Fixture::start();
+    let (file, session) = (fixture.create_file(ROOT, "file").await, fixture.open_session(1).await);
+    let renewal = fixture.reassert_locks(session, &[]).await.unwrap();
+    open_file(&fixture, session, file, 4).await;
+    fixture.unlink_file(ROOT, "file").await;
+    let release = [LayoutLockUpdate { file, lock: None }];
+    let renewal = renew_session(&fixture, session, &renewal, &release).await;
+    assert_eq!(renewal.unsettled_files, [file]);
+    assert!(!is_deleted_soon(&fixture, file).await);
+    assert_eq!(renew_session(&fixture, session, &renewal, &release).await.unsettled_files, []);
+    assert!(is_deleted_soon(&fixture, file).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_open_that_races_with_deletion_fails_or_keeps_the_file() {
+    let mut outcomes = std::collections::BTreeSet::new();
+    for delay in (0..800).step_by(20) {
+        let fixture = Fixture::start();
+        let (file, session) = (fixture.create_file(ROOT, "file").await, fixture.open_session(1).await);
+        fixture.cluster.set_commit_latency(SECOND / 10);
+        fixture.unlink_file(ROOT, "file").await;
+        sleep(SECOND * delay / 1000).await;
+        let is_refused = fixture.call(Open { user: build_user(0), session, file, mask: 4 }).await.is_err();
+        assert_eq!(is_deleted_soon(&fixture, file).await, is_refused, "delay {delay} ms");
+        outcomes.insert(is_refused);
+    }
+    assert_eq!(outcomes.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revocation_arrives_at_once_and_is_repeated_until_the_lock_catches_up() {
+    let fixture = Fixture::start();
+    let (file, session) = (fixture.create_file(ROOT, "file").await, fixture.open_session(1).await);
+    let old_lock = open_file(&fixture, session, file, 4).await;
+    let renewal = fixture.reassert_locks(session, &[]).await.unwrap();
+    let start = Instant::now();
+    let poll = fixture.call(RenewSession { session, acknowledged: renewal.id, updates: Vec::new() });
+    truncate_file(&fixture, file).await;
+    let renewal = poll.await.unwrap();
+    assert!(start.elapsed() < SECOND / 2);
+    let [(_, generation)] = renewal.revocations[..] else { panic!("expected one revocation: {renewal:?}") };
+    assert!(generation > old_lock.lock.unwrap().generation);
+    let renewal = renew_session(&fixture, session, &renewal, &[]).await;
+    assert_eq!(renewal.revocations, [(file, generation)]);
+    let new_lock = LayoutLockUpdate { file, lock: Some(LayoutLock { generation, mode: AccessMode::Read }) };
+    assert_eq!(renew_session(&fixture, session, &renewal, &[new_lock]).await.revocations, []);
+
+    fixture.change_leader();
+    assert_eq!(fixture.reassert_locks(session, &[old_lock]).await.unwrap().revocations, [(file, generation)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writable_layout_needs_a_session_that_opened_the_file_for_writing() {
+    let fixture = Fixture::start();
+    let (file, session) = (fixture.create_file(ROOT, "file").await, fixture.open_session(1).await);
+    let get_layout = |session| {
+        fixture.call(GetLayout {
+            session,
+            file,
+            mode: AccessMode::ReadWrite,
+            write_range: None,
+            failures: Vec::new(),
+        })
+    };
+    assert_refused(
+        fixture.call(Open { user: build_user(5), session, file, mask: 2 }).await,
+        FileError::AccessDenied,
+    );
+    assert_refused(get_layout(None).await, FileError::AccessDenied);
+
+    let read_lock = open_file(&fixture, session, file, 4).await;
+    let renewal = fixture.reassert_locks(session, &[]).await.unwrap();
+    let attempt = get_layout(Some(session));
+    let renewal = renew_session(&fixture, session, &renewal, &[]).await;
+    assert_eq!(renewal.unsettled_files, [file]);
+    renew_session(&fixture, session, &renewal, &[read_lock]).await;
+    assert_refused(attempt.await, FileError::AccessDenied);
+
+    open_file(&fixture, session, file, 2).await;
+    get_layout(Some(session)).await.unwrap();
+    fixture.change_leader();
+    assert_eq!(get_layout(Some(session)).await.unwrap().capability.mode, AccessMode::ReadWrite);
+}
