@@ -56,9 +56,13 @@ impl Session {
         self.signal.notify_waiters();
     }
 
-    fn request_update(&mut self, file: FileId) {
+    fn request_update(&mut self, file: FileId) -> Result<(), FileError> {
+        if self.unsettled_files.len() >= 2 * MAX_LAYOUT_LOCK_COUNT {
+            return Err(FileError::TooManyLocks);
+        }
         self.unsettled_files.insert(file, 0);
         self.announce_news();
+        Ok(())
     }
 
     /// Asks for the file's lock only after the client has had a round trip to receive its grant.
@@ -173,7 +177,7 @@ impl SessionTable {
             return Ok(None);
         }
         let acknowledged = request.acknowledged.map_or(0, |id| id.number);
-        // A delayed duplicate has updates that the client may have superseded.
+        // This may be a delayed duplicate whose updates the client has superseded, so the client is asked again.
         let is_delayed = acknowledged < session.acknowledged_number;
         session.acknowledged_number = session.acknowledged_number.max(acknowledged);
         if request.acknowledged.is_none() || acknowledged != session.answered_number {
@@ -192,7 +196,7 @@ impl SessionTable {
         for &LayoutLockUpdate { file, lock } in &request.updates {
             let granted_at = session.locked_files.get(&file).copied();
             if is_delayed || granted_at.flatten().is_some_and(|number| number >= acknowledged) {
-                session.request_update(file);
+                session.request_update(file)?;
                 // The lock may be older than the grant that overtook this update.
                 if let (Some(lock), Some(held)) = (lock, self.locks.get_lock(file, holder)) {
                     self.locks.set_lock(file, holder, Some(merge_locks(lock, held)));
@@ -293,10 +297,7 @@ impl SessionTable {
             return Ok(WriteAccess::Granted);
         }
         if is_first_attempt {
-            if session.unsettled_files.len() >= MAX_LAYOUT_LOCK_COUNT {
-                return Err(FileError::TooManyLocks.into());
-            }
-            session.request_update(file);
+            session.request_update(file)?;
         }
         Ok(if session.unsettled_files.contains_key(&file) {
             WriteAccess::Unsettled
