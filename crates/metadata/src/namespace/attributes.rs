@@ -145,7 +145,12 @@ pub(crate) fn set_striping(
         Content::Regular => {
             stripefs_controller::set_striping(transaction, request.file, &striping.unwrap_or_default())?;
         }
-        Content::Directory { default_striping, .. } => *default_striping = striping,
+        Content::Directory { default_striping, .. } => {
+            striping
+                .iter()
+                .try_for_each(|striping| stripefs_controller::check_striping(transaction, striping))?;
+            *default_striping = striping;
+        }
         _ => return Err(FileError::InvalidArgument.into()),
     }
     inode.mark_changed(now);
