@@ -220,3 +220,6 @@ impl StateMachine for MetadataStateMachine {
         Ok(encode_value(&convert_to_reply(result)?))
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -66,14 +66,3 @@ async fn replies_above_a_watermark_are_bounded() {
     assert_refused(send_request(4098, 4098).await, FileError::NotFound);
     assert_eq!(count_rows(&fixture), initial_row_count);
 }
-
-#[tokio::test(start_paused = true)]
-async fn the_replies_of_an_idle_client_are_deleted_and_its_retries_refused() {
-    let fixture = Fixture::start();
-    let request = fixture.build_create(ROOT, "directory", NewFile::Directory);
-    fixture.call(request.clone()).await.unwrap();
-    let row_count = count_rows(&fixture);
-    sleep(26 * 3600 * SECOND).await;
-    assert_eq!(count_rows(&fixture), row_count - 1);
-    assert!(fixture.call(request).await.unwrap_err().to_string().contains("below its watermark"));
-}

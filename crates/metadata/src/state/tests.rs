@@ -1,0 +1,58 @@
+//! State machine behaviour that takes days, or a stalled task, to reach through the service.
+
+use stripefs_consensus::MemoryView;
+use stripefs_protocol::metadata::NewFile;
+
+use super::replies::{CLIENT_RETENTION_SWEEP_COUNT, REPLY_RETENTION_SWEEP_COUNT};
+use super::tables::{CLIENTS, REPLIES};
+use super::*;
+
+fn apply_in_term(view: &mut MemoryView, term: u64, change: Change) -> Reply {
+    let command = Command { term, time: Timestamp::default(), change }.encode_command();
+    decode_value(&view.apply_command(&MetadataStateMachine, &command).unwrap()).unwrap()
+}
+
+fn build_begin_term(key_byte: u8) -> Change {
+    Change::BeginTerm { root: RootDirectory::default(), new_key: CapabilityKey([key_byte; 32]) }
+}
+
+fn build_create() -> Change {
+    Change::Create(Create {
+        id: RequestId { client: ClientId(1), number: 0, watermark: 0 },
+        user: Default::default(),
+        parent: FileId::ROOT,
+        name: b"directory"[..].into(),
+        mode: 0o755,
+        new_file: NewFile::Directory,
+        open: None,
+    })
+}
+
+#[test]
+fn a_new_term_keeps_the_key_and_refuses_commands_of_earlier_terms() {
+    let mut view = MemoryView::default();
+    let key = apply_in_term(&mut view, 1, build_begin_term(1)).unwrap();
+    assert_eq!(apply_in_term(&mut view, 3, build_begin_term(3)), Ok(key));
+    for change in [build_begin_term(1), build_create(), Change::DeleteOrphans(Vec::new())] {
+        assert_eq!(apply_in_term(&mut view, 1, change), Err(MetadataError::NotLeader { leader: None }));
+    }
+    apply_in_term(&mut view, 3, build_create()).unwrap();
+}
+
+#[test]
+fn an_idle_client_loses_its_replies_and_later_its_watermark() {
+    let mut view = MemoryView::default();
+    apply_in_term(&mut view, 1, build_begin_term(1)).unwrap();
+    let first_reply = apply_in_term(&mut view, 1, build_create());
+    for sweep_count in 0..=CLIENT_RETENTION_SWEEP_COUNT {
+        let reply = apply_in_term(&mut view, 1, build_create());
+        if sweep_count <= REPLY_RETENTION_SWEEP_COUNT {
+            assert_eq!(reply, first_reply);
+        } else {
+            assert!(reply.unwrap_err().to_string().contains("below its watermark"));
+            assert!(REPLIES.scan_rows(&view, &(), None, 1).unwrap().is_empty());
+        }
+        apply_in_term(&mut view, 1, Change::SweepClients { after: None }).unwrap();
+    }
+    assert!(CLIENTS.scan_rows(&view, &(), None, 1).unwrap().is_empty());
+}
