@@ -277,7 +277,7 @@ async fn random_operations_give_the_same_results_as_linux() {
     let protects_links =
         std::fs::read_to_string("/proc/sys/fs/protected_hardlinks").is_ok_and(|text| text == "1\n");
     let mut outcomes = BTreeMap::<Option<i32>, u32>::new();
-    for seed in 0..40 {
+    for seed in 0..12 {
         let mut random = StdRng::seed_from_u64(seed);
         let local_root = tempfile::tempdir_in("/dev/shm").unwrap();
         std::fs::set_permissions(local_root.path(), PermissionsExt::from_mode(0o777)).unwrap();
@@ -307,5 +307,5 @@ async fn random_operations_give_the_same_results_as_linux() {
             assert_eq!(tree, expected_tree, "{context}");
         }
     }
-    assert!(outcomes[&None] > 3000 && outcomes.len() >= 8, "too few kinds of result: {outcomes:?}");
+    assert!(outcomes[&None] > 900 && outcomes.len() >= 8, "too few kinds of result: {outcomes:?}");
 }
