@@ -23,7 +23,7 @@ pub(crate) use seek::SeekTarget;
 use size::Snapshot;
 use stripefs_layout::{BootTime, FileId, Generation, ObjectId};
 use stripefs_protocol::AccessMode;
-use stripefs_protocol::metadata::{GetLayout, LayoutGrant, RouteFailure};
+use stripefs_protocol::metadata::{FileError, GetLayout, LayoutGrant, RouteFailure};
 use stripefs_protocol::timing::UNREACHABLE_TIMEOUT;
 use tokio::sync::Notify;
 use view::LayoutView;
@@ -150,7 +150,8 @@ impl OpenFile {
         if let Some(session) = self.context.sessions.get_current().filter(|_| self.layout_lock.is_some()) {
             let mode = self.context.sessions.layout_locks.lock().get_mode(self.id);
             let result = send_request(GetLayout { session: Some(session.id), mode, ..request.clone() }).await;
-            if !detect_expiry(&session, &result) {
+            // Access is denied if the last writer has closed the file since.
+            if !detect_expiry(&session, &result) && result != Err(Error::File(FileError::AccessDenied)) {
                 return result;
             }
         }
