@@ -1,0 +1,112 @@
+//! Appends from several clients.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use stripefs_client::*;
+use stripefs_protocol::storage::{Mutate, Operation, StorageRequest};
+use tokio::time::{sleep, timeout};
+
+use crate::fixture::*;
+
+fn get_operation(request: &Request) -> Option<&Operation> {
+    match request {
+        Request::Storage(StorageRequest::Mutate(Mutate { operation, .. })) => Some(operation),
+        _ => None,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_records_stay_whole_despite_delays_and_lost_replies() {
+    for stripe_count in 1..=3 {
+        let cluster = &Cluster::start().await;
+        let appenders = (0..6_u64).map(|client_index| async move {
+            let (client, link) = cluster.start_client(WaitPolicy::Timeout);
+            let file = open_striped(&client, stripe_count).await;
+            let mut count = client_index;
+            link.set_interceptor(move |request| {
+                count += 1;
+                match (get_operation(request), count % 7) {
+                    (Some(_), 0) => Fault::LoseReply(Duration::from_millis(count % 300)),
+                    _ => Fault::Delay(Duration::from_millis(count * count % 23)),
+                }
+            });
+            let mut records = Vec::new();
+            for index in 0..30 {
+                let value = (1 + client_index * 30 + index) as u8;
+                let length = [100, UNIT / 2, UNIT, 3 * UNIT + 1, 9 * UNIT / 2][usize::from(value) % 5];
+                records.push((file.append(create_data(value, length)).await.unwrap(), value, length));
+            }
+            records
+        });
+        let mut records = join_all(appenders).await.concat();
+        records.sort_unstable();
+        let expected: Vec<_> = records.iter().map(|&(_, value, length)| (value, length)).collect();
+        assert_eq!(read_runs(&cluster.open_file().await.0).await, expected);
+        assert!(records.is_sorted_by(|left, right| left.0 + left.2 == right.0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_next_appender_finishes_the_record_of_a_dead_client() {
+    let cluster = Cluster::start().await;
+    let ((first, link), (second, _)) = (cluster.open_file().await, cluster.open_file().await);
+    link.set_interceptor(|request| match get_operation(request) {
+        Some(Operation::CopyOverflow { .. }) => Fault::Delay(Duration::from_secs(2)),
+        _ => Fault::None,
+    });
+    assert!(timeout(Duration::from_secs(1), first.append(create_data(1, 4 * UNIT + 5))).await.is_err());
+    assert_eq!(read_runs(&second).await, [(1, UNIT)]);
+    assert_eq!(second.append(create_data(2, 9)).await, Ok(4 * UNIT + 5));
+    second.write_at(UNIT, create_data(3, 1)).await.unwrap();
+    // The delayed copy arrives now.
+    sleep_seconds(2).await;
+    assert_eq!(read_runs(&second).await, [(1, UNIT), (3, 1), (1, 3 * UNIT + 4), (2, 9)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_appender_that_sees_only_the_middle_of_an_overflow_does_not_split_it() {
+    let cluster = Cluster::start().await;
+    let ((first, first_link), (second, second_link)) = (cluster.open_file().await, cluster.open_file().await);
+    first.append(create_data(1, 10)).await.unwrap();
+    assert_eq!(second.get_size().await, Ok(10));
+    first_link.set_interceptor(|request| match get_operation(request) {
+        Some(Operation::CopyOverflow { offset, .. }) if *offset == 2 * UNIT => {
+            Fault::Delay(Duration::from_secs(1))
+        }
+        _ => Fault::None,
+    });
+    // The first object answers before the long append, and the others after its first copy.
+    let mut stat_count = 0;
+    second_link.set_interceptor(move |request| {
+        let is_stat = matches!(request, Request::Storage(StorageRequest::StatObject(_)));
+        stat_count += usize::from(is_stat);
+        if is_stat && (2..=3).contains(&stat_count) {
+            Fault::Delay(Duration::from_millis(300))
+        } else {
+            Fault::None
+        }
+    });
+    let long_append = async {
+        sleep(Duration::from_millis(50)).await;
+        first.append(create_data(2, 2 * UNIT)).await
+    };
+    assert_eq!(tokio::join!(long_append, second.append(create_data(3, 5))), (Ok(10), Ok(2 * UNIT + 10)));
+    assert_eq!(read_runs(&first).await, [(1, 10), (2, 2 * UNIT), (3, 5)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_truncate_discards_an_overflow_that_is_being_copied() {
+    let cluster = Cluster::start().await;
+    let ((first, link), (second, _)) = (cluster.open_file().await, cluster.open_file().await);
+    link.set_interceptor(|request| match get_operation(request) {
+        Some(Operation::CopyOverflow { .. }) => Fault::Delay(Duration::from_secs(2)),
+        _ => Fault::None,
+    });
+    let truncate = async {
+        sleep_seconds(1).await;
+        second.set_size(3).await.unwrap();
+    };
+    assert_eq!(tokio::join!(first.append(create_data(1, 2 * UNIT)), truncate).0, Ok(0));
+    assert_eq!(read_runs(&second).await, [(1, 3)]);
+}

@@ -1,0 +1,144 @@
+//! Retries, deadlines and timeouts.
+
+use std::time::Duration;
+
+use stripefs_client::*;
+use stripefs_protocol::metadata::{MetadataRequest, NamespaceRequest};
+use stripefs_protocol::storage::StorageRequest;
+use tokio::time::Instant;
+
+use crate::fixture::*;
+
+fn is_mutation(request: &Request) -> bool {
+    matches!(request, Request::Storage(StorageRequest::Mutate(_)))
+}
+
+fn assert_timed_out<T>(result: Result<T>, start: Instant) {
+    assert!(result.is_err_and(|error| error.is_retryable()));
+    let elapsed = start.elapsed();
+    assert!((4900..6000).contains(&elapsed.as_millis()), "the error came after {elapsed:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_after_a_lost_reply_does_not_overwrite_newer_data() {
+    let cluster = Cluster::start().await;
+    let ((first, link), (second, _)) = (cluster.open_file().await, cluster.open_file().await);
+    first.write_at(0, create_data(1, 10)).await.unwrap();
+    let mut faults = vec![Fault::Delay(Duration::from_secs(2)), Fault::LoseReply(Duration::ZERO)];
+    link.set_interceptor(move |request| faults.pop_if(|_| is_mutation(request)).unwrap_or(Fault::None));
+    let overwrite = async {
+        sleep_seconds(1).await;
+        assert_eq!(read_runs(&second).await, [(2, 10)]);
+        second.write_at(0, create_data(3, 10)).await
+    };
+    assert_eq!(tokio::join!(first.write_at(0, create_data(2, 10)), overwrite), (Ok(()), Ok(())));
+    assert_eq!(read_runs(&first).await, [(3, 10)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_write_never_lands_later_and_fails_sync_and_close() {
+    let cluster = Cluster::start().await;
+    let ((first, link), (second, _)) = (cluster.open_file().await, cluster.open_file().await);
+    first.write_at(0, create_data(1, 10)).await.unwrap();
+    let start = Instant::now();
+    // Every attempt arrives just after the error.
+    let (release, arrival) = (start + Duration::from_secs(6), Duration::from_millis(1));
+    link.set_interceptor(move |request| {
+        if is_mutation(request) { Fault::LoseReply(release - Instant::now() + arrival) } else { Fault::None }
+    });
+    assert_timed_out(first.write_at(0, create_data(2, 10)).await, start);
+    sleep_seconds(3).await;
+    assert_eq!(read_runs(&second).await, [(1, 10)]);
+    assert_eq!(first.sync().await.unwrap_err().get_errno(), libc::EIO);
+    assert!(matches!(first.close().await, Err(Error::EarlierWriteFailed(_))));
+    assert_eq!(second.close().await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn queueing_at_a_live_server_gives_no_error() {
+    let cluster = Cluster::start().await;
+    let (client, link) = cluster.start_client(WaitPolicy::Timeout);
+    let file = open_striped(&client, 3).await;
+    link.set_interceptor(|request| match request {
+        Request::Storage(StorageRequest::Mutate(_) | StorageRequest::Read(_))
+        | Request::Metadata(MetadataRequest::Namespace(NamespaceRequest::Create(_))) => {
+            Fault::Delay(Duration::from_secs(8))
+        }
+        _ => Fault::None,
+    });
+    file.write_at(0, create_data(1, 10)).await.unwrap();
+    assert_eq!(file.read_at(0, 10).await, Ok(create_data(1, 10)));
+    client.create_path(ROOT, "/directory", 0o755, NewFile::Directory).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn io_continues_through_a_metadata_outage_and_namespace_calls_time_out() {
+    let cluster = Cluster::start().await;
+    let (client, link) = cluster.start_client(WaitPolicy::Timeout);
+    let file = open_striped(&client, 3).await;
+    file.write_at(0, create_data(1, 10)).await.unwrap();
+    let mut faults = vec![Fault::Refuse, Fault::LoseReply(Duration::ZERO)];
+    link.set_interceptor(move |request| match request {
+        Request::Metadata(_) => Fault::Refuse,
+        Request::Storage(_) => faults.pop().unwrap_or(Fault::None),
+    });
+    let start = Instant::now();
+    file.write_at(10, create_data(2, 3 * UNIT)).await.unwrap();
+    assert_eq!(read_runs(&file).await, [(1, 10), (2, 3 * UNIT)]);
+    assert!(start.elapsed() < Duration::from_secs(1));
+    let start = Instant::now();
+    assert_timed_out(client.stat_path(ROOT, "/file").await, start);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_waiting_client_outlasts_a_long_outage() {
+    let cluster = Cluster::start().await;
+    let (client, link) = cluster.start_client(WaitPolicy::Forever);
+    let file = open_striped(&client, 3).await;
+    file.write_at(0, create_data(1, 10)).await.unwrap();
+    link.set_interceptor(|_| Fault::Refuse);
+    let heal = async {
+        sleep_seconds(120).await;
+        link.clear_interceptor();
+    };
+    let (write, stat, ()) =
+        tokio::join!(file.write_at(5, create_data(2, UNIT)), client.stat_path(ROOT, "/"), heal);
+    assert_eq!((write, stat.map(drop)), (Ok(()), Ok(())));
+    assert_eq!(read_runs(&file).await, [(1, 5), (2, UNIT)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_loss_of_a_primary_delays_calls_without_an_error() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let (file, (reader, _)) = (open_striped(&client, 3).await, cluster.open_file().await);
+    file.write_at(0, create_data(1, 3 * UNIT)).await.unwrap();
+    let Ok(StripingReport::File { objects, .. }) = client.get_striping(file.get_id()).await else {
+        panic!("no file layout")
+    };
+    cluster.stop_server(objects[0].replicas[0].location.address);
+    let start = Instant::now();
+    file.write_at(1, create_data(2, 3 * UNIT)).await.unwrap();
+    assert_eq!(read_runs(&reader).await, [(1, 1), (2, 3 * UNIT)]);
+    assert!(start.elapsed() < Duration::from_secs(5), "the stall was {:?}", start.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_metadata_change_with_a_lost_reply_takes_effect_once() {
+    let cluster = Cluster::start().await;
+    let (client, link) = cluster.start_client(WaitPolicy::Timeout);
+    let mut loses_reply = false;
+    link.set_interceptor(move |request| {
+        let is_change = matches!(
+            request,
+            Request::Metadata(MetadataRequest::Namespace(
+                NamespaceRequest::Create(_) | NamespaceRequest::Unlink(_)
+            ))
+        );
+        loses_reply ^= is_change;
+        if is_change && loses_reply { Fault::LoseReply(Duration::ZERO) } else { Fault::None }
+    });
+    let options = OpenOptions { is_exclusive: true, ..OpenOptions::for_creating(0o644) };
+    client.open_path(ROOT, "/file", &options).await.unwrap();
+    assert_eq!(client.remove_path(ROOT, "/file").await, Ok(()));
+}

@@ -1,0 +1,249 @@
+//! A cluster in memory, whose clients' requests a test can delay or lose one by one.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, SystemTime};
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use stripefs_client::*;
+use stripefs_engine::MemoryStore;
+use stripefs_layout::{BootTime, KIB};
+use stripefs_metadata::{MetadataOptions, MetadataService, MetadataStateMachine};
+use stripefs_protocol::Frame;
+use stripefs_protocol::metadata::MetadataRequest;
+use stripefs_protocol::storage::StorageRequest;
+use stripefs_protocol::timing::SILENCE_TIMEOUT;
+use stripefs_rpc::{Lane, MetadataClient, Peer, Responder, Role, RpcError, Service, Transport};
+use stripefs_runtime::{Environment, Runtime};
+use stripefs_storage::{StorageOptions, StorageServer};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep};
+
+pub const UNIT: u64 = 64 * KIB;
+pub const ROOT: &User = &User { uid: 0, gid: 0, supplementary_groups: Vec::new() };
+const SERVER_COUNT: u8 = 4;
+const METADATA_HOST: u8 = 100;
+const LATENCY: Duration = Duration::from_millis(1);
+
+fn get_address(host: u8) -> SocketAddr {
+    ([127, 0, 0, host], 1).into()
+}
+
+pub async fn sleep_seconds(seconds: u64) {
+    sleep(Duration::from_secs(seconds)).await;
+}
+
+struct VirtualEnvironment {
+    start: Instant,
+    random_state: AtomicU64,
+}
+
+impl Environment for VirtualEnvironment {
+    fn get_boot_time(&self) -> BootTime {
+        BootTime(1) + self.start.elapsed()
+    }
+
+    fn get_wall_time(&self) -> Timestamp {
+        (SystemTime::UNIX_EPOCH + self.start.elapsed()).into()
+    }
+
+    fn get_random(&self) -> u64 {
+        let value = self.random_state.fetch_add(1, Ordering::Relaxed).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        value ^ (value >> 29)
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        Box::pin(sleep(duration))
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+
+    fn spawn_blocking(&self, task: Box<dyn FnOnce() + Send>) {
+        tokio::spawn(async { task() });
+    }
+}
+
+pub enum Request {
+    Metadata(MetadataRequest),
+    Storage(StorageRequest),
+}
+
+/// What happens to one request.
+pub enum Fault {
+    None,
+    /// It waits in a queue of a live server.
+    Delay(Duration),
+    /// It is not sent.
+    Refuse,
+    /// The connection breaks, and the request arrives after the duration.
+    LoseReply(Duration),
+}
+
+type Services = Arc<Mutex<BTreeMap<SocketAddr, Arc<dyn Service>>>>;
+type Interceptor = Box<dyn FnMut(&Request) -> Fault + Send>;
+
+/// One node's access to the network.
+pub struct Link {
+    services: Services,
+    peer: Peer,
+    interceptor: Mutex<Option<Interceptor>>,
+}
+
+impl Link {
+    pub fn set_interceptor(&self, interceptor: impl FnMut(&Request) -> Fault + Send + 'static) {
+        *self.interceptor.lock() = Some(Box::new(interceptor));
+    }
+
+    pub fn clear_interceptor(&self) {
+        *self.interceptor.lock() = None;
+    }
+
+    fn choose_fault(&self, address: SocketAddr, frame: &Frame) -> Fault {
+        self.interceptor.lock().as_mut().map_or(Fault::None, |interceptor| {
+            interceptor(&if address == get_address(METADATA_HOST) {
+                Request::Metadata(frame.clone().decode().unwrap())
+            } else {
+                Request::Storage(frame.clone().decode().unwrap())
+            })
+        })
+    }
+
+    /// Returns `None` if either end is a stopped server.
+    fn find_service(&self, address: SocketAddr) -> Option<Arc<dyn Service>> {
+        let services = self.services.lock();
+        let is_stopped = self.peer.role == Role::Server && !services.contains_key(&self.peer.address);
+        services.get(&address).filter(|_| !is_stopped).cloned()
+    }
+}
+
+impl Transport for Link {
+    fn call_frame(
+        &self,
+        address: SocketAddr,
+        _: Lane,
+        request: Frame,
+    ) -> BoxFuture<'static, Result<Frame, RpcError>> {
+        let reason = "injected fault".to_owned();
+        let (delay, loses_reply, service) =
+            match (self.choose_fault(address, &request), self.find_service(address)) {
+                (Fault::Refuse, _) | (_, None) => {
+                    return Box::pin(async move { Err(RpcError::ConnectFailed { address, reason }) });
+                }
+                (Fault::None, Some(service)) => (Duration::ZERO, false, service),
+                (Fault::Delay(delay), Some(service)) => (delay, false, service),
+                (Fault::LoseReply(delay), Some(service)) => (delay, true, service),
+            };
+        let (sender, receiver) = oneshot::channel();
+        let peer = self.peer.clone();
+        tokio::spawn(async move {
+            sleep(LATENCY + delay).await;
+            service.handle_call(&peer, request, Responder::new(move |reply| drop(sender.send(reply))));
+        });
+        Box::pin(async move {
+            let reply = if loses_reply { None } else { receiver.await.ok() };
+            sleep(if loses_reply { SILENCE_TIMEOUT / 10 } else { LATENCY }).await;
+            reply.ok_or(RpcError::ConnectionLost { address, reason })
+        })
+    }
+
+    fn send_frame(&self, address: SocketAddr, _: Lane, message: Frame) {
+        if let Some(service) = self.find_service(address) {
+            let peer = self.peer.clone();
+            tokio::spawn(async move { service.handle_message(&peer, message) });
+        }
+    }
+}
+
+pub struct Cluster {
+    runtime: Runtime,
+    services: Services,
+}
+
+impl Cluster {
+    pub async fn start() -> Self {
+        let environment = VirtualEnvironment { start: Instant::now(), random_state: AtomicU64::new(1) };
+        let cluster = Self { runtime: Runtime::new(Arc::new(environment)), services: Services::default() };
+        let runtime = &cluster.runtime;
+        let store = stripefs_consensus::MemoryStore::new(runtime.clone(), Arc::new(MetadataStateMachine));
+        let link = cluster.create_link(Role::Server, METADATA_HOST);
+        let metadata = MetadataService::start(runtime.clone(), link, store, MetadataOptions::default());
+        cluster.services.lock().insert(get_address(METADATA_HOST), metadata.clone());
+        for host in 1..=SERVER_COUNT {
+            // The link of a server works only while its address is taken.
+            cluster.services.lock().insert(get_address(host), metadata.clone());
+            let link = cluster.create_link(Role::Server, host);
+            let metadata =
+                MetadataClient::new(runtime.clone(), link.clone(), vec![get_address(METADATA_HOST)]);
+            let options = StorageOptions::new(format!("server-{host}"), get_address(host));
+            let server =
+                StorageServer::start(runtime.clone(), link, metadata, options, vec![start_disk(host)]);
+            let server = server.await.unwrap();
+            cluster.services.lock().insert(get_address(host), server);
+        }
+        sleep_seconds(1).await;
+        cluster
+    }
+
+    fn create_link(&self, role: Role, host: u8) -> Arc<Link> {
+        let peer = Peer { role, name: "test".into(), address: get_address(host) };
+        Arc::new(Link { services: self.services.clone(), peer, interceptor: Mutex::default() })
+    }
+
+    pub fn start_client(&self, wait_policy: WaitPolicy) -> (Client, Arc<Link>) {
+        let link = self.create_link(Role::Administrator, 200);
+        let options = SessionOptions { wait_policy, host_name: "test".into() };
+        (Client::start(self.runtime.clone(), link.clone(), vec![get_address(METADATA_HOST)], options), link)
+    }
+
+    /// Opens `/file`, which has three stripes of `UNIT` bytes, through a new client.
+    pub async fn open_file(&self) -> (Arc<File>, Arc<Link>) {
+        let (client, link) = self.start_client(WaitPolicy::Timeout);
+        (open_striped(&client, 3).await, link)
+    }
+
+    pub fn stop_server(&self, address: SocketAddr) {
+        self.services.lock().remove(&address);
+    }
+}
+
+pub async fn open_striped(client: &Client, stripe_count: u32) -> Arc<File> {
+    let striping = Some(Striping::new(UNIT, StripeCount::AtMost(stripe_count)));
+    Arc::new(
+        client
+            .open_path(ROOT, "/file", &OpenOptions { striping, ..OpenOptions::for_creating(0o644) })
+            .await
+            .unwrap(),
+    )
+}
+
+pub fn create_data(value: u8, length: u64) -> Bytes {
+    vec![value; length as usize].into()
+}
+
+/// Returns the file's content as runs of equal bytes.
+pub async fn read_runs(file: &File) -> Vec<(u8, u64)> {
+    list_runs(&file.read_at(0, usize::MAX).await.unwrap())
+}
+
+pub fn list_runs(data: &[u8]) -> Vec<(u8, u64)> {
+    data.chunk_by(|left, right| left == right).map(|run| (run[0], run.len() as u64)).collect()
+}
+
+fn start_disk(host: u8) -> Arc<MemoryStore> {
+    let (store, signal) = (MemoryStore::new(host.into()), Arc::new(Notify::new()));
+    let (disk, waker) = (store.clone(), signal.clone());
+    store.set_wake_callback(move || waker.notify_one());
+    tokio::spawn(async move {
+        loop {
+            signal.notified().await;
+            sleep(LATENCY).await;
+            disk.flush_changes(usize::MAX);
+        }
+    });
+    store
+}

@@ -1,0 +1,9 @@
+//! Runs the client against the real servers in one process, in virtual time, and forces the
+//! interleavings that random faults rarely produce.
+
+mod append;
+mod failures;
+mod files;
+mod fixture;
+mod paths;
+mod sessions;

@@ -1,0 +1,47 @@
+//! Path resolution and directory listings.
+
+use futures::future::try_join_all;
+use stripefs_client::*;
+
+use crate::fixture::*;
+
+#[tokio::test(start_paused = true)]
+async fn paths_follow_symbolic_links() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    client.create_path(ROOT, "/run/", 0o755, NewFile::Directory).await.unwrap();
+    for (path, target) in [("/latest", "run"), ("/run/output", "/latest/../run/data"), ("/loop", "loop")] {
+        client.create_path(ROOT, path, 0o777, NewFile::SymbolicLink { target: target.into() }).await.unwrap();
+    }
+    let file = client.open_path(ROOT, "latest//output", &OpenOptions::for_creating(0o644)).await.unwrap();
+    assert_eq!(client.resolve_path(ROOT, "/run/data").await, Ok(file.get_id()));
+    assert_eq!(client.resolve_path(ROOT, "/").await, Ok(FileId::ROOT));
+    for (path, expected) in [
+        ("", FileError::NotFound),
+        ("/missing/data", FileError::NotFound),
+        ("/loop", FileError::SymbolicLinkLoop),
+        ("/run/data/", FileError::NotDirectory),
+        ("/run/data/more", FileError::NotDirectory),
+    ] {
+        assert_eq!(client.resolve_path(ROOT, path).await, Err(expected.into()), "{path:?}");
+    }
+    client.remove_path(ROOT, "/latest").await.unwrap();
+    assert_eq!(client.remove_path(ROOT, "/run").await, Err(FileError::NotEmpty.into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_has_the_exact_sizes_of_files_with_writers() {
+    let cluster = Cluster::start().await;
+    let ((writer, _), (reader, _)) =
+        (cluster.start_client(WaitPolicy::Timeout), cluster.start_client(WaitPolicy::Timeout));
+    let create_file = async |size: u64| {
+        let file = writer.open_path(ROOT, format!("/{size}"), &OpenOptions::for_creating(0o644)).await?;
+        file.write_at(0, create_data(1, size)).await.map(|()| file)
+    };
+    let _files = try_join_all((0..1100).map(create_file)).await.unwrap();
+    let entries = reader.list_directory(ROOT, FileId::ROOT, true).await.unwrap();
+    assert_eq!(entries.len(), 1100);
+    for entry in entries {
+        assert_eq!(entry.name.0, entry.attributes.unwrap().size.to_string());
+    }
+}

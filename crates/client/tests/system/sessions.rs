@@ -1,0 +1,122 @@
+//! File locks, layout locks and session expiry.
+
+use std::future::pending;
+use std::time::Duration;
+
+use stripefs_client::*;
+use tokio::time::{Instant, timeout};
+
+use crate::fixture::*;
+
+fn create_lock(kind: LockKind) -> LockRequest {
+    LockRequest { owner: 1, pid: 1, family: LockFamily::Fcntl, kind, range: 0..100 }
+}
+
+fn refuse_metadata(request: &Request) -> Fault {
+    if matches!(request, Request::Metadata(_)) { Fault::Refuse } else { Fault::None }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lock_excludes_others_until_its_handle_is_closed_or_dropped() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let (other, _) = cluster.open_file().await;
+    for closes in [true, false] {
+        let file = open_striped(&client, 3).await;
+        file.set_lock(create_lock(LockKind::Exclusive)).await.unwrap();
+        let shared = create_lock(LockKind::Shared);
+        assert_eq!(other.set_lock(shared.clone()).await, Err(FileError::WouldBlock.into()));
+        assert_eq!(
+            other.test_lock(shared.clone()).await.unwrap().map(|lock| lock.kind),
+            Some(LockKind::Exclusive)
+        );
+        assert_eq!(other.wait_for_lock(shared.clone(), sleep_seconds(8)).await, Err(Error::Cancelled));
+        if closes {
+            file.close().await.unwrap();
+        }
+        drop(file);
+        assert_eq!(timeout(Duration::from_secs(1), other.wait_for_lock(shared, pending())).await, Ok(Ok(())));
+        other.release_locks(1, LockFamily::Fcntl).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_is_cut_off_stops_writing_before_its_lock_moves() {
+    let cluster = Cluster::start().await;
+    let (client, link) = cluster.start_client(WaitPolicy::Timeout);
+    let (holder, (successor, _)) = (open_striped(&client, 3).await, cluster.open_file().await);
+    holder.write_at(0, create_data(1, 10)).await.unwrap();
+    holder.set_lock(create_lock(LockKind::Exclusive)).await.unwrap();
+    link.set_interceptor(refuse_metadata);
+    let start = Instant::now();
+    let write_until_error = async {
+        let mut last_success = Duration::ZERO;
+        loop {
+            match holder.write_at(0, create_data(1, 10)).await {
+                Ok(()) => last_success = start.elapsed(),
+                Err(error) => return (last_success, error),
+            }
+            sleep_seconds(1).await;
+        }
+    };
+    let take_over = async {
+        successor.wait_for_lock(create_lock(LockKind::Exclusive), pending()).await.unwrap();
+        successor.write_at(0, create_data(2, 10)).await.unwrap();
+        sleep_seconds(10).await;
+        link.clear_interceptor();
+    };
+    let ((last_success, error), ()) = tokio::join!(write_until_error, take_over);
+    assert!((25..30).contains(&last_success.as_secs()), "the last write succeeded at {last_success:?}");
+    assert_eq!(error, Error::LockLost(holder.get_id()));
+    assert_eq!(holder.append(create_data(1, 1)).await, Err(error));
+    assert_eq!(read_runs(&holder).await, [(2, 10)]);
+    assert_eq!(open_striped(&client, 3).await.write_at(0, create_data(3, 1)).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_open_file_without_locks_survives_an_expiry_and_an_unlink() {
+    let cluster = Cluster::start().await;
+    let (file, link) = cluster.open_file().await;
+    let (other, _) = cluster.start_client(WaitPolicy::Timeout);
+    file.write_at(0, create_data(1, 10)).await.unwrap();
+    file.set_lock(create_lock(LockKind::Exclusive)).await.unwrap();
+    file.set_lock(create_lock(LockKind::Unlock)).await.unwrap();
+    link.set_interceptor(refuse_metadata);
+    sleep_seconds(90).await;
+    link.clear_interceptor();
+    file.write_at(10, create_data(2, 10)).await.unwrap();
+    other.remove_path(ROOT, "/file").await.unwrap();
+    sleep_seconds(90).await;
+    assert_eq!(read_runs(&file).await, [(1, 10), (2, 10)]);
+
+    file.close().await.unwrap();
+    sleep_seconds(5).await;
+    assert_eq!(other.get_attributes(file.get_id()).await, Err(FileError::StaleHandle.into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_client_lets_a_migration_free_the_old_replicas() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let file = open_striped(&client, 1).await;
+    file.write_at(0, create_data(1, UNIT)).await.unwrap();
+    let generation = file.get_generation();
+    let administration = client.get_administration();
+    administration.start_migration(file.get_id(), Placement::default(), None).await.unwrap();
+    sleep_seconds(15).await;
+    assert!(file.get_generation() > generation);
+    assert_eq!(administration.get_status().await.unwrap().data.retired_replica_count, 0);
+    assert_eq!(read_runs(&file).await, [(1, UNIT)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn dropping_the_last_handle_closes_the_session() {
+    let cluster = Cluster::start().await;
+    let administration = cluster.start_client(WaitPolicy::Timeout).0.get_administration();
+    let (file, _) = cluster.open_file().await;
+    sleep_seconds(60).await;
+    assert_eq!(administration.get_status().await.unwrap().session_count, 1);
+    drop(file);
+    sleep_seconds(2).await;
+    assert_eq!(administration.get_status().await.unwrap().session_count, 0);
+}
