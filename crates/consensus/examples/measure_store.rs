@@ -17,6 +17,10 @@ use stripefs_layout::MetadataNodeId;
 use stripefs_protocol::Frame;
 use stripefs_rpc::{Authority, Credential, Listener, Peer, Responder, Role, Service, TlsTransport};
 
+/// The allocator of the `stripefs` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const CONCURRENCY: usize = 1024;
 const DIRECTORY_COUNT: u64 = 10_000;
 const INODES: Table<u64, [u64; 20]> = Table::new(1);
@@ -128,7 +132,7 @@ async fn report_calls<F: Future<Output = Result<Duration>>>(
 #[tokio::main]
 async fn main() -> Result<()> {
     tracing_subscriber::fmt().with_env_filter(tracing_subscriber::EnvFilter::from_default_env()).init();
-let mut arguments = std::env::args().skip(1).map(|argument| argument.parse::<u64>());
+    let mut arguments = std::env::args().skip(1).map(|argument| argument.parse::<u64>());
     let load_count = arguments.next().context("usage: measure_store FILE_COUNT [SAMPLE_COUNT]")??;
     let sample_count = arguments.next().unwrap_or(Ok(2000))?;
     ensure!(load_count > 0 && sample_count > 0, "FILE_COUNT and SAMPLE_COUNT must be positive");

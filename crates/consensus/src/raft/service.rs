@@ -3,6 +3,7 @@
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use openraft::LogIdOptionExt;
 use openraft::raft::StreamAppendResult;
 use serde::Serialize;
 use stripefs_protocol::Frame;
@@ -11,8 +12,10 @@ use stripefs_rpc::{Peer, Responder, Role, Service};
 use super::message::{MARKER, RaftRequest, Refusal, Request, SnapshotChunk, VERSION};
 use super::state::{SnapshotData, SnapshotReceiver};
 use super::store::Replica;
-use super::{Raft, Types, Vote};
+use super::{Metrics, Raft, Types, Vote};
 
+/// A follower accepts no entry while it has more committed bytes than this to apply.
+const MAX_BACKLOG_SIZE: usize = 256 << 10;
 /// A snapshot transfer that makes no progress for this long is abandoned.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -94,6 +97,9 @@ impl Replica {
             RaftRequest::Vote(request) => encode_reply(raft.vote(request).await),
             RaftRequest::PreVote(request) => encode_reply(raft.pre_vote(request).await),
             RaftRequest::Append(request) => {
+                if !request.entries.is_empty() {
+                    self.wait_for_apply(raft).await?;
+                }
                 let result = raft.append_entries(request).await;
                 encode_reply(result.map(|result| -> StreamAppendResult<Types> { result.map_err(Into::into) }))
             }
@@ -102,6 +108,20 @@ impl Replica {
                 self.receive_snapshot_chunk(raft, vote, transfer_id, index, chunk).await
             }
         }
+    }
+
+    /// Keeps the log from running ahead of the state. A replica that is slow to apply then lags in its log
+    /// too, so it is neither promoted nor elected while it would need a long time to start serving.
+    async fn wait_for_apply(&self, raft: &Raft) -> Result<(), Refusal> {
+        let is_current = |metrics: &Metrics| {
+            let backlog = metrics.last_applied.next_index()..metrics.local_committed.next_index();
+            !self.node.storage.log.exceeds_size(backlog, MAX_BACKLOG_SIZE)
+        };
+        raft.wait(None)
+            .metrics(is_current, "apply committed entries")
+            .await
+            .map(drop)
+            .map_err(Refusal::from_cause)
     }
 
     async fn receive_snapshot_chunk(

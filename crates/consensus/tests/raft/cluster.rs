@@ -21,7 +21,10 @@ pub const OBSERVATION_TIME: Duration = Duration::from_secs(4);
 
 /// `key=suffix` appends to a value and returns its new length, so a lost or repeated command shows.
 /// `key` alone deletes the value, and an empty command fails.
-pub struct Appender;
+pub struct Appender {
+    /// Commands wait while a test holds this lock.
+    pause: Arc<Mutex<()>>,
+}
 
 impl StateMachine for Appender {
     fn apply_command(
@@ -29,6 +32,7 @@ impl StateMachine for Appender {
         transaction: &mut dyn Transaction,
         command: &[u8],
     ) -> Result<Vec<u8>, StoreError> {
+        drop(self.pause.lock());
         if command.is_empty() {
             return Err(StoreError("empty command".into()));
         }
@@ -137,6 +141,7 @@ pub struct Cluster {
     pub stores: BTreeMap<usize, Arc<RaftStore>>,
     pub network: Arc<Mutex<Network>>,
     pub options: RaftOptions,
+    pub apply_pauses: [Arc<Mutex<()>>; 5],
     directory: tempfile::TempDir,
 }
 
@@ -149,6 +154,7 @@ impl Cluster {
             stores: BTreeMap::new(),
             network: Arc::default(),
             options: RaftOptions::new(""),
+            apply_pauses: Default::default(),
             directory,
         };
         let members: Vec<_> =
@@ -173,7 +179,7 @@ impl Cluster {
         let options = RaftOptions { directory: self.get_directory(index), ..self.options.clone() };
         RaftStore::start(
             options,
-            Arc::new(Appender),
+            Arc::new(Appender { pause: self.apply_pauses[index].clone() }),
             Arc::new(Endpoint { index, network: self.network.clone() }),
         )
         .await

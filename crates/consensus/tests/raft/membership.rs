@@ -3,7 +3,7 @@
 use stripefs_consensus::{ConsensusError, ReplicatedStore};
 use stripefs_protocol::metadata::ChangeMetadataMembership::{Add, Remove};
 
-use crate::cluster::{Cluster, get_address};
+use crate::cluster::{Cluster, OBSERVATION_TIME, get_address};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_empty_disk_replaces_the_member_at_its_address_under_a_new_id() {
@@ -89,4 +89,20 @@ async fn a_change_that_would_lose_the_quorum_is_refused() {
         }
         cluster.commit_command("key=x").await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[expect(clippy::await_holding_lock, reason = "the lock blocks only a state machine's thread")]
+async fn a_learner_is_promoted_only_once_it_has_applied_the_log() {
+    let mut cluster = Cluster::start(1).await;
+    for index in 0..40 {
+        cluster.commit_command(&format!("key{index}={}", "x".repeat(128 << 10))).await;
+    }
+    let pause = cluster.apply_pauses[1].clone();
+    let guard = pause.lock();
+    cluster.start_replicas([1]).await;
+    let mut addition = cluster.stores[&0].change_membership(Add { address: get_address(1) });
+    assert!(tokio::time::timeout(OBSERVATION_TIME, &mut addition).await.is_err());
+    drop(guard);
+    addition.await.unwrap();
 }

@@ -2,7 +2,7 @@
 
 use std::fmt::Debug;
 use std::io;
-use std::ops::{Bound, RangeBounds};
+use std::ops::{Bound, Range, RangeBounds};
 use std::time::Instant;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
@@ -35,6 +35,16 @@ impl Content {
 }
 
 impl Log {
+    /// Returns whether the entries in `range` hold more than `size_limit` bytes.
+    pub(in crate::raft) fn exceeds_size(&self, range: Range<u64>, size_limit: usize) -> bool {
+        let index = self.index.lock();
+        let mut size = 0;
+        index.entries.range(range.start..range.end.max(range.start)).any(|(_, (_, content))| {
+            size += content.get_size();
+            size > size_limit
+        })
+    }
+
     /// Returns the entries in `range`, up to the one that reaches `size_limit`.
     async fn read_entries(&self, range: impl RangeBounds<u64>, size_limit: usize) -> io::Result<Vec<Entry>> {
         let mut contents = Vec::new();
