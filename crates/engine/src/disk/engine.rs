@@ -1,0 +1,165 @@
+//! The state that the threads of one [`super::DiskStore`] share, and its recovery.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use stripefs_layout::{ReplicaId, Sequence};
+
+use super::files::{Directory, File};
+use super::index::cache::ReplicaCache;
+use super::index::ledger::{IndexChanges, Ledger};
+use super::index::{INDEX_NAME, Index};
+use super::log::batch::WATERMARK_NAME;
+use super::log::pipeline::Pipeline;
+use super::log::recovery::replay_log;
+use super::log::segments::SegmentPool;
+use super::log::writer::LogWriter;
+use super::maintenance::Signal;
+use super::space::account::SpaceAccount;
+use super::space::reclamation::ReadEpoch;
+use super::superblock::load_disk_id;
+use super::{DiskOptions, OpenError};
+use crate::StoreError;
+
+const MIN_SEGMENT_BYTES: u64 = 64 << 10;
+const MAX_SEGMENT_BYTES: u64 = 64 << 20;
+/// A small target has smaller segments, which keeps its reserve at about 3%.
+const MIN_SEGMENT_COUNT: u64 = 128;
+const CHECKPOINT_OPERATION_COUNT: u64 = 32_768;
+const CHECKPOINT_LOG_BYTES: u64 = 2 << 30;
+/// Changes wait when checkpoints lag this far behind, which bounds memory and replay.
+const MAX_UNINDEXED_OPERATION_COUNT: u64 = 4 * CHECKPOINT_OPERATION_COUNT;
+
+pub(super) struct Limits {
+    /// A segment ends with the batch that crosses this size.
+    pub segment_bytes: u64,
+}
+
+impl Limits {
+    pub fn is_checkpoint_due(&self, changes: &IndexChanges) -> bool {
+        changes.operation_count >= CHECKPOINT_OPERATION_COUNT
+            || changes.log_bytes >= CHECKPOINT_LOG_BYTES
+            || changes.usage.released_bytes >= 2 * self.segment_bytes as i64
+    }
+}
+
+/// The lock order is `checkpoint_lock`, `ledger`, a replica's slot or `pipeline`, then any other.
+pub(super) struct Engine {
+    pub disk: u128,
+    pub nonce: u64,
+    pub limits: Limits,
+    pub pipeline: Pipeline,
+    pub pool: SegmentPool,
+    pub watermark: Arc<dyn File>,
+    pub durable_counter: AtomicU64,
+    pub pending_commits: Mutex<BTreeMap<ReplicaId, Sequence>>,
+    pub ledger: Mutex<Ledger>,
+    pub unindexed_operation_count: AtomicU64,
+    pub cache: ReplicaCache,
+    pub index: Index,
+    pub checkpoint_lock: Mutex<()>,
+    pub space: Mutex<SpaceAccount>,
+    pub read_epoch: ReadEpoch,
+    pub checkpoint_signal: Signal,
+    pub reclamation_signal: Signal,
+    failure: OnceLock<Arc<io::Error>>,
+    /// Last, so that the directory stays locked until the index is closed.
+    pub directory: Arc<dyn Directory>,
+}
+
+impl Engine {
+    pub fn recover_state(directory: Arc<dyn Directory>, options: &DiskOptions) -> Result<Self, OpenError> {
+        let disk = load_disk_id(&*directory)?;
+        let index_file = directory.open_file(INDEX_NAME)?;
+        let index = Index::open_file(
+            index_file.ok_or_else(|| OpenError::Corrupt(format!("{INDEX_NAME} is missing")))?,
+        )?;
+        let checkpoint = index.get_snapshot().checkpoint;
+        let capacity_bytes =
+            options.capacity_bytes.unwrap_or(u64::MAX).min(directory.get_usage()?.total_bytes);
+        let segment_bytes = (capacity_bytes / MIN_SEGMENT_COUNT).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
+        let mut space = SpaceAccount::new(options.capacity_bytes, segment_bytes);
+        (space.stored_bytes, space.replica_count) = (checkpoint.stored_bytes, checkpoint.replica_count);
+        space.garbage_bytes = checkpoint.garbage_bytes;
+
+        let nonce = rand::random();
+        let mut engine = Self {
+            disk,
+            nonce,
+            limits: Limits { segment_bytes },
+            pipeline: Pipeline::new(LogWriter::new(nonce, checkpoint.counter)),
+            pool: SegmentPool::new(directory.clone(), checkpoint.position.segment),
+            watermark: directory.create_file(WATERMARK_NAME)?,
+            durable_counter: AtomicU64::new(0),
+            pending_commits: Mutex::default(),
+            ledger: Mutex::new(Ledger { totals: checkpoint, changes: IndexChanges::default() }),
+            unindexed_operation_count: AtomicU64::new(0),
+            cache: ReplicaCache::default(),
+            index,
+            checkpoint_lock: Mutex::default(),
+            space: Mutex::new(space),
+            read_epoch: ReadEpoch::default(),
+            checkpoint_signal: Signal::default(),
+            reclamation_signal: Signal::default(),
+            failure: OnceLock::new(),
+            directory,
+        };
+        replay_log(&*engine.directory, &checkpoint, |batch| engine.apply_batch(batch).map(drop))?;
+        engine.restart_log()?;
+        Ok(engine)
+    }
+
+    /// Continues the log in a new segment with a new nonce, so that no remains of a torn batch can verify.
+    fn restart_log(&mut self) -> io::Result<()> {
+        let Ledger { totals, changes } = self.ledger.get_mut();
+        totals.nonce = self.nonce;
+        if totals.position.offset > 0 {
+            totals.position = totals.position.get_next_segment();
+        }
+        changes.first_change_time = Some(Instant::now());
+        self.pipeline = Pipeline::new(LogWriter::new(self.nonce, totals.counter));
+        self.pool = SegmentPool::new(self.directory.clone(), totals.position.segment);
+        self.durable_counter = AtomicU64::new(totals.counter);
+        self.write_checkpoint()?;
+        self.space.get_mut().log_bytes = self.index.get_snapshot().checkpoint.log_bytes;
+        self.refresh_file_system_usage()
+    }
+
+    pub fn get_durable_counter(&self) -> u64 {
+        self.durable_counter.load(Ordering::Acquire)
+    }
+
+    pub fn check_health(&self) -> Result<(), StoreError> {
+        self.failure.get().map_or(Ok(()), |error| Err(StoreError::Failed(error.clone())))
+    }
+
+    /// Runs `operation` unless the target has failed, and fails the target for good if it fails. A retry
+    /// would prove nothing: after a failed flush the kernel reports the lost pages as clean.
+    pub fn run_critical_io<T>(&self, operation: impl FnOnce() -> io::Result<T>) -> Result<T, StoreError> {
+        self.check_health()?;
+        operation().map_err(|error| {
+            let failure = self.failure.get_or_init(|| {
+                tracing::error!(disk = self.disk, %error, "the target has failed");
+                Arc::new(error)
+            });
+            StoreError::Failed(failure.clone())
+        })
+    }
+
+    /// Returns whether a change with `data_bytes` of file data may be written now. If not, a background
+    /// thread is working on the cause.
+    pub fn admit_change(&self, data_bytes: u64) -> bool {
+        if self.failure.get().is_some() {
+            return true;
+        }
+        if data_bytes > 0 && self.space.lock().is_reclamation_required(data_bytes) {
+            self.reclamation_signal.notify_thread();
+            return false;
+        }
+        self.unindexed_operation_count.load(Ordering::Relaxed) < MAX_UNINDEXED_OPERATION_COUNT
+    }
+}

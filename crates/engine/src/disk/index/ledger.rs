@@ -1,0 +1,160 @@
+//! Applies durable batches and commits to the replicas, and records what the next checkpoint must write.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::atomic::Ordering;
+use std::time::Instant;
+
+use stripefs_layout::ReplicaId;
+use stripefs_protocol::history::{Effect, Entry};
+use stripefs_replication::Record;
+
+use super::Checkpoint;
+use super::cache::SharedSlot;
+use super::replica::Replica;
+use crate::StoreError;
+use crate::disk::Engine;
+use crate::disk::log::batch::{Batch, Operation};
+use crate::disk::log::blob::Blob;
+use crate::disk::space::usage::UsageChanges;
+use crate::extent_map::ExtentMap;
+
+/// What has changed since the last checkpoint started.
+#[derive(Default)]
+pub struct IndexChanges {
+    pub slots: BTreeMap<ReplicaId, SharedSlot>,
+    /// The extent map IDs of deleted replicas, with the runs that no checkpoint has written.
+    pub deleted_maps: Vec<(u64, ExtentMap<Blob>)>,
+    pub removed_segments: Vec<u64>,
+    pub usage: UsageChanges,
+    pub operation_count: u64,
+    pub log_bytes: u64,
+    pub first_change_time: Option<Instant>,
+}
+
+/// Its lock serializes all changes of replicas, so that a checkpoint sees a consistent state.
+pub struct Ledger {
+    /// Current, except for the sums over segments.
+    pub totals: Checkpoint,
+    pub changes: IndexChanges,
+}
+
+fn record_blob_owners(replica: ReplicaId, operation: &Operation<Blob>, usage: &mut UsageChanges) {
+    let mut record_entry = |entry: &Entry<Blob>| {
+        if let Some(Effect::Store { offset, data }) = entry.mutation.get_effect() {
+            usage.record_blob(replica, offset, data);
+        }
+    };
+    match operation {
+        Operation::Apply(Record::Append(entry)) => record_entry(entry),
+        Operation::Apply(Record::Activate(activation)) => activation.entries.iter().for_each(record_entry),
+        Operation::Apply(Record::Import { extents, .. }) => {
+            for extent in extents {
+                extent.data.iter().for_each(|blob| usage.record_blob(replica, extent.range.start, blob));
+            }
+        }
+        Operation::Relocate { origin, data, .. } => usage.record_blob(replica, *origin, data),
+        Operation::Apply(Record::Fence(_) | Record::Commit(_) | Record::Resolve(_))
+        | Operation::Create(_)
+        | Operation::Delete => {}
+    }
+}
+
+impl Ledger {
+    /// Returns `Ok(false)` if the operation needs a replica that does not exist.
+    fn apply_operation(
+        &mut self,
+        engine: &Engine,
+        id: ReplicaId,
+        operation: Operation<Blob>,
+    ) -> io::Result<bool> {
+        let Self { totals, changes } = self;
+        record_blob_owners(id, &operation, &mut changes.usage);
+        changes.operation_count += match &operation {
+            Operation::Apply(Record::Import { extents, .. }) => 1 + extents.len() as u64,
+            _ => 1,
+        };
+        let mut slot = changes.slots.entry(id).or_insert_with(|| engine.cache.get_slot(id)).lock();
+        let replica = slot.load_replica(&engine.index, id)?;
+        let index = engine.index.get_snapshot();
+        let old_bytes = replica.as_ref().map_or(0, |replica| replica.row.stored_bytes);
+        match (operation, replica.as_mut()) {
+            (Operation::Create(identity), None) => {
+                *replica = Some(Replica::new(identity, totals.next_map_id));
+                totals.next_map_id += 1;
+                totals.replica_count += 1;
+            }
+            (Operation::Delete, Some(_)) => {
+                let deleted = replica
+                    .take()
+                    .map(|replica| (replica.row.map_id, replica.delete_contents(&mut changes.usage)));
+                changes.deleted_maps.extend(deleted);
+                totals.replica_count -= 1;
+            }
+            (Operation::Apply(record), Some(replica)) => {
+                replica.apply_record(&index, record, &mut changes.usage)?
+            }
+            (Operation::Relocate { source, origin, data }, Some(replica)) => {
+                replica.relocate_blob(&index, source, origin, data, &mut changes.usage)?;
+            }
+            (Operation::Apply(_), None) => return Ok(false),
+            (Operation::Create(_), Some(_)) | (Operation::Delete | Operation::Relocate { .. }, None) => {}
+        }
+        totals.stored_bytes -= old_bytes;
+        totals.stored_bytes += replica.as_ref().map_or(0, |replica| replica.row.stored_bytes);
+        Ok(true)
+    }
+
+    fn apply_pending_commits(&mut self, engine: &Engine) -> io::Result<()> {
+        let commits = engine.pending_commits.lock().clone();
+        for (&id, &last) in &commits {
+            self.apply_operation(engine, id, Operation::Apply(Record::Commit(last)))?;
+        }
+        // Removed only now, so that a reader that finds no pending commit sees its effect.
+        engine.pending_commits.lock().retain(|id, last| commits.get(id) != Some(last));
+        Ok(())
+    }
+}
+
+impl Engine {
+    /// Runs `update` after all pending commits, and publishes the new totals.
+    fn update_ledger<T>(&self, update: impl FnOnce(&mut Ledger) -> io::Result<T>) -> io::Result<T> {
+        let mut ledger = self.ledger.lock();
+        // A failed update leaves replicas half changed, so the failure is recorded under the lock.
+        let result = self.run_critical_io(|| {
+            let old_released_bytes = ledger.changes.usage.released_bytes;
+            ledger.apply_pending_commits(self)?;
+            let output = update(&mut ledger)?;
+            ledger.changes.first_change_time.get_or_insert_with(Instant::now);
+            let mut space = self.space.lock();
+            space.record_release(ledger.changes.usage.released_bytes - old_released_bytes);
+            (space.stored_bytes, space.replica_count) =
+                (ledger.totals.stored_bytes, ledger.totals.replica_count);
+            Ok(output)
+        });
+        self.unindexed_operation_count.store(ledger.changes.operation_count, Ordering::Relaxed);
+        if self.limits.is_checkpoint_due(&ledger.changes) {
+            self.checkpoint_signal.notify_thread();
+        }
+        result.map_err(io::Error::other)
+    }
+
+    /// Returns the result of each operation of `batch`.
+    pub fn apply_batch(&self, batch: Batch) -> io::Result<Vec<Result<(), StoreError>>> {
+        self.update_ledger(|ledger| {
+            (ledger.totals.counter, ledger.totals.position) = (batch.header.counter, batch.get_end());
+            ledger.changes.log_bytes += batch.header.length;
+            ledger.changes.usage.record_batch(batch.position.segment, &batch.header);
+            let results = batch.operations.into_iter().map(|(id, operation)| {
+                let is_applied = ledger.apply_operation(self, id, operation)?;
+                Ok(if is_applied { Ok(()) } else { Err(StoreError::MissingReplica(id)) })
+            });
+            results.collect()
+        })
+    }
+
+    /// `commit_entries` may not read the disk, so it leaves its commit to the next reader or batch.
+    pub fn apply_pending_commits(&self) -> io::Result<()> {
+        if self.pending_commits.lock().is_empty() { Ok(()) } else { self.update_ledger(|_| Ok(())) }
+    }
+}

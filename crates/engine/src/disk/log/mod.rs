@@ -1,0 +1,8 @@
+//! The log: batches of operations and their file data, appended to segment files.
+
+pub(super) mod batch;
+pub(super) mod blob;
+pub(super) mod pipeline;
+pub(super) mod recovery;
+pub(super) mod segments;
+pub(super) mod writer;

@@ -1,0 +1,298 @@
+//! Group commit in three stages: write, flush, and apply with completion.
+//!
+//! At most one thread runs each stage, which keeps the order, and any thread may run any stage. Under load
+//! the stages overlap. A lone change passes through all three on one thread, without a handover.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+use std::{io, mem};
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use stripefs_layout::{ReplicaId, Sequence};
+use stripefs_replication::Record;
+
+use super::batch::{Operation, write_watermark};
+use super::blob::BlobData;
+use super::writer::{LogWriter, WrittenBatch};
+use crate::disk::Engine;
+use crate::{Completion, StoreError};
+
+pub const STAGE_COUNT: usize = 3;
+/// Bounds the batches, and so the segments, that a crash can leave unflushed.
+pub const MAX_WRITTEN_BATCH_COUNT: usize = 64;
+pub const MAX_BATCH_BYTES: u64 = 2 << 20;
+pub const MAX_BATCH_OPERATION_COUNT: usize = 2048;
+/// The most data that one flush covers. It bounds the duration of a flush on a slow disk.
+const MAX_WRITTEN_BYTES: u64 = 32 << 20;
+/// During a flush, less data than this waits for more, because each batch is padded.
+const MIN_EARLY_BATCH_BYTES: u64 = 32 << 10;
+
+pub struct QueuedOperation {
+    pub replica: ReplicaId,
+    pub operation: Operation<BlobData>,
+    pub data_bytes: u64,
+    pub completion: Completion,
+}
+
+struct PendingBatch {
+    written: Result<WrittenBatch, StoreError>,
+    /// One for each of the last operations. The commits before them have none.
+    completions: Vec<Completion>,
+}
+
+#[derive(Default)]
+struct PipelineState {
+    changes: VecDeque<QueuedOperation>,
+    /// Separate from `changes`, which can wait for the space that relocations release.
+    /// Each group goes into one batch, so that compaction adds little padding.
+    relocations: VecDeque<Vec<QueuedOperation>>,
+    /// The file data in `changes`.
+    queued_bytes: u64,
+    unlogged_commits: BTreeMap<ReplicaId, Sequence>,
+    /// Requests a batch even if no operation is queued.
+    is_batch_requested: bool,
+    is_seal_requested: bool,
+    /// `None` while a thread runs the write stage.
+    writer: Option<LogWriter>,
+    write_start: Option<Instant>,
+    written: Vec<PendingBatch>,
+    written_bytes: u64,
+    flush_start: Option<Instant>,
+    flushed: Vec<PendingBatch>,
+    is_applying: bool,
+    last_change_time: Option<Instant>,
+    is_stopping: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Write,
+    Flush,
+    Apply,
+}
+
+impl PipelineState {
+    fn is_change_admitted(&self, engine: &Engine) -> bool {
+        self.changes.front().is_some_and(|change| self.is_stopping || engine.admit_change(change.data_bytes))
+    }
+
+    fn select_stage(&self, engine: &Engine) -> Option<Stage> {
+        if self.flush_start.is_none() && !self.written.is_empty() {
+            return Some(Stage::Flush);
+        }
+        if !self.is_applying && !self.flushed.is_empty() {
+            return Some(Stage::Apply);
+        }
+        let can_write = self.writer.is_some()
+            && self.written.len() < MAX_WRITTEN_BATCH_COUNT
+            && self.written_bytes < MAX_WRITTEN_BYTES
+            && (self.flush_start.is_none()
+                || self.queued_bytes >= MIN_EARLY_BATCH_BYTES
+                || !self.relocations.is_empty());
+        let has_work =
+            || self.is_batch_requested || !self.relocations.is_empty() || self.is_change_admitted(engine);
+        (can_write && has_work()).then_some(Stage::Write)
+    }
+
+    fn take_operations(&mut self, engine: &Engine) -> Vec<QueuedOperation> {
+        let max_bytes = MAX_BATCH_BYTES.min(engine.limits.segment_bytes / 4);
+        let mut operations = Vec::new();
+        let mut batch_bytes = 0;
+        while batch_bytes < max_bytes
+            && operations.len() < MAX_BATCH_OPERATION_COUNT
+            && self.is_change_admitted(engine)
+            && let Some(change) = self.changes.pop_front()
+        {
+            batch_bytes += change.data_bytes;
+            operations.push(change);
+        }
+        self.queued_bytes -= batch_bytes;
+        operations.extend(self.relocations.pop_front().into_iter().flatten());
+        operations
+    }
+}
+
+pub struct Pipeline {
+    state: Mutex<PipelineState>,
+    has_work: Condvar,
+}
+
+type StateGuard<'a> = MutexGuard<'a, PipelineState>;
+
+impl Pipeline {
+    pub fn new(writer: LogWriter) -> Self {
+        let state = PipelineState { writer: Some(writer), ..PipelineState::default() };
+        Self { state: Mutex::new(state), has_work: Condvar::new() }
+    }
+
+    pub fn submit_change(&self, change: QueuedOperation) {
+        let now = Instant::now();
+        let mut state = self.state.lock();
+        if change.data_bytes > 0 {
+            state.queued_bytes += change.data_bytes;
+            state.last_change_time = Some(now);
+        }
+        state.changes.push_back(change);
+        let is_writer_idle = state.writer.is_some();
+        drop(state);
+        if is_writer_idle {
+            self.has_work.notify_one();
+        }
+    }
+
+    pub fn submit_relocations(&self, relocations: Vec<QueuedOperation>) {
+        self.state.lock().relocations.push_back(relocations);
+        self.has_work.notify_one();
+    }
+
+    /// Logs the commit with the next batch.
+    pub fn defer_commit(&self, replica: ReplicaId, last: Sequence) {
+        let mut state = self.state.lock();
+        let unlogged = state.unlogged_commits.entry(replica).or_default();
+        *unlogged = last.max(*unlogged);
+    }
+
+    /// Requests a batch if there are unlogged commits.
+    pub fn log_commits(&self) {
+        let mut state = self.state.lock();
+        if !state.unlogged_commits.is_empty() {
+            state.is_batch_requested = true;
+            self.has_work.notify_one();
+        }
+    }
+
+    /// Starts a new segment, so that the head can be reclaimed. `completion` runs once that is durable.
+    pub fn seal_segment(&self, completion: Completion) {
+        // Committing up to sequence zero changes nothing.
+        let operation = Operation::Apply(Record::Commit(Sequence(0)));
+        let mut state = self.state.lock();
+        state.is_seal_requested = true;
+        let replica = ReplicaId::default();
+        state.relocations.push_back(vec![QueuedOperation { replica, operation, data_bytes: 0, completion }]);
+        self.has_work.notify_one();
+    }
+
+    /// Must be called when [`Engine::admit_change`] may have a new answer.
+    pub fn recheck_admission(&self) {
+        if !self.state.lock().changes.is_empty() {
+            self.has_work.notify_one();
+        }
+    }
+
+    /// Makes the threads exit once all submitted changes are complete.
+    pub fn request_stop(&self) {
+        self.log_commits();
+        self.state.lock().is_stopping = true;
+        self.has_work.notify_all();
+    }
+
+    pub fn get_queued_bytes(&self) -> u64 {
+        self.state.lock().queued_bytes
+    }
+
+    /// Returns whether no file data was submitted during the last `duration`.
+    pub fn is_idle_for(&self, duration: Duration) -> bool {
+        self.state.lock().last_change_time.is_none_or(|time| time.elapsed() >= duration)
+    }
+
+    /// Returns whether a write or flush has been running for `timeout`.
+    pub fn is_stalled_for(&self, timeout: Duration) -> bool {
+        let state = self.state.lock();
+        [state.write_start, state.flush_start].iter().flatten().any(|start| start.elapsed() >= timeout)
+    }
+
+    pub fn run_stages(&self, engine: &Engine) {
+        let mut state = self.state.lock();
+        loop {
+            match state.select_stage(engine) {
+                Some(Stage::Write) => self.run_write_stage(engine, &mut state),
+                Some(Stage::Flush) => self.run_flush_stage(engine, &mut state),
+                Some(Stage::Apply) => self.run_apply_stage(engine, &mut state),
+                // The threads that still run a stage finish the remaining work.
+                None if state.is_stopping => return,
+                None => self.has_work.wait(&mut state),
+            }
+        }
+    }
+
+    /// Runs `work` without the lock, after waking a thread for any other stage that is ready.
+    fn run_unlocked<T>(&self, engine: &Engine, state: &mut StateGuard<'_>, work: impl FnOnce() -> T) -> T {
+        let has_other_work = state.select_stage(engine).is_some();
+        MutexGuard::unlocked(state, || {
+            if has_other_work {
+                self.has_work.notify_one();
+            }
+            work()
+        })
+    }
+
+    fn run_write_stage(&self, engine: &Engine, state: &mut StateGuard<'_>) {
+        let Some(mut writer) = state.writer.take() else { return };
+        if mem::take(&mut state.is_seal_requested) {
+            writer.seal_segment();
+        }
+        state.is_batch_requested = false;
+        state.write_start = Some(Instant::now());
+        let commits = mem::take(&mut state.unlogged_commits);
+        let queued = state.take_operations(engine);
+        let batch = self.run_unlocked(engine, state, || {
+            let mut operations: Vec<_> =
+                commits.into_iter().map(|(id, last)| (id, Operation::Apply(Record::Commit(last)))).collect();
+            let mut completions = Vec::with_capacity(queued.len());
+            for queued in queued {
+                operations.push((queued.replica, queued.operation));
+                completions.push(queued.completion);
+            }
+            let written = engine.run_critical_io(|| writer.write_batch(engine, operations));
+            PendingBatch { written, completions }
+        });
+        state.written_bytes += batch.written.as_ref().map_or(0, |written| written.batch.header.length);
+        state.written.push(batch);
+        (state.writer, state.write_start) = (Some(writer), None);
+    }
+
+    fn run_flush_stage(&self, engine: &Engine, state: &mut StateGuard<'_>) {
+        let mut batches = mem::take(&mut state.written);
+        (state.written_bytes, state.flush_start) = (0, Some(Instant::now()));
+        self.run_unlocked(engine, state, || {
+            if let Err(error) = engine.run_critical_io(|| flush_batches(engine, &batches)) {
+                batches.iter_mut().for_each(|batch| batch.written = Err(error.clone()));
+            }
+        });
+        state.flushed.append(&mut batches);
+        state.flush_start = None;
+    }
+
+    fn run_apply_stage(&self, engine: &Engine, state: &mut StateGuard<'_>) {
+        let batches = mem::take(&mut state.flushed);
+        state.is_applying = true;
+        self.run_unlocked(engine, state, || {
+            for PendingBatch { written, completions } in batches {
+                match written.and_then(|written| engine.run_critical_io(|| engine.apply_batch(written.batch)))
+                {
+                    Ok(mut results) => {
+                        let results = results.drain(results.len() - completions.len()..);
+                        completions.into_iter().zip(results).for_each(|(complete, result)| complete(result));
+                    }
+                    Err(error) => completions.into_iter().for_each(|complete| complete(Err(error.clone()))),
+                }
+            }
+        });
+        state.is_applying = false;
+    }
+}
+
+fn flush_batches(engine: &Engine, batches: &[PendingBatch]) -> io::Result<()> {
+    let batches: Vec<_> = batches.iter().filter_map(|batch| batch.written.as_ref().ok()).collect();
+    for group in batches.chunk_by(|left, right| Arc::ptr_eq(&left.file, &right.file)) {
+        group[0].file.flush_data()?;
+    }
+    if batches.iter().any(|batch| batch.is_file_new) {
+        engine.directory.flush_names()?;
+    }
+    let Some(last) = batches.last() else { return Ok(()) };
+    engine.durable_counter.store(last.batch.header.counter, Ordering::Release);
+    write_watermark(&*engine.watermark, engine.nonce, last.batch.header.counter)
+}

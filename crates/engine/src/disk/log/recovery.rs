@@ -1,0 +1,154 @@
+//! Reads the log after the last checkpoint, and tells a torn tail from corruption.
+//!
+//! A batch is known to be flushed if the watermark or a later header says so. Such a batch must have intact
+//! operations, and its data is verified only when it is read. Any other batch is verified whole, and the
+//! first one that fails ends the log.
+
+use std::io;
+use std::sync::Arc;
+
+use stripefs_protocol::compute_checksum;
+
+use super::batch::{BATCH_ALIGNMENT, Batch, BatchHeader, HEADER_BYTES, read_watermark};
+use super::blob::{BLOCK_BYTES, Blob, BlobReader};
+use super::pipeline::MAX_WRITTEN_BATCH_COUNT;
+use super::segments::{LogPosition, MAX_POOL_SIZE, get_segment_name};
+use crate::disk::OpenError;
+use crate::disk::files::{Directory, File};
+use crate::disk::index::Checkpoint;
+
+/// The most segment files that can exist after the last flushed one.
+const MAX_LATER_SEGMENT_COUNT: u64 = 2 * MAX_WRITTEN_BATCH_COUNT as u64 + 1 + MAX_POOL_SIZE;
+const SCAN_CHUNK_BYTES: u64 = 1 << 20;
+
+struct LogReader<'a> {
+    directory: &'a dyn Directory,
+    nonce: u64,
+}
+
+impl LogReader<'_> {
+    fn open_segment(&self, segment: u64) -> io::Result<Option<Arc<dyn File>>> {
+        self.directory.open_file(&get_segment_name(segment))
+    }
+
+    /// Makes what recovery reads durable. After a crash of the process the page cache can hold unflushed
+    /// data, and after a failed flush even clean pages that never reached the disk.
+    fn flush_segment(&self, segment: u64) -> io::Result<()> {
+        self.open_segment(segment)?.map_or(Ok(()), |file| file.flush_data().and_then(|()| file.evict_cache()))
+    }
+
+    /// Returns `None` if the segment is missing or ends within the range.
+    fn read_bytes(&self, position: LogPosition, length: u64) -> io::Result<Option<Vec<u8>>> {
+        match self.open_segment(position.segment)? {
+            Some(file) if position.add_bytes(length).offset <= file.get_length()? => {
+                file.read_bytes(position.offset, length as usize).map(Some)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn read_header(&self, position: LogPosition) -> io::Result<Option<BatchHeader>> {
+        let bytes = self.read_bytes(position, HEADER_BYTES as u64)?;
+        Ok(bytes.and_then(|bytes| BatchHeader::decode(&bytes, self.nonce, position)))
+    }
+
+    /// Returns the consecutive headers after `checkpoint`.
+    fn read_headers(&self, checkpoint: &Checkpoint) -> io::Result<Vec<(LogPosition, BatchHeader)>> {
+        let (mut position, mut headers) = (checkpoint.position, Vec::new());
+        self.flush_segment(position.segment)?;
+        loop {
+            let counter = checkpoint.counter + headers.len() as u64 + 1;
+            let mut header = self.read_header(position)?.filter(|header| header.counter == counter);
+            if header.is_none() {
+                position = position.get_next_segment();
+                self.flush_segment(position.segment)?;
+                header = self.read_header(position)?.filter(|header| header.counter == counter);
+            }
+            let Some(header) = header else { return Ok(headers) };
+            headers.push((position, header));
+            position = position.add_bytes(header.length);
+        }
+    }
+
+    /// Returns the highest `durable_counter` of any header after `position`, also beyond invalid ones.
+    fn scan_durable_counter(&self, mut position: LogPosition) -> io::Result<u64> {
+        let (first_segment, mut counter) = (position.segment, 0);
+        while let Some(file) = self.open_segment(position.segment)? {
+            let (length, previous_counter) = (file.get_length()?, counter);
+            while position.offset < length {
+                let chunk = file
+                    .read_bytes(position.offset, SCAN_CHUNK_BYTES.min(length - position.offset) as usize)?;
+                for block in chunk.chunks(BATCH_ALIGNMENT as usize) {
+                    let header = BatchHeader::decode(block, self.nonce, position);
+                    counter = counter.max(header.map_or(0, |header| header.durable_counter));
+                    position = position.add_bytes(BATCH_ALIGNMENT);
+                }
+            }
+            if position.segment > first_segment && counter == previous_counter {
+                break;
+            }
+            position = position.get_next_segment();
+        }
+        Ok(counter)
+    }
+
+    fn read_batch(
+        &self,
+        position: LogPosition,
+        header: BatchHeader,
+    ) -> io::Result<Option<(Batch, Vec<Blob>)>> {
+        let bytes = self.read_bytes(position.add_bytes(HEADER_BYTES as u64), header.operations_length)?;
+        Ok(bytes
+            .filter(|bytes| compute_checksum(bytes) == header.operations_checksum)
+            .and_then(|bytes| postcard::from_bytes(&bytes).ok())
+            .map(|operations| Batch::locate_blobs(header, self.nonce, position, operations)))
+    }
+
+    fn verify_blobs(&self, blobs: &[Blob]) -> io::Result<bool> {
+        let (mut reader, mut buffer) = (BlobReader::new(self.directory), Vec::new());
+        for blob in blobs {
+            buffer.clear();
+            if !reader.read_blocks(blob, 0..blob.length.div_ceil(BLOCK_BYTES), &mut buffer)?.is_empty() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// Passes each whole batch after `checkpoint` to `apply_batch`, and deletes the segments after the last.
+pub fn replay_log(
+    directory: &dyn Directory,
+    checkpoint: &Checkpoint,
+    mut apply_batch: impl FnMut(Batch) -> io::Result<()>,
+) -> Result<(), OpenError> {
+    let reader = LogReader { directory, nonce: checkpoint.nonce };
+    let headers = reader.read_headers(checkpoint)?;
+    let scan_start = headers.last().map_or(checkpoint.position, |(position, _)| *position);
+    let durable_counter =
+        read_watermark(directory, checkpoint.nonce)?.max(reader.scan_durable_counter(scan_start)?);
+
+    let (mut counter, mut end) = (checkpoint.counter, checkpoint.position);
+    for (position, header) in headers {
+        let Some((batch, blobs)) = reader.read_batch(position, header)? else { break };
+        if header.counter > durable_counter && !reader.verify_blobs(&blobs)? {
+            break;
+        }
+        (counter, end) = (header.counter, batch.get_end());
+        apply_batch(batch)?;
+    }
+    if counter < durable_counter {
+        return Err(OpenError::Corrupt(format!(
+            "batch {} at or after offset {} of {} is unreadable, but the batches up to {durable_counter} were flushed",
+            counter + 1,
+            end.offset,
+            get_segment_name(end.segment),
+        )));
+    }
+    // A segment without a whole batch has no row in the index, so nothing else would reclaim it.
+    let first_unused = if end.offset == 0 { end.segment } else { end.segment + 1 };
+    for segment in first_unused..=end.segment + MAX_LATER_SEGMENT_COUNT {
+        directory.remove_file(&get_segment_name(segment))?;
+    }
+    Ok(directory.flush_names()?)
+}

@@ -1,0 +1,102 @@
+//! Segment files: their names, and the pool of dead ones that the log overwrites.
+
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::disk::files::{Directory, File};
+
+pub const MAX_POOL_SIZE: u64 = 8;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub segment: u64,
+    pub offset: u64,
+}
+
+impl LogPosition {
+    pub fn add_bytes(self, length: u64) -> Self {
+        Self { segment: self.segment, offset: self.offset.saturating_add(length) }
+    }
+
+    pub fn get_next_segment(self) -> Self {
+        Self { segment: self.segment + 1, offset: 0 }
+    }
+}
+
+pub fn get_segment_name(segment: u64) -> String {
+    format!("segment-{segment:012}")
+}
+
+/// The files `start..end` are dead segments that were renamed to the numbers that the log uses next.
+struct PoolRange {
+    start: u64,
+    /// The names below this are durable.
+    flushed_end: u64,
+    end: u64,
+}
+
+pub struct SegmentPool {
+    directory: Arc<dyn Directory>,
+    range: Mutex<PoolRange>,
+}
+
+impl SegmentPool {
+    pub fn new(directory: Arc<dyn Directory>, next_segment: u64) -> Self {
+        let range = PoolRange { start: next_segment, flushed_end: next_segment, end: next_segment };
+        Self { directory, range: Mutex::new(range) }
+    }
+
+    /// Returns the number and file of the next segment, and whether its name is durable.
+    pub fn open_next_segment(&self) -> io::Result<(u64, Arc<dyn File>, bool)> {
+        let mut range = self.range.lock();
+        let segment = range.start;
+        let (is_recycled, is_flushed) = (segment < range.end, segment < range.flushed_end);
+        range.start += 1;
+        range.end = range.end.max(range.start);
+        drop(range);
+        // Without a journal, a crash can leave both names of a renamed file. Reclaiming the old name
+        // again would then destroy the new data.
+        if is_recycled && !is_flushed {
+            self.directory.flush_names()?;
+        }
+        Ok((segment, self.directory.create_file(&get_segment_name(segment))?, is_recycled))
+    }
+
+    /// Moves `segment` into the pool, and returns `false` if the pool is full.
+    pub fn recycle_segment(&self, segment: u64) -> io::Result<bool> {
+        let mut range = self.range.lock();
+        if range.end - range.start >= MAX_POOL_SIZE {
+            return Ok(false);
+        }
+        self.directory.rename_file(&get_segment_name(segment), &get_segment_name(range.end))?;
+        range.end += 1;
+        Ok(true)
+    }
+
+    /// Must not run concurrently with `remove_last_segment`.
+    pub fn flush_names(&self) -> io::Result<()> {
+        let end = self.range.lock().end;
+        self.directory.flush_names()?;
+        self.range.lock().flushed_end = end;
+        Ok(())
+    }
+
+    /// Deletes one file of the pool, and returns its length.
+    pub fn remove_last_segment(&self) -> io::Result<Option<u64>> {
+        let mut range = self.range.lock();
+        if range.start == range.end {
+            return Ok(None);
+        }
+        range.end -= 1;
+        range.flushed_end = range.flushed_end.min(range.end);
+        let name = get_segment_name(range.end);
+        // The open file defers the slow release of its blocks until the lock is released.
+        let file = self.directory.open_file(&name)?;
+        self.directory.remove_file(&name)?;
+        drop(range);
+        file.map_or(Ok(0), |file| file.get_length()).map(Some)
+    }
+}

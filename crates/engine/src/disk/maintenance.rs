@@ -1,0 +1,92 @@
+//! The two background threads: one writes checkpoints, the other reclaims space.
+
+use std::io;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+
+use super::Engine;
+
+/// Also the longest time for which a commit stays unlogged.
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// A target is idle once it has received no file data for this long.
+const IDLE_DELAY: Duration = Duration::from_secs(1);
+const BUSY_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
+const IDLE_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+struct SignalState {
+    is_notified: bool,
+    is_stopping: bool,
+}
+
+/// Wakes one background thread before its next tick.
+#[derive(Default)]
+pub(super) struct Signal {
+    state: Mutex<SignalState>,
+    condition: Condvar,
+}
+
+impl Signal {
+    pub fn notify_thread(&self) {
+        self.state.lock().is_notified = true;
+        self.condition.notify_one();
+    }
+
+    pub fn request_stop(&self) {
+        self.state.lock().is_stopping = true;
+        self.condition.notify_one();
+    }
+
+    /// Returns `false` if the thread must exit.
+    fn wait_for_tick(&self) -> bool {
+        let mut state = self.state.lock();
+        if !state.is_notified && !state.is_stopping {
+            self.condition.wait_for(&mut state, TICK_INTERVAL);
+        }
+        state.is_notified = false;
+        !state.is_stopping
+    }
+}
+
+impl Engine {
+    pub fn refresh_file_system_usage(&self) -> io::Result<()> {
+        let usage = self.directory.get_usage()?;
+        self.space.lock().update_file_system(usage);
+        Ok(())
+    }
+
+    pub fn run_checkpoints(&self) {
+        while self.checkpoint_signal.wait_for_tick()
+            && self.run_critical_io(|| self.run_checkpoint_tick()).is_ok()
+        {}
+    }
+
+    fn run_checkpoint_tick(&self) -> io::Result<()> {
+        self.refresh_file_system_usage()?;
+        self.pipeline.log_commits();
+        let is_idle = self.pipeline.is_idle_for(IDLE_DELAY);
+        let interval = if is_idle { IDLE_CHECKPOINT_INTERVAL } else { BUSY_CHECKPOINT_INTERVAL };
+        let ledger = self.ledger.lock();
+        let is_due = self.limits.is_checkpoint_due(&ledger.changes)
+            || ledger.changes.first_change_time.is_some_and(|time| time.elapsed() >= interval);
+        drop(ledger);
+        if is_due {
+            self.write_checkpoint()?;
+            self.reclamation_signal.notify_thread();
+        }
+        Ok(())
+    }
+
+    pub fn run_reclamation(&self) {
+        while self.reclamation_signal.wait_for_tick() {
+            match self.run_critical_io(|| self.reclaim_space(self.pipeline.is_idle_for(IDLE_DELAY))) {
+                Ok(true) => self.reclamation_signal.notify_thread(),
+                Ok(false) => {}
+                Err(_) => break,
+            }
+        }
+        // Changes that wait for space must now get their error.
+        self.pipeline.recheck_admission();
+    }
+}

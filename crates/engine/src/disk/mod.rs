@@ -1,0 +1,245 @@
+//! A [`Store`] on a directory. docs/storage-format.md describes the files.
+
+mod engine;
+mod files;
+mod index;
+mod log;
+mod maintenance;
+mod reads;
+mod space;
+mod superblock;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+use std::{io, mem};
+
+use stripefs_layout::{ReplicaId, Sequence};
+use stripefs_protocol::VersionSet;
+use stripefs_protocol::history::Extent;
+use stripefs_protocol::metadata::{DiskHealth, DiskIdentity, TargetUsage};
+use stripefs_protocol::storage::StoredReplica;
+use stripefs_replication::ReplicaState;
+
+use self::engine::Engine;
+use self::files::SystemDirectory;
+use self::log::batch::Operation;
+use self::log::blob::{BlobData, BlobReader};
+use self::log::pipeline::{QueuedOperation, STAGE_COUNT};
+use self::superblock::FORMAT_VERSION;
+use crate::assembly::{
+    assemble_payload, build_replica_info, clip_read_range, collect_extents, collect_mapped_ranges, load_tail,
+};
+use crate::{Change, Completion, MappedRange, ReadOutput, ReplicaInfo, Store, StoreError};
+
+const STALL_TIMEOUT: Duration = Duration::from_millis(2500);
+
+#[derive(Clone, Debug, Default)]
+pub struct DiskOptions {
+    /// Limits the size of the directory. The file system's free space always limits it too.
+    pub capacity_bytes: Option<u64>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("another process has locked the target directory")]
+    Locked,
+    #[error("the directory is neither empty nor a stripefs target: it contains {name:?}")]
+    ForeignDirectory { name: String },
+    #[error(
+        "the target has format version {version}, but this program supports only version {FORMAT_VERSION}"
+    )]
+    UnsupportedVersion { version: u32 },
+    #[error("the target is corrupt: {0}")]
+    Corrupt(String),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl From<io::Error> for StoreError {
+    fn from(error: io::Error) -> Self {
+        Self::Failed(Arc::new(error))
+    }
+}
+
+/// Dropping the store completes the submitted changes, writes a checkpoint and unlocks the directory.
+pub struct DiskStore {
+    engine: Arc<Engine>,
+    maintenance_threads: Vec<JoinHandle<()>>,
+    log_threads: Vec<JoinHandle<()>>,
+}
+
+fn spawn_thread(name: &str, engine: &Arc<Engine>, run: fn(&Engine)) -> io::Result<JoinHandle<()>> {
+    let engine = engine.clone();
+    thread::Builder::new().name(name.to_owned()).spawn(move || run(&engine))
+}
+
+impl DiskStore {
+    /// Recovers the target in `directory`, or formats one if `directory` is empty or does not exist.
+    pub fn open(directory: impl AsRef<Path>, options: DiskOptions) -> Result<Arc<Self>, OpenError> {
+        let directory = Arc::new(SystemDirectory::lock_path(directory.as_ref())?);
+        let mut store = Self::start_log(Engine::recover_state(directory, &options)?)?;
+        store.start_maintenance()?;
+        Ok(Arc::new(store))
+    }
+
+    fn start_log(engine: Engine) -> io::Result<Self> {
+        let mut store =
+            Self { engine: Arc::new(engine), maintenance_threads: Vec::new(), log_threads: Vec::new() };
+        for _ in 0..STAGE_COUNT {
+            store
+                .log_threads
+                .push(spawn_thread("disk-log", &store.engine, |engine| engine.pipeline.run_stages(engine))?);
+        }
+        Ok(store)
+    }
+
+    fn start_maintenance(&mut self) -> io::Result<()> {
+        self.maintenance_threads.push(spawn_thread(
+            "disk-checkpoint",
+            &self.engine,
+            Engine::run_checkpoints,
+        )?);
+        self.maintenance_threads.push(spawn_thread("disk-reclaim", &self.engine, Engine::run_reclamation)?);
+        Ok(())
+    }
+
+    fn create_blob_reader(&self) -> BlobReader<'_> {
+        BlobReader::new(&*self.engine.directory)
+    }
+}
+
+impl Drop for DiskStore {
+    fn drop(&mut self) {
+        let engine = self.engine.clone();
+        let (maintenance_threads, log_threads) =
+            (mem::take(&mut self.maintenance_threads), mem::take(&mut self.log_threads));
+        let is_in_completion =
+            log_threads.iter().any(|handle| handle.thread().id() == thread::current().id());
+        let stop_engine = move || {
+            // Compaction waits for the log, so it stops first. A thread that panicked has reported it.
+            engine.checkpoint_signal.request_stop();
+            engine.reclamation_signal.request_stop();
+            maintenance_threads.into_iter().for_each(|handle| drop(handle.join()));
+            engine.pipeline.request_stop();
+            log_threads.into_iter().for_each(|handle| drop(handle.join()));
+            // A failure is logged, and recovery replays the log instead.
+            let _ = engine.write_checkpoint();
+        };
+        if is_in_completion {
+            thread::spawn(stop_engine);
+        } else {
+            stop_engine();
+        }
+    }
+}
+
+impl Store for DiskStore {
+    fn submit_change(&self, replica: ReplicaId, change: Change, completion: Completion) {
+        let operation = match change {
+            Change::Create(identity) => Operation::Create(identity),
+            Change::Apply(record) => Operation::Apply(record),
+            Change::Delete => Operation::Delete,
+        };
+        let mut data_bytes = 0;
+        let operation = operation.map_data(|payload| {
+            data_bytes += payload.data.len() as u64;
+            BlobData { bytes: payload.data, corrupt_blocks: Vec::new() }
+        });
+        self.engine.pipeline.submit_change(QueuedOperation { replica, operation, data_bytes, completion });
+    }
+
+    fn commit_entries(&self, replica: ReplicaId, last: Sequence) {
+        let mut commits = self.engine.pending_commits.lock();
+        commits.entry(replica).and_modify(|pending| *pending = last.max(*pending)).or_insert(last);
+        drop(commits);
+        self.engine.pipeline.defer_commit(replica, last);
+    }
+
+    fn load_replica(&self, replica: ReplicaId) -> Result<ReplicaState, StoreError> {
+        let _pin = self.engine.read_epoch.pin_segments();
+        let row = self.engine.inspect_replica(replica, |replica| replica.row.clone())?;
+        let mut reader = self.create_blob_reader();
+        load_tail(row.state.clone(), |run, blob, buffer| reader.append_run(run, blob, buffer))
+    }
+
+    fn get_replica_info(&self, replica: ReplicaId) -> Result<ReplicaInfo, StoreError> {
+        self.engine.inspect_replica(replica, |replica| {
+            build_replica_info(&replica.row.state, replica.row.stored_bytes)
+        })
+    }
+
+    fn read_range(&self, replica: ReplicaId, range: Range<u64>) -> Result<ReadOutput, StoreError> {
+        let engine = &self.engine;
+        let _pin = engine.read_epoch.pin_segments();
+        let (snapshot, size) = engine.inspect_replica(replica, |replica| {
+            let attributes = &replica.row.state.committed.attributes;
+            let range = clip_read_range(range, attributes);
+            (replica.snapshot_runs(&engine.index.get_snapshot(), range, usize::MAX), attributes.size)
+        })?;
+        let range = snapshot.range.clone();
+        let runs =
+            engine.run_critical_io(|| snapshot.iterate_runs())?.map(|run| engine.run_critical_io(|| run));
+        let mut reader = self.create_blob_reader();
+        let data = assemble_payload(range, runs, |run, blob, buffer| reader.append_run(run, blob, buffer))?;
+        Ok(ReadOutput { data, size })
+    }
+
+    fn read_extents(
+        &self,
+        replica: ReplicaId,
+        versions: &VersionSet,
+        range: Range<u64>,
+        max_bytes: u64,
+    ) -> Result<(Vec<Extent>, u64), StoreError> {
+        let _pin = self.engine.read_epoch.pin_segments();
+        let runs = self.engine.scan_runs(replica, range.clone());
+        let mut reader = self.create_blob_reader();
+        collect_extents(versions, range.end, max_bytes, runs, |run, blob, buffer| {
+            reader.append_run(run, blob, buffer)
+        })
+    }
+
+    fn map_range(
+        &self,
+        replica: ReplicaId,
+        range: Range<u64>,
+        limit: usize,
+    ) -> Result<(Vec<MappedRange>, u64), StoreError> {
+        collect_mapped_ranges(range.end, limit, self.engine.scan_runs(replica, range))
+    }
+
+    fn list_replicas(
+        &self,
+        after: Option<ReplicaId>,
+        limit: usize,
+    ) -> Result<Vec<StoredReplica>, StoreError> {
+        self.engine.run_critical_io(|| {
+            self.engine.apply_pending_commits()?;
+            self.engine.cache.list_replicas(&self.engine.index, after, limit)
+        })
+    }
+
+    fn get_identity(&self) -> DiskIdentity {
+        DiskIdentity { disk: self.engine.disk, durable_counter: self.engine.get_durable_counter() }
+    }
+
+    fn get_usage(&self) -> TargetUsage {
+        let queued_bytes = self.engine.pipeline.get_queued_bytes();
+        self.engine.space.lock().get_usage(queued_bytes)
+    }
+
+    fn get_health(&self) -> DiskHealth {
+        if self.engine.check_health().is_err() {
+            DiskHealth::Failed
+        } else if self.engine.pipeline.is_stalled_for(STALL_TIMEOUT) {
+            DiskHealth::Stalled
+        } else {
+            DiskHealth::Healthy
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! The space of the whole target.
+
+use stripefs_protocol::metadata::TargetUsage;
+
+use crate::disk::files::FileSystemUsage;
+
+/// The space that only deletion and compaction may use, in segments.
+const RESERVED_SEGMENT_COUNT: i64 = 4;
+/// A write that fills the file system fails the target, so writes in flight need a wide margin.
+const MAX_FILE_SYSTEM_RESERVE_BYTES: i64 = 2 << 30;
+
+fn clamp_to_signed(bytes: u64) -> i64 {
+    bytes.min(1 << 62) as i64
+}
+
+/// Sizes are signed, because writes in flight can exceed a limit and estimates are corrected later.
+#[derive(Debug, Default)]
+pub struct SpaceAccount {
+    limit_bytes: i64,
+    reserve_bytes: i64,
+    file_system_bytes: i64,
+    file_system_free_bytes: i64,
+    pub log_bytes: i64,
+    pub index_bytes: i64,
+    pub pool_bytes: i64,
+    /// The part of `log_bytes` that reclamation can release. It is an estimate between checkpoints.
+    pub garbage_bytes: i64,
+    /// Reclamation has found nothing to release, and no data has become garbage since.
+    pub is_reclamation_exhausted: bool,
+    pub stored_bytes: u64,
+    pub replica_count: u64,
+}
+
+impl SpaceAccount {
+    pub fn new(capacity_bytes: Option<u64>, segment_bytes: u64) -> Self {
+        Self {
+            limit_bytes: clamp_to_signed(capacity_bytes.unwrap_or(u64::MAX)),
+            reserve_bytes: RESERVED_SEGMENT_COUNT * segment_bytes as i64,
+            ..Self::default()
+        }
+    }
+
+    pub fn update_file_system(&mut self, usage: FileSystemUsage) {
+        self.file_system_bytes = clamp_to_signed(usage.total_bytes);
+        self.file_system_free_bytes = clamp_to_signed(usage.free_bytes);
+    }
+
+    /// `grown_bytes` is the part of `allocated_bytes` that did not come from the pool.
+    pub fn record_allocation(&mut self, allocated_bytes: u64, grown_bytes: u64) {
+        self.log_bytes += allocated_bytes as i64;
+        self.file_system_free_bytes -= grown_bytes as i64;
+    }
+
+    pub fn record_release(&mut self, released_bytes: i64) {
+        self.garbage_bytes += released_bytes;
+        self.is_reclamation_exhausted &= released_bytes <= 0;
+    }
+
+    /// Ignores the limit, because a target that exceeds it must compact to get below it.
+    pub fn get_file_system_free_bytes(&self) -> i64 {
+        self.file_system_free_bytes + self.pool_bytes
+    }
+
+    /// Returns how much the log can grow before it reaches the reserve.
+    pub fn get_unreserved_bytes(&self) -> i64 {
+        let margin_bytes = (self.file_system_bytes / 32).min(MAX_FILE_SYSTEM_RESERVE_BYTES);
+        let below_limit = self.limit_bytes - self.log_bytes - self.index_bytes - self.reserve_bytes;
+        below_limit.min(self.get_file_system_free_bytes() - self.reserve_bytes.max(margin_bytes))
+    }
+
+    pub fn is_low(&self) -> bool {
+        self.get_unreserved_bytes() < self.reserve_bytes
+    }
+
+    /// Returns whether `data_bytes` of new data must wait until reclamation has released space.
+    pub fn is_reclamation_required(&self, data_bytes: u64) -> bool {
+        self.get_unreserved_bytes() < data_bytes as i64
+            && self.garbage_bytes > 0
+            && !self.is_reclamation_exhausted
+    }
+
+    /// Garbage counts as available, because writes wait for its reclamation.
+    pub fn get_usage(&self, queued_bytes: u64) -> TargetUsage {
+        let available_bytes = self.get_unreserved_bytes() + self.garbage_bytes.max(0) - queued_bytes as i64;
+        TargetUsage {
+            capacity_bytes: self.limit_bytes.min(self.file_system_bytes) as u64,
+            available_bytes: available_bytes.max(0) as u64,
+            stored_bytes: self.stored_bytes,
+            replica_count: self.replica_count,
+        }
+    }
+}

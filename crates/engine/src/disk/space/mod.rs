@@ -1,0 +1,6 @@
+//! Accounting and reclamation of disk space.
+
+pub(super) mod account;
+pub(super) mod compaction;
+pub(super) mod reclamation;
+pub(super) mod usage;

@@ -1,0 +1,139 @@
+//! Flipped bits and unreadable sectors.
+
+use stripefs_protocol::VersionSet;
+use stripefs_protocol::history::Extent;
+
+use super::workload::read_contents;
+use super::*;
+use crate::disk::log::batch::WATERMARK_NAME;
+
+const RECORD_BYTES: u64 = 20_000;
+const SECOND_BLOCK: Range<u64> = 4096..8192;
+
+/// Returns a store with the committed records `1..=record_count`, one after the other in the file.
+fn create_store(record_count: u64) -> (Arc<SimulatedDisk>, DiskStore) {
+    let disk = Arc::<SimulatedDisk>::default();
+    let store = open_without_maintenance(&disk).unwrap();
+    create_replica(&store, REPLICA);
+    for sequence in 1..=record_count {
+        write_range(&store, REPLICA, sequence, (sequence - 1) * RECORD_BYTES..sequence * RECORD_BYTES);
+    }
+    (disk, store)
+}
+
+fn find_record(disk: &SimulatedDisk, sequence: u64) -> (String, usize) {
+    disk.lock_state().image.find_bytes(&create_payload(sequence, 64).data)
+}
+
+fn corrupt_second_block(disk: &SimulatedDisk, sequence: u64) {
+    let (name, offset) = find_record(disk, sequence);
+    disk.lock_state().image.flip_bit(&name, offset + 5000);
+}
+
+fn assert_only_second_block_is_corrupt(store: &DiskStore) {
+    let result = store.read_range(REPLICA, 0..9000);
+    assert!(
+        matches!(&result, Err(StoreError::Corrupt { range, sequence: Sequence(1) }) if *range == SECOND_BLOCK),
+        "{result:?}"
+    );
+    let expected = create_payload(1, 9000).data;
+    assert_eq!(store.read_range(REPLICA, 100..4096).unwrap().data.data, expected[100..4096]);
+    assert_eq!(store.read_range(REPLICA, 8192..9000).unwrap().data.data, expected[8192..]);
+}
+
+#[test]
+fn a_flipped_bit_costs_one_block_across_restarts_and_compaction_until_it_is_repaired() {
+    let (disk, store) = create_store(5);
+    corrupt_second_block(&disk, 1);
+    assert_only_second_block_is_corrupt(&store);
+
+    let disk = disk.copy_disk();
+    let store = open_without_maintenance(&disk).unwrap();
+    assert_only_second_block_is_corrupt(&store);
+    assert_eq!(store.load_replica(REPLICA).unwrap().get_last_sequence(), Sequence(5));
+
+    let (old_name, _) = find_record(&disk, 1);
+    apply_change(&store, REPLICA, create_append(6, Mutation::Punch { range: 0..100 })).unwrap();
+    apply_change(&store, REPLICA, create_append(7, Mutation::Punch { range: 9000..u64::MAX })).unwrap();
+    store.commit_entries(REPLICA, Sequence(7));
+    reclaim_all_space(&store);
+    assert!(disk.lock_state().image.list_files(&old_name).is_empty());
+    assert_only_second_block_is_corrupt(&store);
+
+    let expected = create_payload(1, 9000).data;
+    let data = Some(Payload::new(expected.slice(4096..8192)));
+    let extents = vec![Extent { sequence: Sequence(1), range: SECOND_BLOCK, data }];
+    apply_change(&store, REPLICA, Change::Apply(Record::Import { extents, versions: VersionSet::default() }))
+        .unwrap();
+    assert_eq!(store.read_range(REPLICA, 100..9000).unwrap().data.data, expected[100..]);
+}
+
+#[test]
+fn a_corrupt_tail_entry_in_the_last_batch_fails_load_replica() {
+    let (disk, _store) = create_store(2);
+    corrupt_second_block(&disk, 2);
+    // The crash loses the commit of the second record.
+    let store = open_without_maintenance(&disk.copy_disk()).unwrap();
+    assert!(matches!(store.load_replica(REPLICA), Err(StoreError::Corrupt { sequence: Sequence(2), .. })));
+}
+
+#[test]
+fn later_batches_prove_corruption_if_the_watermark_is_lost() {
+    let (disk, _store) = create_store(3);
+    disk.open_directory().remove_file(WATERMARK_NAME).unwrap();
+    let (name, record_offset) = find_record(&disk, 1);
+    let batch_offset = record_offset / 4096 * 4096;
+    // The header, and the operations.
+    for offset in [batch_offset + 9, batch_offset + 58] {
+        let disk = disk.copy_disk();
+        disk.lock_state().image.flip_bit(&name, offset);
+        assert!(matches!(open_without_maintenance(&disk), Err(OpenError::Corrupt(_))));
+    }
+    corrupt_second_block(&disk, 1);
+    assert_only_second_block_is_corrupt(&open_without_maintenance(&disk.copy_disk()).unwrap());
+}
+
+#[test]
+fn a_missing_segment_is_never_read_as_zeros() {
+    let (disk, store) = create_store(1);
+    let (name, _) = find_record(&disk, 1);
+    disk.open_directory().remove_file(&name).unwrap();
+    assert!(matches!(store.read_range(REPLICA, 0..100), Err(StoreError::Corrupt { .. })));
+    assert!(matches!(open_without_maintenance(&disk.copy_disk()), Err(OpenError::Corrupt(_))));
+}
+
+#[test]
+fn an_unreadable_sector_costs_one_block() {
+    let (disk, store) = create_store(1);
+    let (name, offset) = find_record(&disk, 1);
+    disk.lock_state().unreadable_range = Some((name, offset + 5000..offset + 5512));
+    assert_only_second_block_is_corrupt(&store);
+}
+
+#[test]
+fn a_flipped_bit_in_the_index_gives_an_error_or_the_right_contents() {
+    let (disk, store) = create_store(20);
+    let expected = read_contents(&store).unwrap();
+    drop(store);
+    let (name, content) = disk.lock_state().image.list_files("index").remove(0);
+    let mut error_count = 0;
+    for offset in (0..320).step_by(3).chain((4100..content.len()).step_by(4100).map(|page| page + 40)) {
+        let disk = disk.copy_disk();
+        disk.lock_state().image.flip_bit(&name, offset);
+        match open_without_maintenance(&disk).ok().and_then(|store| read_contents(&store).ok()) {
+            Some(contents) => assert_eq!(contents, expected, "offset {offset}"),
+            None => error_count += 1,
+        }
+    }
+    assert!(error_count > 0);
+}
+
+#[test]
+fn a_small_read_of_a_large_record_reads_two_blocks_at_most() {
+    let (disk, store) = create_store(0);
+    write_range(&store, REPLICA, 1, 0..1 << 20);
+    store.get_replica_info(REPLICA).unwrap();
+    disk.lock_state().read_bytes = 0;
+    store.read_range(REPLICA, 500_000..504_096).unwrap();
+    assert_eq!(disk.lock_state().read_bytes, 2 * (4096 + 4));
+}

@@ -1,0 +1,136 @@
+//! Crashes the engine after every write, flush and change of a name.
+
+use rand::RngExt;
+
+use super::simulated_disk::{DiskImage, Event, NameChange};
+use super::workload::{ReplicaContents, Workload, read_contents};
+use super::*;
+use crate::MemoryStore;
+
+/// What recovery must find once the first `event_count` events have happened.
+#[derive(Clone, Copy, Default)]
+struct Acknowledgement {
+    event_count: usize,
+    state_index: usize,
+    durable_counter: u64,
+}
+
+type State = (Vec<ReplicaContents>, Arc<MemoryStore>);
+
+fn capture_state(model: &MemoryStore) -> State {
+    model.flush_commits();
+    (read_contents(model).unwrap(), model.take_snapshot())
+}
+
+struct History {
+    /// The model after each change and each commit.
+    states: Vec<State>,
+    acknowledgements: Vec<Acknowledgement>,
+    events: Vec<Event>,
+}
+
+#[derive(Clone, Copy)]
+struct CrashTest {
+    seed: u64,
+    round_count: usize,
+    ignores_segment_flushes: bool,
+    /// Continues from some of the crashes, and crashes again after every event of that run.
+    crashes_again: bool,
+}
+
+impl CrashTest {
+    /// Opening `image` gives the last of `states`. Until that has finished, a power loss may give any of them.
+    fn record_history(self, image: DiskImage, mut states: Vec<State>) -> History {
+        let disk = SimulatedDisk::from_image(image);
+        disk.lock_state().events = Some(Vec::new());
+        disk.lock_state().ignores_segment_flushes = self.ignores_segment_flushes;
+        let store = open_without_maintenance(&disk).unwrap();
+        let create_acknowledgement = |states: &[State]| Acknowledgement {
+            durable_counter: store.get_identity().durable_counter,
+            event_count: disk.lock_state().events.as_ref().unwrap().len(),
+            state_index: states.len() - 1,
+        };
+        let mut acknowledgements = vec![Acknowledgement::default(), create_acknowledgement(&states)];
+        let mut workload = Workload::new(self.seed, states.last().unwrap().1.take_snapshot());
+        for round in 1..=self.round_count {
+            workload.run_changes(&store, |model| states.push(capture_state(model)));
+            acknowledgements.push(create_acknowledgement(&states));
+            workload.commit_entries(&store);
+            states.push(capture_state(&workload.model));
+            if round % 10 == 0 {
+                store.engine.apply_pending_commits().unwrap();
+                store.engine.write_checkpoint().unwrap();
+                // An idle round compacts, and a busy one recycles.
+                store.engine.reclaim_space(true).unwrap();
+                store.engine.reclaim_space(false).unwrap();
+            }
+        }
+        drop(store);
+        let events = disk.lock_state().events.take().unwrap();
+        History { states, acknowledgements, events }
+    }
+
+    /// Returns the recorded events, or the first violation.
+    fn check_crashes(self, mut image: DiskImage, states: Vec<State>) -> Result<Vec<Event>, String> {
+        let history = self.record_history(image.clone(), states);
+        let mut random = Workload::new(self.seed, MemoryStore::new(0)).random;
+        for (index, event) in history.events.iter().enumerate() {
+            image.apply_event(event);
+            let acknowledged =
+                history.acknowledgements.iter().rfind(|item| item.event_count <= index + 1).unwrap();
+            // `None` is a crash of the process, which keeps the unflushed writes in the cache.
+            let probability = [None, Some(0.0), Some(0.5), Some(0.9), Some(0.98)][random.random_range(0..5)];
+            let crashed =
+                probability.map_or(image.clone(), |probability| image.lose_power(&mut random, probability));
+            let states = check_recovery(&history, acknowledged, crashed.clone()).map_err(|error| {
+                format!("seed {}, event {index}, probability {probability:?}: {error}", self.seed)
+            })?;
+            let is_large_write = matches!(event, Event::Write { bytes, .. } if bytes.len() > 20_000);
+            if self.crashes_again && is_large_write && random.random_bool(0.2) {
+                let test = Self { seed: random.random(), round_count: 3, crashes_again: false, ..self };
+                test.check_crashes(crashed, states.iter().map(|(_, model)| capture_state(model)).collect())?;
+            }
+        }
+        Ok(history.events)
+    }
+}
+
+/// Returns the states from the acknowledged one up to the recovered one.
+fn check_recovery<'a>(
+    history: &'a History,
+    acknowledged: &Acknowledgement,
+    image: DiskImage,
+) -> Result<&'a [State], String> {
+    let store =
+        open_without_maintenance(&SimulatedDisk::from_image(image)).map_err(|error| error.to_string())?;
+    let contents = read_contents(&store).map_err(|error| error.to_string())?;
+    let states = &history.states[acknowledged.state_index..];
+    let index = states.iter().position(|(expected, _)| *expected == contents);
+    let index = index.ok_or("the recovered state lacks an acknowledged change or is not a prefix")?;
+    if store.get_identity().durable_counter < acknowledged.durable_counter {
+        return Err("durable_counter has decreased".to_owned());
+    }
+    Ok(&states[..=index])
+}
+
+const CRASH_TEST: CrashTest =
+    CrashTest { seed: 0, round_count: 70, ignores_segment_flushes: false, crashes_again: true };
+
+#[test]
+fn a_crash_after_any_event_leaves_a_prefix_with_every_acknowledged_change() {
+    let mut recycled_count = 0;
+    for seed in 0..2 {
+        let events = CrashTest { seed, ..CRASH_TEST }
+            .check_crashes(DiskImage::default(), vec![capture_state(&MemoryStore::new(0))])
+            .unwrap();
+        let is_recycling = |event: &&Event| matches!(event, Event::ChangeName(NameChange::Rename(name, _)) if name.starts_with("segment"));
+        recycled_count += events.iter().filter(is_recycling).count();
+    }
+    assert!(recycled_count > 0, "the workload must overwrite recycled segments");
+}
+
+#[test]
+fn the_crash_check_fails_without_the_flush() {
+    let test = CrashTest { ignores_segment_flushes: true, crashes_again: false, ..CRASH_TEST };
+    assert!(test.check_crashes(DiskImage::default(), vec![capture_state(&MemoryStore::new(0))]).is_err());
+}

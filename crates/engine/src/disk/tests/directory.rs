@@ -1,0 +1,54 @@
+//! What `DiskStore::open` accepts and refuses.
+
+use std::fs;
+
+use super::*;
+use crate::disk::superblock::SUPERBLOCK_NAME;
+
+#[test]
+fn a_target_is_locked_while_it_is_open_and_keeps_its_identity() {
+    let parent = tempfile::tempdir().unwrap();
+    let directory = parent.path().join("new/target");
+    let store = DiskStore::open(&directory, DiskOptions::default()).unwrap();
+    create_replica(&*store, REPLICA);
+    let identity = store.get_identity();
+    assert!(identity.durable_counter > 0);
+    assert!(matches!(DiskStore::open(&directory, DiskOptions::default()), Err(OpenError::Locked)));
+    drop(store);
+    assert_eq!(DiskStore::open(&directory, DiskOptions::default()).unwrap().get_identity(), identity);
+}
+
+#[test]
+fn a_foreign_directory_is_refused_and_left_unchanged() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("index");
+    fs::write(&path, "foreign").unwrap();
+    let result = DiskStore::open(directory.path(), DiskOptions::default());
+    assert!(matches!(result, Err(OpenError::ForeignDirectory { name }) if name == "index"));
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+    assert_eq!(fs::read_to_string(&path).unwrap(), "foreign");
+
+    fs::remove_file(path).unwrap();
+    fs::create_dir(directory.path().join("lost+found")).unwrap();
+    DiskStore::open(directory.path(), DiskOptions::default()).unwrap();
+}
+
+#[test]
+fn an_unknown_version_or_a_corrupt_superblock_is_refused() {
+    let disk = Arc::<SimulatedDisk>::default();
+    drop(open_without_maintenance(&disk).unwrap());
+    disk.lock_state().image.flip_bit(SUPERBLOCK_NAME, 20);
+    assert!(matches!(open_without_maintenance(&disk), Err(OpenError::Corrupt(_))));
+    disk.lock_state().image.flip_bit(SUPERBLOCK_NAME, 8);
+    assert!(matches!(open_without_maintenance(&disk), Err(OpenError::UnsupportedVersion { version: 17 })));
+}
+
+#[test]
+fn a_missing_or_empty_index_is_refused() {
+    let disk = Arc::<SimulatedDisk>::default();
+    create_replica(&open_without_maintenance(&disk).unwrap(), REPLICA);
+    disk.open_directory().remove_file("index").unwrap();
+    assert!(open_without_maintenance(&disk).is_err());
+    disk.open_directory().create_file("index").unwrap();
+    assert!(open_without_maintenance(&disk).is_err());
+}

@@ -1,0 +1,292 @@
+//! A directory in memory that records its events, so that a test can crash it after any of them.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind, IoSlice};
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use rand::RngExt;
+use rand::rngs::StdRng;
+use rustix::io::Errno;
+
+use crate::disk::files::{Directory, File, FileSystemUsage};
+
+const SECTOR_BYTES: usize = 512;
+
+#[derive(Clone)]
+pub enum NameChange {
+    Create(String, usize),
+    Rename(String, String),
+    Remove(String),
+}
+
+#[derive(Clone)]
+pub enum Event {
+    Write { inode: usize, offset: usize, bytes: Vec<u8> },
+    SetLength { inode: usize, length: usize },
+    FlushData { inode: usize },
+    ChangeName(NameChange),
+    FlushNames,
+}
+
+#[derive(Clone, Default)]
+struct Inode {
+    cached: Arc<Vec<u8>>,
+    durable: Arc<Vec<u8>>,
+    /// The offset and new content of each sector write since the last flush.
+    unflushed_sectors: Vec<(usize, Vec<u8>)>,
+}
+
+#[derive(Clone, Default)]
+pub struct DiskImage {
+    inodes: BTreeMap<usize, Inode>,
+    names: BTreeMap<String, usize>,
+    durable_names: BTreeMap<String, usize>,
+    unflushed_names: Vec<NameChange>,
+}
+
+fn apply_name_change(names: &mut BTreeMap<String, usize>, change: &NameChange) {
+    match change {
+        NameChange::Create(name, inode) => drop(names.insert(name.clone(), *inode)),
+        NameChange::Rename(old, new) => drop(names.remove(old).map(|inode| names.insert(new.clone(), inode))),
+        NameChange::Remove(name) => drop(names.remove(name)),
+    }
+}
+
+impl DiskImage {
+    pub fn apply_event(&mut self, event: &Event) {
+        match event {
+            Event::Write { inode, offset, bytes } => {
+                let inode = self.inodes.entry(*inode).or_default();
+                let (content, end) = (Arc::make_mut(&mut inode.cached), offset + bytes.len());
+                content.resize(content.len().max(end), 0);
+                content[*offset..end].copy_from_slice(bytes);
+                for start in (offset - offset % SECTOR_BYTES..end).step_by(SECTOR_BYTES) {
+                    let sector = content[start..content.len().min(start + SECTOR_BYTES)].to_vec();
+                    inode.unflushed_sectors.push((start, sector));
+                }
+            }
+            Event::SetLength { inode, length } => {
+                Arc::make_mut(&mut self.inodes.entry(*inode).or_default().cached).resize(*length, 0);
+            }
+            Event::FlushData { inode } => {
+                let inode = self.inodes.entry(*inode).or_default();
+                inode.durable = inode.cached.clone();
+                inode.unflushed_sectors.clear();
+            }
+            Event::ChangeName(change) => {
+                if let NameChange::Create(_, inode) = change {
+                    self.inodes.insert(*inode, Inode::default());
+                }
+                apply_name_change(&mut self.names, change);
+                self.unflushed_names.push(change.clone());
+            }
+            Event::FlushNames => {
+                (self.durable_names, self.unflushed_names) = (self.names.clone(), Vec::new())
+            }
+        }
+    }
+
+    /// Returns the image after a power loss in which each unflushed sector, length and name change
+    /// survives with `probability`, independently of the others.
+    pub fn lose_power(&self, random: &mut StdRng, probability: f64) -> Self {
+        let mut names = self.durable_names.clone();
+        for change in self.unflushed_names.iter().filter(|_| random.random_bool(probability)) {
+            apply_name_change(&mut names, change);
+        }
+        let mut inodes = BTreeMap::new();
+        for number in names.values() {
+            let inode = &self.inodes[number];
+            let mut content = inode.durable.clone();
+            if content.len() != inode.cached.len() && random.random_bool(probability) {
+                Arc::make_mut(&mut content).resize(inode.cached.len(), 0);
+            }
+            for (start, sector) in inode.unflushed_sectors.iter().filter(|_| random.random_bool(probability))
+            {
+                let destination = Arc::make_mut(&mut content).iter_mut().skip(*start);
+                destination.zip(sector).for_each(|(old, new)| *old = *new);
+            }
+            inodes.insert(
+                *number,
+                Inode { cached: content.clone(), durable: content, unflushed_sectors: Vec::new() },
+            );
+        }
+        Self { inodes, durable_names: names.clone(), names, unflushed_names: Vec::new() }
+    }
+
+    pub fn list_files(&self, prefix: &str) -> Vec<(String, Arc<Vec<u8>>)> {
+        let names = self.names.iter().filter(|(name, _)| name.starts_with(prefix));
+        names.map(|(name, inode)| (name.clone(), self.inodes[inode].cached.clone())).collect()
+    }
+
+    /// Returns the file name and offset of the only copy of `pattern` in the segments.
+    pub fn find_bytes(&self, pattern: &[u8]) -> (String, usize) {
+        let files = self.list_files("segment").into_iter();
+        let mut matches = files.filter_map(|(name, content)| {
+            Some((name, content.windows(pattern.len()).position(|window| window == pattern)?))
+        });
+        let position = matches.next().expect("the pattern is in a segment");
+        assert_eq!(matches.next(), None);
+        position
+    }
+
+    pub fn flip_bit(&mut self, name: &str, offset: usize) {
+        let inode = self.inodes.get_mut(&self.names[name]).unwrap();
+        Arc::make_mut(&mut inode.cached)[offset] ^= 0x10;
+        inode.durable = inode.cached.clone();
+    }
+}
+
+#[derive(Default)]
+pub struct DiskState {
+    pub image: DiskImage,
+    /// `Some` records the events.
+    pub events: Option<Vec<Event>>,
+    pub fails_writes: bool,
+    pub fails_flushes: bool,
+    /// Makes flushes of segments do nothing, like an engine that omits them.
+    pub ignores_segment_flushes: bool,
+    pub unreadable_range: Option<(String, Range<usize>)>,
+    pub read_bytes: usize,
+}
+
+impl DiskState {
+    fn apply_event(&mut self, event: Event) {
+        self.image.apply_event(&event);
+        if let Some(events) = &mut self.events {
+            events.push(event);
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct SimulatedDisk {
+    state: Mutex<DiskState>,
+    /// A test holds the write lock to block flushes.
+    pub flush_gate: RwLock<()>,
+}
+
+impl SimulatedDisk {
+    pub fn from_image(image: DiskImage) -> Arc<Self> {
+        Arc::new(Self { state: Mutex::new(DiskState { image, ..DiskState::default() }), ..Self::default() })
+    }
+
+    pub fn lock_state(&self) -> MutexGuard<'_, DiskState> {
+        self.state.lock()
+    }
+
+    /// Returns the disk as a crash of the process would leave it.
+    pub fn copy_disk(&self) -> Arc<Self> {
+        Self::from_image(self.lock_state().image.clone())
+    }
+
+    pub fn open_directory(self: &Arc<Self>) -> Arc<dyn Directory> {
+        Arc::new(self.clone())
+    }
+}
+
+struct SimulatedFile {
+    disk: Arc<SimulatedDisk>,
+    name: String,
+    inode: usize,
+}
+
+impl Directory for Arc<SimulatedDisk> {
+    fn open_file(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
+        let inode = self.lock_state().image.names.get(name).copied();
+        Ok(inode
+            .map(|inode| Arc::new(SimulatedFile { disk: self.clone(), name: name.to_owned(), inode }) as _))
+    }
+
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let mut state = self.lock_state();
+        if !state.image.names.contains_key(name) {
+            let inode = state.image.inodes.keys().next_back().map_or(0, |last| last + 1);
+            state.apply_event(Event::ChangeName(NameChange::Create(name.to_owned(), inode)));
+        }
+        drop(state);
+        Ok(self.open_file(name)?.unwrap())
+    }
+
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        let change = NameChange::Rename(old_name.to_owned(), new_name.to_owned());
+        self.lock_state().apply_event(Event::ChangeName(change));
+        Ok(())
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        let mut state = self.lock_state();
+        if state.image.names.contains_key(name) {
+            state.apply_event(Event::ChangeName(NameChange::Remove(name.to_owned())));
+        }
+        Ok(())
+    }
+
+    fn flush_names(&self) -> io::Result<()> {
+        self.lock_state().apply_event(Event::FlushNames);
+        Ok(())
+    }
+
+    fn list_names(&self, limit: usize) -> io::Result<Vec<String>> {
+        Ok(self.lock_state().image.names.keys().take(limit).cloned().collect())
+    }
+
+    fn get_usage(&self) -> io::Result<FileSystemUsage> {
+        Ok(FileSystemUsage { total_bytes: 1 << 40, free_bytes: 1 << 40 })
+    }
+}
+
+impl File for SimulatedFile {
+    fn read_into(&self, offset: u64, length: usize, buffer: &mut Vec<u8>) -> io::Result<()> {
+        let mut state = self.disk.lock_state();
+        let range = offset as usize..offset as usize + length;
+        if let Some((name, unreadable)) = &state.unreadable_range
+            && *name == self.name
+            && unreadable.start < range.end
+            && range.start < unreadable.end
+        {
+            return Err(Errno::IO.into());
+        }
+        state.read_bytes += length;
+        buffer.extend_from_slice(
+            state.image.inodes[&self.inode].cached.get(range).ok_or(ErrorKind::UnexpectedEof)?,
+        );
+        Ok(())
+    }
+
+    fn write_slices(&self, offset: u64, slices: &mut [IoSlice<'_>]) -> io::Result<()> {
+        let bytes = slices.iter().map(|slice| &**slice).collect::<Vec<_>>().concat();
+        let mut state = self.disk.lock_state();
+        if state.fails_writes {
+            return Err(Errno::NOSPC.into());
+        }
+        state.apply_event(Event::Write { inode: self.inode, offset: offset as usize, bytes });
+        Ok(())
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.disk.lock_state().image.inodes[&self.inode].cached.len() as u64)
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.disk.lock_state().apply_event(Event::SetLength { inode: self.inode, length: length as usize });
+        Ok(())
+    }
+
+    fn flush_data(&self) -> io::Result<()> {
+        let _gate = self.disk.flush_gate.read();
+        let mut state = self.disk.lock_state();
+        if state.fails_flushes {
+            return Err(Errno::IO.into());
+        }
+        if !(state.ignores_segment_flushes && self.name.starts_with("segment")) {
+            state.apply_event(Event::FlushData { inode: self.inode });
+        }
+        Ok(())
+    }
+
+    fn evict_cache(&self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,139 @@
+//! Capacity limits and reclamation, with the background threads running.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+
+const CAPACITY_BYTES: u64 = 32 << 20;
+const RECORD_BYTES: u64 = 32_000;
+
+fn open_store() -> (Arc<SimulatedDisk>, DiskStore) {
+    let disk = Arc::<SimulatedDisk>::default();
+    let options = DiskOptions { capacity_bytes: Some(CAPACITY_BYTES) };
+    let mut store =
+        DiskStore::start_log(Engine::recover_state(disk.open_directory(), &options).unwrap()).unwrap();
+    store.start_maintenance().unwrap();
+    (disk, store)
+}
+
+fn sum_file_sizes(disk: &SimulatedDisk, prefix: &str) -> u64 {
+    disk.lock_state().image.list_files(prefix).iter().map(|(_, content)| content.len() as u64).sum()
+}
+
+fn get_record_range(index: u64) -> Range<u64> {
+    index * RECORD_BYTES..(index + 1) * RECORD_BYTES
+}
+
+#[test]
+fn a_full_target_reports_no_space_and_gets_it_back_after_a_punch_and_a_deletion() {
+    let (disk, store) = open_store();
+    create_replica(&store, REPLICA);
+    let mut count = 0;
+    while store.get_usage().available_bytes > 0 {
+        write_range(&store, REPLICA, count + 1, get_record_range(count));
+        count += 1;
+    }
+    assert!(count * RECORD_BYTES > CAPACITY_BYTES * 88 / 100, "full after {count} records");
+    assert!(sum_file_sizes(&disk, "") <= CAPACITY_BYTES);
+
+    // No segment dies by itself, so this needs compaction.
+    let mut sequence = count;
+    for index in (0..count).step_by(2) {
+        sequence += 1;
+        apply_change(
+            &store,
+            REPLICA,
+            create_append(sequence, Mutation::Punch { range: get_record_range(index) }),
+        )
+        .unwrap();
+    }
+    store.commit_entries(REPLICA, Sequence(sequence));
+    wait_until("the punched space is released", || {
+        sum_file_sizes(&disk, "segment") < CAPACITY_BYTES * 55 / 100
+    });
+    for index in (1..count).step_by(2) {
+        let output = store.read_range(REPLICA, get_record_range(index)).unwrap();
+        assert_eq!(output.data, create_payload(index + 1, RECORD_BYTES as usize));
+    }
+
+    apply_change(&store, REPLICA, Change::Delete).unwrap();
+    wait_until("the deleted space is released", || sum_file_sizes(&disk, "segment") < 100_000);
+    assert!(store.get_usage().available_bytes > CAPACITY_BYTES * 9 / 10);
+    let log_bytes = store.engine.space.lock().log_bytes;
+    wait_until("the account matches the files", || log_bytes as u64 >= sum_file_sizes(&disk, "segment"));
+}
+
+#[test]
+fn random_overwrites_at_85_percent_stay_within_the_capacity_and_concurrent_reads_stay_right() {
+    let (disk, store) = open_store();
+    create_replica(&store, REPLICA);
+    let count = CAPACITY_BYTES * 85 / 100 / RECORD_BYTES;
+    let sequences: Vec<_> = (1..=count).map(AtomicU64::new).collect();
+    (0..count).for_each(|index| write_range(&store, REPLICA, index + 1, get_record_range(index)));
+    let is_finished = AtomicBool::new(false);
+    thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            let mut random = StdRng::seed_from_u64(1);
+            for sequence in count + 1..3 * count {
+                let index = random.random_range(0..count);
+                assert!(store.get_usage().available_bytes > 0, "{:?}", store.engine.space.lock());
+                write_range(&store, REPLICA, sequence, get_record_range(index));
+                sequences[index as usize].store(sequence, Ordering::SeqCst);
+                let total_bytes = sum_file_sizes(&disk, "");
+                assert!(total_bytes <= CAPACITY_BYTES, "{total_bytes}: {:?}", store.engine.space.lock());
+            }
+        });
+        scope.spawn(|| {
+            for index in (0..count).cycle().take_while(|_| !is_finished.load(Ordering::SeqCst)) {
+                let first = sequences[index as usize].load(Ordering::SeqCst);
+                let data = store.read_range(REPLICA, get_record_range(index)).unwrap().data;
+                let last = store.get_replica_info(REPLICA).unwrap().committed.last.0;
+                let sequence =
+                    (first..=last).find(|sequence| data.data.starts_with(&create_payload(*sequence, 8).data));
+                assert_eq!(
+                    data,
+                    create_payload(sequence.expect("the read is current"), RECORD_BYTES as usize)
+                );
+            }
+        });
+        let result = writer.join();
+        is_finished.store(true, Ordering::SeqCst);
+        result.unwrap();
+    });
+}
+
+#[test]
+fn reclamation_waits_for_a_read_that_has_looked_up_the_segment() {
+    let disk = Arc::<SimulatedDisk>::default();
+    let store = open_without_maintenance(&disk).unwrap();
+    create_replica(&store, REPLICA);
+    write_range(&store, REPLICA, 1, 0..100_000);
+    let pin = store.engine.read_epoch.pin_segments();
+    apply_change(&store, REPLICA, Change::Delete).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| reclaim_all_space(&store));
+        thread::sleep(Duration::from_millis(200));
+        assert!(sum_file_sizes(&disk, "segment") > 100_000);
+        drop(pin);
+    });
+    assert!(sum_file_sizes(&disk, "segment") < 100_000);
+}
+
+#[test]
+fn compaction_of_tiny_extents_terminates() {
+    let disk = Arc::<SimulatedDisk>::default();
+    let store = open_without_maintenance(&disk).unwrap();
+    create_replica(&store, REPLICA);
+    for sequence in 1..=3000 {
+        write_range(&store, REPLICA, sequence, sequence..sequence + 1);
+        if sequence % 1000 == 0 {
+            reclaim_all_space(&store);
+        }
+    }
+    let log_bytes = sum_file_sizes(&disk, "segment");
+    assert!(log_bytes < 400_000, "{log_bytes}");
+    assert_eq!(store.get_replica_info(REPLICA).unwrap().stored_bytes, 3000);
+}

@@ -1,0 +1,204 @@
+//! Random changes, and a description of everything that a store shows.
+
+use std::mem::discriminant;
+use std::ops::Range;
+use std::sync::Arc;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use stripefs_layout::{Epoch, Generation, ReplicaId, Sequence, Version};
+use stripefs_protocol::history::{Entry, Extent, Mutation};
+use stripefs_protocol::object::{GenerationChange, ObjectIdentity};
+use stripefs_protocol::peer::Activation;
+use stripefs_protocol::storage::StoredReplica;
+use stripefs_protocol::{Payload, VersionSet};
+use stripefs_replication::{Record, ReplicaState};
+
+use super::create_payload;
+use crate::disk::space::compaction::create_completion;
+use crate::{Change, MemoryStore, Store, StoreError};
+
+const REPLICA_COUNT: u64 = 4;
+pub const FILE_BYTES: u64 = 100_000;
+
+#[derive(Debug, PartialEq)]
+pub struct ReplicaContents {
+    listing: StoredReplica,
+    state: ReplicaState,
+    extents: Vec<Extent>,
+    data: Payload,
+}
+
+/// Joins adjacent parts of one extent, because stores may split them differently.
+fn append_extent(extents: &mut Vec<Extent>, next: Extent) {
+    match extents.last_mut() {
+        Some(last)
+            if (last.sequence, last.range.end, last.data.is_some())
+                == (next.sequence, next.range.start, next.data.is_some()) =>
+        {
+            last.range.end = next.range.end;
+            last.data = last
+                .data
+                .take()
+                .zip(next.data)
+                .map(|(left, right)| Payload::new([left.data, right.data].concat().into()));
+        }
+        _ => extents.push(next),
+    }
+}
+
+pub fn read_all_extents(
+    store: &dyn Store,
+    replica: ReplicaId,
+    versions: &VersionSet,
+    mut range: Range<u64>,
+) -> Result<Vec<Extent>, StoreError> {
+    let mut extents = Vec::new();
+    while !range.is_empty() {
+        let (page, end) = store.read_extents(replica, versions, range.clone(), 20_000)?;
+        page.into_iter().for_each(|extent| append_extent(&mut extents, extent));
+        assert!(end > range.start);
+        range.start = end;
+    }
+    Ok(extents)
+}
+
+pub fn read_contents(store: &dyn Store) -> Result<Vec<ReplicaContents>, StoreError> {
+    let all_versions = VersionSet::from_prefix(Sequence(u64::MAX - 1));
+    let listings = store.list_replicas(None, usize::MAX)?;
+    let usage = store.get_usage();
+    assert_eq!(usage.replica_count, listings.len() as u64);
+    assert_eq!(usage.stored_bytes, listings.iter().map(|listing| listing.stored_bytes).sum::<u64>());
+    let read_replica = |listing: StoredReplica| {
+        Ok(ReplicaContents {
+            state: store.load_replica(listing.replica)?,
+            extents: read_all_extents(store, listing.replica, &all_versions, 0..u64::MAX)?,
+            data: store.read_range(listing.replica, 0..u64::MAX)?.data,
+            listing,
+        })
+    };
+    listings.into_iter().map(read_replica).collect()
+}
+
+pub struct Workload {
+    pub random: StdRng,
+    pub model: Arc<MemoryStore>,
+}
+
+impl Workload {
+    pub fn new(seed: u64, model: Arc<MemoryStore>) -> Self {
+        Self { random: StdRng::seed_from_u64(seed), model }
+    }
+
+    pub fn choose_replica(&mut self) -> ReplicaId {
+        ReplicaId(self.random.random_range(0..REPLICA_COUNT))
+    }
+
+    pub fn choose_range(&mut self) -> Range<u64> {
+        let start = self.random.random_range(0..FILE_BYTES);
+        let max_length = [1, 100, 9000, 30_000][self.random.random_range(0..4)];
+        let length = self.random.random_range(0..=max_length);
+        // Aligned ranges make boundaries coincide.
+        let alignment = if self.random.random_bool(0.3) { 4096 } else { 1 };
+        start.next_multiple_of(alignment)..(start + length).next_multiple_of(alignment)
+    }
+
+    fn create_data(&mut self, range: &Range<u64>) -> Payload {
+        create_payload(self.random.random(), (range.end - range.start) as usize)
+    }
+
+    fn create_entry(&mut self, epoch: Epoch, sequence: Sequence) -> Entry {
+        let range = self.choose_range();
+        let mutation = match self.random.random_range(0..20) {
+            0 => Mutation::ChangeGeneration(GenerationChange {
+                generation: Generation(sequence.0),
+                truncate_offset: Some(range.start),
+                clears_modification_time: false,
+            }),
+            1 => Mutation::Extend { size: range.end },
+            2 | 3 => Mutation::Punch { range },
+            4 => Mutation::Append {
+                offset: range.start,
+                data: self.create_data(&range),
+                unit_end: range.start + 50,
+            },
+            _ => Mutation::Write { offset: range.start, data: self.create_data(&range) },
+        };
+        Entry { version: Version { epoch, sequence }, write_id: None, modification_time: None, mutation }
+    }
+
+    fn create_record(&mut self, state: ReplicaState) -> Record {
+        let (last, epoch) = (state.get_last_sequence(), state.activated_epoch);
+        let tail_sequence = Sequence(self.random.random_range(state.committed.sequence.0..=last.0));
+        match self.random.random_range(0..20) {
+            0 => Record::Fence(state.fenced_epoch.get_next()),
+            1 => Record::Commit(tail_sequence),
+            2 => {
+                let mut prefix = state.get_committed_prefix();
+                prefix.last = tail_sequence;
+                Record::Resolve(prefix)
+            }
+            3 | 4 => Record::Activate(Box::new(Activation {
+                epoch: epoch.get_next(),
+                write_set: Vec::new(),
+                epoch_starts: state.epoch_starts,
+                committed: state.committed,
+                retained: tail_sequence,
+                entries: vec![self.create_entry(epoch, tail_sequence.get_next())],
+            })),
+            5..=7 => {
+                let extents = (0..3).map(|_| {
+                    let range = self.choose_range();
+                    let data = self.random.random_bool(0.8).then(|| self.create_data(&range));
+                    let sequence = Sequence(self.random.random_range(1..=state.committed.sequence.0.max(1)));
+                    Extent { sequence, range, data }
+                });
+                Record::Import { extents: extents.collect(), versions: VersionSet::from_sequence(last) }
+            }
+            _ => Record::Append(self.create_entry(epoch, last.get_next())),
+        }
+    }
+
+    /// Submits a few changes to `store` and to the model, and waits for their results, which must agree.
+    /// Calls `observe_model` after each change of the model.
+    pub fn run_changes(&mut self, store: &dyn Store, mut observe_model: impl FnMut(&MemoryStore)) {
+        let mut changes = Vec::new();
+        for _ in 0..self.random.random_range(1..5) {
+            let replica = self.choose_replica();
+            let change = match (self.random.random_range(0..50), self.model.load_replica(replica)) {
+                (0, _) => Change::Delete,
+                (1, _) | (10.., Err(_)) => Change::Create(ObjectIdentity::default()),
+                (_, Err(_)) => Change::Apply(Record::Fence(Epoch(1))),
+                (_, Ok(state)) => Change::Apply(self.create_record(state)),
+            };
+            let (completion, expected) = create_completion();
+            self.model.submit_change(replica, change.clone(), completion);
+            self.model.flush_changes(1);
+            observe_model(&self.model);
+            changes.push((replica, change, expected.recv().unwrap()));
+        }
+        let results = changes.into_iter().map(|(replica, change, expected)| {
+            let (completion, actual) = create_completion();
+            store.submit_change(replica, change, completion);
+            (expected, actual)
+        });
+        for (expected, actual) in results.collect::<Vec<_>>() {
+            let actual = actual.recv().unwrap();
+            assert_eq!(
+                actual.as_ref().map_err(discriminant),
+                expected.as_ref().map_err(discriminant),
+                "{actual:?}"
+            );
+        }
+    }
+
+    /// Commits a part of one replica's tail in `store` and in the model.
+    pub fn commit_entries(&mut self, store: &dyn Store) {
+        let replica = self.choose_replica();
+        if let Ok(state) = self.model.load_replica(replica) {
+            let last = Sequence(state.get_last_sequence().0.saturating_sub(self.random.random_range(0..2)));
+            self.model.commit_entries(replica, last);
+            store.commit_entries(replica, last);
+        }
+    }
+}
