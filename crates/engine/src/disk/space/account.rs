@@ -68,6 +68,10 @@ impl SpaceAccount {
         below_limit.min(self.get_file_system_free_bytes() - self.reserve_bytes.max(margin_bytes))
     }
 
+    pub fn can_grow_pool(&self, length: u64) -> bool {
+        self.pool_bytes + length as i64 <= self.get_unreserved_bytes()
+    }
+
     pub fn is_low(&self) -> bool {
         self.get_unreserved_bytes() < self.reserve_bytes
     }

@@ -46,17 +46,13 @@ impl Engine {
             self.write_checkpoint()?;
         }
         let has_freed = self.free_dead_segments(is_idle)?;
+        self.trim_pool(is_idle)?;
         let max_occupancy = self.select_max_occupancy(is_idle);
         let has_compacted = self.compact_segments(max_occupancy)?;
         let has_progress =
             has_freed || has_compacted || ((is_idle || is_low) && self.seal_head(max_occupancy)?);
         if has_progress {
             self.write_checkpoint()?;
-        } else if is_idle {
-            while let Some(length) = self.pool.remove_last_segment()? {
-                self.space.lock().pool_bytes -= length as i64;
-                self.refresh_file_system_usage()?;
-            }
         }
         let ledger = self.ledger.lock();
         let has_new_garbage = ledger.changes.usage.released_bytes > 0;
@@ -64,6 +60,17 @@ impl Engine {
         drop(ledger);
         self.pipeline.recheck_admission();
         Ok(has_progress)
+    }
+
+    /// The pool may not occupy the reserve, and an idle target needs none.
+    fn trim_pool(&self, is_idle: bool) -> io::Result<()> {
+        while (is_idle || !self.space.lock().can_grow_pool(0))
+            && let Some(length) = self.pool.remove_last_segment()?
+        {
+            self.space.lock().pool_bytes -= length as i64;
+            self.refresh_file_system_usage()?;
+        }
+        Ok(())
     }
 
     /// Compaction competes with writes for the disk, and a segment that is being overwritten soon dies by
@@ -92,8 +99,10 @@ impl Engine {
         for &segment in &segments {
             let name = get_segment_name(segment);
             let length = self.directory.open_file(&name)?.map_or(Ok(0), |file| file.get_length())?;
-            let is_recycled =
-                !is_idle && recycled_lengths.contains(&length) && self.pool.recycle_segment(segment)?;
+            let is_recycled = !is_idle
+                && recycled_lengths.contains(&length)
+                && self.space.lock().can_grow_pool(length)
+                && self.pool.recycle_segment(segment)?;
             if !is_recycled {
                 self.directory.remove_file(&name)?;
                 self.refresh_file_system_usage()?;
