@@ -24,6 +24,8 @@ mod planning;
 mod reconciler;
 mod requests;
 mod state;
+#[cfg(test)]
+mod tests;
 
 pub use command::namespace::*;
 pub use command::{FIRST_COMMAND_TAG, UpdateError, apply_command};

@@ -33,6 +33,7 @@ pub enum FileChange {
     /// Unseals the file, and gives each listed component one object per write set.
     PrepareWrite {
         components: Vec<(u16, Vec<Vec<TargetId>>)>,
+        uses_draining_servers: bool,
     },
     BeginSeal,
     /// Every object has committed `generation`. Finishes a seal if that is still the file's generation.
@@ -55,7 +56,9 @@ pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Re
     update.record.revision += 1;
     for change in command.changes {
         match change {
-            FileChange::PrepareWrite { components } => prepare_write(&mut update, components)?,
+            FileChange::PrepareWrite { components, uses_draining_servers } => {
+                prepare_write(&mut update, components, uses_draining_servers)?
+            }
             FileChange::BeginSeal => {
                 update.record.seal_state = SealState::Sealing;
                 update.record.start_barrier(None, false);
@@ -74,10 +77,15 @@ pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Re
     Ok(update.store_record()?)
 }
 
-/// Returns a replica on a target that may get new data. Since this is checked here, a drain that has
-/// finished stays finished.
-pub fn place_replica(update: &mut FileUpdate, target: TargetId) -> Result<Replica, UpdateError> {
-    let accepts_replicas = TargetMembership::load(update.transaction, target)?.accepts_replicas();
+/// Returns a replica on a target that may get new data. Since this is checked here, a plan from before a drain
+/// cannot add a replica after the drain has finished.
+pub fn place_replica(
+    update: &mut FileUpdate,
+    target: TargetId,
+    allows_draining: bool,
+) -> Result<Replica, UpdateError> {
+    let accepts_replicas =
+        TargetMembership::load(update.transaction, target)?.accepts_replicas(allows_draining);
     check_condition(accepts_replicas, "a target takes no new replicas")?;
     Ok(Replica::new(update.counters.allocate_replica(), target))
 }
@@ -85,6 +93,7 @@ pub fn place_replica(update: &mut FileUpdate, target: TargetId) -> Result<Replic
 fn prepare_write(
     update: &mut FileUpdate,
     components: Vec<(u16, Vec<Vec<TargetId>>)>,
+    uses_draining_servers: bool,
 ) -> Result<(), UpdateError> {
     update.record.seal_state = SealState::Unsealed;
     update.record.start_barrier(None, false);
@@ -95,7 +104,10 @@ fn prepare_write(
             let mut replicas = Vec::new();
             for target in targets {
                 // The history is empty, and these members take all of it.
-                replicas.push(Replica { is_complete: true, ..place_replica(update, target)? });
+                replicas.push(Replica {
+                    is_complete: true,
+                    ..place_replica(update, target, uses_draining_servers)?
+                });
             }
             let members = replicas.iter().map(|replica| replica.id).collect();
             update.record.objects.push(ObjectRecord {

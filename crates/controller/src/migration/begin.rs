@@ -138,7 +138,7 @@ pub(super) fn replace_destinations(update: &mut FileUpdate, moves: &[Move]) -> R
 
 fn add_destinations(update: &mut FileUpdate, moves: &[Move]) -> Result<(), UpdateError> {
     for &Move { object, source, destination } in moves {
-        let destination = Replica { replaces: Some(source), ..place_replica(update, destination)? };
+        let destination = Replica { replaces: Some(source), ..place_replica(update, destination, false)? };
         let object = update.record.find_object_mut(object).filter(|object| {
             object.list_copies().any(|copy| copy.id == source) && object.find_destination(source).is_none()
         });

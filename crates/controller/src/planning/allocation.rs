@@ -1,6 +1,6 @@
 //! Chooses the write sets of a new component.
 
-use stripefs_layout::{MAX_STRIPE_COUNT, ServerId, StripeCount, TargetId};
+use stripefs_layout::{MAX_STRIPE_COUNT, StripeCount, TargetId};
 use stripefs_protocol::metadata::{FileError, MetadataError};
 
 use super::placement::{Candidates, Load, hash_pair};
@@ -10,7 +10,8 @@ use crate::state::FileRecord;
 /// A greedy choice of backups can leave the last object without an unused server, so several are tried.
 const BACKUP_ATTEMPT_COUNT: u64 = 4;
 
-/// Returns one write set per stripe of the component, each with its primary first.
+/// Returns one write set per stripe of the component, each with its primary first. Draining servers are used
+/// only if writes would otherwise wait.
 pub fn plan_component(
     cluster: &ClusterMap,
     record: &FileRecord,
@@ -19,16 +20,29 @@ pub fn plan_component(
     seed: u64,
 ) -> Result<Vec<Vec<TargetId>>, MetadataError> {
     let placement = record.get_placement();
-    let candidates = Candidates::new(cluster, &placement, 0, false);
+    let plan = |includes_draining| {
+        let candidates = Candidates::new(cluster, &placement, 0, includes_draining);
+        choose_write_sets(&candidates, record, component_index, min_copies, seed)
+    };
+    plan(false).or_else(|_| plan(true))
+}
+
+fn choose_write_sets(
+    candidates: &Candidates,
+    record: &FileRecord,
+    component_index: u16,
+    min_copies: u8,
+    seed: u64,
+) -> Result<Vec<Vec<TargetId>>, MetadataError> {
     let striping = record.get_striping();
     let requested_count = match striping.components[usize::from(component_index)].stripe_count {
         StripeCount::AtMost(count) => count,
         StripeCount::All => MAX_STRIPE_COUNT,
     };
-    let primaries = choose_primaries(&candidates, requested_count as usize, placement.first_server, seed);
+    let primaries = choose_primaries(candidates, requested_count as usize, seed);
     let attempt_count = if primaries.len() > 1 { BACKUP_ATTEMPT_COUNT } else { 1 };
     let attempts = (0..attempt_count)
-        .map(|attempt| add_backups(&candidates, &primaries, striping.copy_count, hash_pair(!seed, attempt)));
+        .map(|attempt| add_backups(candidates, &primaries, striping.copy_count, hash_pair(!seed, attempt)));
     let write_sets = attempts.min_by_key(|(_, load)| load.get_imbalance()).unwrap_or_default().0;
     let copy_count = write_sets.iter().map(Vec::len).min().unwrap_or(0);
     if copy_count >= usize::from(min_copies.max(1)) {
@@ -37,17 +51,12 @@ pub fn plan_component(
         Err(FileError::NoSpace.into())
     } else {
         Err(MetadataError::Unavailable(format!(
-            "writes need {min_copies} failure domains, and active storage servers are up in {copy_count}"
+            "writes need {min_copies} failure domains, and storage servers are up in {copy_count}"
         )))
     }
 }
 
-fn choose_primaries(
-    candidates: &Candidates,
-    requested_count: usize,
-    first_server: Option<ServerId>,
-    seed: u64,
-) -> Vec<TargetId> {
+fn choose_primaries(candidates: &Candidates, requested_count: usize, seed: u64) -> Vec<TargetId> {
     let cluster = candidates.cluster;
     let listed_count = candidates.targets.iter().filter(|&&target| candidates.is_listed(target)).count();
     let usable_count = if listed_count > 0 { listed_count } else { candidates.targets.len() };
@@ -55,7 +64,8 @@ fn choose_primaries(
     let choose_primary = |stripe_index| {
         let primary = candidates.choose_target(&[], seed, |target| {
             let counts = load.get_counts(cluster, target);
-            let is_first = stripe_index == 0 && first_server == Some(cluster.get_server_id(target));
+            let is_first =
+                stripe_index == 0 && candidates.placement.first_server == Some(cluster.get_server_id(target));
             (counts.1 == 0).then_some((!is_first, counts))
         })?;
         load.add_target(cluster, primary);

@@ -71,7 +71,7 @@ impl Load {
 /// The targets on which one file may get new replicas.
 pub struct Candidates<'a> {
     pub cluster: &'a ClusterMap,
-    placement: &'a Placement,
+    pub placement: &'a Placement,
     /// In ring order.
     pub targets: Vec<TargetId>,
     /// Some target was left out only for its lack of space.
@@ -110,10 +110,10 @@ impl<'a> Candidates<'a> {
 
     /// Returns a target outside the failure domains of `peers`, the object's other replicas.
     ///
-    /// `get_penalty` excludes a target with `None`. Among the rest, the order of preference is: a listed
-    /// server, regular heartbeats, a low penalty, the copyset of the first peer, and a random draw weighted
-    /// by free space. Draws depend on the distance from that peer, so with one `seed` all of a file's objects
-    /// prefer the same distance, and their backups land on distinct targets.
+    /// `get_penalty` excludes a target with `None`. Among the rest, the order of preference is: an active
+    /// server, a listed one, regular heartbeats, a low penalty, the copyset of the first peer, and a random
+    /// draw weighted by free space. Draws depend on the distance from that peer, so with one `seed` all of a
+    /// file's objects prefer the same distance, and their backups land on distinct targets.
     pub fn choose_target<P: Ord>(
         &self,
         peers: &[TargetId],
@@ -129,7 +129,11 @@ impl<'a> Candidates<'a> {
         let ring =
             after.iter().chain(before).filter(|&&target| !domains.contains(&cluster.get_domain(target)));
         let ranked = ring.enumerate().filter_map(|(distance, &target)| {
-            let preference = (!self.is_listed(target), cluster.is_suspect(cluster.get_server(target)));
+            let preference = (
+                cluster.is_draining(target),
+                !self.is_listed(target),
+                cluster.is_suspect(cluster.get_server(target)),
+            );
             let copyset_index = if peers.is_empty() { 0 } else { distance / SCATTER_WIDTH };
             let draw = draw_weighted(
                 hash_pair(seed, distance as u64),

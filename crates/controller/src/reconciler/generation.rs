@@ -7,6 +7,7 @@ use stripefs_layout::{BootTime, Generation};
 use stripefs_protocol::metadata::MetadataError;
 
 use super::{Reconciler, Step};
+use crate::cluster::TICK_INTERVAL;
 use crate::command::file::{FileChange, ObjectTotals};
 use crate::planning::allocation::plan_component;
 use crate::planning::placement::hash_pair;
@@ -101,7 +102,7 @@ impl Reconciler {
         }
         let idle_since = *state.idle_since.get_or_insert(step.now);
         // With writers, this polls in case a notification is lost.
-        let delay = step.controller.options.seal_delay.max(crate::cluster::TICK_INTERVAL);
+        let delay = step.controller.options.seal_delay.max(TICK_INTERVAL);
         if step.is_due(idle_since + delay) {
             step.changes.push(FileChange::BeginSeal);
         }
@@ -121,5 +122,8 @@ fn plan_write(step: &Step, ranges: &[Range<u64>], seed: u64) -> Result<FileChang
     let components = indexes.into_iter().map(|index| {
         Ok((index, plan_component(step.cluster, record, index, min_copies, hash_pair(seed, index.into()))?))
     });
-    Ok(FileChange::PrepareWrite { components: components.collect::<Result<_, MetadataError>>()? })
+    let components: Vec<_> = components.collect::<Result<_, MetadataError>>()?;
+    let mut targets = components.iter().flat_map(|(_, write_sets)| write_sets).flatten();
+    let uses_draining_servers = targets.any(|&target| step.cluster.is_draining(target));
+    Ok(FileChange::PrepareWrite { components, uses_draining_servers })
 }

@@ -346,7 +346,7 @@ impl Reconciler {
         }
         if step.changes.len() == observation_count && self.has_recent_configure_call(step) {
             // The other objects are about to answer, and one command records them all.
-            step.changes.retain(|change| matches!(change, FileChange::Migration(_)));
+            step.changes.clear();
         }
     }
 }

@@ -18,8 +18,8 @@ use crate::state::{FileRecord, ObjectRecord, SealState};
 const MAX_WAIT: Duration = Duration::from_secs(1);
 /// How long a layout that is in effect is held back while some of its routes are being repaired.
 const ROUTE_WAIT: Duration = Duration::from_millis(250);
-/// Keeps a client that repeats an impossible write from spinning.
-const WRITE_FAILURE_DELAY: Duration = Duration::from_millis(100);
+/// Keeps a request from spinning on work that the reconciler has found impossible.
+const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// A request's view of the file's reconciler.
 struct Subscription {
@@ -76,15 +76,16 @@ impl Controller {
                 && pending_write.is_some()
                 && failed_number >= number
             {
-                self.runtime.sleep(WRITE_FAILURE_DELAY).await;
+                self.runtime.sleep(RETRY_DELAY).await;
                 return Err(error.clone());
             } else if elapsed >= MAX_WAIT {
                 return Err(describe_obstacle(&record));
+            } else if subscription.take_if(|current| current.progress.has_ended).is_some() {
+                self.runtime.sleep(RETRY_DELAY).await;
+                continue;
             }
             // A write that was prepared is undone if the file is sealed again before this request looks.
-            subscription.take_if(|current| {
-                current.progress.has_ended || (current.is_settled() && pending_write.is_some())
-            });
+            subscription.take_if(|current| current.is_settled() && pending_write.is_some());
             let subscription = subscription.get_or_insert_with(|| {
                 let failures = request.failures.iter().copied().map(Demand::RouteFailure);
                 let demands = failures.chain([pending_write.map_or(Demand::Check, Demand::Write)]);
@@ -139,8 +140,10 @@ impl Controller {
             if record.is_in_effect(committed) || (committed >= barrier && record.barrier_generation > barrier)
             {
                 return Ok(());
+            } else if subscription.take_if(|current| current.progress.has_ended).is_some() {
+                self.runtime.sleep(RETRY_DELAY).await;
+                continue;
             }
-            subscription.take_if(|current| current.progress.has_ended);
             let subscription = subscription
                 .get_or_insert_with(|| Subscription::new(self.submit_demands(file, [Demand::Check], None)));
             self.run_until_stopped(subscription.wait_for_progress()).await?;

@@ -50,8 +50,10 @@ impl TargetMembership {
         Ok(Self { target, server })
     }
 
-    pub fn accepts_replicas(&self) -> bool {
-        !self.target.is_lost && self.server.state == ServerState::Active
+    pub fn accepts_replicas(&self, allows_draining: bool) -> bool {
+        let state = self.server.state;
+        !self.target.is_lost
+            && (state == ServerState::Active || (allows_draining && state == ServerState::Draining))
     }
 
     /// Returns whether what the target reported in `epoch` still holds. A restart, the loss of the disk

@@ -40,7 +40,8 @@ pub struct MetadataReplicaStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ServerState {
     Active,
-    /// Gets no new replicas, and its replicas move away. Done when no layout references it.
+    /// Its replicas move away, and it gets new ones only if writes would otherwise wait. Done when no
+    /// layout references it.
     Draining,
     /// Lost for good: its replicas are rebuilt from the other copies at once.
     Removed,

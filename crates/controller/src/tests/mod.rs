@@ -1,0 +1,8 @@
+//! Tests of the commands and planners. The simulator tests them together with the tasks.
+
+mod failover;
+mod fixture;
+mod generations;
+mod membership;
+mod migration;
+mod placement;
