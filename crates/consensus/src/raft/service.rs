@@ -96,7 +96,12 @@ impl Replica {
             }
             RaftRequest::Vote(request) => encode_reply(raft.vote(request).await),
             RaftRequest::PreVote(request) => encode_reply(raft.pre_vote(request).await),
-            RaftRequest::Append(request) => {
+            RaftRequest::Append(mut request) => {
+                // openraft remembers a commit of entries that it lacks. If the probe's override then drops
+                // them, it would take their replacements for committed.
+                let last_sent = request.entries.last().map(|entry| entry.log_id).or(request.prev_log_id);
+                let is_consecutive = request.prev_log_id <= self.node.storage.get_last_log_id();
+                request.leader_commit = request.leader_commit.min(last_sent).filter(|_| is_consecutive);
                 if !request.entries.is_empty() {
                     self.wait_for_apply(raft).await?;
                 }

@@ -62,6 +62,8 @@ async fn a_rolled_back_replica_waits_for_the_only_holder_of_a_committed_command(
 async fn the_override_restores_service_but_can_lose_a_committed_command() {
     let mut cluster = Cluster::start(3).await;
     let [leader, follower, _] = commit_without_one_follower(&mut cluster).await;
+    // Heartbeats tell the lagging replica of the commit.
+    tokio::time::sleep(std::time::Duration::from_millis(300)).await;
     cluster.crash_replicas([leader]).await;
     cluster.options.override_startup_probe = true;
     roll_back_replica(&mut cluster, follower).await;
