@@ -1,0 +1,88 @@
+# The metadata store
+
+The metadata service needs an ordered key-value store on Raft: 100 million files (25 GB), tens of thousands
+of commands a second, failover in about a second, and no lost command when a disk comes back old or empty.
+
+All figures come from one 32-core virtual machine with ext4, at a load average of 9 to 20 from other
+builds. They are noisy, and single runs unless a range is given.
+
+## The embedded store
+
+One thread, 2 million creates of three rows each, in batches of 200, with a 256 MiB cache. redb flushed
+every 250th batch. The hot table has 4 rows; in the first column one of them was rewritten 100,000 times
+just before the scan.
+
+| | fjall 3.1 | fjall, fed sorted files from our buffer | redb 5.0 |
+|---|---|---|---|
+| Batch, mean | 1.5 ms | 2.1 ms | 5.4 ms |
+| Batch, maximum | 242 ms | 42 ms | 546 ms |
+| Point read | 15 µs | 8 µs | 3.5 µs |
+| Scan of 20 rows | 40 µs | 29 µs | 6 µs |
+| Scan of the hot table | 17,800 µs | 11 µs | 1 µs |
+| Size | 386 MB | 382 MB | 1,088 MB |
+| Flushed 1 kB log record | 171-181 µs | | 320 µs |
+
+A plain append and `fdatasync` took 221-240 µs.
+
+redb reads fastest, but its one writer stops during a flush and its file is 2.8 times larger. fjall's memory
+table keeps every version of a hot row, and scans step over all of them. So the state is a persistent tree
+in memory, written to fjall as one atomic sorted run with its log position. The Raft log is the only journal.
+
+The first plan kept the log in fjall too. Its recovery code returns an error for a last batch with a bad
+checksum, which a power loss can produce, so the replica could not restart by itself (read, not run). The
+log is now our own segment files. Each record names its batch, which tells a torn tail from corruption.
+
+## Raft
+
+`cargo run --release -p stripefs-consensus --example measure_store FILE_COUNT`, without link-time
+optimization: three replicas in one process, on one disk, over TLS.
+
+| | Result |
+|---|---|
+| One create at a time, median | 1.9-2.8 ms; 1.05 ms on tmpfs |
+| 1,024 concurrent creates, 400,000 files | 25,700/s, maximum 208 ms |
+| The same with glibc's allocator | 19,900/s, maximum 616 ms |
+| The same to 5 million files | 19,900/s, p99 275 ms, maximum 1.1 s |
+| One confirmation, median | 0.22-0.38 ms |
+| 1,024 concurrent confirmations | 290,000-930,000/s |
+| An empty replica votes, 400,000 files, under load | 11.9 s; slowest create 83 ms |
+| Failover | 1.00-1.01 s |
+| Every flush delayed by 1 s | no election in 150 s; failover 4.9 s (two runs) |
+
+One entry is in flight at a time, so a lone command never waits and concurrent ones share an entry. The
+state machine's thread is the limit. Its profile is cache misses in the persistent tree, and the allocator.
+
+**Wrong guess: a replica that has the log is ready.** The first failovers took 20.8 s and 8.3 s. A new
+replica had received the log in a second, was promoted and elected, and then had all of it to apply. Now a
+follower accepts no entry while 256 KiB of committed entries wait, so slow application shows as log lag.
+
+**Terms.** openraft's leader never steps down for lack of a quorum, and one of its terms can have several
+successive leaders. Callers get a count of leaders as the term, and a leader resigns by starting a transfer.
+
+**Slow flushes.** Saving a vote blocks openraft's core. A replica does not wait for the flush that only marks
+its vote as the winner, and starts no election for twice the duration of its last vote's flush. Both come
+from reading the source; failover was not measured without them.
+
+**Open.** fjall holds a lock that readers need while it flushes its manifest, so each checkpoint or
+compaction delays uncached reads by a few flushes. Nothing above 5 million files was measured.
+
+## The start-up probe
+
+The first design only asked a majority of the other voters. With five replicas that misses a quorum that is
+still forming: a follower acknowledges an entry, loses it, and probes three replicas other than the leader;
+a second follower then acknowledges, and the entry commits with two copies. A test reproduces this, and
+votes have the same flaw. Options considered:
+
+- Wait for all replicas: five would then tolerate no more than three do.
+- Give acknowledgements a lifetime, and wait it out: needs clocks, and stops a cluster with slower flushes.
+- Do not vote until a leader has repaired the replica: deadlocks after a power loss with one replica down.
+- Fence the replicas that miss the probe until their next election. Chosen: it needs no clock, and costs an
+  election only if the missing replica is a live leader.
+
+The probed log ID may name an entry that its only holder never flushed, so a replica that is behind and has
+no leader repeats the probe. Removing the fence or the vote restriction makes tests fail.
+
+`override_startup_probe` is off because a test loses a committed command with it. It is for a cluster whose
+other replicas are lost, when the restarted disk is known to be current. That test also hit an assertion in
+openraft, which remembers the commit of entries that it lacks and applied it to their replacements. A
+follower now ignores a commit beyond the entries that it was sent.
