@@ -94,7 +94,9 @@ pub fn apply_change(
                 });
             }
             for replica in &mut object.replicas {
-                replica.is_abandoned |= plan.abandoned.contains(&replica.id);
+                // A failed source must not return to a position that its migration was asked to vacate.
+                let has_left = replica.is_leaving && !members.contains(&replica.id) && !plan.is_read_only;
+                replica.is_abandoned |= has_left || plan.abandoned.contains(&replica.id);
                 replica.replaces.take_if(|_| replica.is_abandoned || plan.promoted.contains(&replica.id));
                 replica.is_leaving &= members.contains(&replica.id) || replica.is_abandoned;
             }

@@ -228,3 +228,16 @@ fn deletion_aborts_all_migrations_and_leaks_no_destination() {
         (0, 0, 4)
     );
 }
+
+#[test]
+fn a_source_that_failed_with_its_destination_does_not_return() {
+    let (mut fixture, _) = start_copying(6);
+    let object = fixture.get_object();
+    let source = object.get_primary();
+    fixture.fail_over(&[source.target, object.find_destination(source.id).unwrap().target]);
+    fixture.activate_objects();
+    fixture.set_down_targets(&[]);
+    assert_eq!(fixture.plan_reconfiguration(&Default::default()), None);
+    fixture.finish_migration();
+    assert!(fixture.list_retired_replicas().contains(&source.id));
+}
