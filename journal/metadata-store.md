@@ -56,6 +56,10 @@ state machine's thread is the limit. Its profile is cache misses in the persiste
 replica had received the log in a second, was promoted and elected, and then had all of it to apply. Now a
 follower accepts no entry while 256 KiB of committed entries wait, so slow application shows as log lag.
 
+**Wrong guess: fjall's defaults scale.** A lookup took 10 µs at 400,000 files and 397 µs at 5 million. Sorted
+runs get one filter and one index per 64 MiB file, presumably too large to stay in a cache shard. On a copy
+of that state, partitioning both took a lookup from 397-400 µs to 10-13 µs. The table above predates this.
+
 **Terms.** openraft's leader never steps down for lack of a quorum, and one of its terms can have several
 successive leaders. Callers get a count of leaders as the term, and a leader resigns by starting a transfer.
 

@@ -6,7 +6,8 @@ mod view;
 
 use std::sync::Arc;
 
-use fjall::{Database, Keyspace};
+use fjall::config::PartitioningPolicy;
+use fjall::{Database, Keyspace, KeyspaceCreateOptions};
 use openraft::EntryPayload;
 use parking_lot::{Mutex, RwLock};
 
@@ -182,5 +183,9 @@ impl State {
 }
 
 fn create_keyspace(database: &Database) -> Result<Keyspace, StoreError> {
-    Ok(database.keyspace(&format!("{:016x}", rand::random::<u64>()), Default::default)?)
+    // A whole file's filter is too large for a shard of the cache, so every lookup would load it again.
+    let options = KeyspaceCreateOptions::default()
+        .filter_block_partitioning_policy(PartitioningPolicy::all(true))
+        .index_block_partitioning_policy(PartitioningPolicy::all(true));
+    Ok(database.keyspace(&format!("{:016x}", rand::random::<u64>()), || options)?)
 }
