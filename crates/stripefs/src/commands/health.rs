@@ -1,0 +1,221 @@
+//! Derives health checks from the cluster's status. Scripts rely on the codes.
+
+use std::collections::BTreeSet;
+
+use serde::Serialize;
+use stripefs_layout::DEFAULT_COPY_COUNT;
+use stripefs_protocol::metadata::{
+    ClusterStatus, DiskHealth, MetadataReplicaStatus, ServerState, ServerStatus, TargetStatus,
+};
+
+use super::server_list::count_replicas;
+use crate::output::{escape_text, join_items};
+
+const NEARLY_FULL_AVAILABLE_PERCENT: u64 = 5;
+const MAX_LISTED_SUBJECT_COUNT: usize = 5;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Severity {
+    #[default]
+    Ok,
+    Warning,
+    /// Some data is unreadable, or writes wait.
+    Error,
+}
+
+#[derive(Debug, Serialize)]
+pub struct HealthCheck {
+    pub code: &'static str,
+    pub severity: Severity,
+    pub summary: String,
+    pub action: &'static str,
+}
+
+pub fn get_overall_severity(checks: &[HealthCheck]) -> Severity {
+    checks.iter().map(|check| check.severity).max().unwrap_or_default()
+}
+
+pub fn describe_metadata_outage(summary: String) -> HealthCheck {
+    let action = "start a majority of the metadata replicas. A restarted replica waits for a majority of the \
+                  others; if they are lost, restart it with `metadata run --override-startup-probe`";
+    HealthCheck { code: "METADATA_UNAVAILABLE", severity: Severity::Error, summary, action }
+}
+
+/// Returns `None` if there are no subjects.
+fn summarize_subjects(subjects: impl Iterator<Item = String>) -> Option<String> {
+    let subjects: Vec<_> = subjects.collect();
+    let listed = join_items(subjects.iter().take(MAX_LISTED_SUBJECT_COUNT), ", ");
+    match subjects.len() {
+        0 => None,
+        1..=MAX_LISTED_SUBJECT_COUNT => Some(listed),
+        count => Some(format!("{listed} and {} more", count - MAX_LISTED_SUBJECT_COUNT)),
+    }
+}
+
+fn is_nearly_full(target: &TargetStatus) -> bool {
+    target.health == DiskHealth::Healthy
+        && target.usage.available_bytes < target.usage.capacity_bytes / 100 * NEARLY_FULL_AVAILABLE_PERCENT
+}
+
+/// Returns the failing checks, errors first.
+pub fn list_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
+    // A server that is drained or removed may be switched off.
+    let list_needed_servers = || {
+        status.servers.iter().filter(|server| {
+            server.state == ServerState::Active
+                || (server.state == ServerState::Draining && count_replicas(server) > 0)
+        })
+    };
+    let find_replicas = |predicate: fn(&MetadataReplicaStatus) -> bool| {
+        let replicas = status.metadata_replicas.iter().filter(|replica| predicate(replica));
+        summarize_subjects(replicas.map(|replica| replica.address.to_string()))
+    };
+    let find_targets = |predicate: fn(&TargetStatus) -> bool| {
+        summarize_subjects(list_needed_servers().filter(|server| server.is_up).flat_map(|server| {
+            let targets = server.targets.iter().filter(move |target| predicate(target));
+            targets.map(|target| format!("target {} on {}", target.id, escape_text(&server.name)))
+        }))
+    };
+    let describe_obstacle = |server: &ServerStatus| {
+        Some(format!("{} ({})", escape_text(&server.name), escape_text(server.drain_obstacle.as_ref()?)))
+    };
+    let writable_servers = status.servers.iter().filter(|server| {
+        let has_healthy_target = server.targets.iter().any(|target| target.health != DiskHealth::Failed);
+        server.is_up && server.state == ServerState::Active && has_healthy_target
+    });
+    let domain_count = writable_servers.map(|server| &server.failure_domain).collect::<BTreeSet<_>>().len();
+    let down_servers = list_needed_servers().filter(|server| !server.is_up);
+    let data = &status.data;
+
+    let mut checks = Vec::new();
+    let mut add_check = |severity, code, summary: Option<String>, action| {
+        checks.extend(summary.map(|summary| HealthCheck { code, severity, summary, action }));
+    };
+    add_check(
+        Severity::Error,
+        "DATA_DAMAGED",
+        (!data.damaged_files.is_empty()).then(|| "some bytes of the files below have no intact copy".into()),
+        "restart the servers that are down; otherwise restore the files from a backup",
+    );
+    add_check(
+        Severity::Error,
+        "TOO_FEW_FAILURE_DOMAINS",
+        (domain_count < DEFAULT_COPY_COUNT.into())
+            .then(|| format!("{domain_count} can take new data, and writes need {DEFAULT_COPY_COUNT}")),
+        "start or add a storage server in another failure domain",
+    );
+    add_check(
+        Severity::Warning,
+        "METADATA_REPLICA_DOWN",
+        find_replicas(|replica| !replica.is_reachable),
+        "restart it, or replace it with `metadata add` and `metadata remove`",
+    );
+    add_check(
+        Severity::Warning,
+        "METADATA_REPLICA_JOINING",
+        find_replicas(|replica| replica.is_reachable && !replica.is_voter),
+        "wait for it to catch up",
+    );
+    add_check(
+        Severity::Warning,
+        "SERVER_DOWN",
+        summarize_subjects(down_servers.map(|server| escape_text(&server.name))),
+        "restart it, or run `server remove` if it is lost for good",
+    );
+    add_check(
+        Severity::Warning,
+        "TARGET_FAILED",
+        find_targets(|target| target.health == DiskHealth::Failed),
+        "replace the disk and restart the server",
+    );
+    add_check(
+        Severity::Warning,
+        "TARGET_STALLED",
+        find_targets(|target| target.health == DiskHealth::Stalled),
+        "check the disk and the server's kernel log",
+    );
+    add_check(
+        Severity::Warning,
+        "TARGET_NEARLY_FULL",
+        find_targets(is_nearly_full),
+        "delete files or add servers",
+    );
+    add_check(
+        Severity::Warning,
+        "DRAIN_BLOCKED",
+        summarize_subjects(list_needed_servers().filter_map(describe_obstacle)),
+        "add servers, or run `server drain --cancel`",
+    );
+    add_check(
+        Severity::Warning,
+        "DATA_DEGRADED",
+        (data.degraded_object_count > 0).then(|| {
+            format!("{} of {} objects lack a complete copy", data.degraded_object_count, data.object_count)
+        }),
+        "repair is automatic; stop no other server until it ends",
+    );
+    checks
+}
+
+#[cfg(test)]
+mod tests {
+    use stripefs_layout::{FileId, ServerId, TargetId};
+    use stripefs_protocol::metadata::{DataStatus, TargetUsage};
+
+    use super::*;
+
+    fn list_codes(change: impl FnOnce(&mut ClusterStatus)) -> Vec<&'static str> {
+        let create_server = |index| ServerStatus {
+            id: ServerId(index),
+            name: format!("s{index}"),
+            address: ([127, 0, 0, 1], 1).into(),
+            failure_domain: format!("rack{index}"),
+            pool: None,
+            state: ServerState::Active,
+            is_up: true,
+            targets: vec![TargetStatus {
+                id: TargetId(index),
+                health: DiskHealth::Healthy,
+                usage: TargetUsage { capacity_bytes: 1000, available_bytes: 500, ..Default::default() },
+                referenced_replica_count: 0,
+            }],
+            drain_obstacle: None,
+        };
+        let mut status = ClusterStatus {
+            metadata_replicas: Vec::new(),
+            servers: (0..3).map(create_server).collect(),
+            data: DataStatus::default(),
+            file_count: 0,
+            session_count: 0,
+        };
+        change(&mut status);
+        list_health_checks(&status).iter().map(|check| check.code).collect()
+    }
+
+    #[test]
+    fn each_fault_has_its_code() {
+        assert!(list_codes(|_| {}).is_empty());
+        assert_eq!(list_codes(|status| status.servers[0].is_up = false), ["SERVER_DOWN"]);
+        assert_eq!(list_codes(|status| status.servers.truncate(1)), ["TOO_FEW_FAILURE_DOMAINS"]);
+        assert_eq!(list_codes(|status| status.data.damaged_files.push(FileId(2))), ["DATA_DAMAGED"]);
+        assert_eq!(list_codes(|status| status.data.degraded_object_count = 1), ["DATA_DEGRADED"]);
+        assert_eq!(
+            list_codes(|status| status.servers[0].targets[0].health = DiskHealth::Failed),
+            ["TARGET_FAILED"]
+        );
+        assert_eq!(
+            list_codes(|status| status.servers[0].targets[0].usage.available_bytes = 9),
+            ["TARGET_NEARLY_FULL"]
+        );
+    }
+
+    #[test]
+    fn a_drained_server_may_be_down() {
+        let codes = list_codes(|status| {
+            status.servers[0].state = ServerState::Draining;
+            status.servers[0].is_up = false;
+        });
+        assert!(codes.is_empty());
+    }
+}

@@ -1,0 +1,188 @@
+//! The two ways to name a file: a path under a mount, or `stripefs:/PATH` inside the cluster.
+
+use std::ffi::{OsStr, OsString};
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use stripefs_client::{Client, FileError, FileKind, NewFile, get_current_user};
+use stripefs_fuse::control;
+use stripefs_layout::{FileId, Striping};
+use stripefs_protocol::metadata::StripingReport;
+use tokio::sync::OnceCell;
+
+use super::connection::ClusterSelector;
+use crate::local::LocalCluster;
+use crate::mount_table::find_mount;
+use crate::output::{OutputClosed, escape_path, print_diagnostic};
+use crate::signals::Interrupted;
+
+const CLUSTER_PREFIX: &str = "stripefs:";
+const NEW_FILE_MODE: u16 = 0o644;
+
+#[derive(Clone, Debug)]
+pub enum Location {
+    Mounted(PathBuf),
+    InCluster(PathBuf),
+}
+
+impl From<OsString> for Location {
+    fn from(argument: OsString) -> Self {
+        match argument.as_bytes().strip_prefix(CLUSTER_PREFIX.as_bytes()) {
+            Some(path @ [b'/', ..]) => Self::InCluster(OsStr::from_bytes(path).into()),
+            _ => Self::Mounted(argument.into()),
+        }
+    }
+}
+
+impl Location {
+    /// Returns the argument that names this location.
+    pub fn get_argument(&self) -> PathBuf {
+        match self {
+            Self::Mounted(path) => path.clone(),
+            Self::InCluster(path) => OsString::from_iter([CLUSTER_PREFIX.as_ref(), path.as_os_str()]).into(),
+        }
+    }
+
+    pub fn format_argument(&self) -> String {
+        escape_path(&self.get_argument())
+    }
+}
+
+/// Lets a command continue with its other paths after one has failed.
+#[derive(Default)]
+pub struct FailureCounter(usize);
+
+impl FailureCounter {
+    /// Returns an error only if the whole command must stop.
+    pub fn record_result(&mut self, location: &Location, result: Result<()>) -> Result<()> {
+        match result.with_context(|| location.format_argument()) {
+            Err(error) if !error.is::<OutputClosed>() && !error.is::<Interrupted>() => {
+                print_diagnostic(format_args!("stripefs: {error:#}"));
+                self.0 += 1;
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    pub fn get_result(self) -> Result<()> {
+        if self.0 == 0 { Ok(()) } else { Err(super::AlreadyReported.into()) }
+    }
+}
+
+/// Reaches files through their mount, which needs no credential, or else through a client of its own.
+pub struct FileAccess {
+    selector: ClusterSelector,
+    client: OnceCell<Client>,
+}
+
+impl FileAccess {
+    /// Selects the local cluster under whose mount the first location is, if there is one.
+    pub fn new(selector: &ClusterSelector, locations: &[Location]) -> Self {
+        let mount_point = locations.iter().find_map(|location| match location {
+            Location::Mounted(path) => Some(find_mount(path).ok()?.mount_point),
+            Location::InCluster(_) => None,
+        });
+        let directory = mount_point.as_deref().and_then(LocalCluster::find_directory);
+        Self { selector: selector.prefer_directory(directory), client: OnceCell::new() }
+    }
+
+    pub async fn get_client(&self) -> Result<&Client> {
+        self.client.get_or_try_init(|| self.selector.connect_client()).await
+    }
+
+    async fn resolve_path(&self, path: &Path) -> Result<FileId> {
+        Ok(self.get_client().await?.resolve_path(&get_current_user(), path).await?)
+    }
+
+    /// Returns an ID that is valid in the cluster of [`Self::get_client`].
+    pub async fn get_file_id(&self, location: &Location) -> Result<FileId> {
+        let path = match location {
+            Location::Mounted(path) => path,
+            Location::InCluster(path) => return self.resolve_path(path).await,
+        };
+        let mount = find_mount(path)?;
+        ensure!(
+            mount.cluster_id == self.selector.load_configuration()?.load_credential()?.get_cluster_id(),
+            "its mount belongs to another cluster than {:?}",
+            self.selector.get_path()
+        );
+        Ok(control::get_file_identity(path)?.file)
+    }
+
+    pub async fn get_striping(&self, location: &Location) -> Result<StripingReport> {
+        Ok(match location {
+            Location::Mounted(path) => control::get_striping(path)?,
+            Location::InCluster(path) => {
+                self.get_client().await?.get_striping(self.resolve_path(path).await?).await?
+            }
+        })
+    }
+
+    pub async fn set_striping(&self, location: &Location, striping: Option<&Striping>) -> Result<()> {
+        match location {
+            Location::Mounted(path) => control::set_striping(path, striping)?,
+            Location::InCluster(path) => {
+                let file = self.resolve_path(path).await?;
+                self.get_client().await?.set_striping(&get_current_user(), file, striping.cloned()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Creates an empty file with `striping`. Returns false if the name exists.
+    pub async fn create_file(&self, location: &Location, striping: &Striping) -> Result<bool> {
+        match location {
+            Location::Mounted(path) if fs::exists(path)? => Ok(false),
+            Location::Mounted(path) => {
+                // Fails outside a mount, before anything is created.
+                find_mount(&Path::new(".").join(path).with_file_name(""))?;
+                fs::File::create_new(path)?;
+                control::set_striping(path, Some(striping)).inspect_err(|_| drop(fs::remove_file(path)))?;
+                Ok(true)
+            }
+            Location::InCluster(path) => {
+                let new_file = NewFile::Regular { striping: Some(striping.clone()) };
+                match self
+                    .get_client()
+                    .await?
+                    .create_path(&get_current_user(), path, NEW_FILE_MODE, new_file)
+                    .await
+                {
+                    Err(stripefs_client::Error::File(FileError::AlreadyExists)) => Ok(false),
+                    result => Ok(result.map(|_| true)?),
+                }
+            }
+        }
+    }
+
+    /// Returns the regular files and directories in a directory, sorted by name.
+    pub async fn list_directory(&self, location: &Location) -> Result<Vec<Location>> {
+        let mut children = Vec::new();
+        match location {
+            Location::Mounted(path) => {
+                for entry in fs::read_dir(path)? {
+                    let entry = entry?;
+                    let file_type = entry.file_type()?;
+                    if file_type.is_file() || file_type.is_dir() {
+                        children.push(Location::Mounted(entry.path()));
+                    }
+                }
+            }
+            Location::InCluster(path) => {
+                let directory = self.resolve_path(path).await?;
+                for entry in
+                    self.get_client().await?.list_directory(&get_current_user(), directory, false).await?
+                {
+                    if matches!(entry.kind, FileKind::Regular | FileKind::Directory) {
+                        children.push(Location::InCluster(path.join(OsStr::from_bytes(&entry.name.0))));
+                    }
+                }
+            }
+        }
+        children.sort_by_cached_key(Location::get_argument);
+        Ok(children)
+    }
+}

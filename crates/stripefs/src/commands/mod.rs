@@ -1,0 +1,155 @@
+//! The command line. Each subcommand has its own module.
+
+mod cluster;
+mod connection;
+mod credential;
+mod demo;
+mod getstripe;
+mod health;
+mod location;
+mod metadata;
+mod migrate;
+mod migration;
+mod mount;
+mod server;
+mod server_list;
+mod setstripe;
+mod status;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
+use connection::ClusterSelector;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::output::{OutputClosed, print_diagnostic};
+use crate::signals::Interrupted;
+
+/// The statuses with which a shell reports SIGINT and SIGPIPE.
+const EXIT_INTERRUPTED: u8 = 130;
+const EXIT_OUTPUT_CLOSED: u8 = 141;
+
+/// The command failed, and has printed why.
+#[derive(Debug, thiserror::Error)]
+#[error("the command failed")]
+struct AlreadyReported;
+
+/// A striped parallel file store whose files move between servers while programs keep writing
+#[derive(Parser)]
+#[command(
+    name = "stripefs",
+    version,
+    after_help = "Examples:
+  stripefs demo
+  stripefs cluster up ./cluster --servers 6
+  stripefs setstripe -c 4 -S 1M ./cluster/mnt/0/checkpoint
+  stripefs migrate ./cluster/mnt/0/checkpoint
+  stripefs --cluster ./cluster status"
+)]
+struct Arguments {
+    /// The directory that holds stripefs.toml, or the file itself
+    /// [default: $STRIPEFS_CLUSTER, or else /etc/stripefs]
+    #[arg(
+        long,
+        visible_alias = "config",
+        global = true,
+        value_name = "DIR",
+        help_heading = "Global options"
+    )]
+    cluster: Option<PathBuf>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    Demo(demo::DemoArguments),
+    #[command(hide = true)]
+    DemoRank(demo::RankArguments),
+    /// Create a cluster, or run a whole one on this machine
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
+    /// Issue credentials for nodes and administrators
+    #[command(subcommand)]
+    Credential(credential::CredentialCommand),
+    /// Run, add and remove metadata replicas
+    #[command(subcommand)]
+    Metadata(metadata::MetadataCommand),
+    /// Run, list, add, drain and remove storage servers
+    #[command(subcommand)]
+    Server(server::ServerCommand),
+    Mount(mount::MountArguments),
+    Status(status::StatusArguments),
+    Setstripe(setstripe::SetstripeArguments),
+    Getstripe(getstripe::GetstripeArguments),
+    Migrate(migrate::MigrateArguments),
+    /// List and cancel migrations
+    #[command(subcommand)]
+    Migration(migration::MigrationCommand),
+}
+
+/// Runs a command that needs few threads. Nodes build their own runtime.
+fn run_async(command: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(command)
+}
+
+fn run_command(matches: &ArgMatches) -> Result<()> {
+    let Arguments { cluster, command } = Arguments::from_arg_matches(matches)?;
+    // A node holds several connections to each peer.
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+    let selector = ClusterSelector::new(cluster);
+    match command {
+        Command::Demo(arguments) => run_async(arguments.run()),
+        Command::DemoRank(arguments) => run_async(arguments.run(&selector)),
+        Command::Cluster(command) => command.run(&selector),
+        Command::Credential(command) => command.run(&selector),
+        Command::Metadata(command) => command.run(&selector),
+        Command::Server(command) => command.run(&selector),
+        Command::Mount(arguments) => arguments.run(&selector),
+        Command::Status(arguments) => run_async(arguments.run(&selector)),
+        Command::Setstripe(arguments) => {
+            run_async(arguments.run(&selector, matches.subcommand_matches("setstripe").unwrap_or(matches)))
+        }
+        Command::Getstripe(arguments) => run_async(arguments.run(&selector)),
+        Command::Migrate(arguments) => run_async(arguments.run(&selector)),
+        Command::Migration(command) => run_async(command.run(&selector)),
+    }
+}
+
+/// Parses the process's arguments and runs the command.
+pub fn run_program() -> ExitCode {
+    match run_command(&Arguments::command().get_matches()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) if error.is::<OutputClosed>() => EXIT_OUTPUT_CLOSED.into(),
+        Err(error) if error.is::<AlreadyReported>() => ExitCode::FAILURE,
+        Err(error) => {
+            print_diagnostic(format_args!("stripefs: {error:#}"));
+            if error.is::<Interrupted>() { EXIT_INTERRUPTED.into() } else { ExitCode::FAILURE }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_example_in_the_help_parses() {
+        Arguments::command().debug_assert();
+        let mut commands = vec![Arguments::command()];
+        let mut example_count = 0;
+        while let Some(command) = commands.pop() {
+            let help = command.get_after_help().map(ToString::to_string).unwrap_or_default();
+            for example in help.lines().map(str::trim).filter(|line| line.starts_with("stripefs ")) {
+                let words = example.split_whitespace().take_while(|word| *word != "#");
+                Arguments::try_parse_from(words).unwrap_or_else(|error| panic!("{example}: {error}"));
+                example_count += 1;
+            }
+            commands.extend(command.get_subcommands().cloned());
+        }
+        assert!(example_count > 20);
+    }
+}

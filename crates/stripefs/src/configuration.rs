@@ -1,0 +1,267 @@
+//! The TOML configuration file, which has the same keys for every kind of node and for administrators.
+
+use std::fs;
+use std::io::Write;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::{Deserialize, Serialize};
+use stripefs_client::ClientOptions;
+use stripefs_rpc::Credential;
+
+use crate::output::print_diagnostic;
+
+pub const CONFIGURATION_FILE_NAME: &str = "stripefs.toml";
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Configuration {
+    #[serde(default = "get_format_version")]
+    version: u32,
+    /// The `HOST:PORT` of each metadata replica.
+    pub metadata_addresses: Vec<String>,
+    pub credential: PathBuf,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub process: ProcessSettings,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub metadata: MetadataSettings,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub server: ServerSettings,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub mount: MountSettings,
+}
+
+fn get_format_version() -> u32 {
+    FORMAT_VERSION
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+/// Defines a table of optional settings, each of which is also a command-line flag that overrides it.
+macro_rules! define_settings {
+    ($name:ident { $($(#[$attribute:meta])* $field:ident: $type:ident<$item:ty>,)* }) => {
+        #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
+        #[serde(default, deny_unknown_fields)]
+        pub struct $name {
+            $(
+                $(#[$attribute])*
+                #[serde(skip_serializing_if = "is_default")]
+                pub $field: $type<$item>,
+            )*
+        }
+
+        impl $name {
+            pub fn apply_overrides(&mut self, overrides: Self) {
+                $(if !is_default(&overrides.$field) {
+                    self.$field = overrides.$field;
+                })*
+            }
+        }
+    };
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    Json,
+}
+
+define_settings!(ProcessSettings {
+    /// Worker threads [default: the CPU count, at most 16]
+    #[arg(long = "threads", value_name = "COUNT")]
+    thread_count: Option<NonZeroUsize>,
+    /// A level, or a list such as info,stripefs_storage=debug [default: info]
+    #[arg(long, value_name = "FILTER", env = "STRIPEFS_LOG")]
+    log_filter: Option<String>,
+    /// The format of the log on standard error [default: text]
+    #[arg(long, value_name = "FORMAT")]
+    log_format: Option<LogFormat>,
+    /// A file that the process locks while it runs, and writes its ID to once it is ready
+    #[arg(long, value_name = "FILE")]
+    pid_file: Option<PathBuf>,
+});
+
+define_settings!(MetadataSettings {
+    /// The address at which this replica listens and other nodes reach it
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Option<String>,
+    /// The directory of the replica's log and state
+    #[arg(long, value_name = "DIR")]
+    directory: Option<PathBuf>,
+    /// Treat root on client nodes as `nobody`; set it on all replicas [default: false]
+    #[arg(long, value_name = "BOOL")]
+    squash_root: Option<bool>,
+});
+
+define_settings!(ServerSettings {
+    /// The address at which this server listens and other nodes reach it
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Option<String>,
+    /// An existing directory on one disk; repeat for each disk
+    #[arg(long = "target", value_name = "DIR")]
+    targets: Vec<PathBuf>,
+    /// Identifies the server across restarts [default: the name in its credential]
+    #[arg(long)]
+    name: Option<String>,
+    /// No two copies of an object share a failure domain [default: the server's IP address]
+    #[arg(long, value_name = "NAME")]
+    failure_domain: Option<String>,
+    /// The pool that `setstripe -p` and `migrate -p` select
+    #[arg(long, value_name = "NAME")]
+    pool: Option<String>,
+});
+
+define_settings!(MountSettings {
+    /// An existing directory
+    #[arg(value_name = "MOUNT_POINT")]
+    mount_point: Option<PathBuf>,
+    /// Mount options, separated by commas
+    #[arg(short = 'o', long, value_name = "OPTIONS", value_delimiter = ',')]
+    options: Vec<String>,
+});
+
+impl Configuration {
+    pub fn new(metadata_addresses: Vec<String>, credential: impl Into<PathBuf>) -> Self {
+        Self {
+            version: FORMAT_VERSION,
+            metadata_addresses,
+            credential: credential.into(),
+            process: ProcessSettings::default(),
+            metadata: MetadataSettings::default(),
+            server: ServerSettings::default(),
+            mount: MountSettings::default(),
+        }
+    }
+
+    /// Reads `path`, or `stripefs.toml` in it, and makes the paths in the file absolute.
+    pub fn load(path: &Path) -> Result<Self> {
+        let file = std::path::absolute(get_file_path(path))?;
+        let mut configuration = Self::read(&file)?;
+        let Self { credential, process, metadata, server, mount, .. } = &mut configuration;
+        let optional_paths = [&mut process.pid_file, &mut metadata.directory, &mut mount.mount_point];
+        for path in optional_paths.into_iter().flatten().chain(&mut server.targets).chain([credential]) {
+            *path = file.with_file_name("").join(&path);
+        }
+        Ok(configuration)
+    }
+
+    /// Reads `path`, or `stripefs.toml` in it, and leaves relative paths as they are.
+    pub fn read(path: &Path) -> Result<Self> {
+        let file = get_file_path(path);
+        let text =
+            fs::read_to_string(&file).with_context(|| format!("cannot read configuration {file:?}"))?;
+        Self::parse(&text).with_context(|| format!("invalid configuration {file:?}"))
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        // Checked first, because a later version may have keys that this one does not know.
+        if let Some(version) = text.parse::<toml::Table>()?.get("version") {
+            let is_supported = version.as_integer() == Some(FORMAT_VERSION.into());
+            ensure!(is_supported, "version = {version} is not supported; expected {FORMAT_VERSION}");
+        }
+        let configuration: Self = toml::from_str(text)?;
+        ensure!(!configuration.metadata_addresses.is_empty(), "metadata_addresses is empty");
+        for address in &configuration.metadata_addresses {
+            validate_address(address).context("metadata_addresses")?;
+        }
+        Ok(configuration)
+    }
+
+    /// Atomically replaces `stripefs.toml` in `directory`.
+    pub fn save(&self, directory: &Path) -> Result<()> {
+        let save = || -> Result<()> {
+            let mut file = tempfile::NamedTempFile::new_in(directory)?;
+            file.write_all(toml::to_string(self)?.as_bytes())?;
+            file.as_file().sync_all()?;
+            file.persist(directory.join(CONFIGURATION_FILE_NAME))?;
+            Ok(fs::File::open(directory)?.sync_all()?)
+        };
+        save().with_context(|| format!("cannot write {CONFIGURATION_FILE_NAME} in {directory:?}"))
+    }
+
+    pub fn load_credential(&self) -> Result<Credential> {
+        Ok(Credential::load(&self.credential)?)
+    }
+
+    pub fn get_client_options(&self) -> Result<ClientOptions> {
+        Ok(ClientOptions::new(self.resolve_metadata_addresses()?, &self.credential))
+    }
+
+    /// Skips names that do not resolve, because a lost replica must not keep other nodes from starting.
+    pub fn resolve_metadata_addresses(&self) -> Result<Vec<SocketAddr>> {
+        let mut addresses = Vec::new();
+        for name in &self.metadata_addresses {
+            match resolve_address(name) {
+                Ok(address) => addresses.push(address),
+                Err(error) => print_diagnostic(format_args!("stripefs: {error:#}")),
+            }
+        }
+        ensure!(!addresses.is_empty(), "none of metadata_addresses resolves");
+        Ok(addresses)
+    }
+}
+
+fn get_file_path(path: &Path) -> PathBuf {
+    if path.is_file() { path.to_owned() } else { path.join(CONFIGURATION_FILE_NAME) }
+}
+
+/// Checks the syntax of `HOST:PORT` without resolving it.
+pub fn validate_address(address: &str) -> Result<()> {
+    match address.rsplit_once(':').map(|(host, port)| (host, port.parse::<u16>())) {
+        Some((host, Ok(1..))) if !host.is_empty() => Ok(()),
+        _ => Err(anyhow!("address {address:?} is not HOST:PORT with a port in 1..=65535")),
+    }
+}
+
+/// Returns the lowest address of `HOST:PORT`, preferably not on loopback, so that all nodes choose the same one.
+pub fn resolve_address(address: &str) -> Result<SocketAddr> {
+    validate_address(address)?;
+    let candidates = address.to_socket_addrs().with_context(|| format!("cannot resolve {address:?}"))?;
+    let resolved = candidates.min_by_key(|candidate| (candidate.ip().is_loopback(), *candidate));
+    let resolved = resolved.with_context(|| format!("{address:?} resolves to no address"))?;
+    ensure!(
+        !resolved.ip().is_unspecified(),
+        "other nodes cannot connect to the wildcard address {address:?}"
+    );
+    Ok(resolved)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MINIMAL: &str = "metadata_addresses = [\"localhost:7400\"]\ncredential = \"a.pem\"\n";
+
+    #[test]
+    fn byte_order_mark_and_crlf_are_accepted() {
+        let text = format!("\u{feff}{MINIMAL}[server]\ntargets = [\"a\", \"/b\"]\n").replace('\n', "\r\n");
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join(CONFIGURATION_FILE_NAME), text).unwrap();
+        let configuration = Configuration::load(directory.path()).unwrap();
+        assert_eq!(configuration.server.targets, [directory.path().join("a"), "/b".into()]);
+        assert_eq!(configuration.resolve_metadata_addresses().unwrap(), ["127.0.0.1:7400".parse().unwrap()]);
+    }
+
+    #[test]
+    fn errors_name_the_key_or_value() {
+        let cases = [
+            (format!("{MINIMAL}[server]\ntarget = []"), "unknown field `target`"),
+            (format!("{MINIMAL}[process]\nthread_count = 0"), "thread_count = 0"),
+            (format!("{MINIMAL}[process]\nlog_format = \"xml\""), "xml"),
+            (format!("version = 2\nnew_key = 1\n{MINIMAL}"), "version = 2 is not supported"),
+            (MINIMAL.replace(":7400", ""), "metadata_addresses: address \"localhost\""),
+            ("credential = \"a\"".to_owned(), "metadata_addresses"),
+        ];
+        for (text, expected) in cases {
+            let message = format!("{:#}", Configuration::parse(&text).unwrap_err());
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+}

@@ -1,0 +1,14 @@
+//! The `stripefs` program: nodes, administrator commands and local clusters.
+//!
+//! Tests and fault harnesses drive real processes through [`local::LocalCluster`].
+
+pub mod cluster_directory;
+pub mod commands;
+pub mod configuration;
+pub mod local;
+mod mount_table;
+mod node;
+mod output;
+mod pid_file;
+mod signals;
+mod size;

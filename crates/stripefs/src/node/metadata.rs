@@ -1,0 +1,76 @@
+//! The metadata replica's process.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{getegid, geteuid};
+use stripefs_consensus::{RaftOptions, RaftStore};
+use stripefs_layout::MetadataNodeId;
+use stripefs_metadata::{MetadataOptions, MetadataService, MetadataStateMachine, RootDirectory};
+use stripefs_rpc::{Listener, TlsTransport};
+
+use super::{load_server_credential, resolve_own_address, run_node};
+use crate::configuration::{Configuration, resolve_address};
+
+/// Bounds the transfer of leadership, which saves the other replicas an election timeout.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+
+fn get_address(configuration: &Configuration) -> Result<SocketAddr> {
+    let address =
+        configuration.metadata.address.as_ref().context("--address or metadata.address is missing")?;
+    resolve_own_address(address, configuration)
+}
+
+fn get_directory(configuration: &Configuration) -> Result<&Path> {
+    configuration.metadata.directory.as_deref().context("--directory or metadata.directory is missing")
+}
+
+/// Makes the directory one of a new cluster's initial replicas, which are `metadata_addresses` in order.
+pub fn format_metadata_replica(configuration: &Configuration) -> Result<()> {
+    let (address, directory) = (get_address(configuration)?, get_directory(configuration)?);
+    let names = &configuration.metadata_addresses;
+    let resolve_member = |(id, name): (u64, &String)| Ok((MetadataNodeId(id), resolve_address(name)?));
+    let members: Vec<_> = (1..).zip(names).map(resolve_member).collect::<Result<_>>()?;
+    let (id, _) = members.iter().find(|(_, member_address)| *member_address == address).with_context(|| {
+        format!("{address} is not in metadata_addresses {names:?}; a later replica needs `metadata add` instead")
+    })?;
+    std::fs::create_dir_all(directory).with_context(|| format!("cannot create {directory:?}"))?;
+    Ok(RaftStore::format(directory, *id, &members)?)
+}
+
+pub fn run_metadata_replica(configuration: &Configuration, override_startup_probe: bool) -> Result<()> {
+    let (address, directory) = (get_address(configuration)?, get_directory(configuration)?);
+    ensure!(directory.is_dir(), "directory {directory:?} does not exist");
+    let credential = load_server_credential(configuration)?;
+    let seed_addresses = configuration.resolve_metadata_addresses()?;
+    let raft_options = RaftOptions { seed_addresses, override_startup_probe, ..RaftOptions::new(directory) };
+    let options = MetadataOptions {
+        squashes_root: configuration.metadata.squash_root.unwrap_or(false),
+        // A user who starts a cluster without being root can then write to it.
+        root_directory: RootDirectory {
+            uid: geteuid().as_raw(),
+            gid: getegid().as_raw(),
+            ..Default::default()
+        },
+        ..MetadataOptions::default()
+    };
+    run_node(&configuration.process, async |context| {
+        let listener =
+            Listener::bind(address, &credential).with_context(|| format!("cannot listen on {address}"))?;
+        let transport = TlsTransport::new(&credential);
+        let start = RaftStore::start(raft_options, Arc::new(MetadataStateMachine), transport.clone());
+        let Some(store) = context.run_until_signal(start).await.transpose()? else { return Ok(()) };
+        let service = MetadataService::start(context.runtime.clone(), transport, store.clone(), options);
+        context.runtime.spawn(listener.serve(store.create_service(service)));
+        tracing::info!(%address, "the metadata replica is listening");
+        context.report_ready()?;
+        if let Some(error) = context.run_until_signal(store.wait_for_failure()).await {
+            return Err(error.into());
+        }
+        let _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, store.shutdown()).await;
+        Ok(())
+    })
+}

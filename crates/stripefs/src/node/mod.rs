@@ -1,0 +1,113 @@
+//! Runs one node in the foreground.
+
+mod metadata;
+mod mount;
+mod storage;
+
+use std::io;
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+
+use anyhow::{Context, Result, ensure};
+pub use metadata::{format_metadata_replica, run_metadata_replica};
+pub use mount::{FUSE_UNAVAILABLE_MESSAGE, run_mount};
+pub use storage::run_storage_server;
+use stripefs_rpc::{Credential, Role};
+use stripefs_runtime::Runtime;
+use tracing_subscriber::EnvFilter;
+
+use crate::configuration::{Configuration, LogFormat, ProcessSettings, resolve_address};
+use crate::pid_file::PidFile;
+use crate::signals::StopSignals;
+
+const MAX_DEFAULT_THREAD_COUNT: usize = 16;
+/// The libraries report routine events at the info level.
+const DEFAULT_LOG_FILTER: &str = "warn,stripefs=info";
+
+pub fn get_default_thread_count() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZeroUsize::get).min(MAX_DEFAULT_THREAD_COUNT)
+}
+
+/// What every kind of node gets from its process.
+struct NodeContext {
+    runtime: Runtime,
+    signals: StopSignals,
+    pid_file: Option<PidFile>,
+}
+
+impl NodeContext {
+    fn report_ready(&self) -> Result<()> {
+        self.pid_file.iter().try_for_each(PidFile::report_ready).context("cannot write pid_file")
+    }
+
+    /// Returns `None` if a signal arrives first.
+    async fn run_until_signal<T>(&mut self, task: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            output = task => Some(output),
+            () = self.signals.wait_for_signal() => {
+                tracing::info!("stopping on a signal");
+                None
+            }
+        }
+    }
+}
+
+fn start_logging(settings: &ProcessSettings) -> Result<()> {
+    let text = settings.log_filter.as_deref().unwrap_or(DEFAULT_LOG_FILTER);
+    let filter = EnvFilter::try_new(text).with_context(|| format!("invalid log_filter {text:?}"))?;
+    // Reporting a failed write with `eprintln!` would panic when the log's disk is full.
+    let builder =
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).log_internal_errors(false);
+    match settings.log_format.unwrap_or_default() {
+        LogFormat::Text => builder.with_ansi(false).init(),
+        LogFormat::Json => builder.json().flatten_event(true).init(),
+    }
+    Ok(())
+}
+
+fn run_node(
+    settings: &ProcessSettings,
+    node: impl AsyncFnOnce(&mut NodeContext) -> Result<()>,
+) -> Result<()> {
+    // A task that panics leaves protocol state half changed, whereas the protocol tolerates a crash.
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |information| {
+        report_panic(information);
+        std::process::abort();
+    }));
+    let pid_file = settings.pid_file.as_deref().map(PidFile::lock).transpose()?;
+    start_logging(settings)?;
+    let thread_count = settings.thread_count.map_or_else(get_default_thread_count, NonZeroUsize::get);
+    let tokio =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
+    let runtime = Runtime::from_tokio(tokio.handle().clone());
+    let mut context =
+        NodeContext { runtime, signals: tokio.block_on(async { StopSignals::install() })?, pid_file };
+    let result = tokio.block_on(node(&mut context));
+    // Everything acknowledged is durable, so a node stops as in a crash, without waiting for its tasks.
+    // The PID file stays locked until the process is gone.
+    std::mem::forget((tokio, context));
+    result
+}
+
+/// Resolves the address at which a node listens, and which it reports to other nodes.
+fn resolve_own_address(name: &str, configuration: &Configuration) -> Result<SocketAddr> {
+    let address = resolve_address(name)?;
+    // Debian maps a machine's own name to 127.0.1.1.
+    ensure!(
+        !address.ip().is_loopback()
+            || configuration.resolve_metadata_addresses()?.iter().all(|peer| peer.ip().is_loopback()),
+        "address {name:?} resolves to {address}, which other machines cannot reach; correct /etc/hosts"
+    );
+    Ok(address)
+}
+
+fn load_server_credential(configuration: &Configuration) -> Result<Credential> {
+    let credential = configuration.load_credential()?;
+    let (path, role) = (&configuration.credential, credential.get_role());
+    ensure!(
+        role == Role::Server,
+        "credential {path:?} has the role {role:?}; issue one with `--role server`"
+    );
+    Ok(credential)
+}

@@ -1,0 +1,60 @@
+//! The mount's process.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rustix::io::Errno;
+use stripefs_client::{Client, ClientOptions};
+use stripefs_fuse::{MountOptions, mount_file_system};
+
+use super::run_node;
+use crate::configuration::Configuration;
+use crate::mount_table::{detach_mounts, format_source, is_mount_point};
+
+/// Starts the error of a mount that fails because this machine or user has no FUSE.
+pub const FUSE_UNAVAILABLE_MESSAGE: &str = "FUSE is unavailable";
+/// A session that is not closed in time expires by itself.
+const SESSION_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Detaches what a killed mount process has left, and returns the canonical path.
+fn prepare_mount_point(path: &Path) -> Result<PathBuf> {
+    if rustix::fs::statfs(path).err() == Some(Errno::NOTCONN)
+        && let Some((parent, name)) = std::path::absolute(path)?.parent().zip(path.file_name())
+    {
+        tracing::info!(mount_point = ?path, "replacing a dead mount");
+        detach_mounts(&parent.canonicalize()?.join(name))?;
+    }
+    let path = path.canonicalize()?;
+    ensure!(!is_mount_point(&path)?, "stripefs is already mounted there");
+    Ok(path)
+}
+
+pub fn run_mount(configuration: &Configuration) -> Result<()> {
+    let settings = &configuration.mount;
+    let path = settings.mount_point.as_ref().context("MOUNT_POINT or mount.mount_point is missing")?;
+    let mut options: MountOptions = settings.options.join(",").parse()?;
+    ensure!(
+        options.source_name == MountOptions::default().source_name,
+        "the option fsname is not supported, because a mount's source identifies its cluster"
+    );
+    options.source_name = format_source(configuration.load_credential()?.get_cluster_id());
+    let client_options =
+        ClientOptions { wait_policy: options.get_wait_policy(), ..configuration.get_client_options()? };
+    options.metadata_addresses.clone_from(&client_options.metadata_addresses);
+    run_node(&configuration.process, async |context| {
+        let mount_point = prepare_mount_point(path).with_context(|| format!("cannot mount on {path:?}"))?;
+        let client = Client::connect(&client_options).await?;
+        let mount = mount_file_system(client.clone(), &mount_point, options)?;
+        tracing::info!(?mount_point, "the mount is ready");
+        context.report_ready()?;
+        let result = match context.run_until_signal(mount.wait_for_unmount()).await {
+            Some(result) => result,
+            None => mount.unmount().await,
+        };
+        if !matches!(tokio::time::timeout(SESSION_CLOSE_TIMEOUT, client.close()).await, Ok(Ok(()))) {
+            tracing::warn!("the session was not closed; its locks remain until it expires");
+        }
+        Ok(result?)
+    })
+}

@@ -1,0 +1,68 @@
+//! The storage server's process.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use stripefs_engine::{DiskOptions, DiskStore, Store};
+use stripefs_rpc::{Listener, MetadataClient, TlsTransport};
+use stripefs_storage::{StorageOptions, StorageServer};
+
+use super::{load_server_credential, resolve_own_address, run_node};
+use crate::configuration::Configuration;
+
+/// Recovers all targets in parallel.
+fn open_targets(directories: &[PathBuf]) -> Result<Vec<Arc<dyn Store>>> {
+    let open = |directory: &PathBuf| -> Result<Arc<dyn Store>> {
+        let store = DiskStore::open(directory, DiskOptions::default());
+        Ok(store.with_context(|| format!("cannot open target {directory:?}"))?)
+    };
+    std::thread::scope(|scope| {
+        let threads: Vec<_> =
+            directories.iter().map(|directory| scope.spawn(move || open(directory))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a panic aborts the process")).collect()
+    })
+}
+
+pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
+    let settings = &configuration.server;
+    let address = settings.address.as_ref().context("--address or server.address is missing")?;
+    let address = resolve_own_address(address, configuration)?;
+    ensure!(!settings.targets.is_empty(), "--target or server.targets is missing");
+    for target in &settings.targets {
+        // Creating it would put the data on the parent's disk when the intended disk is not mounted.
+        ensure!(target.is_dir(), "target {target:?} is not an existing directory");
+    }
+    let credential = load_server_credential(configuration)?;
+    let name = settings.name.clone().unwrap_or_else(|| credential.get_name().into());
+    let options = StorageOptions {
+        failure_domain: settings.failure_domain.clone().unwrap_or_else(|| address.ip().to_string()),
+        pool: settings.pool.clone(),
+        ..StorageOptions::new(name.clone(), address)
+    };
+    run_node(&configuration.process, async |context| {
+        let runtime = context.runtime.clone();
+        let start = async {
+            let directories = settings.targets.clone();
+            let stores = runtime.run_blocking(move || open_targets(&directories)).await?;
+            let listener = Listener::bind(address, &credential)
+                .with_context(|| format!("cannot listen on {address}"))?;
+            let transport = TlsTransport::new(&credential);
+            let metadata_addresses = configuration.resolve_metadata_addresses()?;
+            tracing::info!(name, ?metadata_addresses, "registering");
+            let metadata = MetadataClient::new(runtime.clone(), transport.clone(), metadata_addresses);
+            let server = StorageServer::start(runtime.clone(), transport, metadata, options, stores).await?;
+            runtime.spawn(listener.serve(server.clone()));
+            anyhow::Ok(server)
+        };
+        let Some(server) = context.run_until_signal(start).await.transpose()? else { return Ok(()) };
+        tracing::info!(name, %address, target_count = settings.targets.len(), "the storage server is ready");
+        context.report_ready()?;
+        if context.run_until_signal(server.wait_for_shutdown()).await.is_some() {
+            bail!(
+                "server {name:?} was removed from the cluster, or another process has registered under its name"
+            );
+        }
+        Ok(())
+    })
+}

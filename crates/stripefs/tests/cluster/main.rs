@@ -1,0 +1,8 @@
+//! Tests on real processes and mounts. They are one binary, because each binary takes long to link.
+
+mod cli;
+mod fixture;
+mod lifecycle;
+mod migration;
+mod recovery;
+mod workload;

@@ -1,0 +1,99 @@
+//! Acknowledged data survives killed processes.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread;
+
+use stripefs::local::NodeName;
+
+use crate::fixture::{TestCluster, assert_contains, list_all_nodes, wait_until};
+use crate::workload::{KIB, MIB, assert_content, generate_data, list_items};
+
+#[test]
+fn acknowledged_data_survives_sigkill_of_every_process() {
+    const WRITER_COUNT: usize = 4;
+    const RECORD_SIZE: usize = 150 * KIB + 1;
+    let cluster = TestCluster::start(4, 2);
+    fs::create_dir(cluster.get_path(0, "directory")).unwrap();
+    let idle_content = cluster.create_striped_file("idle", "-c 2 -S 1M -o 0,1", 9 * MIB);
+    fs::rename(cluster.get_path(0, "idle"), cluster.get_path(0, "directory/renamed")).unwrap();
+    cluster.run_command("setstripe -c 4 -S 64K mnt/0/busy");
+    let (mut migration, migration_id) = cluster.start_slow_migration("directory/renamed");
+
+    // No writer calls fsync or close.
+    let acknowledged_counts: [AtomicUsize; WRITER_COUNT] = Default::default();
+    thread::scope(|scope| {
+        for (writer_index, count) in acknowledged_counts.iter().enumerate() {
+            let file = cluster.open_file(writer_index % 2, "busy");
+            scope.spawn(move || {
+                for index in (writer_index..).step_by(WRITER_COUNT) {
+                    let data = generate_data(index as u64, RECORD_SIZE);
+                    if file.write_all_at(&data, (index * RECORD_SIZE) as u64).is_err() {
+                        break;
+                    }
+                    count.fetch_add(1, Ordering::SeqCst);
+                }
+            });
+        }
+        wait_until("all writers progress", || {
+            acknowledged_counts.iter().all(|count| count.load(Ordering::SeqCst) >= 20)
+        });
+        cluster.kill_nodes(&list_all_nodes(&cluster)).unwrap();
+    });
+    migration.kill().unwrap();
+    migration.wait().unwrap();
+
+    cluster.run_command("cluster up");
+    let file = cluster.open_file(1, "busy");
+    let mut record = vec![0; RECORD_SIZE];
+    for (writer_index, count) in acknowledged_counts.into_iter().enumerate() {
+        for index in (writer_index..).step_by(WRITER_COUNT).take(count.into_inner()) {
+            file.read_exact_at(&mut record, (index * RECORD_SIZE) as u64).unwrap();
+            assert!(record == generate_data(index as u64, RECORD_SIZE), "record {index} differs");
+        }
+    }
+    assert_content(&cluster.open_file(1, "directory/renamed"), &idle_content);
+    assert_eq!(cluster.query_json("migration list")[0]["id"], migration_id);
+}
+
+#[test]
+fn lost_server_is_reported_removed_and_its_copies_rebuilt() {
+    let cluster = TestCluster::start(4, 1);
+    let expected = cluster.create_striped_file("file", "-c 4 -S 64K", 2 * MIB);
+    assert_contains(&cluster.run_failing_command("server remove 0"), "drain it first");
+    cluster.run_command("cluster kill storage-0");
+    wait_until("the server is reported", || cluster.list_health_codes().contains(&"SERVER_DOWN".into()));
+    cluster.run_command("server remove storage-0");
+    wait_until("the copies are rebuilt", || {
+        !cluster.list_file_servers("file").contains(&0) && cluster.list_health_codes().is_empty()
+    });
+    cluster.run_command("cluster up");
+    assert_eq!(cluster.find_process_id(NodeName::for_storage(0)).unwrap(), None);
+    cluster.run_command("cluster kill storage-1");
+    assert_content(&cluster.open_file(0, "file"), &expected);
+}
+
+#[test]
+fn metadata_replica_is_replaced_online() {
+    let cluster = TestCluster::start(2, 1);
+    let expected = cluster.create_striped_file("file", "-c 2", MIB);
+    cluster.run_command("cluster kill meta-0");
+    wait_until("the replica is reported", || cluster.list_health_codes() == ["METADATA_REPLICA_DOWN"]);
+    cluster.run_command("metadata remove meta-0");
+    cluster.run_command("metadata add");
+    let status = cluster.query_json("status");
+    let mut addresses: Vec<_> = list_items(&status["metadata_replicas"])
+        .map(|replica| replica["address"].as_str().unwrap())
+        .collect();
+    let mut expected_addresses =
+        [1, 2, 3].map(|index| cluster.get_address(NodeName::for_metadata(index)).unwrap());
+    addresses.sort();
+    expected_addresses.sort();
+    assert_eq!(addresses, expected_addresses);
+
+    // The new replica is now part of every majority.
+    cluster.run_command("cluster kill meta-1");
+    fs::rename(cluster.get_path(0, "file"), cluster.get_path(0, "renamed")).unwrap();
+    assert_content(&cluster.open_file(0, "renamed"), &expected);
+}
