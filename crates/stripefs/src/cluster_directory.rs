@@ -33,10 +33,10 @@ pub fn create_cluster_directory(directory: &Path, metadata_addresses: Vec<String
     );
     prepare_directory(directory)?;
     let authority = Authority::generate()?;
-    authority.save(&directory.join(AUTHORITY_FILE_NAME))?;
+    authority.save(directory.join(AUTHORITY_FILE_NAME))?;
     authority
         .issue_credential(Role::Administrator, "administrator")?
-        .save(&directory.join(CREDENTIAL_FILE_NAME))?;
+        .save(directory.join(CREDENTIAL_FILE_NAME))?;
     Configuration::new(metadata_addresses, CREDENTIAL_FILE_NAME).save(directory)
 }
 
@@ -48,10 +48,10 @@ pub fn issue_credential(
     output_directory: &Path,
 ) -> Result<Configuration> {
     let metadata_addresses = Configuration::read(cluster_directory)?.metadata_addresses;
-    let authority = Authority::load(&cluster_directory.join(AUTHORITY_FILE_NAME))
+    let authority = Authority::load(cluster_directory.join(AUTHORITY_FILE_NAME))
         .context("only the directory that `cluster create` wrote can issue credentials")?;
     let credential = authority.issue_credential(role, name)?;
     prepare_directory(output_directory)?;
-    credential.save(&output_directory.join(CREDENTIAL_FILE_NAME))?;
+    credential.save(output_directory.join(CREDENTIAL_FILE_NAME))?;
     Ok(Configuration::new(metadata_addresses, CREDENTIAL_FILE_NAME))
 }
