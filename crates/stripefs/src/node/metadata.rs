@@ -1,5 +1,6 @@
 //! The metadata replica's process.
 
+use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
@@ -11,8 +12,9 @@ use stripefs_consensus::{RaftOptions, RaftStore};
 use stripefs_layout::MetadataNodeId;
 use stripefs_metadata::{MetadataOptions, MetadataService, MetadataStateMachine, RootDirectory};
 use stripefs_rpc::{Listener, TlsTransport};
+use stripefs_runtime::Runtime;
 
-use super::{load_server_credential, resolve_own_address, run_node};
+use super::{build_tokio_runtime, load_server_credential, resolve_own_address, run_node};
 use crate::configuration::{Configuration, resolve_address};
 
 /// Bounds the transfer of leadership, which saves the other replicas an election timeout.
@@ -57,13 +59,17 @@ pub fn run_metadata_replica(configuration: &Configuration, override_startup_prob
         },
         ..MetadataOptions::default()
     };
+    // The service's reads block on the disk. On the same threads as Raft they would delay its heartbeats.
+    // Like the main runtime, this one lasts until the process exits.
+    let service_tokio = ManuallyDrop::new(build_tokio_runtime(&configuration.process)?);
+    let service_runtime = Runtime::from_tokio(service_tokio.handle().clone());
     run_node(&configuration.process, async |context| {
         let listener =
             Listener::bind(address, &credential).with_context(|| format!("cannot listen on {address}"))?;
         let transport = TlsTransport::new(&credential);
         let start = RaftStore::start(raft_options, Arc::new(MetadataStateMachine), transport.clone());
         let Some(store) = context.run_until_signal(start).await.transpose()? else { return Ok(()) };
-        let service = MetadataService::start(context.runtime.clone(), transport, store.clone(), options);
+        let service = MetadataService::start(service_runtime, transport, store.clone(), options);
         context.runtime.spawn(listener.serve(store.create_service(service)));
         tracing::info!(%address, "the metadata replica is listening");
         context.report_ready()?;

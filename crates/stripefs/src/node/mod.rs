@@ -65,6 +65,11 @@ fn start_logging(settings: &ProcessSettings) -> Result<()> {
     Ok(())
 }
 
+fn build_tokio_runtime(settings: &ProcessSettings) -> io::Result<tokio::runtime::Runtime> {
+    let thread_count = settings.thread_count.map_or_else(get_default_thread_count, NonZeroUsize::get);
+    tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()
+}
+
 fn run_node(
     settings: &ProcessSettings,
     node: impl AsyncFnOnce(&mut NodeContext) -> Result<()>,
@@ -77,9 +82,7 @@ fn run_node(
     }));
     let pid_file = settings.pid_file.as_deref().map(PidFile::lock).transpose()?;
     start_logging(settings)?;
-    let thread_count = settings.thread_count.map_or_else(get_default_thread_count, NonZeroUsize::get);
-    let tokio =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
+    let tokio = build_tokio_runtime(settings)?;
     let runtime = Runtime::from_tokio(tokio.handle().clone());
     let mut context =
         NodeContext { runtime, signals: tokio.block_on(async { StopSignals::install() })?, pid_file };
