@@ -167,6 +167,9 @@ impl<'a> BlobReader<'a> {
         let bytes = Bytes::from(buffer);
         if corrupt_blocks.is_empty() {
             let bytes = bytes.slice((range.start - start) as usize..(range.end - start) as usize);
+            // A small slice would keep its whole blocks in memory.
+            let bytes =
+                if bytes.len() < BLOCK_BYTES as usize { Bytes::copy_from_slice(&bytes) } else { bytes };
             return Ok((range.start, BlobData { bytes, corrupt_blocks }));
         }
         Ok((start, BlobData { bytes, corrupt_blocks }))
