@@ -1,0 +1,162 @@
+//! What one mount writes, another sees at once.
+
+use std::fs::{self, File};
+use std::io::{Seek, SeekFrom, Write};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::Barrier;
+use std::thread;
+
+use crate::support::*;
+use crate::system_calls::*;
+
+#[test]
+fn reads_and_sizes_follow_remote_writes_without_fsync_or_close() {
+    let directory = SharedDirectory::create();
+    let [writer, mut reader] = directory.open_on_both_mounts("file");
+    let mut expected = Vec::new();
+    // Unaligned records that cross stripe units and leave holes.
+    for (seed, offset) in [0, 100, 4 * MIB - 5000, 9 * MIB, 3 * MIB].into_iter().enumerate() {
+        let data = generate_data(seed, 47_008);
+        writer.write_all_at(&data, offset as u64).unwrap();
+        expected.resize(expected.len().max(offset + data.len()), 0);
+        expected[offset..][..data.len()].copy_from_slice(&data);
+        assert!(read_content(&reader) == expected, "content differs after the write at {offset}");
+        assert_eq!(reader.seek(SeekFrom::End(0)).unwrap(), expected.len() as u64);
+        assert_eq!(reader.metadata().unwrap().len(), expected.len() as u64);
+    }
+    writer.set_len(150).unwrap();
+    assert_eq!(read_content(&reader), expected[..150]);
+    let metadata = reader.metadata().unwrap();
+    assert_eq!((metadata.len(), metadata.blksize()), (150, MIB as u64));
+    assert!(metadata.blocks() > 0);
+    File::create(directory.get_path(0, "file")).unwrap();
+    assert_eq!(read_content(&reader), []);
+}
+
+#[test]
+fn names_follow_remote_changes() {
+    let directory = SharedDirectory::create();
+    let get_path = |mount_index, name| directory.get_path(mount_index, name);
+    assert!(!get_path(1, "old").exists());
+    fs::write(get_path(0, "old"), "first").unwrap();
+    let first = open_file(&get_path(1, "old"));
+    fs::write(get_path(0, "new"), "second").unwrap();
+    fs::rename(get_path(0, "new"), get_path(0, "old")).unwrap();
+    assert_eq!(fs::read(get_path(1, "old")).unwrap(), b"second");
+    first.write_all_at(b"F", 0).unwrap();
+    assert_eq!(read_content(&first), b"First");
+    assert_eq!(first.metadata().unwrap().nlink(), 0);
+    fs::remove_file(get_path(0, "old")).unwrap();
+    assert!(!get_path(1, "old").exists());
+}
+
+#[test]
+fn open_never_fails_while_another_mount_replaces_the_file() {
+    let directory = SharedDirectory::create();
+    let replace_file = || {
+        fs::write(directory.get_path(0, "new"), "content").unwrap();
+        fs::rename(directory.get_path(0, "new"), directory.get_path(0, "current")).unwrap();
+    };
+    replace_file();
+    thread::scope(|scope| {
+        let replacer = scope.spawn(|| (0..40).for_each(|_| replace_file()));
+        while !replacer.is_finished() {
+            assert_eq!(fs::read(directory.get_path(1, "current")).unwrap(), b"content");
+        }
+    });
+}
+
+#[test]
+fn concurrent_creators_open_the_same_file() {
+    let directory = SharedDirectory::create();
+    let barrier = Barrier::new(8);
+    for round in 0..5 {
+        let name = round.to_string();
+        run_in_parallel(8, |rank| {
+            barrier.wait();
+            open_file(&directory.get_path(rank % 2, &name)).write_all_at(&[rank as u8], rank as u64).unwrap();
+        });
+        assert_eq!(fs::read(directory.get_path(0, &name)).unwrap(), [0, 1, 2, 3, 4, 5, 6, 7]);
+    }
+}
+
+#[test]
+fn appends_from_two_mounts_are_atomic() {
+    const RECORD_SIZE: usize = 47_008;
+    let directory = SharedDirectory::create();
+    run_in_parallel(4, |rank| {
+        let mut file = open_for_appending(&directory.get_path(rank % 2, "log"));
+        for index in 0..30 {
+            assert_eq!(file.write(&[(rank * 30 + index) as u8; RECORD_SIZE]).unwrap(), RECORD_SIZE);
+        }
+    });
+    let content = fs::read(directory.get_path(0, "log")).unwrap();
+    assert_eq!(content.len(), 120 * RECORD_SIZE);
+    let mut numbers: Vec<_> = content.chunks(RECORD_SIZE).map(|record| record[0]).collect();
+    assert!(content.chunks(RECORD_SIZE).all(|record| record.iter().all(|byte| *byte == record[0])));
+    // A stable sort by rank leaves each rank's records in the order of the file.
+    numbers.sort_by_key(|number| number / 30);
+    assert_eq!(numbers, Vec::from_iter(0..120));
+}
+
+#[test]
+fn open_fstat_and_append_refresh_the_cached_size_and_pages() {
+    let directory = SharedDirectory::create();
+    let [writer, reader] = directory.open_on_both_mounts("file");
+    let assert_cached_content = |file: &File, expected: &[u8]| {
+        assert_eq!(read_asynchronously(file, 0..100), expected);
+        assert_eq!(read_with_sendfile(file, 0, 100), expected);
+    };
+    writer.write_all_at(b"one", 0).unwrap();
+    assert_cached_content(&open_file(&directory.get_path(1, "file")), b"one");
+    writer.write_all_at(b"two", 0).unwrap();
+    reader.metadata().unwrap();
+    assert_cached_content(&reader, b"two");
+    let mut appender = open_for_appending(&directory.get_path(1, "file"));
+    writer.write_all_at(b" three", 3).unwrap();
+    appender.write_all(b" four").unwrap();
+    assert_cached_content(&reader, b"two three four");
+}
+
+#[test]
+fn lock_publishes_and_refreshes_mapped_pages() {
+    let directory = SharedDirectory::create();
+    let files = directory.open_on_both_mounts("file");
+    files[0].write_all_at(&[0; 10], 0).unwrap();
+    files[1].metadata().unwrap();
+    let mappings = files.each_ref().map(|file| Mapping::new(file, 8192));
+    for turn in 0..6 {
+        let (file, mapping) = (&files[turn % 2], &mappings[turn % 2]);
+        control_lock(file, libc::F_SETLKW, libc::F_WRLCK, 0..1).unwrap();
+        assert_eq!(mapping.load_byte(0), turn as u8);
+        mapping.store_byte(0, turn as u8 + 1);
+        control_lock(file, libc::F_SETLK, libc::F_UNLCK, 0..1).unwrap();
+    }
+    files[0].write_all_at(b"end", 5000).unwrap();
+    control_lock(&files[1], libc::F_SETLKW, libc::F_RDLCK, 0..1).unwrap();
+    assert_eq!(read_asynchronously(&files[1], 5000..6000), b"end");
+    assert_eq!(mappings[1].load_byte(5002), b'd');
+}
+
+#[test]
+fn write_back_of_a_mapping_does_not_undo_a_remote_truncate() {
+    let directory = SharedDirectory::create();
+    let [local, remote] = directory.open_on_both_mounts("file");
+    local.write_all_at(&[1; 4000], 0).unwrap();
+    let mapping = Mapping::new(&local, 4000);
+    mapping.store_byte(0, 2);
+    remote.set_len(3).unwrap();
+    mapping.sync_pages();
+    assert_eq!(read_content(&remote), [2, 1, 1]);
+}
+
+#[test]
+fn asynchronous_write_from_a_bad_buffer_does_not_truncate_remote_data() {
+    let directory = SharedDirectory::create();
+    let [local, remote] = directory.open_on_both_mounts("file");
+    remote.write_all_at(b"remote data", 0).unwrap();
+    assert_eq!(get_errno(write_asynchronously(&local, 0, None)), libc::EFAULT);
+    assert_eq!(read_content(&remote), b"remote data");
+    local.set_len(0).unwrap();
+    assert_eq!(read_content(&remote), []);
+}

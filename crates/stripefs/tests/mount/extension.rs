@@ -1,0 +1,165 @@
+//! Threads that extend one file run in parallel, and the inflated size behind that stays invisible.
+
+use std::fs::File;
+use std::io::{IoSlice, Seek, SeekFrom, Write};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread;
+
+use rustix::fs::SeekFrom::Hole;
+use rustix::io::ReadWriteFlags;
+
+use crate::support::*;
+use crate::system_calls::*;
+use crate::threads::*;
+
+/// Two threads write `CONTENT`, after which the kernel's size of the file is inflated.
+const CONTENT: &[u8] = b"abc\0\0\0\0\0\0\0xyz";
+
+fn write_from_two_threads(file: &File) {
+    file.write_all_at(&CONTENT[..3], 0).unwrap();
+    run_in_parallel(1, |_| file.write_all_at(&CONTENT[10..], 10).unwrap());
+}
+
+/// Returns the kernel's cached size, which no call but this one and `FIONREAD` exposes.
+fn get_cached_size(file: &File) -> u64 {
+    use rustix::fs::{AtFlags, StatxFlags, statx};
+    statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE).unwrap().stx_size
+}
+
+fn create_inflated_file(directory: &SharedDirectory, name: &str) -> File {
+    let file = open_file(&directory.get_path(0, name));
+    write_from_two_threads(&file);
+    assert_eq!(get_cached_size(&file), 1 << 62);
+    file
+}
+
+#[test]
+fn extending_writes_reach_the_mount_in_parallel() {
+    const WRITER_COUNT: usize = 64;
+    let cluster = start_cluster(1);
+    let files = ["parallel", "serial"].map(|name| Arc::new(open_file(&cluster.get_path(0, name))));
+    // An append handle disables the inflation, which shows that this test detects serialized writers.
+    let _appender = open_for_appending(&cluster.get_path(0, "serial"));
+    files.iter().for_each(|file| write_from_two_threads(file));
+
+    let pause = pause_storage_servers(&cluster);
+    let writers = files.each_ref().map(|file| {
+        Vec::from_iter((1..=WRITER_COUNT).map(|rank| {
+            let (file, data) = (file.clone(), generate_data(rank, 1000));
+            spawn_blocked_thread(libc::SYS_pwrite64, move || file.write_all_at(&data, rank as u64 * 1000))
+        }))
+    });
+    let count_sent_requests = |writers: &[BlockedThread<_>]| {
+        let reasons = writers.iter().map(|writer| get_wait_reason(writer.id, libc::SYS_pwrite64));
+        reasons.filter(|reason| *reason == Some(WaitReason::Reply)).count()
+    };
+    wait_until("all requests are sent", || count_sent_requests(&writers[0]) == WRITER_COUNT);
+    assert_eq!(count_sent_requests(&writers[1]), 1);
+    drop(pause);
+
+    writers.into_iter().flatten().for_each(|writer| writer.handle.join().unwrap().unwrap());
+    let expected: Vec<u8> = (1..=WRITER_COUNT).flat_map(|rank| generate_data(rank, 1000)).collect();
+    assert!(files.iter().all(|file| read_content(file)[1000..] == expected));
+}
+
+#[test]
+fn single_writer_and_overwriters_keep_the_true_size() {
+    let directory = SharedDirectory::create();
+    let file = open_file(&directory.get_path(0, "file"));
+    [0, 100, 50].into_iter().for_each(|offset| file.write_all_at(b"x", offset).unwrap());
+    assert_eq!(get_cached_size(&file), 101);
+    let overwritten = open_file(&directory.get_path(1, "file"));
+    write_from_two_threads(&overwritten);
+    assert_eq!(get_cached_size(&overwritten), 101);
+}
+
+#[test]
+fn inflated_size_is_invisible_to_readers() {
+    let directory = SharedDirectory::create();
+    let create_file = |name| create_inflated_file(&directory, name);
+    let size = CONTENT.len() as u64;
+    assert_eq!(read_content(&create_file("read")), CONTENT);
+    assert_eq!(read_asynchronously(&create_file("aio"), 0..100), CONTENT);
+    assert_eq!(read_with_sendfile(&create_file("sendfile"), 0, MIB), CONTENT);
+    assert_eq!(read_with_sendfile(&create_file("sendfile past the end"), 50_000, MIB), []);
+    assert_eq!(create_file("stat").metadata().unwrap().len(), size);
+    assert_eq!(create_file("end").seek(SeekFrom::End(0)).unwrap(), size);
+    assert_eq!(rustix::fs::seek(create_file("hole"), Hole(10)).unwrap(), size);
+    let copy = open_file(&directory.get_path(0, "copy"));
+    assert_eq!(rustix::fs::copy_file_range(create_file("source"), None, &copy, None, MIB), Ok(CONTENT.len()));
+    assert_eq!(read_content(&copy), CONTENT);
+}
+
+#[test]
+fn inflated_size_is_invisible_to_appenders_and_mappings() {
+    let directory = SharedDirectory::create();
+    let appended = [CONTENT, b"!"].concat();
+
+    let file = create_inflated_file(&directory, "append");
+    let mut appender = open_for_appending(&directory.get_path(0, "append"));
+    appender.write_all(b"!").unwrap();
+    assert_eq!(appender.stream_position().unwrap(), appended.len() as u64);
+    assert_eq!(read_content(&file), appended);
+
+    let file = create_inflated_file(&directory, "pwritev2");
+    assert_eq!(rustix::io::pwritev2(&file, &[IoSlice::new(b"!")], 0, ReadWriteFlags::APPEND), Ok(1));
+    assert_eq!(read_content(&file), appended);
+    assert_eq!(get_errno(file.write_at(b"!", 1 << 60)), libc::EFBIG);
+
+    let file = create_inflated_file(&directory, "mapping");
+    let mapping = Mapping::new(&file, CONTENT.len());
+    mapping.store_byte(0, b'A');
+    mapping.sync_pages();
+    assert_eq!(read_content(&file), [b"A", &CONTENT[1..]].concat());
+}
+
+/// Runs `probe` while four threads extend the file with records of ones. It gets a lower bound of the size.
+fn probe_during_extension(file: &File, probe: impl FnOnce(&dyn Fn() -> u64)) {
+    let (next_offset, written_end, is_stopped) = (AtomicU64::new(0), AtomicU64::new(0), AtomicBool::new(false));
+    let extend_file = || {
+        while !is_stopped.load(Ordering::SeqCst) {
+            let offset = next_offset.fetch_add(100, Ordering::SeqCst);
+            file.write_all_at(&[1; 50], offset).unwrap();
+            written_end.fetch_max(offset + 50, Ordering::SeqCst);
+        }
+    };
+    thread::scope(|scope| {
+        (0..4).for_each(|_| drop(scope.spawn(extend_file)));
+        let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+            wait_until("the size is inflated", || get_cached_size(file) == 1 << 62);
+            probe(&|| written_end.load(Ordering::SeqCst));
+        }));
+        is_stopped.store(true, Ordering::SeqCst);
+        result.unwrap();
+    });
+}
+
+#[test]
+fn inflated_size_is_invisible_while_writers_run() {
+    const MAX_SIZE: u64 = 64 * MIB as u64;
+    let directory = SharedDirectory::create();
+    let mut file = &open_file(&directory.get_path(0, "sizes"));
+    probe_during_extension(file, |get_written_end| {
+        for _ in 0..50 {
+            let min_size = get_written_end();
+            assert!((min_size..MAX_SIZE).contains(&file.metadata().unwrap().len()));
+            let min_size = get_written_end();
+            assert!((min_size..MAX_SIZE).contains(&file.seek(SeekFrom::End(0)).unwrap()));
+        }
+    });
+    for round in 0..3 {
+        let file = open_file(&directory.get_path(0, &format!("sendfile-{round}")));
+        probe_during_extension(&file, |_| {
+            let content = read_with_sendfile(&file, 0, MAX_SIZE as usize);
+            assert_eq!(content.last(), Some(&1), "sendfile passed the end, with {} bytes", content.len());
+        });
+        let path = directory.get_path(0, &format!("append-{round}"));
+        probe_during_extension(&open_file(&path), |get_written_end| {
+            let (min_size, mut appender) = (get_written_end(), open_for_appending(&path));
+            appender.write_all(b"!").unwrap();
+            assert!((min_size..MAX_SIZE).contains(&appender.stream_position().unwrap()));
+        });
+    }
+}

@@ -1,0 +1,15 @@
+//! Tests of the mount through the kernel. They need `/dev/fuse`, and the permission tests need root.
+
+#[allow(dead_code, reason = "the cluster tests use the rest")]
+#[path = "../cluster/fixture.rs"]
+mod fixture;
+
+mod coherence;
+mod extension;
+mod locks;
+mod outage;
+mod permissions;
+mod posix;
+mod support;
+mod system_calls;
+mod threads;

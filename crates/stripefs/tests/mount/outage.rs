@@ -1,0 +1,71 @@
+//! Calls whose data is unreachable.
+
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::support::*;
+use crate::system_calls::*;
+use crate::threads::*;
+
+#[test]
+fn default_mount_waits_through_signals_but_a_process_can_be_killed() {
+    let cluster = start_cluster(1);
+    let [surviving, killed] = ["surviving", "killed"].map(|name| {
+        let path = cluster.get_path(0, name);
+        std::fs::write(&path, "old").unwrap();
+        Arc::new(open_file(&path))
+    });
+    let pause = pause_storage_servers(&cluster);
+
+    let file = surviving.clone();
+    let writer = spawn_blocked_thread(libc::SYS_pwrite64, move || file.write_at(b"new", 0));
+    interrupt_thread(writer.id);
+
+    let mut command = Command::new("dd");
+    command.args(["if=/dev/zero", "bs=3", "count=1"]).stdout(killed.try_clone().unwrap()).stderr(Stdio::null());
+    let mut child = command.spawn().unwrap();
+    let wait_for_reason = |reason| {
+        wait_until("dd waits", || get_wait_reason(child.id() as i32, libc::SYS_write) == Some(reason));
+    };
+    wait_for_reason(WaitReason::Reply);
+    // `dd` handles this signal. The kernel reports no further one to the mount.
+    kill_process(Pid::from_child(&child), Signal::USR1).unwrap();
+    wait_for_reason(WaitReason::Uninterruptible);
+    child.kill().unwrap();
+    wait_until("dd exits", || child.try_wait().unwrap().is_some());
+    assert_eq!(child.wait().unwrap().signal(), Some(libc::SIGKILL));
+    // The kill took longer than the timeout of a soft mount.
+    assert!(!writer.handle.is_finished());
+
+    drop(pause);
+    assert_eq!(writer.handle.join().unwrap().unwrap(), 3);
+    assert_eq!(read_content(&surviving), b"new");
+    assert_eq!(read_content(&killed), b"old", "a write took effect after its process had exited");
+}
+
+#[test]
+fn failed_write_on_a_soft_mount_fails_fsync_and_close_and_truncates_nothing() {
+    let cluster = start_cluster(1);
+    let soft_mount = ExtraMount::start(&cluster, "soft");
+    let local = open_file(&soft_mount.get_path().join("file"));
+    let remote = open_file(&cluster.get_path(0, "file"));
+    remote.write_all_at(b"remote data", 0).unwrap();
+
+    let pause = pause_storage_servers(&cluster);
+    // The write ends past the kernel's stale size of 0.
+    assert_eq!(get_errno(write_asynchronously(&local, 100, Some(b"lost"))), libc::EAGAIN);
+    drop(pause);
+
+    assert_eq!(read_content(&remote), b"remote data");
+    assert_eq!(get_errno(local.sync_all()), libc::EIO);
+    let descriptor = std::os::fd::IntoRawFd::into_raw_fd(local);
+    // SAFETY: the test owns the descriptor, and closes it once.
+    assert_eq!(unsafe { libc::close(descriptor) }, -1);
+    assert_eq!(io::Error::last_os_error().raw_os_error(), Some(libc::EIO));
+    remote.sync_all().unwrap();
+}

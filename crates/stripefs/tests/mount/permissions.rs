@@ -1,0 +1,96 @@
+//! Unprivileged users.
+
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown};
+use std::path::{Path, PathBuf};
+
+use libc::{EACCES, EPERM};
+use rustix::fs::{CWD, FileType, OFlags, XattrFlags};
+use stripefs_client::Striping;
+use stripefs_fuse::control::{self, ControlError};
+
+use crate::support::*;
+use crate::system_calls::get_errno;
+use crate::threads::run_as_user;
+
+const OWNER: u32 = 5001;
+const STRANGER: u32 = 5002;
+const GROUP: u32 = 6000;
+
+fn set_mode(path: impl AsRef<Path>, mode: u32) {
+    fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
+}
+
+/// Returns the path, on each mount, of a directory like `/tmp`.
+fn make_public(directory: &SharedDirectory) -> [PathBuf; 2] {
+    set_mode(directory.get_path(0, ""), 0o1777);
+    [0, 1].map(|mount_index| directory.get_path(mount_index, ""))
+}
+
+#[test]
+fn stranger_cannot_reach_the_files_of_another_user() {
+    let directory = SharedDirectory::create();
+    let [local, _] = make_public(&directory);
+    run_as_user(OWNER, &[], &local, || {
+        fs::write("file", "secret").unwrap();
+        fs::create_dir("private").unwrap();
+        fs::write("private/public", "secret").unwrap();
+        set_mode("private/public", 0o666);
+        rustix::fs::mknodat(CWD, "fifo", FileType::Fifo, 0o600.into(), 0).unwrap();
+        let metadata = fs::metadata("file").unwrap();
+        assert_eq!((metadata.uid(), metadata.gid(), metadata.mode() & 0o7777), (OWNER, OWNER, 0o640));
+    });
+    run_as_user(STRANGER, &[], &local, || {
+        assert_eq!(get_errno(File::open("file")), EACCES);
+        assert_eq!(get_errno(File::create("file")), EACCES);
+        assert_eq!(get_errno(File::open("private/public")), EACCES);
+        assert_eq!(get_errno(fs::read_dir("private")), EACCES);
+        assert_eq!(get_errno(rustix::fs::open("fifo", OFlags::RDWR, 0.into())), EACCES);
+        assert_eq!(get_errno(rustix::fs::setxattr("file", "user.a", b"", XattrFlags::empty())), EACCES);
+        assert_eq!(get_errno(fs::remove_file("file")), EPERM);
+        assert_eq!(get_errno(fs::set_permissions("file", Permissions::from_mode(0o666))), EPERM);
+        assert_eq!(get_errno(chown("file", Some(STRANGER), None)), EPERM);
+        let is_denied = |error| matches!(error, ControlError::Io { error, .. } if error.kind() == std::io::ErrorKind::PermissionDenied);
+        assert!(is_denied(control::set_striping(Path::new("private"), Some(&Striping::default())).unwrap_err()));
+        assert!(is_denied(control::get_striping(Path::new("private/public")).unwrap_err()));
+    });
+    run_as_user(OWNER, &[], &local, || control::set_striping(Path::new("private"), Some(&Striping::default())))
+        .unwrap();
+}
+
+#[test]
+fn supplementary_group_grants_access() {
+    let directory = SharedDirectory::create();
+    let [local, remote] = make_public(&directory);
+    run_as_user(OWNER, &[GROUP], &local, || {
+        fs::write("file", "shared").unwrap();
+        chown("file", None, Some(GROUP)).unwrap();
+    });
+    assert_eq!(run_as_user(STRANGER, &[1, GROUP], &remote, || fs::read("file")).unwrap(), b"shared");
+    assert_eq!(get_errno(run_as_user(STRANGER, &[1], &remote, || fs::read("file"))), EACCES);
+}
+
+#[test]
+fn unprivileged_change_of_content_clears_set_id_bits_and_capabilities() {
+    /// Revision 2 of the format, with `CAP_CHOWN` permitted.
+    const CAPABILITIES: [u8; 20] = [0, 0, 0, 2, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
+    let directory = SharedDirectory::create();
+    let [local, remote] = make_public(&directory);
+    let path = local.join("program");
+    let changes: [fn(&File); 3] = [
+        |file| file.write_all_at(b"x", 0).unwrap(),
+        |file| file.set_len(1).unwrap(),
+        |file| rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, 10).unwrap(),
+    ];
+    fs::write(&path, "code").unwrap();
+    for (change, mode) in changes.into_iter().flat_map(|change| [(change, 0o6777), (change, 0o777)]) {
+        set_mode(&path, mode);
+        rustix::fs::setxattr(&path, "security.capability", &CAPABILITIES, XattrFlags::empty()).unwrap();
+        run_as_user(STRANGER, &[], &remote, || change(&File::options().write(true).open("program").unwrap()));
+        assert_eq!(fs::metadata(&path).unwrap().mode() & 0o7777, 0o777);
+        assert_eq!(get_errno(rustix::fs::getxattr(&path, "security.capability", &mut [0; 64])), libc::ENODATA);
+    }
+    set_mode(&path, 0o6777);
+    open_file(&path).write_all_at(b"root", 0).unwrap();
+    assert_eq!(fs::metadata(&path).unwrap().mode() & 0o7777, 0o6777);
+}

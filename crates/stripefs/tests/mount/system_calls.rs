@@ -1,0 +1,131 @@
+//! System calls that the standard library lacks.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::ptr::null_mut;
+
+fn check_result(result: i64) -> io::Result<usize> {
+    usize::try_from(result).map_err(|_| io::Error::last_os_error())
+}
+
+/// Returns the errno of a call that must have failed.
+#[track_caller]
+pub fn get_errno<T>(result: Result<T, impl Into<io::Error>>) -> i32 {
+    result.err().expect("the call succeeded").into().raw_os_error().unwrap()
+}
+
+/// Runs one Linux AIO request on the buffer at `address`, and waits for it.
+fn run_asynchronous_request(file: &File, opcode: u16, address: usize, range: Range<u64>) -> io::Result<usize> {
+    // SAFETY: `iocb` is plain data.
+    let mut request: libc::iocb = unsafe { std::mem::zeroed() };
+    request.aio_lio_opcode = opcode;
+    request.aio_fildes = file.as_raw_fd() as u32;
+    request.aio_buf = address as u64;
+    request.aio_nbytes = range.end - range.start;
+    request.aio_offset = range.start as i64;
+    let (mut context, mut event) = (0usize, [0i64; 4]);
+    // SAFETY: the kernel validates the buffer's address. The other pointers outlive the context, and `event`
+    // has the layout of `io_event`.
+    unsafe {
+        check_result(libc::syscall(libc::SYS_io_setup, 1, &raw mut context))?;
+        let result = check_result(libc::syscall(libc::SYS_io_submit, context, 1, &&request)).and_then(|_| {
+            check_result(libc::syscall(libc::SYS_io_getevents, context, 1, 1, &raw mut event, 0usize))
+        });
+        libc::syscall(libc::SYS_io_destroy, context);
+        result?;
+    }
+    usize::try_from(event[2]).map_err(|_| io::Error::from_raw_os_error(-event[2] as i32))
+}
+
+pub fn read_asynchronously(file: &File, range: Range<u64>) -> Vec<u8> {
+    let mut data = vec![0; (range.end - range.start) as usize];
+    let length = run_asynchronous_request(file, 0, data.as_mut_ptr() as usize, range).unwrap();
+    data.truncate(length);
+    data
+}
+
+/// `None` passes an unmapped buffer of one page.
+pub fn write_asynchronously(file: &File, offset: u64, data: Option<&[u8]>) -> io::Result<usize> {
+    let (address, length) = data.map_or((4096, 4096), |data| (data.as_ptr() as usize, data.len()));
+    run_asynchronous_request(file, 1, address, offset..offset + length as u64)
+}
+
+/// Returns what `sendfile` copies from `offset` to the end of the file, up to `max_length` bytes.
+pub fn read_with_sendfile(file: &File, mut offset: u64, max_length: usize) -> Vec<u8> {
+    let mut copy = tempfile::tempfile().unwrap();
+    let mut length = 0;
+    while let copied_length @ 1.. = rustix::fs::sendfile(&copy, file, Some(&mut offset), max_length - length).unwrap() {
+        length += copied_length;
+    }
+    io::Seek::rewind(&mut copy).unwrap();
+    let mut data = Vec::new();
+    io::Read::read_to_end(&mut copy, &mut data).unwrap();
+    data
+}
+
+/// Calls `fcntl` with a lock of `range`, and returns the lock structure afterwards.
+pub fn control_lock(file: &File, command: i32, lock_type: i32, range: Range<i64>) -> io::Result<libc::flock> {
+    let mut lock = libc::flock {
+        l_type: lock_type as i16,
+        l_whence: libc::SEEK_SET as i16,
+        l_start: range.start,
+        l_len: range.end - range.start,
+        l_pid: 0,
+    };
+    // SAFETY: every lock command takes a pointer to `flock`.
+    check_result(unsafe { libc::fcntl(file.as_raw_fd(), command, &raw mut lock) }.into()).map(|_| lock)
+}
+
+/// Sends `SIGUSR1`, with a handler that lets it interrupt system calls, to a thread of this process.
+pub fn interrupt_thread(thread_id: i32) {
+    extern "C" fn ignore_signal(_: i32) {}
+    // SAFETY: `sigaction` is plain data, and the handler does nothing.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        action.sa_sigaction = ignore_signal as *const () as usize;
+        assert_eq!(libc::sigaction(libc::SIGUSR1, &action, null_mut()), 0);
+        assert_eq!(libc::syscall(libc::SYS_tgkill, libc::getpid(), thread_id, libc::SIGUSR1), 0);
+    }
+}
+
+/// A shared, writable mapping of the start of a file.
+pub struct Mapping {
+    address: *mut u8,
+    length: usize,
+}
+
+impl Mapping {
+    pub fn new(file: &File, length: usize) -> Self {
+        use rustix::mm::{MapFlags, ProtFlags, mmap};
+        let protection = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the kernel chooses the address.
+        let address = unsafe { mmap(null_mut(), length, protection, MapFlags::SHARED, file, 0) }.unwrap();
+        Self { address: address.cast(), length }
+    }
+
+    pub fn load_byte(&self, offset: usize) -> u8 {
+        assert!(offset < self.length);
+        // SAFETY: `offset` is within the mapping.
+        unsafe { self.address.add(offset).read_volatile() }
+    }
+
+    pub fn store_byte(&self, offset: usize, byte: u8) {
+        assert!(offset < self.length);
+        // SAFETY: `offset` is within the mapping.
+        unsafe { self.address.add(offset).write_volatile(byte) }
+    }
+
+    pub fn sync_pages(&self) {
+        // SAFETY: the range is the mapping.
+        unsafe { rustix::mm::msync(self.address.cast(), self.length, rustix::mm::MsyncFlags::SYNC) }.unwrap();
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: no reference into the mapping exists.
+        unsafe { rustix::mm::munmap(self.address.cast(), self.length) }.unwrap();
+    }
+}

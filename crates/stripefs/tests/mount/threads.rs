@@ -1,0 +1,67 @@
+//! Threads whose state in the kernel a test observes.
+
+use std::path::Path;
+use std::sync::mpsc;
+use std::thread::{self, JoinHandle};
+
+use rustix::thread::{Gid, Uid};
+
+use crate::support::wait_until;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WaitReason {
+    /// The request is with the mount. That sleep is interruptible until the first signal.
+    Reply,
+    /// The thread waits for the inode lock, or for a reply after a signal.
+    Uninterruptible,
+}
+
+/// Returns why a thread of any process sleeps, if it does so in `system_call`.
+pub fn get_wait_reason(thread_id: i32, system_call: i64) -> Option<WaitReason> {
+    let read_file = |name| std::fs::read_to_string(format!("/proc/{thread_id}/{name}")).ok();
+    read_file("syscall").filter(|content| content.starts_with(&format!("{system_call} ")))?;
+    match read_file("stat")?.rsplit_once(") ")?.1.chars().next()? {
+        'S' => Some(WaitReason::Reply),
+        'D' => Some(WaitReason::Uninterruptible),
+        _ => None,
+    }
+}
+
+pub struct BlockedThread<T> {
+    pub id: i32,
+    pub handle: JoinHandle<T>,
+}
+
+/// Runs `call` on a new thread, and returns once that sleeps in `system_call`.
+pub fn spawn_blocked_thread<T: Send + 'static>(
+    system_call: i64,
+    call: impl FnOnce() -> T + Send + 'static,
+) -> BlockedThread<T> {
+    let (sender, receiver) = mpsc::channel();
+    let handle = thread::spawn(move || {
+        sender.send(rustix::thread::gettid().as_raw_pid()).unwrap();
+        call()
+    });
+    let id = receiver.recv().unwrap();
+    wait_until("the thread sleeps in its system call", || {
+        assert!(!handle.is_finished(), "system call {system_call} did not block");
+        get_wait_reason(id, system_call).is_some()
+    });
+    BlockedThread { id, handle }
+}
+
+/// Runs `call` in `directory` on a thread with this user ID, the equal group ID and a umask of 027.
+pub fn run_as_user<T: Send>(id: u32, groups: &[u32], directory: &Path, call: impl FnOnce() -> T + Send) -> T {
+    let run = || {
+        // SAFETY: this unshares only the working directory and the umask.
+        assert_eq!(unsafe { libc::unshare(libc::CLONE_FS) }, 0);
+        std::env::set_current_dir(directory).unwrap();
+        rustix::process::umask(0o027.into());
+        let groups: Vec<_> = groups.iter().copied().map(Gid::from_raw).collect();
+        rustix::thread::set_thread_groups(&groups).expect("the permission tests must run as root");
+        rustix::thread::set_thread_gid(Gid::from_raw(id)).unwrap();
+        rustix::thread::set_thread_uid(Uid::from_raw(id)).unwrap();
+        call()
+    };
+    thread::scope(|scope| scope.spawn(run).join().unwrap())
+}
