@@ -1,8 +1,9 @@
 //! Stored extended attributes, and the virtual ones of [`crate::control`].
 
 use fuser::Errno;
-use stripefs_client::{Bytes, ExtendedAttributeChange, FileId, User};
+use stripefs_client::{AttributeChanges, Bytes, ExtendedAttributeChange, FileId, User};
 
+use super::privileges::CAPABILITIES_ATTRIBUTE;
 use super::{FileSystem, Result};
 use crate::control::{self, FileIdentity, VirtualAttribute};
 use crate::convert::to_errno;
@@ -47,6 +48,11 @@ impl FileSystem {
         let result = match (VirtualAttribute::parse(name), change) {
             (Some(VirtualAttribute::Striping { page_index: 0 }), ExtendedAttributeChange::Set(value)) => {
                 self.client.set_striping(user, file, control::decode_striping(&value)?).await
+            }
+            // The kernel sends this for a user without `CAP_SETFCAP` only as part of a permitted change.
+            (_, ExtendedAttributeChange::Remove) if name == CAPABILITIES_ATTRIBUTE && user.uid != 0 => {
+                let changes = AttributeChanges { clears_privileges: true, ..Default::default() };
+                self.client.set_attributes(user, file, changes, true).await.map(drop)
             }
             _ if name.starts_with(SYSTEM_PREFIX) => return Err(Errno::EOPNOTSUPP),
             (_, change) => self.client.set_extended_attribute(user, file, name, change).await,

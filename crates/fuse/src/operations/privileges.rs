@@ -13,7 +13,7 @@ const SET_USER_ID: u16 = libc::S_ISUID as u16;
 /// Without group execute permission, the set-group-ID bit grants nothing.
 const EXECUTABLE_SET_GROUP_ID: u16 = (libc::S_ISGID | libc::S_IXGRP) as u16;
 const EXECUTE_BITS: u16 = 0o111;
-const CAPABILITIES_ATTRIBUTE: &[u8] = b"security.capability";
+pub(super) const CAPABILITIES_ATTRIBUTE: &[u8] = b"security.capability";
 
 impl FileSystem {
     /// Runs before an unprivileged user changes the content. For a data file it sends no request.

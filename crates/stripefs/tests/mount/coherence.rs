@@ -30,7 +30,7 @@ fn reads_and_sizes_follow_remote_writes_without_fsync_or_close() {
     assert_eq!((metadata.len(), metadata.blksize()), (150, MIB as u64));
     assert!(metadata.blocks() > 0);
     File::create(directory.get_path(0, "file")).unwrap();
-    assert_eq!(read_content(&reader), []);
+    assert_eq!(read_content(&reader), b"");
 }
 
 #[test]
@@ -158,5 +158,5 @@ fn asynchronous_write_from_a_bad_buffer_does_not_truncate_remote_data() {
     assert_eq!(get_errno(write_asynchronously(&local, 0, None)), libc::EFAULT);
     assert_eq!(read_content(&remote), b"remote data");
     local.set_len(0).unwrap();
-    assert_eq!(read_content(&remote), []);
+    assert_eq!(read_content(&remote), b"");
 }

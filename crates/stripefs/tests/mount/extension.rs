@@ -83,7 +83,7 @@ fn inflated_size_is_invisible_to_readers() {
     assert_eq!(read_content(&create_file("read")), CONTENT);
     assert_eq!(read_asynchronously(&create_file("aio"), 0..100), CONTENT);
     assert_eq!(read_with_sendfile(&create_file("sendfile"), 0, MIB), CONTENT);
-    assert_eq!(read_with_sendfile(&create_file("sendfile past the end"), 50_000, MIB), []);
+    assert_eq!(read_with_sendfile(&create_file("sendfile past the end"), 50_000, MIB), b"");
     assert_eq!(create_file("stat").metadata().unwrap().len(), size);
     assert_eq!(create_file("end").seek(SeekFrom::End(0)).unwrap(), size);
     assert_eq!(rustix::fs::seek(create_file("hole"), Hole(10)).unwrap(), size);
@@ -117,7 +117,8 @@ fn inflated_size_is_invisible_to_appenders_and_mappings() {
 
 /// Runs `probe` while four threads extend the file with records of ones. It gets a lower bound of the size.
 fn probe_during_extension(file: &File, probe: impl FnOnce(&dyn Fn() -> u64)) {
-    let (next_offset, written_end, is_stopped) = (AtomicU64::new(0), AtomicU64::new(0), AtomicBool::new(false));
+    let (next_offset, written_end, is_stopped) =
+        (AtomicU64::new(0), AtomicU64::new(0), AtomicBool::new(false));
     let extend_file = || {
         while !is_stopped.load(Ordering::SeqCst) {
             let offset = next_offset.fetch_add(100, Ordering::SeqCst);

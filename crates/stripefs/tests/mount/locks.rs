@@ -60,8 +60,9 @@ fn signal_ends_a_lock_wait_without_the_lock() {
     let directory = SharedDirectory::create();
     let [local, remote] = directory.open_on_both_mounts("file");
     control_lock(&local, F_SETLK, F_WRLCK, 0..1).unwrap();
-    let waiter =
-        spawn_blocked_thread(libc::SYS_fcntl, move || (control_lock(&remote, F_SETLKW, F_WRLCK, 0..1), remote));
+    let waiter = spawn_blocked_thread(libc::SYS_fcntl, move || {
+        (control_lock(&remote, F_SETLKW, F_WRLCK, 0..1), remote)
+    });
     interrupt_thread(waiter.id);
     let (result, _remote) = waiter.handle.join().unwrap();
     assert_eq!(get_errno(result), libc::EINTR);

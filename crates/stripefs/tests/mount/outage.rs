@@ -27,7 +27,10 @@ fn default_mount_waits_through_signals_but_a_process_can_be_killed() {
     interrupt_thread(writer.id);
 
     let mut command = Command::new("dd");
-    command.args(["if=/dev/zero", "bs=3", "count=1"]).stdout(killed.try_clone().unwrap()).stderr(Stdio::null());
+    command
+        .args(["if=/dev/zero", "bs=3", "count=1"])
+        .stdout(killed.try_clone().unwrap())
+        .stderr(Stdio::null());
     let mut child = command.spawn().unwrap();
     let wait_for_reason = |reason| {
         wait_until("dd waits", || get_wait_reason(child.id() as i32, libc::SYS_write) == Some(reason));

@@ -51,11 +51,15 @@ fn stranger_cannot_reach_the_files_of_another_user() {
         assert_eq!(get_errno(fs::set_permissions("file", Permissions::from_mode(0o666))), EPERM);
         assert_eq!(get_errno(chown("file", Some(STRANGER), None)), EPERM);
         let is_denied = |error| matches!(error, ControlError::Io { error, .. } if error.kind() == std::io::ErrorKind::PermissionDenied);
-        assert!(is_denied(control::set_striping(Path::new("private"), Some(&Striping::default())).unwrap_err()));
+        assert!(is_denied(
+            control::set_striping(Path::new("private"), Some(&Striping::default())).unwrap_err()
+        ));
         assert!(is_denied(control::get_striping(Path::new("private/public")).unwrap_err()));
     });
-    run_as_user(OWNER, &[], &local, || control::set_striping(Path::new("private"), Some(&Striping::default())))
-        .unwrap();
+    run_as_user(OWNER, &[], &local, || {
+        control::set_striping(Path::new("private"), Some(&Striping::default()))
+    })
+    .unwrap();
 }
 
 #[test]
@@ -88,7 +92,10 @@ fn unprivileged_change_of_content_clears_set_id_bits_and_capabilities() {
         rustix::fs::setxattr(&path, "security.capability", &CAPABILITIES, XattrFlags::empty()).unwrap();
         run_as_user(STRANGER, &[], &remote, || change(&File::options().write(true).open("program").unwrap()));
         assert_eq!(fs::metadata(&path).unwrap().mode() & 0o7777, 0o777);
-        assert_eq!(get_errno(rustix::fs::getxattr(&path, "security.capability", &mut [0; 64])), libc::ENODATA);
+        assert_eq!(
+            get_errno(rustix::fs::getxattr(&path, "security.capability", &mut [0; 64])),
+            libc::ENODATA
+        );
     }
     set_mode(&path, 0o6777);
     open_file(&path).write_all_at(b"root", 0).unwrap();

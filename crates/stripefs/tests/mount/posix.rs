@@ -42,7 +42,8 @@ fn links_renames_and_times_reach_another_mount() {
 #[test]
 fn listing_returns_each_entry_of_several_pages_once() {
     let directory = SharedDirectory::create();
-    let get_name = |index: usize| OsStr::from_bytes(&[b"\xff\n", index.to_string().as_bytes()].concat()).to_owned();
+    let get_name =
+        |index: usize| OsStr::from_bytes(&[b"\xff\n", index.to_string().as_bytes()].concat()).to_owned();
     // The kernel serializes changes of one directory, so the links go through both mounts.
     fs::write(directory.get_path(0, "").join(get_name(0)), "").unwrap();
     run_in_parallel(2, |mount_index| {

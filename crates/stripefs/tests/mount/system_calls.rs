@@ -17,7 +17,12 @@ pub fn get_errno<T>(result: Result<T, impl Into<io::Error>>) -> i32 {
 }
 
 /// Runs one Linux AIO request on the buffer at `address`, and waits for it.
-fn run_asynchronous_request(file: &File, opcode: u16, address: usize, range: Range<u64>) -> io::Result<usize> {
+fn run_asynchronous_request(
+    file: &File,
+    opcode: u16,
+    address: usize,
+    range: Range<u64>,
+) -> io::Result<usize> {
     // SAFETY: `iocb` is plain data.
     let mut request: libc::iocb = unsafe { std::mem::zeroed() };
     request.aio_lio_opcode = opcode;
@@ -56,7 +61,9 @@ pub fn write_asynchronously(file: &File, offset: u64, data: Option<&[u8]>) -> io
 pub fn read_with_sendfile(file: &File, mut offset: u64, max_length: usize) -> Vec<u8> {
     let mut copy = tempfile::tempfile().unwrap();
     let mut length = 0;
-    while let copied_length @ 1.. = rustix::fs::sendfile(&copy, file, Some(&mut offset), max_length - length).unwrap() {
+    while let copied_length @ 1.. =
+        rustix::fs::sendfile(&copy, file, Some(&mut offset), max_length - length).unwrap()
+    {
         length += copied_length;
     }
     io::Seek::rewind(&mut copy).unwrap();
