@@ -148,6 +148,19 @@ impl Drop for TestCluster {
     }
 }
 
+/// Gives this thread, and those that it starts, their own descriptor table with only the standard streams.
+///
+/// Files in a mount that a test pauses must be opened in such a thread. Otherwise every child process of
+/// every test inherits them, and blocks in `exec` while it closes them.
+///
+/// # Safety
+///
+/// The thread must not use or drop any descriptor that was opened before.
+pub unsafe fn isolate_descriptors() {
+    // SAFETY: the descriptors stay open in all other threads.
+    assert_eq!(unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) }, 0);
+}
+
 /// Returns a `stripefs` command that has no cluster selected.
 pub fn build_command(arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
     let mut command = Command::new(EXECUTABLE);

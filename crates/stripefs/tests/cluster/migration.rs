@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -20,7 +20,7 @@ use stripefs_protocol::storage::{Mutate, ObjectAccess, Operation, ReadClock, Sto
 use stripefs_protocol::{AccessMode, Capability, Payload};
 use stripefs_rpc::{CallError, Credential, Lane, TlsTransport, Transport};
 
-use crate::fixture::{TestCluster, assert_contains, expect_failure, wait_until};
+use crate::fixture::{TestCluster, assert_contains, expect_failure, isolate_descriptors, wait_until};
 use crate::workload::{KIB, MIB, assert_content, generate_data, send_signal};
 
 const STALL_LIMIT: Duration = Duration::from_secs(5);
@@ -253,25 +253,45 @@ async fn write_with_an_old_generation_is_refused_by_old_new_and_unmoved_objects(
 #[test]
 fn client_stopped_through_a_swap_delays_nobody_and_loses_no_write() {
     const REGION_SIZE: usize = 300 * KIB;
+    const INITIAL_REGION_COUNT: usize = 4;
     let cluster = TestCluster::start(4, 2);
-    let mut expected = cluster.create_striped_file("file", "-c 2 -S 64K -o 0,1", 4 * REGION_SIZE);
-    let (running_file, stopped_file) = (cluster.open_file(0, "file"), cluster.open_file(1, "file"));
-    assert_content(&stopped_file, &expected);
-    let write_region = |file: &File, region_index: usize, seed: u64| {
-        file.write_all_at(&generate_data(seed, REGION_SIZE), (region_index * REGION_SIZE) as u64).unwrap();
+    let mut expected =
+        cluster.create_striped_file("file", "-c 2 -S 64K -o 0,1", INITIAL_REGION_COUNT * REGION_SIZE);
+    let running_file = cluster.open_file(0, "file");
+    let write_region = |file: &File, region_index: usize| {
+        let data = generate_data(region_index as u64, REGION_SIZE);
+        file.write_all_at(&data, (region_index * REGION_SIZE) as u64).unwrap();
     };
-    let (last_seed, is_stopped) = (AtomicU64::new(0), AtomicBool::new(false));
-    // The stopped client extends the file, so each of its writes remains to be checked.
-    let first_appended_index = 4;
+    let region_count = AtomicUsize::new(INITIAL_REGION_COUNT);
+    let (is_overwritten, is_stopped) = (AtomicBool::new(false), AtomicBool::new(false));
+    // It extends the file, so that each of its writes remains to be checked.
+    let run_stopped_client = || {
+        // SAFETY: this thread uses only the file that it opens.
+        unsafe { isolate_descriptors() };
+        let file = cluster.open_file(1, "file");
+        assert_content(&file, &expected);
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_stopped.load(Ordering::SeqCst) {
+                    write_region(&file, region_count.load(Ordering::SeqCst));
+                    region_count.fetch_add(1, Ordering::SeqCst);
+                }
+            });
+            // This read starts while the mount is stopped.
+            wait_until("region 1 is overwritten", || is_overwritten.load(Ordering::SeqCst));
+            let mut region = vec![0; REGION_SIZE];
+            file.read_exact_at(&mut region, REGION_SIZE as u64).unwrap();
+            assert!(region == generate_data(1, REGION_SIZE), "the resumed client read old data");
+        });
+    };
+    let wait_for_appends = || {
+        let old_count = region_count.load(Ordering::SeqCst);
+        wait_until("the writer progresses", || region_count.load(Ordering::SeqCst) >= old_count + 2);
+    };
     thread::scope(|scope| {
         let _guard = StopGuard(&is_stopped);
-        scope.spawn(|| {
-            for seed in (1..).take_while(|_| !is_stopped.load(Ordering::SeqCst)) {
-                write_region(&stopped_file, first_appended_index + seed as usize - 1, seed);
-                last_seed.store(seed, Ordering::SeqCst);
-            }
-        });
-        wait_until("the writer progresses", || last_seed.load(Ordering::SeqCst) >= 2);
+        scope.spawn(run_stopped_client);
+        wait_for_appends();
         cluster.pause_node(NodeName::for_mount(1)).unwrap();
 
         // Waiting for the stopped client's session to expire would take 30 s.
@@ -280,22 +300,21 @@ fn client_stopped_through_a_swap_delays_nobody_and_loses_no_write() {
         assert!(start.elapsed() < 3 * STALL_LIMIT, "the migration took {:?}", start.elapsed());
         assert_eq!(cluster.list_file_servers("file"), BTreeSet::from([2, 3]));
         let start = Instant::now();
-        write_region(&running_file, 1, 0);
+        write_region(&running_file, 1);
         assert!(start.elapsed() < STALL_LIMIT, "a write took {:?}", start.elapsed());
+        is_overwritten.store(true, Ordering::SeqCst);
+        thread::sleep(Duration::from_millis(200));
 
-        let paused_seed = last_seed.load(Ordering::SeqCst);
         cluster.resume_node(NodeName::for_mount(1)).unwrap();
-        let mut region = vec![0; REGION_SIZE];
-        stopped_file.read_exact_at(&mut region, REGION_SIZE as u64).unwrap();
-        assert!(region == generate_data(0, REGION_SIZE), "the resumed client read old data");
-        wait_until("the writer continues", || last_seed.load(Ordering::SeqCst) >= paused_seed + 2);
+        wait_for_appends();
     });
 
-    expected[REGION_SIZE..2 * REGION_SIZE].copy_from_slice(&generate_data(0, REGION_SIZE));
-    expected.extend((1..=last_seed.into_inner()).flat_map(|seed| generate_data(seed, REGION_SIZE)));
+    expected[REGION_SIZE..2 * REGION_SIZE].copy_from_slice(&generate_data(1, REGION_SIZE));
+    let appended_indexes = INITIAL_REGION_COUNT..region_count.into_inner();
+    expected.extend(appended_indexes.flat_map(|index| generate_data(index as u64, REGION_SIZE)));
     cluster.kill_nodes(&[0, 1].map(NodeName::for_storage)).unwrap();
     assert_content(&running_file, &expected);
-    assert_content(&stopped_file, &expected);
+    assert_content(&cluster.open_file(1, "file"), &expected);
 }
 
 #[test]
