@@ -85,11 +85,12 @@ impl TestCluster {
             .collect()
     }
 
-    /// Starts a migration of `name` that is too slow to finish, and returns its ID once it has copied data.
+    /// Starts a migration to servers 2 and 3 that is too slow to finish. Returns once it has copied data.
     pub fn start_slow_migration(&self, name: &str) -> (Child, u64) {
-        let child = self.build_command(&format!("migrate -W 64K mnt/0/{name}")).spawn().unwrap();
+        let mut child = self.build_command(&format!("migrate -o 2,3 -W 64K mnt/0/{name}")).spawn().unwrap();
         let mut report = Value::Null;
         wait_until("the migration has copied data", || {
+            assert_eq!(child.try_wait().unwrap(), None, "the migration has ended");
             report = self.query_json("migration list")[0].clone();
             report["copied_bytes"].as_u64() > Some(0)
         });
