@@ -1,0 +1,51 @@
+# Transport
+
+**Problem.** Every written byte crosses TLS twice (client to primary to backup). The target was 5 GB/s on one
+32-core machine, and a dead peer must be noticed in 1 s although a live one may be arbitrarily slow.
+
+## Throughput
+
+`crates/rpc/examples/replication_throughput.rs`: one process, 4 primaries, 4 backups, no disks or checksums.
+The first version, at a load average of 8, gave 5.2 and 5.5 GB/s with 1 MiB frames, and 6.2 and 5.7 GB/s with
+47,008 B and 255 writers. One 4 KiB writer had a median of 61-138 µs for both hops, in all variants.
+
+Each row below changes one thing. The variants ran alternately three times while compilers loaded the machine
+(load average 10-39), so the CPU cost is more reliable than the rate.
+
+| Variant | 1 MiB, 64 writers: GB/s | CPU s/GB | 47,008 B, 255 writers: GB/s | CPU s/GB |
+|---|---|---|---|---|
+| Chosen: 120 KiB reads, 256 KiB writes, 4 connections | 1.2, 2.6, 4.3 | 6.3, 4.2, 4.1 | 2.4, 2.9, 4.4 | 4.1, 3.9, 3.9 |
+| mimalloc instead of glibc's allocator | 6.8, 5.8, 6.8 | 2.9, 2.9, 3.0 | 4.8, 3.5, 4.9 | 3.3, 3.3, 3.4 |
+| 4 KiB reads, as rustls does alone | 4.1, 3.2, 2.7 | 4.3, 4.8, 4.7 | 4.3, 3.4, 3.2 | 4.1, 4.5, 4.4 |
+| 64 KiB writes, the default of rustls | 3.3, 1.7, 2.8 | 5.1, 4.9, 4.9 | 3.5, 2.0, 5.1 | 4.1, 3.9, 3.9 |
+| 1 connection per peer | 2.7, 1.1, 2.9 | 3.8, 3.9, 3.8 | 2.2, 1.0, 1.7 | 3.8, 3.8, 3.9 |
+| 2 connections | 2.8, 1.2, 2.7 | 4.0, 3.7, 3.7 | 3.0, 1.0, 2.2 | 3.9, 3.8, 3.8 |
+| 8 connections | 4.0, 1.7, 3.5 | 5.8, 4.0, 3.9 | 5.3, 2.3, 2.7 | 3.8, 3.3, 3.8 |
+
+The allocator matters most: rustls allocates a buffer for each 16 KiB record, and each attachment gets its own.
+Large reads were expected to gain much more than the 10% that they did.
+
+In a profile of the chosen variant, AES-GCM takes 12% of the CPU time, copies in user space 12%, copies in the
+kernel 9%, and two kernel functions of the scheduler and its locks 17%.
+
+Not tried:
+- A record layer of our own on the keys from rustls. It would remove most copies and allocations in user space,
+  about 20% by the profile, but we would maintain cryptographic code.
+- Separate tasks for reading and writing one connection. A rustls session needs one lock for both, and data
+  flows mostly one way, so parallelism comes from several connections instead.
+- The `ring` provider. The profile shows aws-lc using its AVX-512 code, and it builds with only a C compiler.
+
+## Liveness
+
+A timeout per call cannot tell a queue from a failure. So the accepting side sends a keepalive every 200 ms
+while it owes a reply or receives bytes, and the caller counts 100 ms ticks without any received byte. TCP's own
+keepalive would not do: the kernel of a paused process still answers it.
+
+A handshake continues after its calls have failed. If it restarted each second, a server with more than a
+second of queued handshakes would complete only abandoned ones. This is reasoning; the largest test connects
+200 clients at once.
+
+## Finding the metadata leader
+
+Trying replicas in turn costs one second for each paused replica, and again for each stale hint that names one.
+Instead one caller probes all replicas in parallel with `CheckLeader`, and hints only add addresses.
