@@ -1,0 +1,143 @@
+//! What an administrator does while clients run. To add a command, extend [`Command`], `COMMAND_WEIGHTS`
+//! and `run_command`.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use stripefs_client::{Client, Error, FileId, Placement};
+use stripefs_layout::{KIB, MigrationId, ServerId};
+use stripefs_protocol::metadata::{
+    CancelMigration, GetMigrations, MetadataError, MigrationPhase, ServerState, SetServerState,
+};
+
+use crate::Violation;
+use crate::cluster::Cluster;
+use crate::workload::{ROOT_USER, Workload};
+
+#[derive(Clone, Copy, Debug)]
+enum Command {
+    Migrate,
+    MigrateAndCancel,
+    /// Starts to drain one server, or ends the current drain.
+    ToggleDrain,
+    ReplaceFile,
+}
+
+const COMMAND_WEIGHTS: [(Command, u32); 4] = [
+    (Command::Migrate, 10),
+    (Command::MigrateAndCancel, 4),
+    (Command::ToggleDrain, 3),
+    (Command::ReplaceFile, 1),
+];
+
+pub(crate) struct Administrator<'a> {
+    pub workload: &'a Workload,
+    pub client: &'a Client,
+    pub migrations: Vec<MigrationId>,
+}
+
+impl Administrator<'_> {
+    pub async fn run_commands(&mut self) -> Result<(), Violation> {
+        let cluster = &self.workload.cluster;
+        let weights = cluster.get_random().choose_subset(&COMMAND_WEIGHTS);
+        while !self.workload.is_stopping.load(Relaxed) {
+            let command = cluster.get_random().choose_weighted(&weights);
+            tracing::info!("command {command:?}");
+            cluster.recorder.count_event("command", command);
+            self.run_command(command)
+                .await
+                .map_err(|error| Violation::UnexpectedError(format!("{command:?}: {error:?}")))?;
+            cluster.sleep_randomly(50.0..4000.0).await;
+        }
+        Ok(())
+    }
+
+    async fn run_command(&mut self, command: Command) -> Result<(), Error> {
+        let (cluster, administration) = (&self.workload.cluster, self.client.get_administration());
+        match command {
+            Command::Migrate => self.start_migration(self.workload.choose_file().id).await.map(drop),
+            Command::MigrateAndCancel => {
+                let Some(id) = self.start_migration(self.workload.choose_file().id).await? else {
+                    return Ok(());
+                };
+                cluster.sleep_randomly(1.0..1000.0).await;
+                administration.call(CancelMigration { id }).await.map(drop)
+            }
+            Command::ToggleDrain => {
+                let request = match self.list_servers(ServerState::Draining).await? {
+                    servers if !servers.is_empty() => SetServerState { servers, state: ServerState::Active },
+                    _ => {
+                        let server =
+                            *cluster.get_random().choose_item(&self.list_servers(ServerState::Active).await?);
+                        SetServerState { servers: vec![server], state: ServerState::Draining }
+                    }
+                };
+                match administration.call(request).await {
+                    // The server was removed meanwhile.
+                    Err(Error::Metadata(MetadataError::InvalidRequest(_))) => Ok(()),
+                    result => result,
+                }
+            }
+            Command::ReplaceFile => {
+                let file = self.workload.choose_file();
+                self.workload.create_file(self.client).await?;
+                file.is_unlinked.store(true, Relaxed);
+                self.client.unlink(&ROOT_USER, FileId::ROOT, file.name.as_bytes()).await
+            }
+        }
+    }
+
+    pub async fn list_servers(&self, state: ServerState) -> Result<Vec<ServerId>, Error> {
+        let servers = self.client.get_administration().get_status().await?.servers.into_iter();
+        Ok(servers.filter(|server| server.state == state).map(|server| server.id).collect())
+    }
+
+    /// Returns `None` if the request is refused, as it is for a file that is migrating already.
+    pub async fn start_migration(&mut self, file: FileId) -> Result<Option<MigrationId>, Error> {
+        let random = self.workload.cluster.get_random();
+        let mut placement = Placement::default();
+        if random.draw_bool(0.3) {
+            placement.servers = self.list_servers(ServerState::Active).await?;
+            placement.servers.retain(|_| random.draw_bool(0.7));
+        }
+        let bandwidth_limit = random.draw_bool(0.3).then(|| random.draw_number(64..1024) * KIB);
+        match self.client.get_administration().start_migration(file, placement, bandwidth_limit).await {
+            Ok(id) => {
+                self.migrations.push(id);
+                Ok(Some(id))
+            }
+            Err(Error::Metadata(MetadataError::InvalidRequest(_))) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Waits until every migration that was started has finished or is aborted.
+    pub async fn wait_for_migrations(&mut self) -> Result<(), Error> {
+        while let Some(&id) = self.migrations.last() {
+            let reports =
+                self.client.get_administration().call(GetMigrations { ids: vec![id], waits: true }).await?;
+            let outcome = match reports.first().map(|report| &report.phase) {
+                Some(MigrationPhase::Finished) => "Finished",
+                Some(MigrationPhase::Aborted { .. }) => "Aborted",
+                _ => continue,
+            };
+            self.workload.cluster.recorder.count_event("migration", format_args!("{outcome}"));
+            self.migrations.pop();
+        }
+        Ok(())
+    }
+}
+
+/// Removes each server whose machine was replaced. The end of a drain can undo a concurrent removal, so
+/// callers repeat this.
+pub(crate) async fn remove_replaced_servers(cluster: &Cluster, client: &Client) -> Result<(), Error> {
+    let administration = client.get_administration();
+    for server in administration.get_status().await?.servers {
+        let is_replaced = cluster.machines.lock().iter().all(|machine| machine.name != server.name);
+        if is_replaced && server.state != ServerState::Removed {
+            administration
+                .call(SetServerState { servers: vec![server.id], state: ServerState::Removed })
+                .await?;
+        }
+    }
+    Ok(())
+}

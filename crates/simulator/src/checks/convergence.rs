@@ -1,0 +1,92 @@
+//! Compares the layouts with what the disks hold, once faults and clients have stopped.
+
+use std::collections::BTreeMap;
+
+use stripefs_client::{Client, StripingReport};
+use stripefs_engine::Store;
+use stripefs_layout::{MAX_FILE_SIZE, ReplicaId};
+use stripefs_protocol::metadata::{ObjectReport, ReplicaRole, ServerState};
+
+use crate::administration::remove_replaced_servers;
+use crate::platform::Disk;
+use crate::workload::Workload;
+
+/// Each stored replica, with its server's index and its disk.
+type StoredReplicas<'a> = BTreeMap<ReplicaId, (usize, &'a Disk)>;
+
+/// Returns why the cluster is not yet fully redundant, with equal replicas and no leaked ones.
+pub(crate) async fn check_convergence(workload: &Workload, client: &Client) -> Result<(), String> {
+    remove_replaced_servers(&workload.cluster, client).await.map_err(|error| error.to_string())?;
+    let status = client.get_administration().get_status().await.map_err(|error| error.to_string())?;
+    let data = &status.data;
+    let counts = [
+        data.degraded_object_count,
+        data.retired_replica_count,
+        data.queued_migration_count,
+        data.running_migration_count,
+    ];
+    if counts != [0; 4] || !data.damaged_files.is_empty() {
+        return Err(format!("the status is {data:?}"));
+    }
+    for server in &status.servers {
+        let is_referenced = server.targets.iter().any(|target| target.referenced_replica_count > 0);
+        if (server.state != ServerState::Active && is_referenced)
+            || (server.state != ServerState::Removed && !server.is_up)
+        {
+            return Err(format!("the status has {server:?}"));
+        }
+    }
+
+    let mut layouts = Vec::new();
+    for file in workload.list_linked_files() {
+        match client.get_striping(file.id).await {
+            Ok(StripingReport::File { objects, .. }) => layouts.push((file, objects)),
+            other => return Err(format!("the striping of file {} is {other:?}", file.id)),
+        }
+    }
+    let machines = workload.cluster.machines.lock();
+    let mut stored = StoredReplicas::new();
+    for (index, machine) in machines.iter().enumerate() {
+        for disk in &machine.disks {
+            let replicas = disk.list_replicas(None, usize::MAX).map_err(|error| error.to_string())?;
+            stored.extend(replicas.iter().map(|stored| (stored.replica, (index, &**disk))));
+        }
+    }
+    for (file, objects) in layouts {
+        for object in &objects {
+            check_object(object, file.copy_count, &mut stored)
+                .map_err(|reason| format!("file {}: {reason} in {object:?}", file.id))?;
+        }
+    }
+    stored.first_key_value().map_or(Ok(()), |(replica, (index, _))| {
+        Err(format!("replica {replica} is leaked on Storage({index})"))
+    })
+}
+
+/// Removes the replicas of `object` from `stored`.
+fn check_object(object: &ObjectReport, copy_count: u8, stored: &mut StoredReplicas) -> Result<(), String> {
+    if object.replicas.len() != usize::from(copy_count) {
+        return Err(format!("expected {copy_count} replicas"));
+    }
+    let (mut server_indexes, mut first_content) = (Vec::new(), None);
+    for report in &object.replicas {
+        let replica = report.location.replica;
+        let (server_index, disk) = stored.remove(&replica).ok_or(format!("replica {replica} is missing"))?;
+        let describe_error = |error| format!("replica {replica}: {error}");
+        let state = disk.load_replica(replica).map_err(describe_error)?;
+        if !state.is_complete() || !matches!(report.role, ReplicaRole::Primary | ReplicaRole::Backup) {
+            return Err(format!("replica {replica} is incomplete or outside the write set"));
+        }
+        if server_indexes.contains(&server_index) {
+            return Err(format!("two replicas are on Storage({server_index})"));
+        }
+        server_indexes.push(server_index);
+        let data = disk.read_range(replica, 0..MAX_FILE_SIZE).map_err(describe_error)?.data;
+        let content = (state.committed, data);
+        let first_content = first_content.get_or_insert_with(|| content.clone());
+        if *first_content != content {
+            return Err(format!("replica {replica} has {content:?}, but the primary has {first_content:?}"));
+        }
+    }
+    Ok(())
+}

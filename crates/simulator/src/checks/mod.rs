@@ -1,0 +1,21 @@
+//! The checkers. Each returns the first guarantee that it finds violated.
+
+mod convergence;
+mod linearizability;
+mod size;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use convergence::check_convergence;
+
+use stripefs_layout::FileId;
+
+use crate::Violation;
+use crate::history::Event;
+
+/// Checks the history of one file.
+pub(crate) fn check_history(file: FileId, events: &[Event]) -> Result<(), Violation> {
+    size::check_sizes(events).map_err(|reason| Violation::WrongSize(format!("file {file}: {reason}")))?;
+    linearizability::check_units(events)
+        .map_err(|reason| Violation::NotLinearizable(format!("file {file}: {reason}")))
+}

@@ -1,0 +1,206 @@
+//! The simulated machines, and how their processes start and crash.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use stripefs_client::{Client, SessionOptions, WaitPolicy};
+use stripefs_consensus::MemoryCluster;
+use stripefs_engine::{MemoryStore, Store};
+use stripefs_metadata::{ControllerOptions, MetadataOptions, MetadataService, MetadataStateMachine};
+use stripefs_rpc::MetadataClient;
+use stripefs_storage::{StorageOptions, StorageServer};
+
+use crate::platform::{Disk, DiskObserver, Executor, Host, Network, Process, Random};
+use crate::report::Recorder;
+use crate::{Defect, Violation};
+
+/// Two domains remain when one server drains and another fails.
+const MIN_STORAGE_COUNT: usize = 4;
+
+/// One storage machine.
+#[derive(Clone)]
+pub(crate) struct StorageMachine {
+    /// Changes when the machine is replaced.
+    pub name: String,
+    pub disks: Vec<Arc<Disk>>,
+}
+
+pub(crate) struct Cluster {
+    pub executor: Arc<Executor>,
+    pub network: Arc<Network>,
+    pub recorder: Arc<Recorder>,
+    pub consensus: Arc<MemoryCluster>,
+    pub observer: Arc<DiskObserver>,
+    pub metadata_count: usize,
+    pub storage_count: usize,
+    pub client_count: usize,
+    pub machines: Mutex<Vec<StorageMachine>>,
+    pub controller_options: ControllerOptions,
+    processes: Mutex<FxHashMap<Host, Arc<Process>>>,
+    defect: Option<Defect>,
+}
+
+impl Cluster {
+    /// Starts the servers of a cluster with a random shape and random timeouts.
+    pub fn start(executor: &Arc<Executor>, recorder: &Arc<Recorder>, defect: Option<Defect>) -> Arc<Self> {
+        let random = &executor.random;
+        let metadata_count = *random.choose_item(&[3, 3, 5]);
+        let cluster = Arc::new(Self {
+            executor: executor.clone(),
+            network: Network::new(executor),
+            recorder: recorder.clone(),
+            consensus: MemoryCluster::new(
+                Arc::new(MetadataStateMachine),
+                &list_metadata_addresses(metadata_count),
+            ),
+            observer: Arc::default(),
+            metadata_count,
+            storage_count: random.draw_number(MIN_STORAGE_COUNT..=6),
+            client_count: random.draw_number(2..=4),
+            machines: Mutex::default(),
+            controller_options: ControllerOptions {
+                repair_grace_period: random.draw_duration(500.0..30_000.0),
+                seal_delay: random.draw_duration(50.0..5000.0),
+                target_slot_count: random.draw_number(1..=4),
+                scan_concurrency: *random.choose_item(&[2, 256]),
+                skips_swap_epoch_check: defect == Some(Defect::SkipSwapEpochCheck),
+                ..ControllerOptions::default()
+            },
+            processes: Mutex::default(),
+            defect,
+        });
+        (0..metadata_count).for_each(|index| cluster.start_metadata(index));
+        for index in 0..cluster.storage_count {
+            let disks = (0..*random.choose_item(&[1, 1, 2])).map(|_| cluster.create_disk(index)).collect();
+            cluster.machines.lock().push(StorageMachine { name: format!("storage-{index}"), disks });
+            cluster.start_storage(index);
+        }
+        cluster
+    }
+
+    pub fn get_random(&self) -> &Random {
+        &self.executor.random
+    }
+
+    pub async fn sleep_randomly(&self, milliseconds: std::ops::Range<f64>) {
+        self.executor.sleep(self.get_random().draw_duration(milliseconds)).await;
+    }
+
+    pub fn list_servers(&self) -> Vec<Host> {
+        (0..self.metadata_count)
+            .map(Host::Metadata)
+            .chain((0..self.storage_count).map(Host::Storage))
+            .collect()
+    }
+
+    /// Omits the administrator, whose machine never fails.
+    pub fn list_hosts(&self) -> Vec<Host> {
+        self.list_servers().into_iter().chain((0..self.client_count).map(Host::Client)).collect()
+    }
+
+    pub fn get_process(&self, host: Host) -> Arc<Process> {
+        self.processes.lock()[&host].clone()
+    }
+
+    pub fn create_disk(&self, server_index: usize) -> Arc<Disk> {
+        let store = MemoryStore::new(self.get_random().draw_number(0..u128::MAX));
+        Disk::new(store, Host::Storage(server_index), self.observer.clone())
+    }
+
+    /// Ends the process of `host`, and discards what its disks have not flushed.
+    pub fn crash_host(&self, host: Host) {
+        self.get_process(host).crash();
+        if let Host::Metadata(index) = host {
+            self.forget_leadership(index);
+        }
+        if let Host::Storage(index) = host {
+            for disk in &mut self.machines.lock()[index].disks {
+                *disk = disk.recover_from_crash(self.get_random());
+            }
+        }
+    }
+
+    pub fn start_metadata(&self, index: usize) {
+        let host = Host::Metadata(index);
+        let process = self.start_process(host);
+        let store = self.consensus.open_store(index, process.get_runtime());
+        let options =
+            MetadataOptions { controller: self.controller_options.clone(), ..MetadataOptions::default() };
+        let transport = self.network.create_transport(host, &process);
+        let service = MetadataService::start(process.get_runtime(), transport, store, options);
+        self.network.start_listener(host, &process, service);
+    }
+
+    pub fn start_storage(self: &Arc<Self>, index: usize) {
+        let host = Host::Storage(index);
+        let (process, StorageMachine { name, disks }) =
+            (self.start_process(host), self.machines.lock()[index].clone());
+        disks.iter().for_each(|disk| process.spawn_task(disk.clone().flush_continuously(process.clone())));
+        let options = StorageOptions {
+            idle_timeout: self.get_random().draw_duration(300.0..20_000.0),
+            scrub_interval: self.get_random().draw_duration(3000.0..30_000.0),
+            defect: match self.defect {
+                Some(Defect::SkipFence) => Some(stripefs_storage::Defect::SkipFence),
+                Some(Defect::SkipReadConfirmation) => Some(stripefs_storage::Defect::SkipReadConfirmation),
+                Some(Defect::AcknowledgeBeforeFlush) => {
+                    Some(stripefs_storage::Defect::AcknowledgeBeforeFlush)
+                }
+                Some(Defect::SkipSwapEpochCheck) | None => None,
+            },
+            ..StorageOptions::new(name, host.get_address())
+        };
+        let cluster = self.clone();
+        process.clone().spawn_task(async move {
+            let (runtime, transport) =
+                (process.get_runtime(), cluster.network.create_transport(host, &process));
+            let addresses = list_metadata_addresses(cluster.metadata_count);
+            let metadata = MetadataClient::new(runtime.clone(), transport.clone(), addresses);
+            let stores = disks.into_iter().map(|disk| disk as Arc<dyn Store>).collect();
+            let reason = match StorageServer::start(runtime, transport, metadata, options, stores).await {
+                Ok(server) => {
+                    cluster.network.start_listener(host, &process, server.clone());
+                    server.wait_for_shutdown().await;
+                    "the controller rejects its registration".to_owned()
+                }
+                Err(error) => error.to_string(),
+            };
+            cluster
+                .recorder
+                .report_violation(Violation::UnexpectedError(format!("{host:?} exited: {reason}")));
+        });
+    }
+
+    pub fn start_client(&self, host: Host, wait_policy: WaitPolicy) -> Client {
+        let process = self.start_process(host);
+        let transport = self.network.create_transport(host, &process);
+        let options = SessionOptions { wait_policy, host_name: format!("{host:?}") };
+        Client::start(process.get_runtime(), transport, list_metadata_addresses(self.metadata_count), options)
+    }
+
+    /// Returns the output of `future`, or a violation that names `goal` if it takes longer than `timeout`.
+    pub async fn require_progress<T>(
+        &self,
+        goal: &str,
+        timeout: Duration,
+        future: impl Future<Output = T>,
+    ) -> Result<T, Violation> {
+        tokio::select! {
+            biased;
+            output = future => Ok(output),
+            () = self.executor.sleep(timeout) => Err(Violation::NoProgress(format!("waited {timeout:?} for {goal}"))),
+        }
+    }
+
+    fn start_process(&self, host: Host) -> Arc<Process> {
+        let process = self.executor.start_process(&format!("{host:?}"));
+        self.processes.lock().insert(host, process.clone());
+        process
+    }
+}
+
+fn list_metadata_addresses(count: usize) -> Vec<SocketAddr> {
+    (0..count).map(|index| Host::Metadata(index).get_address()).collect()
+}

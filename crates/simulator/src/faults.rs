@@ -1,0 +1,363 @@
+//! What goes wrong. To add a fault, extend [`Fault`], one of the weight tables and `inject_fault`.
+//!
+//! Each fault is one future, which undoes the fault before it completes.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stripefs_client::Client;
+use stripefs_engine::Store;
+use stripefs_protocol::metadata::{DiskHealth, ServerState};
+use stripefs_protocol::timing::{HEARTBEAT_INTERVAL, SESSION_TIMEOUT};
+
+use crate::Violation;
+use crate::administration::remove_replaced_servers;
+use crate::cluster::{Cluster, StorageMachine};
+use crate::history::CELL_SIZE;
+use crate::platform::{Disk, Host, PacketFaults, Time};
+use crate::workload::Workload;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fault {
+    Crash,
+    /// A crash that peers notice only by silence.
+    PowerLoss,
+    Pause,
+    Isolation,
+    /// One link fails in one direction or both.
+    BrokenLink,
+    LeaderChange,
+    StalledDisk,
+    FailedFlush,
+    FullDisk,
+    EmptyDisk,
+    RolledBackDisk,
+    CorruptData,
+    /// A machine is lost, removed and replaced by an empty one.
+    RemovedServer,
+    Partition,
+    LossyNetwork,
+    ClusterPowerLoss,
+}
+
+/// Each of these is a single failure, which must cause no error and no stall over 5 s.
+const SINGLE_FAULT_WEIGHTS: [(Fault, u32); 13] = [
+    (Fault::Crash, 10),
+    (Fault::PowerLoss, 6),
+    (Fault::Pause, 10),
+    (Fault::Isolation, 6),
+    (Fault::BrokenLink, 10),
+    (Fault::LeaderChange, 4),
+    (Fault::StalledDisk, 4),
+    (Fault::FailedFlush, 3),
+    (Fault::FullDisk, 2),
+    (Fault::EmptyDisk, 3),
+    (Fault::RolledBackDisk, 4),
+    (Fault::CorruptData, 2),
+    (Fault::RemovedServer, 2),
+];
+const MULTIPLE_FAULT_WEIGHTS: [(Fault, u32); 3] =
+    [(Fault::Partition, 15), (Fault::LossyNetwork, 10), (Fault::ClusterPowerLoss, 2)];
+/// How long after a single fault the next may begin, once the cluster reports that it has recovered.
+const RECOVERY_MARGIN: Duration = Duration::from_secs(3);
+
+impl Fault {
+    fn destroys_data(self) -> bool {
+        matches!(self, Self::EmptyDisk | Self::RolledBackDisk | Self::CorruptData | Self::RemovedServer)
+    }
+
+    fn needs_disk(self) -> bool {
+        self.destroys_data() || matches!(self, Self::StalledDisk | Self::FailedFlush | Self::FullDisk)
+    }
+}
+
+/// Injects the faults of one round, which starts with a fully redundant cluster.
+pub(crate) struct FaultInjector<'a> {
+    workload: &'a Arc<Workload>,
+    cluster: &'a Arc<Cluster>,
+    administrator: &'a Client,
+    is_single_fault: bool,
+    weights: Vec<(Fault, u32)>,
+    /// The hosts whose process or disks a running fault controls.
+    reserved_hosts: Mutex<BTreeSet<Host>>,
+    /// A second loss in one round could destroy the last copy.
+    has_destroyed_data: AtomicBool,
+}
+
+impl<'a> FaultInjector<'a> {
+    pub fn new(workload: &'a Arc<Workload>, administrator: &'a Client) -> Self {
+        let (cluster, is_single_fault) = (&workload.cluster, workload.is_single_fault.load(Relaxed));
+        let extra_weights = if is_single_fault { &[] } else { &MULTIPLE_FAULT_WEIGHTS[..] };
+        let weights = cluster.get_random().choose_subset(&[&SINGLE_FAULT_WEIGHTS, extra_weights].concat());
+        let (reserved_hosts, has_destroyed_data) = Default::default();
+        Self {
+            workload,
+            cluster,
+            administrator,
+            is_single_fault,
+            weights,
+            reserved_hosts,
+            has_destroyed_data,
+        }
+    }
+
+    /// Injects one fault after another until `deadline`. Several of these may run at once.
+    pub async fn inject_faults(&self, deadline: Time) -> Result<(), Violation> {
+        let (cluster, random) = (self.cluster, self.cluster.get_random());
+        while cluster.executor.get_time() < deadline {
+            cluster.sleep_randomly(20.0..3000.0).await;
+            let fault = random.choose_weighted(&self.weights);
+            let host = self.choose_host(fault).await;
+            let hosts = match fault {
+                Fault::ClusterPowerLoss => cluster.list_servers(),
+                Fault::BrokenLink | Fault::LeaderChange | Fault::Partition | Fault::LossyNetwork => {
+                    Vec::new()
+                }
+                _ => vec![host],
+            };
+            if hosts.iter().any(|host| self.reserved_hosts.lock().contains(host))
+                || (fault.destroys_data() && self.has_destroyed_data.swap(true, Relaxed))
+            {
+                continue;
+            }
+            self.reserved_hosts.lock().extend(&hosts);
+            tracing::warn!("fault {fault:?} starts on {host:?}");
+            cluster.recorder.count_event("fault", fault);
+            self.inject_fault(fault, host).await?;
+            tracing::warn!("fault {fault:?} ends on {host:?}");
+            self.reserved_hosts.lock().retain(|host| !hosts.contains(host));
+            if self.is_single_fault {
+                self.wait_for_recovery().await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn choose_host(&self, fault: Fault) -> Host {
+        let (cluster, random) = (self.cluster, self.cluster.get_random());
+        let mut storage = Host::Storage(random.draw_number(0..cluster.storage_count));
+        if random.draw_bool(0.5) {
+            for _ in 0..random.draw_number(1..12) {
+                let next = cluster.observer.wait_for_reconfiguration();
+                let Ok(Ok(host)) = cluster.require_progress("", Duration::from_secs(2), next).await else {
+                    break;
+                };
+                storage = host;
+            }
+            cluster.sleep_randomly(0.01..30.0).await;
+        }
+        let leader = Host::Metadata(cluster.consensus.get_leader_index().unwrap_or_default());
+        let metadata = Host::Metadata(random.draw_number(0..cluster.metadata_count));
+        let client = Host::Client(random.draw_number(0..cluster.client_count));
+        // The 5 s limit cannot hold for a client that is itself stopped or cut off.
+        let spares_client =
+            self.is_single_fault && matches!(fault, Fault::Pause | Fault::Isolation | Fault::BrokenLink);
+        let weights =
+            [(storage, 12), (leader, 3), (metadata, 1), (client, if spares_client { 0 } else { 3 })];
+        if fault.needs_disk() { storage } else { random.choose_weighted(&weights) }
+    }
+
+    async fn inject_fault(&self, fault: Fault, host: Host) -> Result<(), Violation> {
+        let (cluster, random) = (self.cluster, self.cluster.get_random());
+        let others: Vec<_> = cluster.list_hosts().into_iter().filter(|other| *other != host).collect();
+        match fault {
+            Fault::Crash => self.crash_hosts(&[host], self.sleep_for_fault()).await,
+            Fault::PowerLoss => self.crash_hosts(&[host], self.block_links(&[host], &others, false)).await,
+            Fault::ClusterPowerLoss => {
+                self.crash_hosts(&cluster.list_servers(), self.sleep_for_fault()).await
+            }
+            Fault::Pause => {
+                cluster.get_process(host).pause();
+                self.sleep_for_fault().await;
+                cluster.get_process(host).resume();
+            }
+            Fault::Isolation => self.block_links(&[host], &others, random.draw_bool(0.3)).await,
+            Fault::BrokenLink => {
+                // Raft cannot work around a broken link between its leader and another kind of node.
+                let is_metadata = |host: &Host| matches!(host, Host::Metadata(_));
+                let is_allowed =
+                    |other: &&Host| !self.is_single_fault || is_metadata(other) == is_metadata(&host);
+                let other = **random.choose_item(&others.iter().filter(is_allowed).collect::<Vec<_>>());
+                self.block_links(&[host], &[other], random.draw_bool(0.5)).await;
+            }
+            Fault::Partition => {
+                let (mut near, mut far): (Vec<_>, Vec<_>) =
+                    others.into_iter().partition(|_| random.draw_bool(0.25));
+                near.push(host);
+                // The hosts that are on neither side reach both.
+                far.retain(|other| !matches!(other, Host::Client(_)) || random.draw_bool(0.6));
+                self.block_links(&near, &far, random.draw_bool(0.3)).await;
+            }
+            Fault::LossyNetwork => {
+                let draw_rate = || *random.choose_item(&[0.0, 0.01, 0.1]);
+                cluster.network.set_packet_faults(PacketFaults {
+                    loss: draw_rate(),
+                    duplication: draw_rate(),
+                    delay: draw_rate(),
+                });
+                cluster.sleep_randomly(1000.0..10_000.0).await;
+                cluster.network.set_packet_faults(PacketFaults::default());
+            }
+            Fault::LeaderChange => {
+                cluster.depose_leader();
+                cluster.elect_leader();
+            }
+            _ => {
+                let Host::Storage(index) = host else { unreachable!("{fault:?} needs a storage server") };
+                return self.inject_disk_fault(fault, index).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn inject_disk_fault(&self, fault: Fault, index: usize) -> Result<(), Violation> {
+        let (cluster, random, host) = (self.cluster, self.cluster.get_random(), Host::Storage(index));
+        let machine = cluster.machines.lock()[index].clone();
+        let disk_index = random.draw_number(0..machine.disks.len());
+        let disk = &machine.disks[disk_index];
+        let replace_disk = |disk| async move {
+            cluster.machines.lock()[index].disks[disk_index] = disk;
+            self.sleep_for_fault().await;
+        };
+        match fault {
+            Fault::StalledDisk => {
+                disk.set_stalled(true);
+                self.sleep_for_fault().await;
+                disk.set_stalled(false);
+            }
+            Fault::FailedFlush => {
+                disk.store.set_health(DiskHealth::Failed);
+                self.sleep_for_fault().await;
+                self.crash_hosts(&[host], async {}).await;
+            }
+            Fault::FullDisk => {
+                let usage = disk.get_usage();
+                disk.store.set_capacity(usage.stored_bytes);
+                self.sleep_for_fault().await;
+                disk.store.set_capacity(usage.capacity_bytes);
+            }
+            Fault::EmptyDisk => self.crash_hosts(&[host], replace_disk(cluster.create_disk(index))).await,
+            Fault::RolledBackDisk => {
+                let snapshot = Disk::new(disk.store.take_snapshot(), host, cluster.observer.clone());
+                self.sleep_for_fault().await;
+                if !self.is_single_fault && !self.is_rollback_detectable(index, disk, &snapshot).await {
+                    return Ok(());
+                }
+                self.crash_hosts(&[host], replace_disk(snapshot)).await;
+            }
+            Fault::CorruptData => {
+                for stored in disk.list_replicas(None, usize::MAX).unwrap_or_default() {
+                    let start = random.draw_number(0..32) * CELL_SIZE as u64;
+                    disk.store.corrupt_range(stored.replica, start..start + 16 * CELL_SIZE as u64);
+                }
+            }
+            Fault::RemovedServer => {
+                cluster.crash_host(host);
+                self.sleep_for_fault().await;
+                let replacement = StorageMachine {
+                    name: format!("{}-new", machine.name),
+                    disks: vec![cluster.create_disk(index)],
+                };
+                cluster.machines.lock()[index] = replacement;
+                cluster.start_storage(index);
+                remove_replaced_servers(cluster, self.administrator)
+                    .await
+                    .map_err(|error| Violation::UnexpectedError(format!("{error:?}")))?;
+            }
+            _ => unreachable!("{fault:?} is not a disk fault"),
+        }
+        Ok(())
+    }
+
+    /// A rollback to within the last heartbeat is covered only while the other copy is available.
+    async fn is_rollback_detectable(&self, index: usize, disk: &Disk, snapshot: &Disk) -> bool {
+        let cluster = self.cluster;
+        if disk.get_identity() == snapshot.get_identity() {
+            return false;
+        }
+        let is_heard = || {
+            let leader = cluster.consensus.get_leader_index();
+            let host = Host::Storage(index);
+            leader.is_some_and(|leader| cluster.network.is_connected(Host::Metadata(leader), host))
+                && cluster.network.is_reliable(host)
+        };
+        for _ in 0..12 {
+            if !is_heard() {
+                return false;
+            }
+            cluster.executor.sleep(HEARTBEAT_INTERVAL).await;
+        }
+        true
+    }
+
+    /// Crashes `hosts`, and restarts them after `downtime`.
+    async fn crash_hosts(&self, hosts: &[Host], downtime: impl Future<Output = ()>) {
+        hosts.iter().for_each(|host| self.cluster.crash_host(*host));
+        downtime.await;
+        for host in hosts {
+            match *host {
+                Host::Metadata(index) => self.cluster.start_metadata(index),
+                Host::Storage(index) => self.cluster.start_storage(index),
+                Host::Client(index) => self.workload.start_client(index),
+                Host::Administrator => unreachable!("the administrator's machine never fails"),
+            }
+        }
+    }
+
+    async fn block_links(&self, near: &[Host], far: &[Host], is_one_way: bool) {
+        let is_reversed = self.cluster.get_random().draw_bool(0.5);
+        let (near, far) = if is_reversed { (far, near) } else { (near, far) };
+        tracing::warn!(is_one_way, "blocked {near:?} to {far:?}");
+        let mut links: Vec<_> =
+            near.iter().flat_map(|near| far.iter().map(move |far| (*near, *far))).collect();
+        if !is_one_way {
+            links = links.iter().flat_map(|&(near, far)| [(near, far), (far, near)]).collect();
+        }
+        links.iter().for_each(|(source, destination)| self.cluster.network.block_link(*source, *destination));
+        self.sleep_for_fault().await;
+        links
+            .iter()
+            .for_each(|(source, destination)| self.cluster.network.unblock_link(*source, *destination));
+    }
+
+    /// Most faults last about as long as the timeouts that detect them, and a few outlast a session.
+    async fn sleep_for_fault(&self) {
+        let session_milliseconds = SESSION_TIMEOUT.as_millis() as f64;
+        let ranges = [
+            ((10.0, 1000.0), 30),
+            ((1000.0, 8000.0), 68),
+            ((session_milliseconds, 1.5 * session_milliseconds), 2),
+        ];
+        let (shortest, longest) = self.cluster.get_random().choose_weighted(&ranges);
+        self.cluster.sleep_randomly(shortest..longest).await;
+    }
+
+    async fn wait_for_recovery(&self) -> Result<(), Violation> {
+        let (cluster, administration) = (self.cluster, self.administrator.get_administration());
+        let recovery = async {
+            loop {
+                cluster.executor.sleep(RECOVERY_MARGIN).await;
+                if let Ok(()) = remove_replaced_servers(cluster, self.administrator).await
+                    && let Ok(status) = administration.get_status().await
+                    && status
+                        .servers
+                        .iter()
+                        .all(|server| server.is_up || server.state == ServerState::Removed)
+                    && status.data.degraded_object_count == 0
+                {
+                    return;
+                }
+            }
+        };
+        cluster
+            .require_progress(
+                "full redundancy after a single fault",
+                crate::scenario::PROGRESS_TIMEOUT,
+                recovery,
+            )
+            .await
+    }
+}

@@ -1,0 +1,93 @@
+//! A deterministic simulator of a whole cluster.
+//!
+//! The production storage server, controller, metadata service and client run unchanged on simulated
+//! clocks, networks and disks. One seed decides the cluster's shape, the workload, the faults and every
+//! scheduling choice, so it replays one run exactly.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `platform` | The executor, the network and the disks |
+//! | `cluster`, `election` | The servers, and a model of Raft's elections |
+//! | `workload`, `administration` | What clients and administrators do |
+//! | `faults` | What goes wrong |
+//! | `scenario` | The phases of a run |
+//! | `history`, `checks` | What clients saw, and whether it is allowed |
+
+mod administration;
+mod checks;
+mod cluster;
+mod election;
+mod faults;
+mod history;
+mod platform;
+mod report;
+mod scenario;
+mod workload;
+
+use std::ops::{ControlFlow, Range};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+pub use report::{Report, Violation};
+
+use crate::platform::{Executor, create_trace_subscriber};
+use crate::report::Recorder;
+
+/// A safety rule to remove from the production code, which a checker must then notice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Defect {
+    SkipFence,
+    SkipReadConfirmation,
+    AcknowledgeBeforeFlush,
+    SkipSwapEpochCheck,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// Prints every call, message and fault to standard output.
+    pub prints_trace: bool,
+    pub defect: Option<Defect>,
+}
+
+/// Runs one seed on the current thread.
+pub fn run_seed(seed: u64, options: Options) -> Report {
+    let (executor, recorder) = (Executor::new(seed), Arc::new(Recorder::default()));
+    let _subscriber =
+        options.prints_trace.then(|| tracing::subscriber::set_default(create_trace_subscriber(&executor)));
+    let result = catch_unwind(AssertUnwindSafe(|| {
+        scenario::start_scenario(&executor, &recorder, options.defect);
+        executor.run_until(|| recorder.is_finished()).map_err(|reason| Violation::NoProgress(reason.into()))
+    }));
+    let result = result.unwrap_or_else(|payload| {
+        let message =
+            payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref().copied());
+        Err(Violation::Panic(message.unwrap_or_default().to_owned()))
+    });
+    recorder.finish_run(result);
+    let report = recorder.create_report(seed, &executor);
+    executor.shut_down();
+    report
+}
+
+/// Runs `seeds` on all cores, until `handle_report` breaks. Reports arrive in no fixed order.
+pub fn run_seeds(
+    seeds: Range<u64>,
+    options: Options,
+    handle_report: impl FnMut(Report) -> ControlFlow<()> + Send,
+) {
+    let (seeds, handle_report) = (Mutex::new(seeds), Mutex::new(handle_report));
+    let take_seed = || seeds.lock().next();
+    std::thread::scope(|scope| {
+        for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
+            scope.spawn(|| {
+                while let Some(seed) = take_seed() {
+                    let report = run_seed(seed, options);
+                    if handle_report.lock()(report).is_break() {
+                        *seeds.lock() = 0..0;
+                    }
+                }
+            });
+        }
+    });
+}

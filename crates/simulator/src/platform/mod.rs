@@ -1,0 +1,13 @@
+//! What replaces the operating system: tasks, clocks, the network and disks.
+
+mod disk;
+mod executor;
+mod network;
+mod random;
+mod trace;
+
+pub(crate) use disk::{Disk, DiskObserver};
+pub(crate) use executor::{Executor, Process, Time};
+pub(crate) use network::{Host, Network, PacketFaults};
+pub(crate) use random::Random;
+pub(crate) use trace::create_trace_subscriber;

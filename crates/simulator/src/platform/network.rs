@@ -1,0 +1,365 @@
+//! A [`Transport`] with seeded latency, loss, duplication, reordering and partitions.
+//!
+//! It is harsher than TCP: a frame can arrive long after its call has failed, and more than once.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use stripefs_protocol::Frame;
+use stripefs_protocol::timing::SILENCE_TIMEOUT;
+use stripefs_rpc::{Lane, Peer, Responder, Role, RpcError, Service, Transport};
+use tokio::sync::mpsc;
+
+use super::trace::{describe_message, describe_reply, describe_request};
+use super::{Executor, Process, Time};
+
+const TICK_COUNT: u32 = 10;
+const DATA_CONNECTION_COUNT: u64 = 4;
+const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A machine. Its address is only a label, and never reaches a socket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Host {
+    Metadata(usize),
+    Storage(usize),
+    Client(usize),
+    Administrator,
+}
+
+impl Host {
+    pub fn get_address(self) -> SocketAddr {
+        let (group, index) = match self {
+            Self::Metadata(index) => (1, index),
+            Self::Storage(index) => (2, index),
+            Self::Client(index) => (3, index),
+            Self::Administrator => (4, 0),
+        };
+        ([127, 0, group, index as u8], 1).into()
+    }
+
+    fn from_address(address: SocketAddr) -> Self {
+        match address {
+            SocketAddr::V4(address) if address.ip().octets()[2] == 1 => {
+                Self::Metadata(address.ip().octets()[3].into())
+            }
+            SocketAddr::V4(address) if address.ip().octets()[2] == 2 => {
+                Self::Storage(address.ip().octets()[3].into())
+            }
+            _ => panic!("no server has the address {address}"),
+        }
+    }
+
+    fn get_role(self) -> Role {
+        match self {
+            Self::Metadata(_) | Self::Storage(_) => Role::Server,
+            Self::Client(_) => Role::Client,
+            Self::Administrator => Role::Administrator,
+        }
+    }
+}
+
+/// Probabilities for each frame.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct PacketFaults {
+    pub loss: f64,
+    pub duplication: f64,
+    pub delay: f64,
+}
+
+type Delivery = Box<dyn FnOnce(Arc<dyn Service>) + Send>;
+
+#[derive(Clone)]
+struct Listener {
+    process: Arc<Process>,
+    inbox: mpsc::UnboundedSender<Delivery>,
+}
+
+#[derive(Default)]
+struct NetworkState {
+    listeners: FxHashMap<Host, Listener>,
+    /// How many faults block each direction of a link.
+    blocked_links: FxHashMap<(Host, Host), usize>,
+    last_arrivals: FxHashMap<(Host, Host, Lane), Time>,
+    faults: PacketFaults,
+}
+
+pub(crate) struct Network {
+    executor: Arc<Executor>,
+    /// Runs the frames in flight, which outlive their senders.
+    process: Arc<Process>,
+    max_latency_milliseconds: f64,
+    state: Mutex<NetworkState>,
+}
+
+impl Network {
+    pub fn new(executor: &Arc<Executor>) -> Arc<Self> {
+        Arc::new(Self {
+            executor: executor.clone(),
+            process: executor.start_process("network"),
+            max_latency_milliseconds: *executor.random.choose_item(&[0.2, 2.0, 15.0]),
+            state: Mutex::default(),
+        })
+    }
+
+    pub fn create_transport(self: &Arc<Self>, host: Host, process: &Arc<Process>) -> Arc<dyn Transport> {
+        let peer =
+            Peer { role: host.get_role(), name: format!("{host:?}").into(), address: host.get_address() };
+        Arc::new(Endpoint { network: self.clone(), host, peer, process: process.clone() })
+    }
+
+    /// Passes the frames for `host` to `service` until `process` crashes.
+    pub fn start_listener(&self, host: Host, process: &Arc<Process>, service: Arc<dyn Service>) {
+        let (inbox, mut receiver) = mpsc::unbounded_channel::<Delivery>();
+        let _previous =
+            self.state.lock().listeners.insert(host, Listener { process: process.clone(), inbox });
+        process.spawn_task(async move {
+            while let Some(delivery) = receiver.recv().await {
+                delivery(service.clone());
+            }
+        });
+    }
+
+    pub fn set_packet_faults(&self, faults: PacketFaults) {
+        self.state.lock().faults = faults;
+    }
+
+    pub fn block_link(&self, source: Host, destination: Host) {
+        *self.state.lock().blocked_links.entry((source, destination)).or_default() += 1;
+    }
+
+    pub fn unblock_link(&self, source: Host, destination: Host) {
+        self.state.lock().blocked_links.entry((source, destination)).and_modify(|count| *count -= 1);
+    }
+
+    pub fn is_connected(&self, first: Host, second: Host) -> bool {
+        !self.is_blocked(first, second) && !self.is_blocked(second, first)
+    }
+
+    /// Returns whether `host` serves, and no frame is lost or delayed.
+    pub fn is_reliable(&self, host: Host) -> bool {
+        let faults = self.state.lock().faults;
+        faults.loss == 0.0 && faults.delay == 0.0 && self.find_listener(host).is_some()
+    }
+
+    fn is_blocked(&self, source: Host, destination: Host) -> bool {
+        self.state.lock().blocked_links.get(&(source, destination)).is_some_and(|count| *count > 0)
+    }
+
+    fn find_listener(&self, host: Host) -> Option<Listener> {
+        self.state.lock().listeners.get(&host).filter(|listener| !listener.process.has_crashed()).cloned()
+    }
+
+    /// Runs `on_arrival` each time that the frame arrives. Its argument is `false` if the frame was lost.
+    fn transmit_frame(
+        self: &Arc<Self>,
+        route: (Host, Host, Lane),
+        on_arrival: impl FnOnce(bool) + Clone + Send + 'static,
+    ) {
+        let (random, now) = (&self.executor.random, self.executor.get_time());
+        let mut state = self.state.lock();
+        let faults = state.faults;
+        let last_arrival = state.last_arrivals.entry(route).or_default();
+        let arrival = now + random.draw_duration(0.05..self.max_latency_milliseconds);
+        *last_arrival = arrival.max(*last_arrival + Duration::from_micros(1));
+        let mut latency = *last_arrival - now;
+        drop(state);
+        if random.draw_bool(faults.duplication) {
+            self.schedule_arrival(
+                route,
+                latency + random.draw_duration(1.0..20_000.0),
+                false,
+                on_arrival.clone(),
+            );
+        }
+        if random.draw_bool(faults.delay) {
+            latency += random.draw_duration(1.0..3000.0);
+        }
+        self.schedule_arrival(route, latency, random.draw_bool(faults.loss), on_arrival);
+    }
+
+    fn schedule_arrival(
+        self: &Arc<Self>,
+        (source, destination, _): (Host, Host, Lane),
+        latency: Duration,
+        is_lost: bool,
+        on_arrival: impl FnOnce(bool) + Send + 'static,
+    ) {
+        let (network, flight) = (self.clone(), self.executor.sleep(latency));
+        self.process.spawn_task(async move {
+            flight.await;
+            while network.is_blocked(source, destination) {
+                if network.executor.random.draw_bool(0.15) {
+                    return on_arrival(false);
+                }
+                network.executor.sleep(RETRANSMISSION_INTERVAL).await;
+            }
+            on_arrival(!is_lost);
+        });
+    }
+}
+
+/// One process's transport.
+struct Endpoint {
+    network: Arc<Network>,
+    host: Host,
+    peer: Peer,
+    process: Arc<Process>,
+}
+
+/// What the caller's side learns about a call.
+enum CallEvent {
+    Accepted(Arc<Process>),
+    /// No keepalive follows.
+    Lost,
+    Finished(Result<Frame, RpcError>),
+}
+
+/// The way back to a caller.
+#[derive(Clone)]
+struct ReturnPath {
+    network: Arc<Network>,
+    route: (Host, Host, Lane),
+    events: mpsc::UnboundedSender<CallEvent>,
+}
+
+impl ReturnPath {
+    fn send_result(&self, result: Result<Frame, RpcError>) {
+        let events = self.events.clone();
+        self.network.transmit_frame(self.route, move |has_arrived| {
+            let _ = events.send(if has_arrived { CallEvent::Finished(result) } else { CallEvent::Lost });
+        });
+    }
+
+    fn create_reset_error(&self) -> RpcError {
+        RpcError::ConnectionLost { address: self.route.0.get_address(), reason: "connection reset".into() }
+    }
+}
+
+/// Answers the call when it is dropped, unless its process has crashed.
+struct PendingCall {
+    path: ReturnPath,
+    process: Arc<Process>,
+    request: Option<Frame>,
+    reply: Option<Frame>,
+}
+
+impl PendingCall {
+    fn send_reply(mut self, reply: Frame) {
+        self.reply = Some(reply);
+    }
+}
+
+impl Drop for PendingCall {
+    fn drop(&mut self) {
+        if self.process.has_crashed() {
+            return;
+        }
+        let (server, caller, _) = self.path.route;
+        if let Some((request, reply)) = self.request.as_ref().zip(self.reply.as_ref()) {
+            tracing::trace!("replies to {caller:?}: {}", describe_reply(server, request, reply));
+        }
+        self.path.send_result(self.reply.take().ok_or_else(|| self.path.create_reset_error()));
+    }
+}
+
+impl Endpoint {
+    fn get_route(&self, address: SocketAddr, lane: Lane) -> (Host, Host, Lane) {
+        let lane = if let Lane::Data(key) = lane { Lane::Data(key % DATA_CONNECTION_COUNT) } else { lane };
+        (self.host, Host::from_address(address), lane)
+    }
+}
+
+impl Transport for Endpoint {
+    fn call_frame(
+        &self,
+        address: SocketAddr,
+        lane: Lane,
+        request: Frame,
+    ) -> BoxFuture<'static, Result<Frame, RpcError>> {
+        if self.process.has_crashed() {
+            return Box::pin(std::future::pending());
+        }
+        let route @ (caller, server, lane) = self.get_route(address, lane);
+        self.network.executor.update_digest(&request.header);
+        let (events, receiver) = mpsc::unbounded_channel();
+        let path = ReturnPath { network: self.network.clone(), route: (server, caller, lane), events };
+        let reply = Box::pin(wait_for_reply(path.clone(), self.process.clone(), receiver));
+        // A refused connect promises that no other copy of the request has arrived or is in flight.
+        let (peer, has_copy_arrived) = (self.peer.clone(), Arc::new(AtomicBool::new(false)));
+        self.network.transmit_frame(route, move |has_arrived| {
+            let is_only_copy =
+                !has_copy_arrived.swap(true, Relaxed) && Arc::strong_count(&has_copy_arrived) == 1;
+            match path.network.find_listener(server) {
+                _ if !has_arrived => drop(path.events.send(CallEvent::Lost)),
+                None if is_only_copy => {
+                    path.send_result(Err(RpcError::ConnectFailed {
+                        address,
+                        reason: "connection refused".into(),
+                    }));
+                }
+                None => path.send_result(Err(path.create_reset_error())),
+                Some(Listener { process, inbox }) => {
+                    let _ = path.events.send(CallEvent::Accepted(process.clone()));
+                    let _ = inbox.send(Box::new(move |service| {
+                        tracing::trace!("call from {caller:?}: {}", describe_request(server, &request));
+                        let traced_request =
+                            tracing::enabled!(tracing::Level::TRACE).then(|| request.clone());
+                        let call = PendingCall { path, process, request: traced_request, reply: None };
+                        service.handle_call(&peer, request, Responder::new(|reply| call.send_reply(reply)));
+                    }));
+                }
+            }
+        });
+        reply
+    }
+
+    fn send_frame(&self, address: SocketAddr, lane: Lane, message: Frame) {
+        if self.process.has_crashed() {
+            return;
+        }
+        let route @ (_, server, _) = self.get_route(address, lane);
+        self.network.executor.update_digest(&message.header);
+        let (network, peer) = (self.network.clone(), self.peer.clone());
+        self.network.transmit_frame(route, move |has_arrived| {
+            if let Some(listener) = network.find_listener(server).filter(|_| has_arrived) {
+                let _ = listener.inbox.send(Box::new(move |service| {
+                    tracing::trace!("message from {}: {}", peer.name, describe_message(&message));
+                    service.handle_message(&peer, message);
+                }));
+            }
+        });
+    }
+}
+
+/// Counts the ticks in which the production transport would receive no keepalive.
+async fn wait_for_reply(
+    path: ReturnPath,
+    process: Arc<Process>,
+    mut events: mpsc::UnboundedReceiver<CallEvent>,
+) -> Result<Frame, RpcError> {
+    let (network, (server, caller, _), runtime) = (&path.network, path.route, process.get_runtime());
+    let (mut server_process, mut is_lost, mut silent_tick_count) = (None, false, 0);
+    while silent_tick_count < TICK_COUNT {
+        match runtime.run_with_timeout(SILENCE_TIMEOUT / TICK_COUNT, events.recv()).await {
+            Ok(Some(CallEvent::Finished(result))) => return result,
+            Ok(Some(CallEvent::Accepted(process))) => server_process = Some(process),
+            Ok(Some(CallEvent::Lost) | None) => is_lost = true,
+            Err(_) => {
+                let is_connected = network.is_connected(caller, server);
+                let has_crashed = server_process.as_ref().is_some_and(|process| process.has_crashed());
+                if is_connected && (has_crashed || (is_lost && network.executor.random.draw_bool(0.3))) {
+                    return Err(path.create_reset_error());
+                }
+                let is_running = server_process.as_ref().is_some_and(|process| process.is_running());
+                silent_tick_count =
+                    if is_connected && is_running && !is_lost { 0 } else { silent_tick_count + 1 };
+            }
+        }
+    }
+    Err(RpcError::ConnectionLost { address: server.get_address(), reason: "the peer is silent".into() })
+}

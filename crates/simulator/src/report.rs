@@ -1,0 +1,90 @@
+//! The result of a run.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use crate::platform::Executor;
+
+/// A broken guarantee. Offsets and sizes in the text count cells of 8 KiB.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    #[error("not linearizable: {0}")]
+    NotLinearizable(String),
+    #[error("wrong size: {0}")]
+    WrongSize(String),
+    #[error("torn data: {0}")]
+    TornData(String),
+    #[error("acknowledged before it was durable on two servers: {0}")]
+    NotDurable(String),
+    #[error("a migration changed the attributes: {0}")]
+    AttributesChanged(String),
+    #[error("unexpected error: {0}")]
+    UnexpectedError(String),
+    #[error("a single fault stalled a call for over 5 s: {0}")]
+    SlowCall(String),
+    #[error("no progress without faults: {0}")]
+    NoProgress(String),
+    #[error("the replicas do not converge: {0}")]
+    Divergence(String),
+    #[error("panic: {0}")]
+    Panic(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    pub seed: u64,
+    pub result: Result<(), Violation>,
+    /// A hash of every scheduling decision, request and client result.
+    pub digest: u64,
+    pub simulated_time: Duration,
+    /// The longest client call while only one fault at a time was injected.
+    pub slowest_call: Duration,
+    /// How often each kind of call, fault and outcome occurred.
+    pub counters: BTreeMap<String, u64>,
+}
+
+#[derive(Default)]
+pub(crate) struct Recorder {
+    result: OnceLock<Result<(), Violation>>,
+    slowest_call: Mutex<Duration>,
+    counters: Mutex<BTreeMap<String, u64>>,
+}
+
+impl Recorder {
+    /// Only the first result counts.
+    pub fn finish_run(&self, result: Result<(), Violation>) {
+        let _ = self.result.set(result);
+    }
+
+    pub fn report_violation(&self, violation: Violation) {
+        self.finish_run(Err(violation));
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.result.get().is_some()
+    }
+
+    pub fn count_event(&self, category: &str, kind: impl Debug) {
+        *self.counters.lock().entry(format!("{category} {kind:?}")).or_default() += 1;
+    }
+
+    pub fn record_call_duration(&self, duration: Duration) {
+        let mut slowest_call = self.slowest_call.lock();
+        *slowest_call = duration.max(*slowest_call);
+    }
+
+    pub fn create_report(&self, seed: u64, executor: &Executor) -> Report {
+        Report {
+            seed,
+            result: self.result.get().cloned().expect("the run has finished"),
+            digest: executor.get_digest(),
+            simulated_time: executor.get_time(),
+            slowest_call: *self.slowest_call.lock(),
+            counters: self.counters.lock().clone(),
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! The phases of a run. Each round runs clients under faults, heals the cluster and checks it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use stripefs_client::{Client, Error, FileId, WaitPolicy};
+use stripefs_protocol::metadata::ServerState;
+
+use crate::administration::Administrator;
+use crate::checks::{check_convergence, check_history};
+use crate::cluster::Cluster;
+use crate::faults::FaultInjector;
+use crate::platform::{Executor, Host};
+use crate::report::Recorder;
+use crate::workload::{CallKind, READ_WRITE_MASK, ROOT_USER, Workload};
+use crate::{Defect, Violation};
+
+/// How long a cluster without faults may take for any step. It exceeds the sum of the longest waits: for
+/// a session to expire after a leader change, and for the repair grace period.
+pub(crate) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(180);
+/// Copying a file of several MiB at the lowest bandwidth limit takes minutes, and such migrations queue.
+const MIGRATION_TIMEOUT: Duration = Duration::from_secs(3600);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(crate) fn start_scenario(executor: &Arc<Executor>, recorder: &Arc<Recorder>, defect: Option<Defect>) {
+    let cluster = Cluster::start(executor, recorder, defect);
+    let client = cluster.start_client(Host::Administrator, WaitPolicy::Forever);
+    let process = cluster.get_process(Host::Administrator);
+    cluster.elect_leader();
+    process.spawn_task(cluster.clone().run_elections());
+    let scenario = Scenario { workload: Workload::new(cluster.clone()), cluster, client };
+    process.spawn_task(async move { scenario.cluster.recorder.finish_run(scenario.run_rounds().await) });
+}
+
+struct Scenario {
+    cluster: Arc<Cluster>,
+    workload: Arc<Workload>,
+    /// The administrator's.
+    client: Client,
+}
+
+impl Scenario {
+    async fn run_rounds(&self) -> Result<(), Violation> {
+        let mut administrator =
+            Administrator { workload: &self.workload, client: &self.client, migrations: Vec::new() };
+        let random = self.cluster.get_random();
+        self.require_success("the cluster to start", async {
+            while administrator.list_servers(ServerState::Active).await?.len() < self.cluster.storage_count {
+                self.cluster.executor.sleep(POLL_INTERVAL).await;
+            }
+            for _ in 0..random.draw_number(1..=3) {
+                self.workload.create_file(&self.client).await?;
+            }
+            Ok(())
+        })
+        .await?;
+
+        for _ in 0..*random.choose_item(&[1, 1, 2]) {
+            self.run_faults(&mut administrator).await?;
+            // A wrong answer is the more useful report, even if the cluster also fails to recover.
+            let recovery = self.check_recovery(&mut administrator).await;
+            self.check_histories()?;
+            recovery?;
+        }
+
+        self.check_idle_migration(&mut administrator).await?;
+        self.check_histories()?;
+        for file in self.workload.list_linked_files() {
+            file.is_unlinked.store(true, Relaxed);
+            self.require_success(
+                "an unlink",
+                self.client.unlink(&ROOT_USER, FileId::ROOT, file.name.as_bytes()),
+            )
+            .await?;
+        }
+        self.wait_for_convergence().await
+    }
+
+    async fn run_faults(&self, administrator: &mut Administrator<'_>) -> Result<(), Violation> {
+        let (cluster, workload, random) = (&self.cluster, &self.workload, self.cluster.get_random());
+        let is_single_fault = random.draw_bool(0.3);
+        tracing::warn!(is_single_fault, "a round starts");
+        workload.is_single_fault.store(is_single_fault, Relaxed);
+        workload.is_stopping.store(false, Relaxed);
+        (0..cluster.client_count).for_each(|index| workload.start_client(index));
+
+        let injector = FaultInjector::new(workload, &self.client);
+        let deadline = cluster.executor.get_time() + random.draw_duration(5000.0..20_000.0);
+        let faults = async {
+            let concurrency = if is_single_fault { 1 } else { random.draw_number(1..=4) };
+            try_join_all((0..concurrency).map(|_| injector.inject_faults(deadline))).await?;
+            tracing::warn!("all faults have ended");
+            workload.is_stopping.store(true, Relaxed);
+            Ok(())
+        };
+        let round = futures::future::try_join(faults, administrator.run_commands());
+        cluster.require_progress("the administrator's commands", 3 * PROGRESS_TIMEOUT, round).await?.map(drop)
+    }
+
+    async fn check_recovery(&self, administrator: &mut Administrator<'_>) -> Result<(), Violation> {
+        let workers = async {
+            while self.workload.has_workers() {
+                self.cluster.executor.sleep(POLL_INTERVAL).await;
+            }
+        };
+        self.cluster.require_progress("the clients' calls", PROGRESS_TIMEOUT, workers).await?;
+        (0..self.cluster.client_count).for_each(|index| self.cluster.crash_host(Host::Client(index)));
+        self.wait_for_migrations(administrator).await?;
+        self.require_success("reads and writes", self.access_files()).await?;
+        self.wait_for_convergence().await
+    }
+
+    /// Reads every file completely, and writes to it.
+    async fn access_files(&self) -> Result<(), Error> {
+        for file in self.workload.list_linked_files() {
+            let handle = self.client.open(&ROOT_USER, file.id, READ_WRITE_MASK).await?;
+            let size = self.workload.observe_size(&file, handle.get_size()).await?;
+            self.workload.read_cells(&handle, &file, 0..size + 1).await?;
+            self.workload.run_call(&self.client, &handle, &file, CallKind::Write).await?;
+            handle.close().await?;
+        }
+        Ok(())
+    }
+
+    /// Checks that a migration changes nothing that `stat` or `read` reports.
+    async fn check_idle_migration(&self, administrator: &mut Administrator<'_>) -> Result<(), Violation> {
+        let file = self.workload.choose_file().id;
+        let before = self.require_success("a stat", self.client.get_attributes(file)).await?;
+        self.require_success("a migration to be queued", administrator.start_migration(file)).await?;
+        self.wait_for_migrations(administrator).await?;
+        let after = self.require_success("a stat", self.client.get_attributes(file)).await?;
+        if before != after {
+            return Err(Violation::AttributesChanged(format!("from {before:?} to {after:?}")));
+        }
+        self.require_success("reads and writes", self.access_files()).await
+    }
+
+    async fn wait_for_migrations(&self, administrator: &mut Administrator<'_>) -> Result<(), Violation> {
+        let result = self
+            .cluster
+            .require_progress("the migrations", MIGRATION_TIMEOUT, administrator.wait_for_migrations())
+            .await?;
+        result.map_err(|error| {
+            Violation::UnexpectedError(format!("while waiting for the migrations: {error:?}"))
+        })
+    }
+
+    fn check_histories(&self) -> Result<(), Violation> {
+        self.workload.files.lock().iter().try_for_each(|file| check_history(file.id, &file.events.lock()))
+    }
+
+    async fn wait_for_convergence(&self) -> Result<(), Violation> {
+        let mut reason = "the metadata service does not answer".to_owned();
+        let convergence = async {
+            while let Err(current_reason) = check_convergence(&self.workload, &self.client).await {
+                reason = current_reason;
+                self.cluster.executor.sleep(POLL_INTERVAL).await;
+            }
+        };
+        let result = self.cluster.require_progress("convergence", PROGRESS_TIMEOUT, convergence).await;
+        result.map_err(|_| Violation::Divergence(reason))
+    }
+
+    async fn require_success<T>(
+        &self,
+        goal: &str,
+        step: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Violation> {
+        let result = self.cluster.require_progress(goal, PROGRESS_TIMEOUT, step).await?;
+        result.map_err(|error| Violation::UnexpectedError(format!("while waiting for {goal}: {error:?}")))
+    }
+}

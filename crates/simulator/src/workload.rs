@@ -1,0 +1,421 @@
+//! What the clients do. To add a kind of call, extend [`CallKind`], its weights and `run_call`.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use stripefs_client::{AccessMode, Client, Error, File, FileError, FileId, User, WaitPolicy};
+use stripefs_layout::{ComponentStriping, StripeCount, Striping};
+use stripefs_protocol::storage::StorageError;
+use stripefs_protocol::timing::{MAX_CLOCK_RATE_ERROR, UNREACHABLE_TIMEOUT, WRITE_ATTEMPT_LIFETIME};
+
+use crate::Violation;
+use crate::cluster::Cluster;
+use crate::history::{
+    CELL_SIZE, CELLS_PER_UNIT, Cell, Event, Operation, STRIPE_SIZE, decode_cells, encode_cells,
+};
+use crate::platform::{Host, Time};
+
+pub(crate) static ROOT_USER: User = User { uid: 0, gid: 0, supplementary_groups: Vec::new() };
+/// Calls other than appends stay below this offset.
+const CELL_COUNT: usize = 6 * CELLS_PER_UNIT;
+const READ_MASK: u8 = 4;
+pub(crate) const READ_WRITE_MASK: u8 = 6;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum CallKind {
+    Read,
+    ReadEnd,
+    GetSize,
+    /// Like `stat` on a path, which needs no handle.
+    GetAttributes,
+    Write,
+    Append,
+    Punch,
+    Truncate,
+    Extend,
+}
+
+const READ_WEIGHTS: [(CallKind, u32); 4] =
+    [(CallKind::Read, 40), (CallKind::ReadEnd, 10), (CallKind::GetSize, 6), (CallKind::GetAttributes, 4)];
+const MUTATION_WEIGHTS: [(CallKind, u32); 5] = [
+    (CallKind::Write, 40),
+    (CallKind::Append, 15),
+    (CallKind::Punch, 4),
+    (CallKind::Truncate, 3),
+    (CallKind::Extend, 1),
+];
+
+pub(crate) struct TestFile {
+    pub id: FileId,
+    pub name: String,
+    pub copy_count: u8,
+    pub events: Mutex<Vec<Event>>,
+    /// Set before the unlink is sent.
+    pub is_unlinked: AtomicBool,
+    weights: Vec<(CallKind, u32)>,
+    /// Half of the calls go here, so that they conflict.
+    hot_offset: usize,
+    /// The size that some client saw last.
+    recent_size: AtomicUsize,
+}
+
+pub(crate) struct Workload {
+    pub cluster: Arc<Cluster>,
+    /// Includes the unlinked ones.
+    pub files: Mutex<Vec<Arc<TestFile>>>,
+    /// While set, every call must succeed within 5 s.
+    pub is_single_fault: AtomicBool,
+    pub is_stopping: AtomicBool,
+    worker_count: Arc<()>,
+    next_cell: AtomicU32,
+}
+
+/// Closes the interval of a mutation whose client crashes.
+struct RunningMutation<'a> {
+    workload: &'a Workload,
+    file: &'a TestFile,
+    index: usize,
+}
+
+impl Drop for RunningMutation<'_> {
+    fn drop(&mut self) {
+        let event = &mut self.file.events.lock()[self.index];
+        // Only the metadata service's requests have no deadline.
+        if event.end == Time::MAX && !matches!(event.operation, Operation::Truncate { .. }) {
+            let lifetime = WRITE_ATTEMPT_LIFETIME.mul_f64(1.0 + 2.0 * MAX_CLOCK_RATE_ERROR);
+            event.end = self.workload.cluster.executor.get_time() + lifetime;
+        }
+    }
+}
+
+impl Workload {
+    pub fn new(cluster: Arc<Cluster>) -> Arc<Self> {
+        let (files, is_single_fault, is_stopping, worker_count) = Default::default();
+        Arc::new(Self {
+            cluster,
+            files,
+            is_single_fault,
+            is_stopping,
+            worker_count,
+            next_cell: AtomicU32::new(1),
+        })
+    }
+
+    pub fn list_linked_files(&self) -> Vec<Arc<TestFile>> {
+        self.files.lock().iter().filter(|file| !file.is_unlinked.load(Relaxed)).cloned().collect()
+    }
+
+    pub fn choose_file(&self) -> Arc<TestFile> {
+        self.cluster.get_random().choose_item(&self.list_linked_files()).clone()
+    }
+
+    pub fn has_workers(&self) -> bool {
+        Arc::strong_count(&self.worker_count) > 1
+    }
+
+    pub async fn create_file(&self, client: &Client) -> Result<(), Error> {
+        let random = self.cluster.get_random();
+        let draw_stripe_count = || StripeCount::AtMost(random.draw_number(1..=3));
+        let mut striping = Striping::new(STRIPE_SIZE, draw_stripe_count());
+        for end in [4 * STRIPE_SIZE, STRIPE_SIZE].into_iter().filter(|_| random.draw_bool(0.4)) {
+            striping.components.insert(
+                0,
+                ComponentStriping { end, stripe_size: STRIPE_SIZE, stripe_count: draw_stripe_count() },
+            );
+        }
+        let copy_count = if self.cluster.storage_count > 4 && random.draw_bool(0.2) { 3 } else { 2 };
+        striping.copy_count = copy_count;
+        let name = format!("file-{}", self.files.lock().len());
+        let creation = client.create_file(
+            &ROOT_USER,
+            FileId::ROOT,
+            name.as_bytes(),
+            0o666,
+            Some(striping),
+            AccessMode::Read,
+        );
+        let (handle, _) = creation.await?;
+        let file = TestFile {
+            id: handle.get_id(),
+            name,
+            copy_count,
+            events: Mutex::default(),
+            is_unlinked: false.into(),
+            weights: [READ_WEIGHTS.to_vec(), random.choose_subset(&MUTATION_WEIGHTS)].concat(),
+            hot_offset: random.draw_number(0..CELL_COUNT - CELLS_PER_UNIT),
+            recent_size: 0.into(),
+        };
+        self.files.lock().push(Arc::new(file));
+        handle.close().await
+    }
+
+    /// Starts a client process whose workers run until `is_stopping`. It then closes its session.
+    pub fn start_client(self: &Arc<Self>, index: usize) {
+        let random = self.cluster.get_random();
+        let wait_policy = *random.choose_item(&[WaitPolicy::Timeout, WaitPolicy::Forever]);
+        let client = self.cluster.start_client(Host::Client(index), wait_policy);
+        let process = self.cluster.get_process(Host::Client(index));
+        let session = Arc::new(client);
+        for _ in 0..random.draw_number(1..=2) {
+            let (workload, session, worker_count) =
+                (self.clone(), session.clone(), self.worker_count.clone());
+            process.spawn_task(async move {
+                while !workload.is_stopping.load(Relaxed) {
+                    workload.use_file(&session, &workload.choose_file(), wait_policy).await;
+                    workload.cluster.sleep_randomly(1.0..2000.0).await;
+                }
+                if let Some(client) = Arc::into_inner(session) {
+                    // A session that cannot be closed expires.
+                    let _ = client.close().await;
+                }
+                drop(worker_count);
+            });
+        }
+    }
+
+    /// Opens `file`, makes a random number of calls, and closes it.
+    async fn use_file(&self, client: &Client, file: &TestFile, wait_policy: WaitPolicy) {
+        let random = self.cluster.get_random();
+        let (mask, weights) = if random.draw_bool(0.25) {
+            (READ_MASK, &READ_WEIGHTS[..])
+        } else {
+            (READ_WRITE_MASK, &file.weights[..])
+        };
+        let handle = match self.limit_duration("Open", file, client.open(&ROOT_USER, file.id, mask)).await {
+            Ok(handle) => handle,
+            Err(error) => return self.check_error("Open", file, &error, wait_policy, false),
+        };
+        let max_delay_milliseconds = *random.choose_item(&[2.0, 300.0, 300.0, 1500.0]);
+        for _ in 0..random.draw_number(1..40) {
+            let kind = random.choose_weighted(weights);
+            let name = format!("{kind:?}");
+            if let Err(error) =
+                self.limit_duration(&name, file, self.run_call(client, &handle, file, kind)).await
+            {
+                self.check_error(&name, file, &error, wait_policy, true);
+            }
+            if self.is_stopping.load(Relaxed) {
+                break;
+            }
+            self.cluster.sleep_randomly(0.5..max_delay_milliseconds).await;
+        }
+        match self.limit_duration("Close", file, handle.close()).await {
+            Ok(()) | Err(Error::EarlierWriteFailed(_)) => {}
+            Err(error) => self.check_error("Close", file, &error, wait_policy, true),
+        }
+    }
+
+    async fn limit_duration<T>(&self, name: &str, file: &TestFile, call: impl Future<Output = T>) -> T {
+        let (executor, recorder) = (&self.cluster.executor, &self.cluster.recorder);
+        recorder.count_event("call", format_args!("{name}"));
+        if !self.is_single_fault.load(Relaxed) {
+            return call.await;
+        }
+        let start = executor.get_time();
+        let timeout = async {
+            executor.sleep(UNREACHABLE_TIMEOUT).await;
+            recorder
+                .report_violation(Violation::SlowCall(format!("{name} on file {} from {start:?}", file.id)));
+            std::future::pending().await
+        };
+        let output = tokio::select! {
+            biased;
+            output = call => output,
+            output = timeout => output,
+        };
+        recorder.record_call_duration(executor.get_time() - start);
+        output
+    }
+
+    fn check_error(
+        &self,
+        name: &str,
+        file: &TestFile,
+        error: &Error,
+        wait_policy: WaitPolicy,
+        is_open: bool,
+    ) {
+        let has_multiple_faults = !self.is_single_fault.load(Relaxed);
+        tracing::info!("{name} on file {} failed: {error}", file.id);
+        let is_expected = match error {
+            Error::Unreachable { .. } => has_multiple_faults && wait_policy == WaitPolicy::Timeout,
+            Error::Storage { error: StorageError::NoSpace, .. } | Error::File(FileError::NoSpace) => {
+                has_multiple_faults
+            }
+            // A handle keeps an unlinked file only while its session lasts.
+            Error::File(FileError::StaleHandle | FileError::NotFound) => {
+                file.is_unlinked.load(Relaxed) && (has_multiple_faults || !is_open)
+            }
+            _ => false,
+        };
+        self.cluster.recorder.count_event("expected error in", format_args!("{name}"));
+        if !is_expected {
+            self.cluster.recorder.report_violation(Violation::UnexpectedError(format!(
+                "{name} on file {}: {error:?}",
+                file.id
+            )));
+        }
+    }
+
+    pub async fn run_call(
+        &self,
+        client: &Client,
+        handle: &File,
+        file: &TestFile,
+        kind: CallKind,
+    ) -> Result<(), Error> {
+        let random = self.cluster.get_random();
+        let offset = if random.draw_bool(0.5) {
+            file.hot_offset + random.draw_number(0..3)
+        } else {
+            random.draw_number(0..CELL_COUNT)
+        };
+        let length = if random.draw_bool(0.1) {
+            random.draw_number(1..=2 * CELLS_PER_UNIT)
+        } else {
+            random.draw_number(1..=3)
+        };
+        let allocate_cells = || {
+            let first = self.next_cell.fetch_add(length as Cell, Relaxed);
+            first..first + length as Cell
+        };
+        match kind {
+            CallKind::Read => self.read_cells(handle, file, offset..offset + 2 * length).await,
+            CallKind::ReadEnd => {
+                let offset = file.recent_size.load(Relaxed).saturating_sub(length);
+                self.read_cells(handle, file, offset..offset + length + CELLS_PER_UNIT).await
+            }
+            CallKind::GetSize => self.observe_size(file, handle.get_size()).await.map(drop),
+            CallKind::GetAttributes => self
+                .observe_size(file, async { Ok(client.get_attributes(file.id).await?.size) })
+                .await
+                .map(drop),
+            CallKind::Write => {
+                let cells = allocate_cells();
+                let call = handle.write_at(convert_to_bytes(offset), encode_cells(cells.clone()));
+                self.run_mutation(file, Operation::Write { offset, cells }, call).await
+            }
+            CallKind::Append => {
+                let cells = allocate_cells();
+                let call = handle.append(encode_cells(cells.clone()));
+                self.run_mutation(file, Operation::Append { offset: None, cells }, call).await
+            }
+            CallKind::Punch => {
+                let range = offset..offset + length;
+                let call = handle.punch_hole(convert_to_bytes(range.start)..convert_to_bytes(range.end));
+                self.run_mutation(file, Operation::Punch { range }, call).await
+            }
+            CallKind::Truncate => {
+                let size = if random.draw_bool(0.2) { 0 } else { offset };
+                self.run_mutation(file, Operation::Truncate { size }, handle.set_size(convert_to_bytes(size)))
+                    .await
+            }
+            CallKind::Extend => {
+                let call = handle.allocate(convert_to_bytes(offset)..convert_to_bytes(offset + 1), true);
+                self.run_mutation(file, Operation::Extend { size: offset + 1 }, call).await
+            }
+        }
+    }
+
+    pub async fn read_cells(&self, handle: &File, file: &TestFile, range: Range<usize>) -> Result<(), Error> {
+        let start = self.start_call(file, format_args!("Read {range:?}"));
+        let data = handle.read_at(convert_to_bytes(range.start), range.len() * CELL_SIZE).await?;
+        match decode_cells(&data) {
+            Some(cells) => self.record_observation(file, Operation::Read { range, cells }, start),
+            None => self
+                .cluster
+                .recorder
+                .report_violation(Violation::TornData(format!("cells {range:?} of file {}", file.id))),
+        }
+        Ok(())
+    }
+
+    /// Returns the size in cells.
+    pub async fn observe_size(
+        &self,
+        file: &TestFile,
+        call: impl Future<Output = Result<u64, Error>>,
+    ) -> Result<usize, Error> {
+        let start = self.start_call(file, format_args!("GetSize"));
+        let size = self.convert_to_cells(call.await?);
+        file.recent_size.store(size, Relaxed);
+        self.record_observation(file, Operation::GetSize { size }, start);
+        Ok(size)
+    }
+
+    fn start_call(&self, file: &TestFile, call: impl std::fmt::Debug) -> Time {
+        tracing::info!("file {} starts {call:?}", file.id);
+        self.cluster.executor.get_unique_time()
+    }
+
+    fn record_observation(&self, file: &TestFile, operation: Operation, start: Time) {
+        let event =
+            Event { operation, start, end: self.cluster.executor.get_unique_time(), has_succeeded: true };
+        tracing::info!("file {} returns {event:?}", file.id);
+        self.cluster.executor.update_digest(&event);
+        file.events.lock().push(event);
+    }
+
+    async fn run_mutation(
+        &self,
+        file: &TestFile,
+        operation: Operation,
+        call: impl Future<Output = Result<impl MutationOutput, Error>>,
+    ) -> Result<(), Error> {
+        let start = self.start_call(file, &operation);
+        let running = RunningMutation { workload: self, file, index: file.events.lock().len() };
+        file.events.lock().push(Event { operation, start, end: Time::MAX, has_succeeded: false });
+        let result = call.await;
+        let mut events = file.events.lock();
+        let event = &mut events[running.index];
+        event.has_succeeded = result.is_ok();
+        if event.has_succeeded || !matches!(event.operation, Operation::Truncate { .. }) {
+            event.end = self.cluster.executor.get_unique_time();
+        }
+        if let (Operation::Append { offset, .. }, Ok(output)) = (&mut event.operation, &result) {
+            *offset = output.get_offset().map(|offset| self.convert_to_cells(offset));
+            file.recent_size.store(offset.unwrap_or_default(), Relaxed);
+        }
+        tracing::info!("file {} returns {event:?}", file.id);
+        if let Operation::Write { cells, .. } | Operation::Append { cells, .. } = &event.operation
+            && event.has_succeeded
+            && cells.clone().any(|cell| self.cluster.observer.count_copies(cell) < 2)
+        {
+            self.cluster
+                .recorder
+                .report_violation(Violation::NotDurable(format!("file {}: {event:?}", file.id)));
+        }
+        result.map(drop)
+    }
+
+    fn convert_to_cells(&self, bytes: u64) -> usize {
+        if !bytes.is_multiple_of(CELL_SIZE as u64) {
+            self.cluster
+                .recorder
+                .report_violation(Violation::WrongSize(format!("{bytes} bytes is not a number of cells")));
+        }
+        bytes as usize / CELL_SIZE
+    }
+}
+
+trait MutationOutput {
+    fn get_offset(&self) -> Option<u64>;
+}
+
+impl MutationOutput for () {
+    fn get_offset(&self) -> Option<u64> {
+        None
+    }
+}
+
+impl MutationOutput for u64 {
+    fn get_offset(&self) -> Option<u64> {
+        Some(*self)
+    }
+}
+
+fn convert_to_bytes(cell_count: usize) -> u64 {
+    (cell_count * CELL_SIZE) as u64
+}

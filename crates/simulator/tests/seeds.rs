@@ -1,0 +1,67 @@
+//! Runs a fixed set of seeds, and shows that the checkers notice each missing safety rule.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use stripefs_simulator::{Defect, Options, Violation, run_seed, run_seeds};
+
+#[test]
+fn the_fixed_seeds_keep_every_guarantee() {
+    let (mut failures, mut event_kinds) = (Vec::new(), BTreeSet::new());
+    run_seeds(0..300, Options::default(), |report| {
+        failures.extend(report.result.err().map(|violation| format!("seed {}: {violation}", report.seed)));
+        event_kinds.extend(report.counters.into_keys());
+        ControlFlow::Continue(())
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    for kind in ["migration Finished", "migration Aborted", "fault EmptyDisk", "expected error in Write"] {
+        assert!(event_kinds.contains(kind), "no seed had the event {kind:?}");
+    }
+}
+
+#[test]
+fn a_seed_replays_one_run_exactly() {
+    let reports: Vec<_> = (0..10).map(|seed| run_seed(seed, Options::default())).collect();
+    run_seeds(0..10, Options::default(), |report| {
+        assert_eq!(report, reports[report.seed as usize]);
+        ControlFlow::Continue(())
+    });
+    assert_eq!(reports.iter().map(|report| report.digest).collect::<BTreeSet<_>>().len(), reports.len());
+}
+
+/// Searches for a seed, because any change of the production code changes what each seed does.
+fn assert_defect_is_found(defect: Defect, is_expected: fn(&Violation) -> bool) {
+    let mut is_found = false;
+    run_seeds(0..20_000, Options { defect: Some(defect), ..Options::default() }, |report| {
+        is_found |= report.result.as_ref().is_err_and(is_expected)
+            && run_seed(report.seed, Options::default()).result.is_ok();
+        if is_found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    });
+    assert!(is_found, "no seed found {defect:?}");
+}
+
+fn is_wrong_answer(violation: &Violation) -> bool {
+    matches!(violation, Violation::NotLinearizable(_) | Violation::WrongSize(_))
+}
+
+#[test]
+fn a_missing_fence_gives_a_wrong_answer() {
+    assert_defect_is_found(Defect::SkipFence, is_wrong_answer);
+}
+
+#[test]
+fn a_missing_read_confirmation_gives_a_wrong_answer() {
+    assert_defect_is_found(Defect::SkipReadConfirmation, is_wrong_answer);
+}
+
+#[test]
+fn a_missing_flush_is_found_when_the_write_returns() {
+    assert_defect_is_found(Defect::AcknowledgeBeforeFlush, |violation| {
+        matches!(violation, Violation::NotDurable(_))
+    });
+}
+
+#[test]
+fn a_swap_without_the_epoch_check_is_found() {
+    assert_defect_is_found(Defect::SkipSwapEpochCheck, |_| true);
+}
