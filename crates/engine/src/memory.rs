@@ -78,8 +78,9 @@ impl Replica {
             }
         }
         for entry in &mut self.state.tail {
-            if let Mutation::Write { offset, data } | Mutation::Append { offset, data, .. } =
-                &mut entry.mutation
+            if let Mutation::Write { offset, data }
+            | Mutation::Append { offset, data, .. }
+            | Mutation::CopyOverflow { offset, data } = &mut entry.mutation
                 && !intersect_ranges(range, &(*offset..offset.saturating_add(data.get_length()))).is_empty()
             {
                 (data.is_corrupt, has_data) = (true, true);

@@ -13,6 +13,10 @@ use crate::object::GenerationChange;
 const MAX_EPOCH_START_COUNT: usize = 64;
 /// Beyond this, an object forgets the writes of its least recent client.
 const MAX_WRITER_COUNT: usize = 16_384;
+/// An appender that is delayed by more overflows than this writes its own again, although it was copied.
+const MAX_COPIED_OVERFLOW_COUNT: usize = 8;
+/// Beyond this, the two oldest truncates count as one.
+const MAX_TRUNCATE_COUNT: usize = 16;
 
 /// File data in memory ([`Payload`]) or a reference to it on disk.
 pub trait Data {
@@ -49,6 +53,11 @@ pub enum Mutation<D = Payload> {
         data: D,
         unit_end: u64,
     },
+    /// One stripe unit's part of another object's overflow.
+    CopyOverflow {
+        offset: u64,
+        data: D,
+    },
     Punch {
         range: Range<u64>,
     },
@@ -75,9 +84,9 @@ pub struct Entry<D = Payload> {
 impl<D: Data> Mutation<D> {
     pub fn get_effect(&self) -> Option<Effect<'_, D>> {
         match self {
-            Self::Write { offset, data } | Self::Append { offset, data, .. } => {
-                Some(Effect::Store { offset: *offset, data })
-            }
+            Self::Write { offset, data }
+            | Self::Append { offset, data, .. }
+            | Self::CopyOverflow { offset, data } => Some(Effect::Store { offset: *offset, data }),
             Self::Punch { range } => Some(Effect::Erase(range.clone())),
             Self::Extend { .. } => None,
             Self::ChangeGeneration(change) => {
@@ -115,6 +124,9 @@ impl<D> Entry<D> {
             Mutation::Write { offset, data } => Mutation::Write { offset, data: convert(data)? },
             Mutation::Append { offset, data, unit_end } => {
                 Mutation::Append { offset, data: convert(data)?, unit_end }
+            }
+            Mutation::CopyOverflow { offset, data } => {
+                Mutation::CopyOverflow { offset, data: convert(data)? }
             }
             Mutation::Punch { range } => Mutation::Punch { range },
             Mutation::Extend { size } => Mutation::Extend { size },
@@ -167,8 +179,10 @@ pub struct ObjectAttributes {
     pub modification_time: Option<Timestamp>,
     /// The end of the last append to this object, overflow included.
     pub append_end: u64,
-    /// The end of the stripe unit of that append. If it is below `append_end`, the append overflowed.
-    pub append_unit_end: u64,
+    /// The overflows that were last copied to this object.
+    pub copied_overflows: Vec<Range<u64>>,
+    /// The generation and offset of each truncate that no later one has undercut, in ascending order.
+    pub truncates: Vec<(Generation, u64)>,
 }
 
 impl ObjectAttributes {
@@ -178,19 +192,43 @@ impl ObjectAttributes {
             Mutation::Write { .. } => self.size = self.size.max(end),
             Mutation::Append { unit_end, .. } => {
                 self.size = self.size.max(end.min(*unit_end));
-                (self.append_end, self.append_unit_end) = (end, *unit_end);
+                self.append_end = end;
+            }
+            Mutation::CopyOverflow { offset, .. } => {
+                (self.size, self.append_end) = (self.size.max(end), self.append_end.max(end));
+                self.copied_overflows.push(*offset..end);
+                self.copied_overflows
+                    .drain(..self.copied_overflows.len().saturating_sub(MAX_COPIED_OVERFLOW_COUNT));
             }
             Mutation::Punch { .. } => {}
             Mutation::Extend { size } => self.size = self.size.max(*size),
             Mutation::ChangeGeneration(change) => {
                 self.generation = change.generation;
-                let limit = change.truncate_offset.unwrap_or(u64::MAX);
-                self.size = self.size.min(limit);
-                self.append_end = self.append_end.min(limit);
+                if let Some(offset) = change.truncate_offset {
+                    self.apply_truncate(offset);
+                }
                 self.modification_time.take_if(|_| change.clears_modification_time);
             }
         }
         self.modification_time = self.modification_time.max(entry.modification_time);
+    }
+
+    /// Returns the offset from which truncates after `generation` have discarded bytes, or `u64::MAX`.
+    pub fn get_truncate_offset_since(&self, generation: Generation) -> u64 {
+        self.truncates.iter().find(|truncate| truncate.0 > generation).map_or(u64::MAX, |truncate| truncate.1)
+    }
+
+    fn apply_truncate(&mut self, offset: u64) {
+        (self.size, self.append_end) = (self.size.min(offset), self.append_end.min(offset));
+        self.copied_overflows.retain_mut(|range| {
+            range.end = range.end.min(offset);
+            !range.is_empty()
+        });
+        self.truncates.retain(|truncate| truncate.1 < offset);
+        self.truncates.push((self.generation, offset));
+        if self.truncates.len() > MAX_TRUNCATE_COUNT {
+            self.truncates[0].0 = self.truncates.remove(1).0;
+        }
     }
 }
 

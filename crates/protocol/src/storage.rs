@@ -104,6 +104,9 @@ pub enum Operation {
     CopyOverflow {
         offset: u64,
         data: Payload,
+        /// The append has not returned yet, so the copy may overwrite any write. Another client's copy is
+        /// dropped once a later append has passed it.
+        is_appender: bool,
     },
     /// May span stripe units of other objects, which is harmless.
     Punch {

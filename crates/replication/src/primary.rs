@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use stripefs_layout::{BootTime, Epoch, Generation, MIB, Sequence, Timestamp, Version};
+use stripefs_protocol::Payload;
 use stripefs_protocol::history::{Data, Entry, Mutation, ObjectAttributes, WriteId, WriteStatus};
 use stripefs_protocol::metadata::Problem;
 use stripefs_protocol::object::ReplicaLocation;
@@ -243,13 +244,18 @@ impl Primary {
                 }
                 Mutation::Append { offset, data, unit_end }
             }
-            Operation::CopyOverflow { offset, data } => {
+            Operation::CopyOverflow { offset, data, is_appender } => {
                 let end = offset.saturating_add(data.get_length());
-                if end <= self.head.append_end {
-                    // The bytes are here already: copied before, or stored by the overflowing append itself.
+                // Another client copies only the bytes after the end of the file, which are a suffix.
+                let copies = self.head.copied_overflows.iter().filter(|copied| copied.end > offset);
+                let uncopied_end = copies.map(|copied| copied.start).fold(end, u64::min);
+                if uncopied_end <= offset || (!is_appender && end <= self.head.append_end) {
                     Mutation::Extend { size: end }
+                } else if uncopied_end < end {
+                    let data = Payload::new(data.data.slice(..(uncopied_end - offset) as usize));
+                    Mutation::CopyOverflow { offset, data }
                 } else {
-                    Mutation::Append { offset, data, unit_end: end }
+                    Mutation::CopyOverflow { offset, data }
                 }
             }
             Operation::Punch { range } => Mutation::Punch { range },

@@ -49,7 +49,7 @@ pub(crate) fn check_range(range: &Range<u64>, max_length: u64) -> Result<(), Sto
 
 pub(crate) fn check_operation(operation: &Operation) -> Result<(), StorageError> {
     let (offset, data) = match operation {
-        Operation::Write { offset, data } | Operation::CopyOverflow { offset, data } => (*offset, data),
+        Operation::Write { offset, data } | Operation::CopyOverflow { offset, data, .. } => (*offset, data),
         // The append can start as late as the unit's end.
         Operation::Append { unit_end, data, .. } => (*unit_end, data),
         Operation::Punch { range } => return check_range(range, MAX_FILE_SIZE),

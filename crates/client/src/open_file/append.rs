@@ -16,6 +16,14 @@ use super::write::slice_payload;
 use super::{LockEpoch, OpenFile};
 use crate::Result;
 
+/// The part of an append that `origin` stores past the end of its stripe unit.
+struct Overflow {
+    origin: ObjectId,
+    offset: u64,
+    data: Bytes,
+    is_appender: bool,
+}
+
 impl Snapshot {
     /// Returns the object with the last uncopied overflow, and the part of it after the file's end.
     fn find_uncopied_overflow(&self) -> Option<(ObjectId, Range<u64>)> {
@@ -58,9 +66,9 @@ impl OpenFile {
             let Outcome::Applied { offset } = self.apply_mutation(mutation).await? else { continue };
             if offset + length > unit_end {
                 let overflow = data.data.slice((unit_end.saturating_sub(offset)) as usize..);
-                if !self.write_overflow(&view, unit_end, overflow, lock_epoch).await? {
-                    self.resume_overflow(object, unit_end, lock_epoch).await?;
-                }
+                let overflow =
+                    Overflow { origin: object, offset: unit_end, data: overflow, is_appender: true };
+                self.finish_overflow(view, overflow, lock_epoch).await?;
             }
             return Ok(offset);
         }
@@ -72,8 +80,12 @@ impl OpenFile {
         loop {
             let snapshot = self.query_snapshot().await?;
             let (view, size) = (&snapshot.view, snapshot.size);
-            if let Some((object, range)) = snapshot.find_uncopied_overflow() {
-                self.copy_overflow(view, object, range, lock_epoch).await?;
+            if let Some((origin, range)) = snapshot.find_uncopied_overflow() {
+                if let Some(response) = self.read_object(view, origin, range).await? {
+                    let overflow =
+                        Overflow { origin, offset: size, data: response.data.data, is_appender: false };
+                    self.write_overflow(view, &overflow, lock_epoch).await?;
+                }
                 continue;
             }
             // The objects answer at different times. A size at a boundary may come from the copy of an
@@ -85,54 +97,34 @@ impl OpenFile {
         }
     }
 
-    /// Finishes the overflow past `unit_end` of `origin` after a generation change, which may have
-    /// truncated it.
-    async fn resume_overflow(
+    /// Copies the overflow of this client's append in `view`, except what a later truncate has discarded.
+    async fn finish_overflow(
         self: &Arc<Self>,
-        origin: ObjectId,
-        unit_end: u64,
+        mut view: Arc<LayoutView>,
+        mut overflow: Overflow,
         lock_epoch: LockEpoch,
     ) -> Result<()> {
-        loop {
+        let generation = view.get_generation();
+        while !overflow.data.is_empty() && !self.write_overflow(&view, &overflow, lock_epoch).await? {
             let snapshot = self.query_snapshot().await?;
-            let overflow = snapshot.objects.iter().map(|(object, stat)| (*object, &stat.attributes)).find(
-                |(object, attributes)| {
-                    *object == origin
-                        && attributes.append_unit_end == unit_end
-                        && attributes.append_end > unit_end
-                },
-            );
-            let Some((_, attributes)) = overflow else { return Ok(()) };
-            if self.copy_overflow(&snapshot.view, origin, unit_end..attributes.append_end, lock_epoch).await?
-            {
-                return Ok(());
-            }
+            let origin = snapshot.objects.iter().find(|(object, _)| *object == overflow.origin);
+            let limit =
+                origin.ok_or(FileError::StaleHandle)?.1.attributes.get_truncate_offset_since(generation);
+            overflow.data.truncate(limit.saturating_sub(overflow.offset) as usize);
+            view = snapshot.view.clone();
         }
+        Ok(())
     }
 
-    /// Copies `range` from `origin` to the objects that own it. Returns false if `view` is outdated.
-    async fn copy_overflow(
-        self: &Arc<Self>,
-        view: &LayoutView,
-        origin: ObjectId,
-        range: Range<u64>,
-        lock_epoch: LockEpoch,
-    ) -> Result<bool> {
-        match self.read_object(view, origin, range.clone()).await? {
-            Some(response) => self.write_overflow(view, range.start, response.data.data, lock_epoch).await,
-            None => Ok(false),
-        }
-    }
-
-    /// Writes the overflow `data` in ascending order, so that the size never passes a missing piece.
-    /// Returns false if `view` is outdated.
+    /// Writes `overflow` in ascending order, so that the size never passes a missing piece. Returns false
+    /// if `view` is outdated.
     async fn write_overflow(
         self: &Arc<Self>,
         view: &LayoutView,
-        offset: u64,
-        data: Bytes,
+        overflow: &Overflow,
         lock_epoch: LockEpoch,
     ) -> Result<bool> {
+        let &Overflow { origin, offset, ref data, is_appender } = overflow;
         let range = offset..offset + data.len() as u64;
         if !view.is_writable(range.clone()) {
             self.get_writable_view(range).await?;
@@ -140,8 +132,12 @@ impl OpenFile {
         }
         for piece in view.layout.split_range(range) {
             let object = piece.object.ok_or(FileError::StaleHandle)?;
-            let data = slice_payload(&data, offset, &piece.range);
-            let operation = Operation::CopyOverflow { offset: piece.range.start, data };
+            let operation = if object == origin {
+                Operation::Extend { size: piece.range.end }
+            } else {
+                let data = slice_payload(data, offset, &piece.range);
+                Operation::CopyOverflow { offset: piece.range.start, data, is_appender }
+            };
             let mutation = Mutation { object, operation, capability: Some(view.capability), lock_epoch };
             if let Outcome::Refused = self.apply_mutation(mutation).await? {
                 return Ok(false);

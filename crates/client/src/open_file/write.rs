@@ -40,8 +40,11 @@ impl OpenFile {
     pub(crate) async fn punch_hole(self: &Arc<Self>, range: Range<u64>, lock_epoch: LockEpoch) -> Result<()> {
         // The cached layout may lack components that another client has written to.
         let snapshot = self.query_snapshot().await?;
-        let range = range.start..range.end.min(snapshot.size);
         let layout = &snapshot.view.layout;
+        // Later stripe units may hold only uncopied overflow. The last one is punched past the size, because
+        // a write can extend it meanwhile, and each call is atomic within a unit.
+        let last_unit = snapshot.size.checked_sub(1).and_then(|offset| layout.get_unit(offset));
+        let range = range.start..range.end.min(last_unit.map_or(0, |unit| unit.range.end));
         let mut operations = Vec::new();
         for component in layout.list_components(range.clone()) {
             let range = range.start.max(component.range.start)..range.end.min(component.range.end);

@@ -110,3 +110,26 @@ async fn a_truncate_discards_an_overflow_that_is_being_copied() {
     assert_eq!(tokio::join!(first.append(create_data(1, 2 * UNIT)), truncate).0, Ok(0));
     assert_eq!(read_runs(&second).await, [(1, 3)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_overflow_is_copied_although_a_write_and_later_appends_have_passed_it() {
+    for truncates in [false, true] {
+        let cluster = Cluster::start().await;
+        let ((first, link), (second, _)) = (cluster.open_file().await, cluster.open_file().await);
+        link.set_interceptor(|request| match get_operation(request) {
+            Some(Operation::CopyOverflow { .. }) => Fault::Delay(Duration::from_secs(2)),
+            _ => Fault::None,
+        });
+        let later_calls = async {
+            sleep_seconds(1).await;
+            second.write_at(UNIT + 5, create_data(2, 1)).await.unwrap();
+            second.append(create_data(3, 3 * UNIT)).await.unwrap();
+            second.append(create_data(4, 1)).await.unwrap();
+            if truncates {
+                second.set_size(4 * UNIT + 7).await.unwrap();
+            }
+        };
+        assert_eq!(tokio::join!(first.append(create_data(1, UNIT + 5)), later_calls).0, Ok(0));
+        assert_eq!(read_runs(&second).await, [(1, UNIT + 5), (2, 1), (3, 3 * UNIT), (4, 1)]);
+    }
+}

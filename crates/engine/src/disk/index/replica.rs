@@ -186,7 +186,9 @@ impl Replica {
         usage: &mut UsageChanges,
     ) -> io::Result<()> {
         for entry in &mut Arc::make_mut(&mut self.row).state.tail {
-            if let Mutation::Write { data, .. } | Mutation::Append { data, .. } = &mut entry.mutation
+            if let Mutation::Write { data, .. }
+            | Mutation::Append { data, .. }
+            | Mutation::CopyOverflow { data, .. } = &mut entry.mutation
                 && (data.position, data.length) == (source, copy.length)
             {
                 usage.release_bytes(data, data.length);
