@@ -155,6 +155,12 @@ impl StorageServer {
     }
 }
 
+impl Drop for StorageServer {
+    fn drop(&mut self) {
+        self.targets.iter().for_each(|target| target.drop_replicas());
+    }
+}
+
 impl Service for StorageServer {
     fn handle_call(self: Arc<Self>, peer: &Peer, request: Frame, responder: Responder) {
         let request = match request.decode() {

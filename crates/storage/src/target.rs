@@ -213,6 +213,12 @@ impl Target {
         self.table.write().slots.remove(&replica);
     }
 
+    /// Breaks the reference cycles between a stopped target and its loaded replicas.
+    pub fn drop_replicas(&self) {
+        let _slots =
+            (std::mem::take(&mut self.table.write().slots), std::mem::take(&mut *self.ticking.lock()));
+    }
+
     pub async fn delete_replicas(&self, replicas: Vec<ReplicaId>, epoch: Epoch) -> Result<(), StorageError> {
         let mut completions = Vec::with_capacity(replicas.len());
         self.table.write().deleted.extend(&replicas);
