@@ -30,12 +30,12 @@ pub(crate) async fn repair_range(
     });
     let (identity, epoch, write_set, committed) = state.await?;
     let versions = VersionSet::from_sequence(sequence);
-    let (mut has_answer, mut is_any_unreachable) = (false, false);
+    let (mut has_answer, mut is_conclusive, mut is_any_unreachable) = (false, false, false);
     for source in
         write_set.iter().map(|member| member.location).filter(|location| location.replica != replica)
     {
         match copy_range(target, replica, source, &committed, &versions, range.clone()).await {
-            Ok(()) => has_answer = true,
+            Ok(is_covered) => (has_answer, is_conclusive) = (true, is_conclusive || is_covered),
             Err(StorageError::MemberUnreachable(_)) => is_any_unreachable = true,
             Err(_) => {}
         }
@@ -57,7 +57,7 @@ pub(crate) async fn repair_range(
     tracing::error!(file = %identity.file, %replica, ?range, "no other member has an intact copy");
     // Without any answer the write set is outdated, so this replica is a standby or a destination.
     let problem = if has_answer {
-        Problem::DataLost { replica, range: range.clone() }
+        Problem::DataLost { replica, range: range.clone(), is_conclusive }
     } else {
         Problem::ReplicaCorrupt(replica)
     };
@@ -65,6 +65,7 @@ pub(crate) async fn repair_range(
     Err(StorageError::DataLost(range))
 }
 
+/// Returns whether `source` covers `versions`.
 async fn copy_range(
     target: &Arc<Target>,
     replica: ReplicaId,
@@ -72,7 +73,8 @@ async fn copy_range(
     committed: &CommittedPrefix,
     versions: &VersionSet,
     mut range: Range<u64>,
-) -> Result<(), StorageError> {
+) -> Result<bool, StorageError> {
+    let mut is_covered = true;
     while !range.is_empty() {
         let fetch = Fetch {
             source,
@@ -84,8 +86,9 @@ async fn copy_range(
             max_bytes: 4 * MIB,
         };
         let response = fetch_extents(target, fetch).await?;
+        is_covered &= versions.compute_difference(&response.covered).is_empty();
         range.start = response.end.max(range.start + 1);
         import_extents(target, replica, response.extents, VersionSet::default()).await?;
     }
-    Ok(())
+    Ok(is_covered)
 }

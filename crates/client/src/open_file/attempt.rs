@@ -112,6 +112,12 @@ impl OpenFile {
                 StorageError::StaleGeneration { .. }
                 | StorageError::ChecksumMismatch
                 | StorageError::DeadlineExpired(_) => None,
+                // The cached route can be outdated either way.
+                StorageError::DataLost(_)
+                    if !self.fetch_view(None).await?.get_object(object)?.route.is_damaged =>
+                {
+                    None
+                }
                 StorageError::NoSpace if retry.get_unreachable_duration() < NO_SPACE_TIMEOUT => None,
                 StorageError::NoSpace
                 | StorageError::ObsoleteWrite
@@ -123,8 +129,13 @@ impl OpenFile {
                 }
             },
         };
-        let epoch = view.get_object(object)?.route.epoch;
-        let failure = report.map(|is_unreachable| RouteFailure { object, epoch, is_unreachable });
+        let Route { epoch, primary, .. } = view.get_object(object)?.route;
+        let failure = report.map(|is_unreachable| RouteFailure {
+            object,
+            epoch,
+            target: primary.target,
+            is_unreachable,
+        });
         let is_stale = matches!(error, CallError::Service(StorageError::StaleGeneration { .. }));
         loop {
             if is_stale && self.get_generation() > view.get_generation() {
@@ -139,7 +150,8 @@ impl OpenFile {
                     current.differs_for(view, object)
                 }
             };
-            if !has_changed(&self.get_view()) {
+            // An unreachable server is reported even if the route has changed, so that no other route leads to it.
+            if report == Some(true) || !has_changed(&self.get_view()) {
                 self.request_refresh(failure);
                 let _ = self
                     .context

@@ -201,7 +201,8 @@ impl OpenFile {
         refresh.is_running = std::mem::take(&mut refresh.is_requested);
         refresh.start_time = self.context.runtime.get_boot_time();
         let is_current = |failure: &RouteFailure| {
-            view.get_object(failure.object).is_ok_and(|object| object.route.epoch == failure.epoch)
+            failure.is_unreachable
+                || view.get_object(failure.object).is_ok_and(|object| object.route.epoch == failure.epoch)
         };
         let failures = std::mem::take(&mut refresh.failures).into_values().filter(is_current).collect();
         refresh.is_running.then_some(failures)

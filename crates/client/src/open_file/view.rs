@@ -120,7 +120,7 @@ mod tests {
         let grant = LayoutGrant {
             capability: CapabilityKey([0; 32]).sign_capability(FileId(2), Generation(generation), mode),
             layout: Layout::new(&Striping::default()),
-            routes: vec![Route { object: ObjectId(1), epoch: Epoch(epoch), primary }],
+            routes: vec![Route { object: ObjectId(1), epoch: Epoch(epoch), primary, is_damaged: false }],
             is_sealed: false,
             size: 10,
             modification_time: Timestamp::default(),

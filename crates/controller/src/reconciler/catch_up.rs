@@ -29,12 +29,16 @@ pub struct CopyState {
     complete_epoch: Option<Epoch>,
     /// How many consecutive passes met no error and still left the member incomplete.
     pub fruitless_pass_count: u32,
+    /// The last call failed although every replica was a source.
+    pub lacks_intact_source: bool,
     pub progress: CopyProgress,
+    has_all_sources: bool,
 }
 
 impl CopyState {
     pub fn start_epoch(&mut self) {
         (self.backoff, self.unreachable_count, self.fruitless_pass_count) = (Backoff::default(), 0, 0);
+        (self.lacks_intact_source, self.has_all_sources) = (false, false);
     }
 
     pub fn is_complete_in(&self, epoch: Epoch) -> bool {
@@ -61,7 +65,12 @@ fn awaits_standby(step: &Step, object: &ObjectRecord) -> bool {
 }
 
 /// Returns why `replica` must copy now, if it must.
-fn choose_priority(step: &Step, object: &ObjectRecord, replica: &Replica) -> Option<CopyPriority> {
+fn choose_priority(
+    step: &Step,
+    object: &ObjectRecord,
+    replica: &Replica,
+    needs_standby: bool,
+) -> Option<CopyPriority> {
     if replica.is_complete || !step.cluster.is_reachable(replica.target) {
         None
     } else if replica.is_destination() {
@@ -69,8 +78,8 @@ fn choose_priority(step: &Step, object: &ObjectRecord, replica: &Replica) -> Opt
     } else if replica.id == object.get_primary().id {
         Some(CopyPriority::Blocking)
     } else {
-        let is_due =
-            object.is_member(replica.id) && !(replica.is_replacement && awaits_standby(step, object));
+        let is_due = object.is_member(replica.id)
+            && (needs_standby || !(replica.is_replacement && awaits_standby(step, object)));
         is_due.then_some(CopyPriority::Repair)
     }
 }
@@ -95,7 +104,10 @@ impl Reconciler {
             });
             for replica in object.replicas.iter().filter(|_| object.is_activated && !tracker.is_reconfiguring)
             {
-                let Some(priority) = choose_priority(step, object, replica) else { continue };
+                let Some(priority) = choose_priority(step, object, replica, tracker.damage.needs_standby)
+                else {
+                    continue;
+                };
                 let copy = tracker.copies.entry(replica.id).or_default();
                 if copy.is_in_flight
                     || copy.is_complete_in(object.get_epoch())
@@ -104,6 +116,10 @@ impl Reconciler {
                     continue;
                 }
                 copy.is_in_flight = true;
+                copy.has_all_sources = object
+                    .replicas
+                    .iter()
+                    .all(|other| cluster.is_reachable(other.target) || cluster.is_lost(other.target));
                 let others = object
                     .list_members()
                     .chain(object.replicas.iter().filter(|other| !object.is_member(other.id)));
@@ -146,6 +162,8 @@ impl Reconciler {
     ) {
         let copy = self.objects.entry(object.id).or_default().copies.entry(id).or_default();
         copy.is_in_flight = false;
+        copy.lacks_intact_source =
+            copy.has_all_sources && matches!(result, Err(CallError::Service(StorageError::DataLost(_))));
         let Some(replica) = object.find_replica(id) else { return };
         let status = match result {
             Ok(status) => status,

@@ -23,6 +23,8 @@ pub struct DamageState {
     reported_ranges: Vec<Range<u64>>,
     intact_ranges: Vec<Range<u64>>,
     pub needs_probe: bool,
+    /// The write set has no intact copy of some bytes, so a standby's must be copied at once.
+    pub needs_standby: bool,
     probe_count: usize,
 }
 
@@ -60,6 +62,16 @@ fn is_unrecoverable(cluster: &ClusterMap, object: &ObjectRecord, tracker: &Objec
 }
 
 impl Reconciler {
+    /// Records `range` as damaged, unless an incomplete member may still get it from a standby.
+    pub(super) fn handle_data_loss(&mut self, object: &ObjectRecord, range: Range<u64>, is_conclusive: bool) {
+        let tracker = self.get_tracker(object);
+        if is_conclusive || tracker.copies.values().any(|copy| copy.lacks_intact_source) {
+            tracker.damage.add_range(range);
+        } else {
+            tracker.damage.needs_standby = true;
+        }
+    }
+
     pub(super) fn plan_damage_changes(&mut self, step: &mut Step) {
         for object in &step.record.objects {
             let tracker = self.get_tracker(object);

@@ -123,6 +123,7 @@ pub struct Reconciler {
     objects: BTreeMap<ObjectId, ObjectTracker>,
     generation: generation::GenerationState,
     migration: migration::MigrationState,
+    avoided_server: Option<symptoms::AvoidedServer>,
     progress: Progress,
     /// The number of the last submission that was taken from the inbox.
     received_number: u64,
@@ -147,6 +148,7 @@ impl Reconciler {
             objects: BTreeMap::new(),
             generation: Default::default(),
             migration: Default::default(),
+            avoided_server: None,
             progress: Progress::default(),
             received_number: 0,
             last_activity: controller.runtime.get_boot_time(),
@@ -277,7 +279,7 @@ impl Reconciler {
                 tracker.configure.start_epoch();
                 tracker.complaints.start_epoch();
                 tracker.copies.values_mut().for_each(catch_up::CopyState::start_epoch);
-                tracker.is_reconfiguring = false;
+                (tracker.is_reconfiguring, tracker.damage.needs_standby) = (false, false);
             }
         }
     }

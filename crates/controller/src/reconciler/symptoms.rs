@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use stripefs_layout::{BootTime, ReplicaId};
+use stripefs_layout::{BootTime, Epoch, ReplicaId, ServerId, TargetId};
 use stripefs_protocol::metadata::{Problem, ProblemReport, RouteFailure};
 use stripefs_protocol::storage::StorageError;
 use stripefs_rpc::CallError;
 
 use super::{Backoff, ObjectTracker, Reconciler, Step};
-use crate::cluster::TICK_INTERVAL;
+use crate::cluster::{ClusterMap, TICK_INTERVAL};
 use crate::command::object::ObjectChange;
 use crate::planning::failover::{FailoverPlanner, Symptoms};
 use crate::planning::placement::hash_pair;
@@ -18,6 +18,24 @@ use crate::state::{FileRecord, ObjectRecord};
 const COMPLAINT_LIFETIME: Duration = Duration::from_secs(2);
 /// Keeps one badly connected client from stalling an object's other clients.
 const ROLE_SWAP_INTERVAL: Duration = Duration::from_secs(2);
+const AVOIDANCE_DURATION: Duration = Duration::from_secs(10);
+
+/// The last server that a client of the file could not reach.
+#[derive(Clone, Copy)]
+pub struct AvoidedServer {
+    id: ServerId,
+    registration: Epoch,
+    /// The server's heartbeat count at the first complaint.
+    heartbeat_count: u64,
+    time: BootTime,
+}
+
+impl AvoidedServer {
+    fn applies_to(&self, cluster: &ClusterMap, target: TargetId, now: BootTime) -> bool {
+        (cluster.get_server_id(target), cluster.get_registration(target)) == (self.id, self.registration)
+            && now - self.time < AVOIDANCE_DURATION
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Complaint {
@@ -44,6 +62,8 @@ pub struct Complaints {
     /// Counts the epochs since the last activation.
     backoff: Backoff,
     next_role_swap: BootTime,
+    /// The server that the last role swap took the primary from.
+    demoted_server: Option<ServerId>,
 }
 
 impl Complaints {
@@ -82,6 +102,9 @@ impl Reconciler {
     }
 
     pub(super) fn handle_route_failure(&mut self, record: &FileRecord, failure: RouteFailure, now: BootTime) {
+        if failure.is_unreachable {
+            self.avoid_server(record, failure, now);
+        }
         match record.find_object(failure.object).filter(|object| object.get_epoch() == failure.epoch) {
             Some(object) if failure.is_unreachable => {
                 self.add_complaint(object, object.get_primary().id, Complaint::PrimaryUnreachable, now);
@@ -91,12 +114,29 @@ impl Reconciler {
         }
     }
 
+    /// Moves all of the file's primaries off the server, so that the client does not wait for each in turn.
+    fn avoid_server(&mut self, record: &FileRecord, failure: RouteFailure, now: BootTime) {
+        let cluster = self.controller.cluster.read();
+        let Some(target) = cluster.targets.get(&failure.target) else { return };
+        let (id, server) = (target.record.server, cluster.get_server(failure.target));
+        let known = self.avoided_server.filter(|known| known.applies_to(&cluster, failure.target, now));
+        if server.record.registration <= failure.epoch && record.find_object(failure.object).is_some() {
+            let heartbeat_count = known.map_or(server.heartbeat_count, |known| known.heartbeat_count);
+            self.avoided_server = Some(AvoidedServer {
+                id,
+                registration: server.record.registration,
+                heartbeat_count,
+                time: now,
+            });
+        }
+    }
+
     pub(super) fn handle_problem(&mut self, record: &FileRecord, report: ProblemReport, now: BootTime) {
         let Some(object) = record.find_object(report.identity.object) else { return };
         let tracker = self.get_tracker(object);
         match report.problem {
-            Problem::DataLost { replica, range } if object.is_member(replica) => {
-                tracker.damage.add_range(range)
+            Problem::DataLost { replica, range, is_conclusive } if object.is_member(replica) => {
+                self.handle_data_loss(object, range, is_conclusive)
             }
             Problem::DataLost { .. } => {}
             Problem::ReplicaCorrupt(replica) => self.add_complaint(object, replica, Complaint::Unfit, now),
@@ -146,7 +186,7 @@ impl Reconciler {
         let mut planner = FailoverPlanner { cluster, record, min_copies, seed, load: None };
         for object in &record.objects {
             let tracker = self.objects.entry(object.id).or_default();
-            let symptoms = collect_symptoms(step, object, tracker);
+            let symptoms = collect_symptoms(step, object, tracker, self.avoided_server);
             let complaints = &mut tracker.complaints;
             if let Some(plan) = planner.plan_reconfiguration(object, &symptoms)
                 && step.is_due(complaints.backoff.next_attempt)
@@ -155,6 +195,7 @@ impl Reconciler {
                 complaints.backoff.record_failure(step.now);
                 if symptoms.needs_other_primary {
                     complaints.next_role_swap = step.now + ROLE_SWAP_INTERVAL;
+                    complaints.demoted_server = Some(cluster.get_server_id(object.get_primary().target));
                 }
                 tracker.is_reconfiguring = true;
                 step.change_object(object, ObjectChange::Reconfigure(plan));
@@ -163,7 +204,12 @@ impl Reconciler {
     }
 }
 
-fn collect_symptoms(step: &mut Step, object: &ObjectRecord, tracker: &mut ObjectTracker) -> Symptoms {
+fn collect_symptoms(
+    step: &mut Step,
+    object: &ObjectRecord,
+    tracker: &mut ObjectTracker,
+    avoided_server: Option<AvoidedServer>,
+) -> Symptoms {
     let (cluster, now) = (step.cluster, step.now);
     let complaints = &mut tracker.complaints;
     let average_bytes = step.record.stored_bytes / step.record.objects.len() as u64;
@@ -177,8 +223,15 @@ fn collect_symptoms(step: &mut Step, object: &ObjectRecord, tracker: &mut Object
         ..Symptoms::default()
     };
     // The timer also keeps the reconciler, and with it the rate limit, alive.
-    let may_swap_roles = step.is_due(complaints.next_role_swap);
     let primary = object.get_primary();
+    // Only a migration returns the primary to the server that it just left, so that is no oscillation.
+    let may_swap_roles = step.is_due(complaints.next_role_swap)
+        || complaints.demoted_server == Some(cluster.get_server_id(primary.target));
+    symptoms.needs_other_primary = may_swap_roles
+        && avoided_server.is_some_and(|avoided| {
+            avoided.applies_to(cluster, primary.target, now)
+                && cluster.get_server(primary.target).heartbeat_count > avoided.heartbeat_count
+        });
     complaints.entries.retain(|entry| now - entry.time < COMPLAINT_LIFETIME);
     for entry in &complaints.entries {
         let Some(replica) = object.find_replica(entry.replica) else { continue };

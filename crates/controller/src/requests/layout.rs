@@ -102,10 +102,10 @@ impl Controller {
             !object.is_activated
                 || is_epoch_stale(&cluster, object)
                 || object.list_members().any(|member| !cluster.is_available(member.target))
-                || request
-                    .failures
-                    .iter()
-                    .any(|failure| (failure.object, failure.epoch) == (object.id, object.get_epoch()))
+                || request.failures.iter().any(|failure| {
+                    failure.object == object.id
+                        && (failure.is_unreachable || failure.epoch == object.get_epoch())
+                })
         };
         record.confirmed_generation < record.generation || record.objects.iter().any(needs_attention)
     }
@@ -118,6 +118,7 @@ impl Controller {
             object: object.id,
             epoch: object.get_epoch(),
             primary: cluster.get_location(object.get_primary()),
+            is_damaged: !object.damaged_ranges.is_empty(),
         };
         LayoutGrant {
             capability: self.capability_key.sign_capability(request.file, record.generation, mode),

@@ -26,6 +26,9 @@ pub struct Route {
     pub object: ObjectId,
     pub epoch: Epoch,
     pub primary: ReplicaLocation,
+    /// Some bytes have no intact copy on any replica. Until then, a `DataLost` from the primary only says
+    /// that the write set has none.
+    pub is_damaged: bool,
 }
 
 /// A layout that is in effect: no object still accepts a generation from before its last seal, unseal,
@@ -49,6 +52,8 @@ pub struct LayoutGrant {
 pub struct RouteFailure {
     pub object: ObjectId,
     pub epoch: Epoch,
+    /// The target of the primary in `epoch`.
+    pub target: TargetId,
     /// False if the server answered that it is not the primary.
     pub is_unreachable: bool,
 }

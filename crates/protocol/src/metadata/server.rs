@@ -110,6 +110,8 @@ pub enum Problem {
     DataLost {
         replica: ReplicaId,
         range: Range<u64>,
+        /// False if no other member has caught up to the version yet.
+        is_conclusive: bool,
     },
     /// A checksum failed on a replica that cannot repair itself.
     ReplicaCorrupt(ReplicaId),

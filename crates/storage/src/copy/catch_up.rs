@@ -45,6 +45,20 @@ struct Pass {
     next_fetch: BootTime,
 }
 
+impl Pass {
+    /// Keeps the most relevant error. No data counts as lost while some source may still return.
+    fn record_error(&mut self, error: StorageError) {
+        let get_relevance = |error: &StorageError| match error {
+            StorageError::MemberUnreachable(_) | StorageError::TargetOffline(_) => 2,
+            StorageError::DataLost(_) => 1,
+            _ => 0,
+        };
+        if self.error.as_ref().map(get_relevance) < Some(get_relevance(&error)) {
+            self.error = Some(error);
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct CatchUpProgress {
     /// Locked for the duration of a call.
@@ -140,7 +154,7 @@ impl Copier<'_> {
             let has_finished_source = match self.copy_chunk(source).await? {
                 Ok(has_finished_source) => has_finished_source,
                 Err(error) => {
-                    self.pass.error.get_or_insert(error);
+                    self.pass.record_error(error);
                     self.pass.finished_sources.push(source.replica);
                     false
                 }
@@ -260,10 +274,12 @@ impl Copier<'_> {
         self.pass.source_stored_bytes = self.pass.source_stored_bytes.max(response.stored_bytes);
         if let Some(cursor) = &mut self.pass.cursor {
             cursor.offset = response.end;
-            if let Some((sequence, range)) = response.corrupt {
+            if let Some((sequence, _)) = response.corrupt {
                 cursor.corrupt_versions.insert_set(&VersionSet::from_sequence(sequence));
-                self.pass.error = Some(StorageError::DataLost(range));
             }
+        }
+        if let Some((_, range)) = response.corrupt {
+            self.pass.record_error(StorageError::DataLost(range));
         }
         let finished = self.pass.cursor.take_if(|cursor| cursor.offset == u64::MAX);
         let versions = finished
