@@ -236,7 +236,9 @@ fn collect_symptoms(
     for entry in &complaints.entries {
         let Some(replica) = object.find_replica(entry.replica) else { continue };
         // A complaint about an earlier process is void; destinations are called outside of any epoch.
-        if cluster.get_registration(replica.target) > object.get_epoch() && object.is_member(replica.id) {
+        if cluster.get_registration(replica.target) > object.get_epoch()
+            && (object.is_member(replica.id) || !replica.is_destination())
+        {
             continue;
         }
         // Failures may have left the object without a plan for now, so the cluster is polled.
