@@ -6,6 +6,7 @@ mod client_requests;
 mod controller_link;
 mod copy;
 mod driver;
+mod io_class;
 mod node;
 mod options;
 mod repair;

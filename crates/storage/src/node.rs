@@ -11,13 +11,21 @@ use stripefs_runtime::Runtime;
 
 use crate::StorageOptions;
 use crate::controller_link::ProblemQueue;
+use crate::io_class::{Direction, Link, TrafficClass, count_attached_bytes};
 
 pub(crate) struct Node {
     pub runtime: Runtime,
     pub transport: Arc<dyn Transport>,
+    pub link: Link,
     pub options: StorageOptions,
     pub registration: Epoch,
     pub problems: ProblemQueue,
+}
+
+/// Returns whether `message` must stay in order with the file data that its primary sends.
+pub(crate) fn is_ordered(message: &PeerMessage) -> bool {
+    use PrimaryMessage::{Activate, Append, Probe};
+    matches!(message.body, PeerBody::ToMember(Activate(_) | Append { .. } | Probe { .. }))
 }
 
 impl Node {
@@ -26,13 +34,13 @@ impl Node {
     }
 
     pub fn send_message(&self, message: &PeerMessage) {
-        let lane = match &message.body {
-            // These must stay in order.
-            PeerBody::ToMember(
-                PrimaryMessage::Activate(_) | PrimaryMessage::Append { .. } | PrimaryMessage::Probe { .. },
-            ) => Lane::Data(message.from.replica.0),
-            _ => Lane::Control,
-        };
-        self.transport.send_frame(message.to.address, lane, Frame::encode(message));
+        let lane = if is_ordered(message) { Lane::Data(message.from.replica.0) } else { Lane::Control };
+        let (address, frame) = (message.to.address, Frame::encode(message));
+        if lane == Lane::Control {
+            return self.transport.send_frame(address, lane, frame);
+        }
+        let (transport, size) = (self.transport.clone(), count_attached_bytes(&frame));
+        let send = move || transport.send_frame(address, lane, frame);
+        self.link.queue_transfer(Direction::Send, TrafficClass::Application, size, send);
     }
 }

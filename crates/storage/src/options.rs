@@ -1,6 +1,7 @@
 //! The settings of a storage server.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use stripefs_layout::MIB;
@@ -15,6 +16,8 @@ pub struct StorageOptions {
     /// No two replicas of an object are placed in one failure domain.
     pub failure_domain: String,
     pub pool: Option<String>,
+    /// Bytes per second of file data that the server receives, and as many that it sends.
+    pub bandwidth_limit: Option<NonZeroU64>,
     /// An unused replica leaves memory after this.
     pub idle_timeout: Duration,
     /// The pause before each pass of the scrub.
@@ -33,6 +36,7 @@ impl StorageOptions {
             name,
             address,
             pool: None,
+            bandwidth_limit: None,
             idle_timeout: Duration::from_secs(10),
             scrub_interval: Duration::from_secs(3600),
             // Reads a full 30 TB disk in three weeks.

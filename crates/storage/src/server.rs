@@ -21,7 +21,8 @@ use crate::StorageOptions;
 use crate::client_requests::{Continuation, Token, check_operation, check_range, respond_with_error};
 use crate::controller_link::{ProblemQueue, send_heartbeats};
 use crate::copy::{run_catch_up, serve_fetch, store_forwarded};
-use crate::node::Node;
+use crate::io_class::{Direction, Link, TrafficClass, count_attached_bytes};
+use crate::node::{Node, is_ordered};
 use crate::scrub::run_scrub;
 use crate::target::Target;
 
@@ -62,6 +63,7 @@ impl StorageServer {
         let node = Arc::new(Node {
             runtime: runtime.clone(),
             transport,
+            link: Link::start(&runtime, options.bandwidth_limit),
             options,
             registration: registration.epoch,
             problems,
@@ -163,11 +165,18 @@ impl Drop for StorageServer {
 
 impl Service for StorageServer {
     fn handle_call(self: Arc<Self>, peer: &Peer, request: Frame, responder: Responder) {
+        let size = count_attached_bytes(&request);
         let request = match request.decode() {
             Ok(request) => request,
             Err(error) => {
                 return respond_with_error(responder, StorageError::InvalidRequest(error.to_string()));
             }
+        };
+        let responder = match request {
+            StorageRequest::Mutate(_) | StorageRequest::Read(_) => {
+                self.node.link.limit_responder(size, responder)
+            }
+            _ => responder,
         };
         match request {
             StorageRequest::ReadClock(_) => responder.respond::<ReadClock>(Ok(self.node.get_clock())),
@@ -229,11 +238,24 @@ impl Service for StorageServer {
     }
 
     fn handle_message(self: Arc<Self>, peer: &Peer, message: Frame) {
+        let size = count_attached_bytes(&message);
         let message =
             message.decode().ok().filter(|message| peer.role == Role::Server && has_intact_data(message));
         let Some(message): Option<PeerMessage> = message else {
             return tracing::warn!(peer = %peer.address, "dropped a replication message that is malformed, corrupt or not from a server");
         };
+        if is_ordered(&message) {
+            let server = self.clone();
+            let deliver = move || server.deliver_message(message);
+            self.node.link.queue_transfer(Direction::Receive, TrafficClass::Application, size, deliver);
+        } else {
+            self.deliver_message(message);
+        }
+    }
+}
+
+impl StorageServer {
+    fn deliver_message(&self, message: PeerMessage) {
         let creation = match &message.body {
             PeerBody::ToMember(PrimaryMessage::Fence { create, .. }) => {
                 create.map(|identity| (identity, message.epoch))

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use stripefs_client::ClientOptions;
 use stripefs_rpc::Credential;
 
+pub use crate::bandwidth::Bandwidth;
 use crate::output::print_diagnostic;
 
 pub const CONFIGURATION_FILE_NAME: &str = "stripefs.toml";
@@ -116,6 +117,9 @@ define_settings!(ServerSettings {
     /// The pool that `setstripe -p` and `migrate -p` select
     #[arg(long, value_name = "NAME")]
     pool: Option<String>,
+    /// Caps the file data that the server receives and sends, each in MiB/s unless it has a suffix
+    #[arg(long, value_name = "RATE")]
+    bandwidth_limit: Option<Bandwidth>,
 });
 
 define_settings!(MountSettings {

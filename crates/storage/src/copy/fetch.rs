@@ -9,6 +9,7 @@ use stripefs_protocol::history::{Data, Extent};
 use stripefs_protocol::storage::{Fetch, FetchResponse, StorageError};
 use stripefs_rpc::{CallError, Lane};
 
+use crate::io_class::{Direction, TrafficClass};
 use crate::repair::repair_range;
 use crate::target::Target;
 
@@ -55,6 +56,8 @@ pub(crate) async fn serve_fetch(target: Arc<Target>, fetch: Fetch) -> Result<Fet
             .clone()
             .spawn(async move { _ = repair_range(&target, replica, sequence, range).await });
     }
+    let size = count_data_bytes(&response.extents);
+    target.node.link.wait_for_transfer(Direction::Send, TrafficClass::Copy, size).await;
     Ok(FetchResponse { skipped_bytes, ..response })
 }
 
@@ -106,6 +109,8 @@ pub(crate) async fn fetch_extents(target: &Target, fetch: Fetch) -> Result<Fetch
         },
     )?;
     verify_extents(&response.extents)?;
+    let size = count_data_bytes(&response.extents);
+    target.node.link.wait_for_transfer(Direction::Receive, TrafficClass::Copy, size).await;
     Ok(response)
 }
 

@@ -13,6 +13,7 @@ use stripefs_rpc::Lane;
 
 use super::fetch::{count_data_bytes, import_extents, verify_extents};
 use crate::driver::Driver;
+use crate::io_class::{Direction, TrafficClass};
 use crate::node::Node;
 use crate::target::Target;
 
@@ -80,12 +81,15 @@ impl Subscribers {
                 extents: extents.clone(),
                 versions: versions.clone(),
             };
-            let reply = node.transport.call(subscriber.location.address, Lane::Background, forward);
-            node.runtime.spawn(async move {
-                if reply.await.is_err() {
-                    counters.skipped_bytes.fetch_add(size, Ordering::Relaxed);
-                }
-                counters.in_flight_bytes.fetch_sub(size + CALL_OVERHEAD_BYTES, Ordering::Relaxed);
+            let (runtime, transport) = (node.runtime.clone(), node.transport.clone());
+            node.link.queue_transfer(Direction::Send, TrafficClass::Forward, size, move || {
+                let reply = transport.call(forward.destination.address, Lane::Background, forward);
+                runtime.spawn(async move {
+                    if reply.await.is_err() {
+                        counters.skipped_bytes.fetch_add(size, Ordering::Relaxed);
+                    }
+                    counters.in_flight_bytes.fetch_sub(size + CALL_OVERHEAD_BYTES, Ordering::Relaxed);
+                });
             });
         }
     }
@@ -98,6 +102,7 @@ pub(crate) async fn store_forwarded(target: Arc<Target>, forward: Forward) -> Re
         return Err(StorageError::NoSpace);
     }
     let size = count_data_bytes(&extents);
+    target.node.link.wait_for_transfer(Direction::Receive, TrafficClass::Forward, size).await;
     import_extents(&target, destination.replica, extents, versions).await?;
     let count_bytes = move |driver: &mut Driver| {
         driver.catch_up.iter().for_each(|progress| progress.count_forwarded_bytes(size));

@@ -9,6 +9,7 @@ use serde_json::json;
 
 use super::connection::ClusterSelector;
 use crate::cluster_directory::create_cluster_directory;
+use crate::configuration::Bandwidth;
 use crate::local::{ClusterOptions, Launcher, LocalCluster, NodeKind, NodeName, ServerOptions};
 use crate::output::{escape_path, format_table, print_json, print_line};
 
@@ -84,11 +85,18 @@ pub struct LocalServerArguments {
     /// The pool of each new storage server
     #[arg(long, value_name = "NAME")]
     pool: Option<String>,
+    /// Caps the file data that each new server receives and sends, in MiB/s unless it has a suffix
+    #[arg(long, value_name = "RATE")]
+    bandwidth_limit: Option<Bandwidth>,
 }
 
 impl From<LocalServerArguments> for ServerOptions {
     fn from(arguments: LocalServerArguments) -> Self {
-        Self { target_count: arguments.targets.get(), pool: arguments.pool }
+        Self {
+            target_count: arguments.targets.get(),
+            pool: arguments.pool,
+            bandwidth_limit: arguments.bandwidth_limit,
+        }
     }
 }
 

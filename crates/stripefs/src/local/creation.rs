@@ -14,7 +14,7 @@ use super::{
     NODES_DIRECTORY_NAME, NodeKind, NodeName, PID_FILE_NAME, lock_directory,
 };
 use crate::cluster_directory::{create_cluster_directory, issue_credential};
-use crate::configuration::Configuration;
+use crate::configuration::{Bandwidth, Configuration};
 use crate::node::{format_metadata_replica, get_default_thread_count};
 
 const METADATA_THREAD_LIMIT: usize = 4;
@@ -23,11 +23,12 @@ const METADATA_THREAD_LIMIT: usize = 4;
 pub struct ServerOptions {
     pub target_count: usize,
     pub pool: Option<String>,
+    pub bandwidth_limit: Option<Bandwidth>,
 }
 
 impl Default for ServerOptions {
     fn default() -> Self {
-        Self { target_count: 1, pool: None }
+        Self { target_count: 1, pool: None, bandwidth_limit: None }
     }
 }
 
@@ -155,6 +156,7 @@ impl LocalCluster {
             server.address = Some(allocate_address()?);
             server.failure_domain = Some(node.to_string());
             server.pool.clone_from(&options.pool);
+            server.bandwidth_limit = options.bandwidth_limit;
             for target_index in 0..options.target_count {
                 let target = Path::new(DATA_DIRECTORY_NAME).join(target_index.to_string());
                 fs::create_dir_all(directory.join(&target))?;

@@ -37,6 +37,7 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
     let name = settings.name.clone().unwrap_or_else(|| credential.get_name().into());
     let options = StorageOptions {
         failure_domain: settings.failure_domain.clone().unwrap_or_else(|| address.ip().to_string()),
+        bandwidth_limit: settings.bandwidth_limit.map(|limit| limit.0),
         pool: settings.pool.clone(),
         ..StorageOptions::new(name.clone(), address)
     };

@@ -26,7 +26,7 @@ fn count_processes_using(directory: &Path) -> usize {
 
 #[test]
 fn down_keeps_the_data_and_tolerates_dead_and_paused_nodes() {
-    let server = ServerOptions { target_count: 2, pool: None };
+    let server = ServerOptions { target_count: 2, ..ServerOptions::default() };
     let cluster = TestCluster::start_with_options(&ClusterOptions {
         server_count: 3,
         mount_count: 2,

@@ -1,0 +1,55 @@
+//! Migration benchmarks on a local cluster whose servers have separate bandwidth limits.
+//!
+//! `cargo run --release --example migration_benchmark -- SCENARIO` prints one line of JSON. It fails on an
+//! I/O error or a wrong byte. `docs/performance.md` has the results.
+
+mod bench;
+mod drain;
+mod hot_file;
+mod swap;
+mod workload;
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+struct Arguments {
+    /// The parent of the cluster's temporary directory
+    #[arg(long, global = true, default_value = "/dev/shm")]
+    directory: PathBuf,
+    #[command(subcommand)]
+    scenario: Scenario,
+}
+
+#[derive(Subcommand)]
+enum Scenario {
+    HotFile(hot_file::HotFile),
+    SlowDestination(hot_file::SlowDestination),
+    Drain(drain::Drain),
+    SwapLatency(swap::SwapLatency),
+}
+
+#[tokio::main]
+async fn run_scenario(Arguments { directory, scenario }: Arguments) -> Result<serde_json::Value> {
+    match scenario {
+        Scenario::HotFile(scenario) => scenario.run(&directory).await,
+        Scenario::SlowDestination(scenario) => scenario.run(&directory).await,
+        Scenario::Drain(scenario) => scenario.run(&directory).await,
+        Scenario::SwapLatency(scenario) => scenario.run(&directory).await,
+    }
+}
+
+fn main() -> Result<ExitCode> {
+    // Nodes and commands run this executable through a link, so they can never be from an older build.
+    if std::env::args_os().next().is_some_and(|name| Path::new(&name).ends_with(bench::PROGRAM_NAME)) {
+        return Ok(stripefs::commands::run_program());
+    }
+    println!("{}", run_scenario(Arguments::parse())?);
+    Ok(ExitCode::SUCCESS)
+}
