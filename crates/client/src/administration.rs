@@ -1,6 +1,6 @@
 //! Requests that need an administrator credential.
 
-use stripefs_layout::{FileId, MigrationId, Placement};
+use stripefs_layout::{ComponentChange, FileId, MigrationId, Placement};
 use stripefs_protocol::Call;
 use stripefs_protocol::metadata::{ClusterStatus, GetStatus, MetadataError, RequestId, StartMigration};
 
@@ -41,6 +41,25 @@ impl Administration {
         placement: Placement,
         bandwidth_limit: Option<u64>,
     ) -> Result<MigrationId> {
-        self.call_with_id(|id| StartMigration { id, file, placement, bandwidth_limit }).await
+        self.call_with_id(|id| StartMigration { id, file, placement, restriping: None, bandwidth_limit })
+            .await
+    }
+
+    /// Queues a migration that gives `file` new objects with the striping of `changes`.
+    pub async fn start_restripe(
+        &self,
+        file: FileId,
+        changes: Vec<ComponentChange>,
+        placement: Placement,
+        bandwidth_limit: Option<u64>,
+    ) -> Result<MigrationId> {
+        self.call_with_id(|id| StartMigration {
+            id,
+            file,
+            placement,
+            restriping: Some(changes),
+            bandwidth_limit,
+        })
+        .await
     }
 }

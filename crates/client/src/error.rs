@@ -38,6 +38,10 @@ pub enum Error {
     LockLost(FileId),
     #[error("an earlier write on this file handle failed: {0}")]
     EarlierWriteFailed(Box<Error>),
+    #[error(
+        "the outcome of a write to object {object} of file {file} is unknown: the session expired, and the object was freed after a restripe"
+    )]
+    ObjectFreed { file: FileId, object: ObjectId },
     #[error("the wait for the lock was cancelled")]
     Cancelled,
 }
@@ -54,7 +58,7 @@ impl Error {
             Self::Unreachable { .. } => libc::EAGAIN,
             Self::Metadata(error) => get_metadata_errno(error),
             Self::Storage { error, .. } => get_storage_errno(error),
-            Self::Rpc(_) | Self::LockLost(_) => libc::EIO,
+            Self::Rpc(_) | Self::LockLost(_) | Self::ObjectFreed { .. } => libc::EIO,
             Self::Credential(_) => libc::EACCES,
             Self::AppendTooLarge(_) => libc::EINVAL,
             Self::NotWritable | Self::Closed => libc::EBADF,

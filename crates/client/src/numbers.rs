@@ -19,6 +19,10 @@ pub(crate) struct InFlightNumber {
 }
 
 impl InFlightNumbers {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
+    }
+
     pub(crate) fn allocate_number(self: &Arc<Self>, counter: &AtomicU64) -> InFlightNumber {
         let mut numbers = self.0.lock();
         // Drawn under the lock, so that no watermark passes a number that is not inserted yet.

@@ -5,12 +5,13 @@
 
 use std::ops::Range;
 
+use stripefs_layout::{intersect_ranges, subtract_ranges};
 use stripefs_protocol::history::{Data, Extent, ObjectAttributes};
 use stripefs_protocol::{Payload, VersionSet};
 use stripefs_replication::ReplicaState;
 
 use crate::extent_map::Run;
-use crate::{MappedRange, ReplicaInfo, StoreError};
+use crate::{MappedRange, ReadOutput, ReplicaInfo, StoreError};
 
 /// What an extent counts toward `max_bytes` apart from its data, which bounds a list of tombstones.
 const EXTENT_OVERHEAD_BYTES: u64 = 32;
@@ -31,7 +32,41 @@ pub(crate) fn clip_read_range(range: Range<u64>, attributes: &ObjectAttributes) 
     range.start..range.end.min(attributes.size.max(attributes.append_end)).max(range.start)
 }
 
-pub(crate) fn assemble_payload<D>(
+/// What a read needs of a replica's state.
+pub(crate) struct ReadState {
+    size: u64,
+    backed_range: Range<u64>,
+    is_complete: bool,
+}
+
+impl ReadState {
+    pub fn new<D>(state: &ReplicaState<D>) -> Self {
+        let attributes = &state.committed.attributes;
+        Self {
+            size: attributes.size,
+            backed_range: attributes.backed_range.clone(),
+            is_complete: state.is_complete(),
+        }
+    }
+}
+
+/// `range` is clipped, and the state is from the same snapshot as `runs`.
+pub(crate) fn assemble_read<D>(
+    range: Range<u64>,
+    ReadState { size, backed_range, is_complete }: ReadState,
+    runs: impl Iterator<Item = Result<Run<D>, StoreError>>,
+    append_data: impl FnMut(&Run<D>, &D, &mut Vec<u8>) -> Result<(), StoreError>,
+) -> Result<ReadOutput, StoreError> {
+    let backed_range = intersect_ranges(&range, &backed_range);
+    let mut mapped_ranges = Vec::new();
+    let runs = runs.inspect(|run| {
+        mapped_ranges.extend(run.iter().filter(|_| !backed_range.is_empty()).map(|run| run.range.clone()));
+    });
+    let data = assemble_payload(range, runs, append_data)?;
+    Ok(ReadOutput { data, size, is_complete, unfilled_ranges: subtract_ranges(backed_range, mapped_ranges) })
+}
+
+fn assemble_payload<D>(
     range: Range<u64>,
     runs: impl Iterator<Item = Result<Run<D>, StoreError>>,
     mut append_data: impl FnMut(&Run<D>, &D, &mut Vec<u8>) -> Result<(), StoreError>,
@@ -98,7 +133,7 @@ pub(crate) fn collect_extents<D: Data + Clone>(
         }
         total_bytes += run.get_data_length() + EXTENT_OVERHEAD_BYTES;
         let data = run.data.is_some().then(|| read_run(&run, &mut append_data)).transpose()?;
-        extents.push(Extent { sequence: run.sequence, range: run.range.clone(), data });
+        extents.push(Extent { sequence: run.sequence, is_fill: run.is_fill, range: run.range.clone(), data });
         if is_split {
             return Ok((extents, run.range.end));
         }

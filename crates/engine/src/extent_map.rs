@@ -1,11 +1,11 @@
-//! The extent index of one replica: for each byte, the last extent with the highest sequence.
+//! The extent index of one replica: for each byte, the last extent with the highest precedence.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use stripefs_layout::Sequence;
+use stripefs_layout::{Sequence, intersect_ranges};
 use stripefs_protocol::history::{Data, Extent};
 
 /// A contiguous part of an extent. All offsets are file offsets.
@@ -13,22 +13,19 @@ use stripefs_protocol::history::{Data, Extent};
 pub(crate) struct Run<D> {
     pub range: Range<u64>,
     pub sequence: Sequence,
+    pub is_fill: bool,
     /// The offset of the first byte of `data`, which is at or before `range.start`.
     pub origin: u64,
     /// `None` is a tombstone.
     pub data: Option<D>,
 }
 
-pub(crate) fn intersect_ranges(left: &Range<u64>, right: &Range<u64>) -> Range<u64> {
-    left.start.max(right.start)..left.end.min(right.end)
-}
-
 impl<D: Data + Clone> Run<D> {
-    pub fn from_extent(Extent { sequence, mut range, data }: Extent<D>) -> Self {
+    pub fn from_extent(Extent { sequence, is_fill, mut range, data }: Extent<D>) -> Self {
         if let Some(data) = &data {
             range.end = range.end.min(range.start.saturating_add(data.get_length()));
         }
-        Self { origin: range.start, range, sequence, data }
+        Self { origin: range.start, range, sequence, is_fill, data }
     }
 
     pub fn clip_to(&self, range: &Range<u64>) -> Self {
@@ -46,7 +43,7 @@ impl<D: Data + Clone> Run<D> {
             .filter(|part| !part.range.is_empty())
     }
 
-    /// Returns the parts of this run that no higher sequence hides. `existing` yields the runs within
+    /// Returns the parts of this run that no higher precedence hides. `existing` yields the runs within
     /// `self.range` in ascending order; those that this run replaces are passed to `release_run`.
     pub fn select_visible_parts<E>(
         &self,
@@ -57,7 +54,7 @@ impl<D: Data + Clone> Run<D> {
         let mut start = self.range.start;
         for run in existing {
             let run = run?;
-            if run.sequence > self.sequence {
+            if (!run.is_fill, run.sequence) > (!self.is_fill, self.sequence) {
                 parts.push(self.clip_to(&(start..run.range.start)));
                 start = run.range.end;
             } else {

@@ -9,7 +9,7 @@ use std::{io, mem};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use stripefs_layout::{ReplicaId, Sequence};
+use stripefs_layout::{ReplicaId, Sequence, intersect_ranges};
 use stripefs_protocol::history::{Data, Extent, Mutation};
 use stripefs_protocol::metadata::{DiskHealth, DiskIdentity, TargetUsage};
 use stripefs_protocol::storage::StoredReplica;
@@ -17,9 +17,10 @@ use stripefs_protocol::{Payload, VersionSet};
 use stripefs_replication::{Record, ReplicaState};
 
 use crate::assembly::{
-    assemble_payload, build_replica_info, clip_read_range, collect_extents, collect_mapped_ranges, load_tail,
+    ReadState, assemble_read, build_replica_info, clip_read_range, collect_extents, collect_mapped_ranges,
+    load_tail,
 };
-use crate::extent_map::{ExtentMap, Run, intersect_ranges};
+use crate::extent_map::{ExtentMap, Run};
 use crate::{Change, Completion, MappedRange, ReadOutput, ReplicaInfo, Store, StoreError};
 
 const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
@@ -79,6 +80,7 @@ impl Replica {
         }
         for entry in &mut self.state.tail {
             if let Mutation::Write { offset, data }
+            | Mutation::Fill { offset, data }
             | Mutation::Append { offset, data, .. }
             | Mutation::CopyOverflow { offset, data } = &mut entry.mutation
                 && !intersect_ranges(range, &(*offset..offset.saturating_add(data.get_length()))).is_empty()
@@ -291,8 +293,8 @@ impl Store for MemoryStore {
         let replica = state.get_replica(replica)?;
         let attributes = &replica.state.committed.attributes;
         let range = clip_read_range(range, attributes);
-        let data = assemble_payload(range.clone(), replica.extents.iterate_runs(range).map(Ok), append_data)?;
-        Ok(ReadOutput { data, size: attributes.size })
+        let runs = replica.extents.iterate_runs(range.clone()).map(Ok);
+        assemble_read(range, ReadState::new(&replica.state), runs, append_data)
     }
 
     fn read_extents(

@@ -49,6 +49,10 @@ pub struct ReadOutput {
     /// The range up to `size` or the object's `append_end`, whichever is greater, with zeros in holes.
     pub data: Payload,
     pub size: u64,
+    /// If false, the replica lacks committed data, and `data` may have zeros in its stead.
+    pub is_complete: bool,
+    /// The ranges whose zeros in `data` stand for the bytes of the backing.
+    pub unfilled_ranges: Vec<Range<u64>>,
 }
 
 /// A run of bytes in the extent index. Ranges that are absent from the index were never written.

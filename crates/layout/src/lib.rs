@@ -5,10 +5,16 @@
 
 mod ids;
 mod layout;
+mod ranges;
+mod restriping;
+mod stripe;
 mod striping;
 mod time;
 
 pub use ids::*;
 pub use layout::{Component, Layout, Piece};
+pub use ranges::*;
+pub use restriping::ComponentChange;
+pub use stripe::Stripe;
 pub use striping::*;
 pub use time::{BootTime, Timestamp};

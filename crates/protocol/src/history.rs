@@ -65,6 +65,15 @@ pub enum Mutation<D = Payload> {
         size: u64,
     },
     ChangeGeneration(GenerationChange),
+    /// Bytes from the backing. Any other mutation of them wins, whether it is earlier or later.
+    Fill {
+        offset: u64,
+        data: D,
+    },
+    /// Every byte before `end` that has data in the backing is filled or overwritten.
+    AdvanceFill {
+        end: u64,
+    },
 }
 
 /// What a mutation does to the bytes of an object.
@@ -85,10 +94,11 @@ impl<D: Data> Mutation<D> {
     pub fn get_effect(&self) -> Option<Effect<'_, D>> {
         match self {
             Self::Write { offset, data }
+            | Self::Fill { offset, data }
             | Self::Append { offset, data, .. }
             | Self::CopyOverflow { offset, data } => Some(Effect::Store { offset: *offset, data }),
             Self::Punch { range } => Some(Effect::Erase(range.clone())),
-            Self::Extend { .. } => None,
+            Self::Extend { .. } | Self::AdvanceFill { .. } => None,
             Self::ChangeGeneration(change) => {
                 change.truncate_offset.map(|offset| Effect::Erase(offset..u64::MAX))
             }
@@ -130,6 +140,8 @@ impl<D> Entry<D> {
             }
             Mutation::Punch { range } => Mutation::Punch { range },
             Mutation::Extend { size } => Mutation::Extend { size },
+            Mutation::Fill { offset, data } => Mutation::Fill { offset, data: convert(data)? },
+            Mutation::AdvanceFill { end } => Mutation::AdvanceFill { end },
             Mutation::ChangeGeneration(change) => Mutation::ChangeGeneration(change),
         };
         let Self { version, write_id, modification_time, .. } = self;
@@ -177,6 +189,8 @@ pub struct ObjectAttributes {
     /// A lower bound of the file's size.
     pub size: u64,
     pub modification_time: Option<Timestamp>,
+    /// Within this range, a byte without an extent is in the backing rather than a hole.
+    pub backed_range: Range<u64>,
     /// The end of the last append to this object, overflow included.
     pub append_end: u64,
     /// The overflows that were last copied to this object.
@@ -200,10 +214,14 @@ impl ObjectAttributes {
                 self.copied_overflows
                     .drain(..self.copied_overflows.len().saturating_sub(MAX_COPIED_OVERFLOW_COUNT));
             }
-            Mutation::Punch { .. } => {}
+            Mutation::Punch { .. } | Mutation::Fill { .. } => {}
+            Mutation::AdvanceFill { end } => self.backed_range.start = self.backed_range.start.max(*end),
             Mutation::Extend { size } => self.size = self.size.max(*size),
             Mutation::ChangeGeneration(change) => {
                 self.generation = change.generation;
+                if let Some(length) = change.backing_length {
+                    (self.backed_range, self.size) = (0..length, self.size.max(length));
+                }
                 if let Some(offset) = change.truncate_offset {
                     self.apply_truncate(offset);
                 }
@@ -219,6 +237,7 @@ impl ObjectAttributes {
     }
 
     fn apply_truncate(&mut self, offset: u64) {
+        self.backed_range.end = self.backed_range.end.min(offset);
         (self.size, self.append_end) = (self.size.min(offset), self.append_end.min(offset));
         self.copied_overflows.retain_mut(|range| {
             range.end = range.end.min(offset);
@@ -303,10 +322,12 @@ impl ObjectState {
     }
 }
 
-/// Bytes that one committed mutation left in an object. For each byte, the highest sequence wins.
+/// Bytes that one committed mutation left in an object. For each byte, the highest sequence wins,
+/// except that a fill loses to every extent that is not one.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Extent<D = Payload> {
     pub sequence: Sequence,
+    pub is_fill: bool,
     pub range: Range<u64>,
     /// `None` is a tombstone, which reads as zeros.
     pub data: Option<D>,
@@ -315,6 +336,12 @@ pub struct Extent<D = Payload> {
 impl<D: Data + Clone> Entry<D> {
     pub fn get_extent(&self) -> Option<Extent<D>> {
         let range = self.mutation.get_effect()?.get_range();
-        Some(Extent { sequence: self.version.sequence, range, data: self.mutation.get_data().cloned() })
+        let is_fill = matches!(self.mutation, Mutation::Fill { .. });
+        Some(Extent {
+            sequence: self.version.sequence,
+            is_fill,
+            range,
+            data: self.mutation.get_data().cloned(),
+        })
     }
 }

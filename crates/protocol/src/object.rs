@@ -55,4 +55,6 @@ pub struct GenerationChange {
     pub truncate_offset: Option<u64>,
     /// Forgets the modification time, because the metadata service has set it explicitly.
     pub clears_modification_time: bool,
+    /// Makes a new object backed up to this offset.
+    pub backing_length: Option<u64>,
 }

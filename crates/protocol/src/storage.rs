@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{BootTime, Epoch, Generation, ReplicaId, Sequence, TargetId, Timestamp};
 
+use crate::backing::{Backing, FillObject, FillStatus, MapReplica};
 use crate::history::{CommittedPrefix, Extent, ObjectAttributes, WriteId};
 use crate::object::{GenerationChange, ObjectConfiguration, ObjectIdentity, ReplicaLocation};
 use crate::{Capability, Payload, VersionSet, define_requests};
@@ -21,11 +22,13 @@ define_requests! {
         // From the controller.
         Configure => ObjectStatus,
         CatchUp => CatchUpStatus,
+        FillObject => FillStatus,
         DeleteReplicas => (),
         ListReplicas => Vec<StoredReplica>,
         // From other storage servers.
         Fetch => FetchResponse,
         Forward => (),
+        MapReplica => MapResponse,
     }
 }
 
@@ -58,6 +61,8 @@ pub enum StorageError {
     NoSpace,
     #[error("no replica has an intact copy of bytes {0:?}")]
     DataLost(Range<u64>),
+    #[error("the backing cannot supply bytes {range:?}: {reason}")]
+    BackingLost { range: Range<u64>, reason: String },
     #[error("the data does not match its checksum")]
     ChecksumMismatch,
     #[error("the credential or capability does not permit this request")]
@@ -186,6 +191,8 @@ pub struct Configure {
     /// In ascending order: every change with an effect that some object of the file may lack, and then
     /// the current generation.
     pub generation_changes: Vec<GenerationChange>,
+    /// `Some` while the file is backed.
+    pub backing: Option<Box<Backing>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stripefs_layout::{BootTime, Epoch, Generation, ReplicaId, Sequence, Timestamp};
 use stripefs_protocol::VersionSet;
-use stripefs_protocol::history::{Extent, ObjectAttributes, WriteId};
+use stripefs_protocol::history::{Extent, Mutation, ObjectAttributes, WriteId};
 use stripefs_protocol::metadata::Problem;
 use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::peer::PeerMessage;
@@ -61,6 +61,8 @@ pub struct MutationRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum RequestKind {
     Mutate(MutationRequest),
+    /// A `Fill` or `AdvanceFill` from the primary's own server. It is valid in every generation.
+    Fill(Mutation),
     /// Needs a complete primary.
     ReadData,
     ReadAttributes,

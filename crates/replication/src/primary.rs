@@ -129,6 +129,10 @@ impl Primary {
                     requests.unassigned.push_back(request);
                 }
             }
+            RequestKind::Fill(Mutation::Fill { .. }) if self.find_space_problem(local).is_some() => {
+                requests.defer_request(request, Obstacle::NoSpace, tick_count);
+            }
+            RequestKind::Fill(_) => requests.unassigned.push_back(request),
             RequestKind::ReadData if local.durable.get_complete_epoch() != Some(self.epoch) => {
                 requests.defer_request(request, Obstacle::NotReady, tick_count);
             }
@@ -159,7 +163,10 @@ impl Primary {
             && self.tail.len() < MAX_TAIL_LENGTH
             && let Some(request) = requests.unassigned.pop_front()
         {
-            self.assign_mutation(local, requests, request);
+            match request.kind {
+                RequestKind::Fill(mutation) => self.assign_fill(local, requests, request.token, mutation),
+                _ => self.assign_mutation(local, requests, request),
+            }
         }
         if !requests.reads.is_empty() {
             self.advance_reads(local, requests, is_active);
@@ -213,6 +220,27 @@ impl Primary {
         let Some(version) = version else { return local.send_reply(token, result) };
         let index = requests.uncommitted.partition_point(|write| write.version.sequence <= version.sequence);
         requests.uncommitted.insert(index, Uncommitted { token, version, result });
+    }
+
+    fn assign_fill<T>(
+        &mut self,
+        local: &mut Local<T>,
+        requests: &mut Requests<T>,
+        token: T,
+        mutation: Mutation,
+    ) {
+        // The history of a filled object may have to stay as it is: it can be frozen, or read-only.
+        let version = if self.head.backed_range.is_empty() {
+            local.state.tail.back().map(|entry| entry.version)
+        } else {
+            // A fill changes no byte of the file, so no read has to wait for it.
+            Some(self.append_entry(local, None, mutation, BootTime(u64::MAX)))
+        };
+        let result = Ok(Reply::Mutated { offset: 0 });
+        match version {
+            Some(version) => requests.uncommitted.push_back(Uncommitted { token, version, result }),
+            None => local.send_reply(token, result),
+        }
     }
 
     fn assign_version<T>(

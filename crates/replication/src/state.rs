@@ -102,7 +102,7 @@ impl<D> ReplicaState<D> {
 
 impl<D: Data + Clone> ReplicaState<D> {
     /// Applies `record`, and passes each extent that it commits or imports to `store_extent`, which must
-    /// keep, for each byte, the last extent with the highest sequence.
+    /// keep, for each byte, the last extent with the highest precedence; see [`Extent`].
     pub fn apply_record(&mut self, record: Record<D>, mut store_extent: impl FnMut(Extent<D>)) {
         match record {
             Record::Fence(epoch) => self.fenced_epoch = self.fenced_epoch.max(epoch),
@@ -180,8 +180,8 @@ impl<D> Record<D> {
             Self::Commit(sequence) => Record::Commit(sequence),
             Self::Resolve(prefix) => Record::Resolve(prefix),
             Self::Import { extents, versions } => {
-                let extents = extents.into_iter().map(|Extent { sequence, range, data }| {
-                    Ok(Extent { sequence, range, data: data.map(&mut convert).transpose()? })
+                let extents = extents.into_iter().map(|Extent { sequence, is_fill, range, data }| {
+                    Ok(Extent { sequence, is_fill, range, data: data.map(&mut convert).transpose()? })
                 });
                 Record::Import { extents: extents.collect::<Result<_, E>>()?, versions }
             }

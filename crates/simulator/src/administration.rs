@@ -4,25 +4,30 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use stripefs_client::{Client, Error, FileId, Placement};
-use stripefs_layout::{KIB, MigrationId, ServerId};
+use stripefs_layout::{ComponentChange, KIB, MAX_FILE_SIZE, MigrationId, ServerId, StripeCount};
 use stripefs_protocol::metadata::{
     CancelMigration, GetMigrations, MetadataError, MigrationPhase, ServerState, SetServerState,
 };
 
 use crate::Violation;
 use crate::cluster::Cluster;
+use crate::history::STRIPE_SIZE;
 use crate::workload::{ROOT_USER, Workload};
 
 #[derive(Clone, Copy, Debug)]
 enum Command {
     Migrate,
     MigrateAndCancel,
+    Restripe,
+    RestripeAndCancel,
     /// Starts to drain one server, or ends the current drain.
     ToggleDrain,
     ReplaceFile,
 }
 
-const COMMAND_WEIGHTS: [(Command, u32); 4] = [
+const COMMAND_WEIGHTS: [(Command, u32); 6] = [
+    (Command::Restripe, 8),
+    (Command::RestripeAndCancel, 2),
     (Command::Migrate, 10),
     (Command::MigrateAndCancel, 4),
     (Command::ToggleDrain, 3),
@@ -55,10 +60,14 @@ impl Administrator<'_> {
         let (cluster, administration) = (&self.workload.cluster, self.client.get_administration());
         match command {
             Command::Migrate => self.start_migration(self.workload.choose_file().id).await.map(drop),
-            Command::MigrateAndCancel => {
-                let Some(id) = self.start_migration(self.workload.choose_file().id).await? else {
-                    return Ok(());
+            Command::Restripe => self.start_restripe(self.workload.choose_file().id).await.map(drop),
+            Command::MigrateAndCancel | Command::RestripeAndCancel => {
+                let file = self.workload.choose_file().id;
+                let id = match command {
+                    Command::MigrateAndCancel => self.start_migration(file).await?,
+                    _ => self.start_restripe(file).await?,
                 };
+                let Some(id) = id else { return Ok(()) };
                 cluster.sleep_randomly(1.0..1000.0).await;
                 administration.call(CancelMigration { id }).await.map(drop)
             }
@@ -91,8 +100,28 @@ impl Administrator<'_> {
         Ok(servers.filter(|server| server.state == state).map(|server| server.id).collect())
     }
 
-    /// Returns `None` if the request is refused, as it is for a file that is migrating already.
     pub async fn start_migration(&mut self, file: FileId) -> Result<Option<MigrationId>, Error> {
+        self.queue_migration(file, None).await
+    }
+
+    /// Every stripe size is a multiple of the unit within which the checks expect atomic calls.
+    pub async fn start_restripe(&mut self, file: FileId) -> Result<Option<MigrationId>, Error> {
+        let random = self.workload.cluster.get_random();
+        let ends = [2 * STRIPE_SIZE, 4 * STRIPE_SIZE].into_iter().filter(|_| random.draw_bool(0.3));
+        let changes = ends.chain([MAX_FILE_SIZE]).map(|end| ComponentChange {
+            end,
+            stripe_size: Some(STRIPE_SIZE * random.draw_number(1..=if end == MAX_FILE_SIZE { 3 } else { 2 })),
+            stripe_count: random.draw_bool(0.8).then(|| StripeCount::AtMost(random.draw_number(1..=3))),
+        });
+        self.queue_migration(file, Some(changes.collect())).await
+    }
+
+    /// Returns `None` if the request is refused, as it is for a file with too many queued migrations.
+    async fn queue_migration(
+        &mut self,
+        file: FileId,
+        changes: Option<Vec<ComponentChange>>,
+    ) -> Result<Option<MigrationId>, Error> {
         let random = self.workload.cluster.get_random();
         let mut placement = Placement::default();
         if random.draw_bool(0.3) {
@@ -100,7 +129,12 @@ impl Administrator<'_> {
             placement.servers.retain(|_| random.draw_bool(0.7));
         }
         let bandwidth_limit = random.draw_bool(0.3).then(|| random.draw_number(64..1024) * KIB);
-        match self.client.get_administration().start_migration(file, placement, bandwidth_limit).await {
+        let administration = self.client.get_administration();
+        let result = match changes {
+            Some(changes) => administration.start_restripe(file, changes, placement, bandwidth_limit).await,
+            None => administration.start_migration(file, placement, bandwidth_limit).await,
+        };
+        match result {
             Ok(id) => {
                 self.migrations.push(id);
                 Ok(Some(id))

@@ -244,6 +244,8 @@ impl Workload {
             Error::Storage { error: StorageError::NoSpace, .. } | Error::File(FileError::NoSpace) => {
                 has_multiple_faults
             }
+            // Only a session keeps the objects that a restripe has replaced.
+            Error::ObjectFreed { .. } => has_multiple_faults,
             // A handle keeps an unlinked file only while its session lasts.
             Error::File(FileError::StaleHandle | FileError::NotFound) => {
                 file.is_unlinked.load(Relaxed) && (has_multiple_faults || !is_open)

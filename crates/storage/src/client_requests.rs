@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use stripefs_engine::{Store, StoreError};
+use stripefs_engine::StoreError;
 use stripefs_layout::{Generation, MAX_FILE_SIZE, MAX_STRIPE_SIZE, ReplicaId};
 use stripefs_protocol::history::Data;
 use stripefs_protocol::storage::{
@@ -13,6 +13,7 @@ use stripefs_protocol::storage::{
 use stripefs_replication::{Reply, Request, RequestKind};
 use stripefs_rpc::Responder;
 
+use crate::backing::{FetchedData, complete_map, read_unfilled};
 use crate::repair::repair_range;
 use crate::target::Target;
 
@@ -109,12 +110,13 @@ impl Token {
             };
             match (continuation, reply) {
                 (Continuation::Read(range, generation), _) => {
-                    serve_read(&target, replica, range, generation, responder)
+                    serve_read(&target, replica, range, generation, None, responder)
                 }
                 (Continuation::Map(range, generation), _) => {
-                    let result = map_data(store, replica, range).map_err(|error| target.convert_error(error));
-                    responder
-                        .respond::<MapObject>(check_generation(&target, replica, generation).and(result));
+                    let target = target.clone();
+                    target.node.runtime.clone().spawn(async move {
+                        responder.respond::<MapObject>(map_data(target, replica, range, generation).await)
+                    })
                 }
                 (_, Reply::Readable(attributes)) => {
                     let result =
@@ -148,11 +150,13 @@ fn check_generation(target: &Target, replica: ReplicaId, generation: Generation)
     if current > generation { Err(StorageError::StaleGeneration { current }) } else { Ok(()) }
 }
 
+/// `fetched` is the backing's data, if an earlier try of this read has found unfilled bytes.
 fn serve_read(
     target: &Arc<Target>,
     replica: ReplicaId,
     range: Range<u64>,
     generation: Generation,
+    fetched: Option<FetchedData>,
     responder: Responder,
 ) {
     match target.store.read_range(replica, range.clone()) {
@@ -160,25 +164,53 @@ fn serve_read(
             let target = target.clone();
             target.node.runtime.clone().spawn(async move {
                 match repair_range(&target, replica, sequence, corrupt_range).await {
-                    Ok(()) => {
-                        target.node.runtime.clone().spawn_blocking(move || {
-                            serve_read(&target, replica, range, generation, responder)
-                        })
-                    }
+                    Ok(()) => target.node.runtime.clone().spawn_blocking(move || {
+                        serve_read(&target, replica, range, generation, fetched, responder)
+                    }),
+                    Err(error) => respond_with_error(responder, error),
+                }
+            });
+        }
+        // The replica has left and joined the write set since it confirmed the read.
+        Ok(output) if !output.is_complete => respond_with_error(responder, StorageError::NotReady),
+        Ok(output) if !output.unfilled_ranges.is_empty() && fetched.is_none() => {
+            let target = target.clone();
+            target.node.runtime.clone().spawn(async move {
+                match read_unfilled(&target, replica, output.unfilled_ranges).await {
+                    Ok(fetched) => target.node.runtime.clone().spawn_blocking(move || {
+                        serve_read(&target, replica, range, generation, Some(fetched), responder)
+                    }),
                     Err(error) => respond_with_error(responder, error),
                 }
             });
         }
         result => {
-            let result = result.map(|output| ReadResponse { data: output.data, size: output.size });
+            let result = result.map(|output| match fetched {
+                Some(fetched) => fetched.complete_read(range.start, output),
+                None => ReadResponse { data: output.data, size: output.size },
+            });
             let result = result.map_err(|error| target.convert_error(error));
             responder.respond::<Read>(check_generation(target, replica, generation).and(result));
         }
     }
 }
 
-fn map_data(store: &dyn Store, replica: ReplicaId, range: Range<u64>) -> Result<MapResponse, StoreError> {
-    let (runs, end) = store.map_range(replica, range, MAX_MAPPED_RANGE_COUNT)?;
-    let data_ranges = runs.into_iter().filter(|run| !run.is_tombstone).map(|run| run.range).collect();
-    Ok(MapResponse { data_ranges, end })
+async fn map_data(
+    target: Arc<Target>,
+    replica: ReplicaId,
+    range: Range<u64>,
+    generation: Generation,
+) -> Result<MapResponse, StorageError> {
+    let (checked_target, start) = (target.clone(), range.start);
+    let local_map = target.read_store(move |store| {
+        let convert_error = |error| checked_target.convert_error(error);
+        let info = store.get_replica_info(replica).map_err(convert_error)?;
+        if !info.covered.contains_prefix(info.committed.last) {
+            return Err(StorageError::NotReady);
+        }
+        let page = store.map_range(replica, range, MAX_MAPPED_RANGE_COUNT).map_err(convert_error)?;
+        check_generation(&checked_target, replica, generation).map(|()| (info.attributes.backed_range, page))
+    });
+    let (backed_range, (runs, end)) = local_map.await?;
+    complete_map(&target, replica, start..end, runs, backed_range).await
 }

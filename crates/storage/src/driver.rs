@@ -10,6 +10,7 @@ use stripefs_protocol::storage::StorageError;
 use stripefs_replication::{Conditions, Output, Record, Replica, ReplicaOptions, ReplicaState};
 use tokio::sync::oneshot;
 
+use crate::backing::BackedObject;
 use crate::client_requests::Token;
 use crate::copy::{CatchUpProgress, Subscribers};
 use crate::target::{Slot, SlotState, Target};
@@ -23,6 +24,8 @@ pub(crate) struct Driver {
     pub subscribers: Subscribers,
     /// Shared with the running `CatchUp` call, and kept so that the next one resumes its pass.
     pub catch_up: Option<Arc<CatchUpProgress>>,
+    /// Shared with the running reads and fills.
+    pub backing: Option<Arc<BackedObject>>,
     target: Arc<Target>,
     slot: Weak<Mutex<SlotState>>,
     submitted_count: u64,
@@ -47,6 +50,7 @@ impl Driver {
             conditions: Conditions::default(),
             subscribers: Subscribers::default(),
             catch_up: None,
+            backing: None,
             target,
             slot: Arc::downgrade(slot),
             submitted_count: 0,
@@ -77,6 +81,7 @@ impl Driver {
     pub fn can_unload(&self, now: BootTime) -> bool {
         now - self.last_use >= self.target.node.options.idle_timeout
             && self.replica.can_unload()
+            && self.backing.as_ref().is_none_or(|backing| Arc::strong_count(backing) == 1)
             && self.catch_up.as_ref().is_none_or(|progress| progress.can_discard(now))
     }
 

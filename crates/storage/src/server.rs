@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use stripefs_engine::Store;
 use stripefs_layout::{MAX_FILE_SIZE, MAX_STRIPE_SIZE, ServerId, TargetId};
+use stripefs_protocol::backing::{FillObject, MapReplica};
 use stripefs_protocol::history::Entry;
 use stripefs_protocol::metadata::{MetadataError, RegisterServer};
 use stripefs_protocol::peer::{MemberMessage, PeerBody, PeerMessage, PrimaryMessage, Refusal};
@@ -18,6 +19,7 @@ use stripefs_runtime::Runtime;
 use tokio::sync::SetOnce;
 
 use crate::StorageOptions;
+use crate::backing::{run_fill, serve_replica_map};
 use crate::client_requests::{Continuation, Token, check_operation, check_range, respond_with_error};
 use crate::controller_link::{ProblemQueue, send_heartbeats};
 use crate::copy::{run_catch_up, serve_fetch, store_forwarded};
@@ -123,7 +125,7 @@ impl StorageServer {
         }
     }
 
-    fn configure_object(&self, configure: Configure, responder: Responder) {
+    fn configure_object(&self, mut configure: Configure, responder: Responder) {
         let configuration = &configure.configuration;
         let Some(primary) = configuration.write_set.first().copied() else {
             return respond_with_error(
@@ -132,14 +134,17 @@ impl StorageServer {
             );
         };
         let creation = primary.is_new.then_some((configuration.identity, configuration.epoch));
-        match self.find_target(primary.location.target) {
-            Ok(target) => target.run_action(primary.location.replica, creation, move |driver| match driver {
-                Ok(driver) => {
-                    let token = Token { responder, continuation: Continuation::Configure };
-                    driver.replica.handle_configure(driver.conditions, token, configure);
-                }
-                Err(error) => respond_with_error(responder, error),
-            }),
+        match self.find_target(primary.location.target).cloned() {
+            Ok(target) => {
+                target.clone().run_action(primary.location.replica, creation, move |driver| match driver {
+                    Ok(driver) => {
+                        driver.update_backing(&target, configure.backing.take());
+                        let token = Token { responder, continuation: Continuation::Configure };
+                        driver.replica.handle_configure(driver.conditions, token, configure);
+                    }
+                    Err(error) => respond_with_error(responder, error),
+                })
+            }
             Err(error) => respond_with_error(responder, error),
         }
     }
@@ -209,6 +214,16 @@ impl Service for StorageServer {
             StorageRequest::CatchUp(call) => {
                 self.spawn_call::<CatchUp, _>(call.destination.target, responder, |target| {
                     run_catch_up(target, call)
+                });
+            }
+            StorageRequest::FillObject(call) => {
+                self.spawn_call::<FillObject, _>(call.primary.target, responder, |target| {
+                    run_fill(target, call)
+                });
+            }
+            StorageRequest::MapReplica(call) => {
+                self.spawn_call::<MapReplica, _>(call.source.target, responder, |target| {
+                    serve_replica_map(target, call)
                 });
             }
             StorageRequest::Fetch(call) => {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stripefs_layout::{MAX_FILE_SIZE, ObjectId};
+use stripefs_layout::{Generation, MAX_FILE_SIZE, ObjectId};
 use stripefs_protocol::Payload;
 use stripefs_protocol::metadata::FileError;
 use stripefs_protocol::storage::Operation;
@@ -17,14 +17,21 @@ use super::{LockEpoch, OpenFile};
 use crate::Result;
 
 /// The part of an append that `origin` stores past the end of its stripe unit.
-struct Overflow {
-    origin: ObjectId,
-    offset: u64,
-    data: Bytes,
-    is_appender: bool,
+pub(super) struct Overflow {
+    pub(super) origin: ObjectId,
+    pub(super) offset: u64,
+    pub(super) data: Bytes,
+    pub(super) is_appender: bool,
 }
 
 impl Snapshot {
+    /// Returns the offset from which truncates after `generation` have discarded bytes, or `u64::MAX`.
+    pub(super) fn get_truncate_offset_since(&self, generation: Generation) -> u64 {
+        let offsets =
+            self.objects.iter().map(|(_, stat)| stat.attributes.get_truncate_offset_since(generation));
+        offsets.fold(u64::MAX, u64::min)
+    }
+
     /// Returns the object with the last uncopied overflow, and the part of it after the file's end.
     fn find_uncopied_overflow(&self) -> Option<(ObjectId, Range<u64>)> {
         let (object, stat) = self.objects.iter().max_by_key(|(_, stat)| stat.attributes.append_end)?;
@@ -61,6 +68,8 @@ impl OpenFile {
                 continue;
             };
             let unit_end = unit.range.end;
+            // Keeps the object after a restripe, until the overflow is copied.
+            let Some(_in_flight) = self.allocate_write_number(object) else { continue };
             let operation = Operation::Append { minimum_offset, unit_end, data: data.clone() };
             let mutation = Mutation { object, operation, capability: Some(view.capability), lock_epoch };
             let Outcome::Applied { offset } = self.apply_mutation(mutation).await? else { continue };
@@ -98,7 +107,7 @@ impl OpenFile {
     }
 
     /// Copies the overflow of this client's append in `view`, except what a later truncate has discarded.
-    async fn finish_overflow(
+    pub(super) async fn finish_overflow(
         self: &Arc<Self>,
         mut view: Arc<LayoutView>,
         mut overflow: Overflow,
@@ -107,9 +116,10 @@ impl OpenFile {
         let generation = view.get_generation();
         while !overflow.data.is_empty() && !self.write_overflow(&view, &overflow, lock_epoch).await? {
             let snapshot = self.query_snapshot().await?;
-            let origin = snapshot.objects.iter().find(|(object, _)| *object == overflow.origin);
-            let limit =
-                origin.ok_or(FileError::StaleHandle)?.1.attributes.get_truncate_offset_since(generation);
+            if snapshot.view.is_replaced(overflow.origin) && !view.is_replaced(overflow.origin) {
+                return self.finish_frozen_overflow(&view.layout, generation, overflow, lock_epoch).await;
+            }
+            let limit = snapshot.get_truncate_offset_since(generation);
             overflow.data.truncate(limit.saturating_sub(overflow.offset) as usize);
             view = snapshot.view.clone();
         }

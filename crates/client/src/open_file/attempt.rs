@@ -37,6 +37,7 @@ impl OpenFile {
                 let view = self.get_view();
                 match view.get_object(route.object) {
                     Ok(object) if object.route.primary != route.primary => return object.route.epoch,
+                    Err(_) => return route.epoch,
                     _ => {}
                 }
                 if self.context.runtime.get_boot_time() - self.refresh.lock().start_time
@@ -123,6 +124,7 @@ impl OpenFile {
                 | StorageError::ObsoleteWrite
                 | StorageError::UnitFull { .. }
                 | StorageError::DataLost(_)
+                | StorageError::BackingLost { .. }
                 | StorageError::PermissionDenied
                 | StorageError::InvalidRequest(_) => {
                     return Err(Error::Storage { file: self.id, object, error: error.clone() });

@@ -5,6 +5,7 @@ mod attempt;
 mod locks;
 mod mutate;
 mod read;
+mod restripe;
 mod seek;
 mod size;
 mod view;
@@ -120,7 +121,8 @@ impl OpenFile {
         }
         let view = current.clone();
         drop(current);
-        if self.layout_lock.is_some() {
+        // The older lock keeps frozen objects. Its revocation is repeated, which leads here again.
+        if self.layout_lock.is_some() && !view.uses_frozen_objects() {
             self.context.sessions.layout_locks.lock().record_generation(self.id, view.get_generation());
         }
         self.view_changed.notify_waiters();

@@ -13,6 +13,7 @@ use stripefs_rpc::{CallError, Lane, RpcError};
 use super::attempt::AttemptError;
 use super::{LockEpoch, OpenFile};
 use crate::Result;
+use crate::numbers::InFlightNumber;
 use crate::retry::{MIN_ATTEMPT_LIFETIME, create_unreachable_error};
 
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -22,7 +23,8 @@ pub(super) enum Outcome {
     Applied {
         offset: u64,
     },
-    /// The pinned generation is outdated, and the layout is refreshed; or the append's stripe unit is full.
+    /// The pinned generation is outdated, and the layout is refreshed; the append's stripe unit is full; or
+    /// a restripe has replaced the object. The mutation was not applied, and never is.
     Refused,
 }
 
@@ -61,6 +63,13 @@ impl OpenFile {
         result
     }
 
+    /// Returns `None` if a restripe has replaced `object`.
+    pub(super) fn allocate_write_number(&self, object: ObjectId) -> Option<InFlightNumber> {
+        let view = self.get_view();
+        let target = view.get_object(object).ok().filter(|_| !view.is_replaced(object))?;
+        Some(target.write_numbers.allocate_number(&self.context.write_counter))
+    }
+
     /// Raises `ambiguous_until` to the local time at which every attempt without a definite answer expires.
     async fn send_attempts(
         self: &Arc<Self>,
@@ -68,15 +77,23 @@ impl OpenFile {
         ambiguous_until: &mut BootTime,
     ) -> Result<Outcome> {
         let (context, object) = (&*self.context, mutation.object);
-        let in_flight =
-            self.get_view().get_object(object)?.write_numbers.allocate_number(&context.write_counter);
+        // While this is held, so is the layout lock that keeps the object after a restripe.
+        let Some(in_flight) = self.allocate_write_number(object) else { return Ok(Outcome::Refused) };
         let id = WriteId { client: context.id, number: in_flight.number, watermark: in_flight.watermark };
         let mut retry = context.start_retry();
         let mut lifetime_extension = Duration::ZERO;
+        // The capability of the last attempt that may have a version.
+        let mut unresolved_capability = None;
         loop {
             let view = match mutation.capability {
                 Some(_) => self.get_view(),
                 None => self.get_writable_view(0..0).await?,
+            };
+            // Only the replaced object can tell a duplicate. It does so before it refuses the old generation.
+            let pinned_capability = match (view.is_replaced(object), unresolved_capability) {
+                (false, _) => mutation.capability,
+                (true, None) => return Ok(Outcome::Refused),
+                (true, capability) => capability,
             };
             let target = view.get_object(object)?;
             let sample = match target.clock.fetch_sample(context, target.route.primary.address).await {
@@ -93,7 +110,7 @@ impl OpenFile {
                 retry.reset(context.runtime.get_boot_time());
                 continue;
             };
-            let capability = mutation.capability.unwrap_or(view.capability);
+            let capability = pinned_capability.unwrap_or(view.capability);
             let call = Mutate {
                 access: target.create_access(capability),
                 id,
@@ -110,10 +127,13 @@ impl OpenFile {
             };
             if is_ambiguous(&error) {
                 *ambiguous_until = expiry.max(*ambiguous_until);
+                unresolved_capability = Some(capability);
+            } else if let CallError::Service(StorageError::StaleGeneration { .. }) = error {
+                unresolved_capability = None;
             }
             match error {
                 CallError::Service(StorageError::UnitFull { .. }) => return Ok(Outcome::Refused),
-                CallError::Service(StorageError::StaleGeneration { .. }) if mutation.capability.is_some() => {
+                CallError::Service(StorageError::StaleGeneration { .. }) if pinned_capability.is_some() => {
                     if view.get_generation() == capability.generation {
                         Box::pin(self.prepare_retry(&mut retry, &view, object, error)).await?;
                     }

@@ -28,11 +28,7 @@ struct Stripe<'a> {
 impl Stripe<'_> {
     /// Returns the first offset in `range` that belongs to this stripe.
     fn find_owned_offset(self, range: Range<u64>) -> Option<u64> {
-        let Component { range: component_range, stripe_size, objects } = self.component;
-        let (unit_index, count) = (range.start / stripe_size, objects.len() as u64);
-        let stripe_index = (unit_index - component_range.start / stripe_size) % count;
-        let distance = (self.index as u64 + count - stripe_index) % count;
-        Some(range.start.max((unit_index + distance) * stripe_size)).filter(|offset| *offset < range.end)
+        Some(self.component.get_stripe(self.index).find_owned_range(range)?.start)
     }
 
     /// Searches the part of `range` that `page` describes. The object's other bytes are not the file's.

@@ -66,7 +66,7 @@ impl OpenFile {
         Ok(Some(Snapshot::new(view.clone(), objects)))
     }
 
-    async fn stat_object(
+    pub(super) async fn stat_object(
         self: &Arc<Self>,
         view: &LayoutView,
         object: ObjectId,
@@ -101,7 +101,10 @@ impl OpenFile {
         let layout_time = snapshot.view.modification_time;
         Ok(Attributes {
             size: snapshot.size,
-            stored_bytes: stats().map(|stat| stat.stored_bytes).fold(0, u64::saturating_add),
+            stored_bytes: stats()
+                .map(|stat| stat.stored_bytes)
+                .fold(0, u64::saturating_add)
+                .max(snapshot.view.backed_bytes),
             modification_time: write_time.map_or(layout_time, |time| time.max(layout_time)),
             change_time: write_time.map_or(attributes.change_time, |time| time.max(attributes.change_time)),
             is_exact: true,

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use stripefs_layout::{Generation, Layout, ObjectId, Timestamp};
-use stripefs_protocol::metadata::{FileError, LayoutGrant, Route};
+use stripefs_protocol::metadata::{LayoutGrant, Route};
 use stripefs_protocol::storage::ObjectAccess;
 use stripefs_protocol::{AccessMode, Capability};
 
-use crate::Result;
 use crate::clock::ClockEstimate;
 use crate::numbers::InFlightNumbers;
+use crate::{Error, Result};
 
 pub(super) struct ObjectView {
     pub(super) route: Route,
@@ -34,9 +34,12 @@ pub(super) struct LayoutView {
     pub(super) layout: Layout,
     /// Sorted by object ID.
     pub(super) objects: Vec<ObjectView>,
+    /// The objects that a restripe has replaced, sorted by object ID.
+    pub(super) frozen_objects: Vec<ObjectView>,
     pub(super) is_sealed: bool,
     pub(super) size: u64,
     pub(super) modification_time: Timestamp,
+    pub(super) backed_bytes: u64,
     /// A size that the file has reached in this generation, within which it never shrinks.
     known_size: Arc<AtomicU64>,
 }
@@ -54,6 +57,9 @@ impl LayoutView {
             let write_numbers = old.map(|old| old.write_numbers.clone()).unwrap_or_default();
             ObjectView { route, clock: get_clock(route.primary.address), write_numbers }
         });
+        // IDs ascend, so the layout's objects are newer than those that they replaced.
+        let first_current = grant.layout.list_objects().min().unwrap_or(ObjectId(u64::MAX));
+        let (objects, frozen_objects) = objects.partition(|object| object.route.object >= first_current);
         let peer = previous.filter(|previous| previous.get_generation() == grant.capability.generation);
         Self {
             capability: peer
@@ -61,7 +67,9 @@ impl LayoutView {
                 .filter(|capability| capability.mode > grant.capability.mode)
                 .unwrap_or(grant.capability),
             layout: grant.layout,
-            objects: objects.collect(),
+            objects,
+            frozen_objects,
+            backed_bytes: grant.backed_bytes,
             is_sealed: grant.is_sealed,
             size: grant.size,
             modification_time: grant.modification_time,
@@ -73,9 +81,21 @@ impl LayoutView {
         self.capability.generation
     }
 
+    /// Also finds a frozen object.
     pub(super) fn get_object(&self, object: ObjectId) -> Result<&ObjectView> {
-        let index = self.objects.binary_search_by_key(&object, |view| view.route.object);
-        Ok(&self.objects[index.map_err(|_| FileError::StaleHandle)?])
+        let objects = if self.is_replaced(object) { &self.frozen_objects } else { &self.objects };
+        let index = objects.binary_search_by_key(&object, |view| view.route.object);
+        Ok(&objects[index.map_err(|_| Error::ObjectFreed { file: self.capability.file, object })?])
+    }
+
+    /// Returns whether `object`, which is from this layout or an earlier one, has left the layout.
+    pub(super) fn is_replaced(&self, object: ObjectId) -> bool {
+        self.objects.first().is_none_or(|first| object < first.route.object)
+    }
+
+    /// Returns whether a call still needs a frozen object to learn what it has done.
+    pub(super) fn uses_frozen_objects(&self) -> bool {
+        self.frozen_objects.iter().any(|object| !object.write_numbers.is_empty())
     }
 
     pub(super) fn is_writable(&self, range: Range<u64>) -> bool {
@@ -117,13 +137,16 @@ mod tests {
     ) -> LayoutView {
         let address = ([127, 0, 0, 1], 1).into();
         let primary = ReplicaLocation { replica: ReplicaId(epoch), target: TargetId(0), address };
+        let mut layout = Layout::new(&Striping::default());
+        layout.components[0].objects.push(ObjectId(1));
         let grant = LayoutGrant {
             capability: CapabilityKey([0; 32]).sign_capability(FileId(2), Generation(generation), mode),
-            layout: Layout::new(&Striping::default()),
+            layout,
             routes: vec![Route { object: ObjectId(1), epoch: Epoch(epoch), primary, is_damaged: false }],
             is_sealed: false,
             size: 10,
             modification_time: Timestamp::default(),
+            backed_bytes: 0,
         };
         LayoutView::new(grant, previous, |_| Arc::default())
     }

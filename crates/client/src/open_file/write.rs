@@ -6,18 +6,30 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use stripefs_layout::ObjectId;
+use stripefs_layout::{Layout, ObjectId, intersect_ranges};
 use stripefs_protocol::Payload;
 use stripefs_protocol::metadata::FileError;
 use stripefs_protocol::storage::Operation;
 
-use super::mutate::Mutation;
+use super::mutate::{Mutation, Outcome};
 use super::{LockEpoch, MAX_CONCURRENT_PIECE_COUNT, OpenFile};
 use crate::Result;
 
 /// Returns the bytes at `range` of `data`, which starts at the file offset `offset`.
 pub(super) fn slice_payload(data: &Bytes, offset: u64, range: &Range<u64>) -> Payload {
     Payload::new(data.slice((range.start - offset) as usize..(range.end - offset) as usize))
+}
+
+pub(super) fn list_punches(layout: &Layout, range: Range<u64>) -> Vec<(Option<ObjectId>, Operation)> {
+    let mut operations = Vec::new();
+    for component in layout.list_components(range.clone()) {
+        let range = intersect_ranges(&range, &component.range);
+        // Consecutive pieces name each object of the component once.
+        for piece in layout.split_range(range.clone()).take(component.objects.len()) {
+            operations.push((piece.object, Operation::Punch { range: piece.range.start..range.end }));
+        }
+    }
+    operations
 }
 
 impl OpenFile {
@@ -34,7 +46,7 @@ impl OpenFile {
             let data = slice_payload(&data, offset, &piece.range);
             (piece.object, Operation::Write { offset: piece.range.start, data })
         });
-        self.apply_operations(operations, lock_epoch).await
+        self.apply_operations(&view.layout, operations, lock_epoch).await
     }
 
     pub(crate) async fn punch_hole(self: &Arc<Self>, range: Range<u64>, lock_epoch: LockEpoch) -> Result<()> {
@@ -45,15 +57,7 @@ impl OpenFile {
         // a write can extend it meanwhile, and each call is atomic within a unit.
         let last_unit = snapshot.size.checked_sub(1).and_then(|offset| layout.get_unit(offset));
         let range = range.start..range.end.min(last_unit.map_or(0, |unit| unit.range.end));
-        let mut operations = Vec::new();
-        for component in layout.list_components(range.clone()) {
-            let range = range.start.max(component.range.start)..range.end.min(component.range.end);
-            // Consecutive pieces name each object of the component once.
-            for piece in layout.split_range(range.clone()).take(component.objects.len()) {
-                operations.push((piece.object, Operation::Punch { range: piece.range.start..range.end }));
-            }
-        }
-        self.apply_operations(operations.into_iter(), lock_epoch).await
+        self.apply_operations(layout, list_punches(layout, range).into_iter(), lock_epoch).await
     }
 
     /// `range` is not empty.
@@ -66,31 +70,39 @@ impl OpenFile {
         let size = range.end;
         let view = self.get_writable_view(range).await?;
         let last_piece = view.layout.split_range(size - 1..size).filter(|_| extends);
-        self.apply_operations(last_piece.map(|piece| (piece.object, Operation::Extend { size })), lock_epoch)
-            .await
+        let operations = last_piece.map(|piece| (piece.object, Operation::Extend { size }));
+        self.apply_operations(&view.layout, operations, lock_epoch).await
     }
 
     async fn apply_operation(
         self: &Arc<Self>,
+        layout: &Layout,
         (object, operation): (Option<ObjectId>, Operation),
         lock_epoch: LockEpoch,
     ) -> Result<()> {
         let object = object.ok_or(FileError::StaleHandle)?;
-        self.apply_mutation(Mutation { object, operation, capability: None, lock_epoch }).await.map(drop)
+        let mutation = Mutation { object, operation: operation.clone(), capability: None, lock_epoch };
+        match self.apply_mutation(mutation).await? {
+            Outcome::Applied { .. } => Ok(()),
+            Outcome::Refused => self.split_again(layout, object, operation, lock_epoch).await,
+        }
     }
 
     /// Applies `operations` in parallel. After an error it starts no more of them, but waits for the rest,
     /// so that none is applied after the error is returned.
-    async fn apply_operations(
+    pub(super) async fn apply_operations(
         self: &Arc<Self>,
+        layout: &Layout,
         mut operations: impl Iterator<Item = (Option<ObjectId>, Operation)>,
         lock_epoch: LockEpoch,
     ) -> Result<()> {
         let Some(first) = operations.next() else { return Ok(()) };
-        let Some(second) = operations.next() else { return self.apply_operation(first, lock_epoch).await };
+        let Some(second) = operations.next() else {
+            return self.apply_operation(layout, first, lock_epoch).await;
+        };
         let mut running: FuturesUnordered<_> = [first, second]
             .into_iter()
-            .map(|operation| self.apply_operation(operation, lock_epoch))
+            .map(|operation| self.apply_operation(layout, operation, lock_epoch))
             .collect();
         let mut result = Ok(());
         loop {
@@ -98,7 +110,7 @@ impl OpenFile {
                 && running.len() < MAX_CONCURRENT_PIECE_COUNT
                 && let Some(operation) = operations.next()
             {
-                running.push(self.apply_operation(operation, lock_epoch));
+                running.push(self.apply_operation(layout, operation, lock_epoch));
             }
             match running.next().await {
                 Some(piece_result) => result = result.and(piece_result),

@@ -6,6 +6,7 @@ use stripefs_layout::{Epoch, FileId, Generation, ObjectId, TargetId, Timestamp};
 
 use super::object::{self, ObjectChange};
 use super::{UpdateError, check_condition};
+use crate::migration::backing::BackingChange;
 use crate::migration::{self, MigrationChange};
 use crate::state::{FileUpdate, ObjectRecord, Replica, SealState, TargetMembership, WriteSet};
 
@@ -48,6 +49,7 @@ pub enum FileChange {
         change: ObjectChange,
     },
     Migration(MigrationChange),
+    Backing(BackingChange),
 }
 
 pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Result<(), UpdateError> {
@@ -68,6 +70,9 @@ pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Re
             }
             FileChange::Object { object, epoch, change } => {
                 object::apply_change(&mut update, object, epoch, change, command.now)?;
+            }
+            FileChange::Backing(change) => {
+                migration::backing::apply_change(&mut update, change, command.now)?
             }
             FileChange::Migration(change) => migration::apply_change(&mut update, change, command.now)?,
         }
@@ -97,6 +102,15 @@ fn prepare_write(
 ) -> Result<(), UpdateError> {
     update.record.seal_state = SealState::Unsealed;
     update.record.start_barrier(None, false);
+    allocate_components(update, components, uses_draining_servers)
+}
+
+/// Gives each listed component one object per write set.
+pub fn allocate_components(
+    update: &mut FileUpdate,
+    components: Vec<(u16, Vec<Vec<TargetId>>)>,
+    uses_draining_servers: bool,
+) -> Result<(), UpdateError> {
     for (component_index, write_sets) in components {
         let epoch = update.counters.allocate_epoch();
         for (stripe_index, targets) in (0..).zip(write_sets) {
@@ -120,6 +134,7 @@ fn prepare_write(
                 prior_write_sets: Vec::new(),
                 failover_time: None,
                 damaged_ranges: Vec::new(),
+                freeze: None,
             });
         }
     }
@@ -133,7 +148,7 @@ fn confirm_generation(update: &mut FileUpdate, generation: Generation, totals: O
         record.seal_state = SealState::Sealed;
         record.size = record.size.max(totals.size);
         // Too low a figure would make `tar --sparse` and `cp` skip data.
-        record.stored_bytes = totals.stored_bytes.unwrap_or(record.size);
+        record.stored_bytes = totals.stored_bytes.unwrap_or(record.size).max(record.get_backed_bytes());
         if let Some(time) = totals.modification_time {
             record.modification_time = record.modification_time.max(time);
             record.change_time = record.change_time.max(time);

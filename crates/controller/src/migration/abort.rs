@@ -54,7 +54,8 @@ pub fn cancel_migration(
 /// Ends the migrations of a file that is being deleted.
 pub fn abort_all_migrations(update: &mut FileUpdate, now: Timestamp) -> Result<(), StoreError> {
     let aborted = MigrationPhase::Aborted { reason: "the file was deleted".into() };
-    for id in update.record.queued_migrations.clone() {
+    let fill = update.record.get_fill().map(|fill| fill.id);
+    for id in update.record.queued_migrations.clone().into_iter().chain(fill) {
         end_migration(update, id, aborted.clone(), now)?;
     }
     let Some(migration) = &update.record.migration else { return Ok(()) };

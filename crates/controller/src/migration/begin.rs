@@ -30,7 +30,12 @@ pub struct MovePlan {
 }
 
 pub fn create_drain_intent() -> MigrationIntent {
-    MigrationIntent { priority: CopyPriority::Drain, placement: Placement::default(), bandwidth_limit: None }
+    MigrationIntent {
+        priority: CopyPriority::Drain,
+        restriping: None,
+        placement: Placement::default(),
+        bandwidth_limit: None,
+    }
 }
 
 /// Returns whether one pass copies the file so quickly that it needs no copy phase.

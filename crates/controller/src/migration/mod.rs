@@ -7,10 +7,12 @@
 
 pub mod abort;
 pub mod activate;
+pub mod backing;
 pub mod begin;
 pub mod copy;
 pub mod mirror;
 pub mod queue;
+pub mod restripe;
 pub mod swap;
 
 use serde::{Deserialize, Serialize};
@@ -98,7 +100,12 @@ fn end_migration(
     now: Timestamp,
 ) -> Result<(), StoreError> {
     if !dequeue_migration(update, id) {
-        update.record.migration = None;
+        update.record.migration.take_if(|migration| migration.id == id);
+        update
+            .record
+            .backing
+            .iter_mut()
+            .for_each(|backing| _ = backing.migration.take_if(|fill| fill.id == id));
         RUNNING_MIGRATIONS.delete_row(update.transaction, &id);
         update.counters.running_migration_count -= 1;
     }

@@ -26,7 +26,11 @@ pub fn start_migration(
         let reason = format!("the file already has {MAX_QUEUED_MIGRATIONS_PER_FILE} queued migrations");
         return Err(MetadataError::InvalidRequest(reason).into());
     }
+    if let Some(changes) = &request.restriping {
+        update.record.get_striping().change_components(changes)?;
+    }
     let intent = MigrationIntent {
+        restriping: request.restriping.clone(),
         priority: CopyPriority::Rebalance,
         placement: request.placement.clone(),
         bandwidth_limit: request.bandwidth_limit,

@@ -8,6 +8,7 @@ use stripefs_protocol::object::{Member, ObjectConfiguration, PriorWriteSet};
 use stripefs_protocol::storage::{Configure, ObjectStatus};
 use stripefs_rpc::Lane;
 
+use super::fill::describe_backing;
 use super::{Backoff, CallResult, Event, Reconciler, Step};
 use crate::command::object::ObjectChange;
 use crate::state::{ObjectRecord, SealState, WriteSet};
@@ -81,7 +82,12 @@ impl Reconciler {
             if is_needed && !is_in_flight && step.is_due(state.backoff.next_attempt) {
                 state.call = Some((generation, step.now));
                 let address = step.cluster.get_location(object.get_primary()).address;
-                let call = Configure { configuration: build_configuration(step, object), generation_changes };
+                let backing = describe_backing(step, object);
+                let call = Configure {
+                    configuration: build_configuration(step, object),
+                    backing,
+                    generation_changes,
+                };
                 let (object, epoch) = (object.id, object.get_epoch());
                 let reply = step.controller.call_storage(address, Lane::Control, call);
                 step.calls.push(

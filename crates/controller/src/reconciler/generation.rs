@@ -63,7 +63,8 @@ impl Reconciler {
         let mut totals = ObjectTotals { stored_bytes: Some(0), ..ObjectTotals::default() };
         let finishes_seal = record.seal_state == SealState::Sealing && generation == record.generation;
         if finishes_seal {
-            for state in self.objects.values().map(|tracker| &tracker.configure) {
+            for object in record.list_current_objects() {
+                let state = &self.get_tracker(object).configure;
                 let Some((_, status)) = state.status.as_ref().filter(|status| status.0 == generation) else {
                     return;
                 };

@@ -50,6 +50,8 @@ pub struct Mailbox {
     pub progress_signal: Notify,
     /// The copied and total bytes of the running migration.
     pub migration_bytes: Mutex<(u64, u64)>,
+    /// What the objects of the running fill store.
+    pub filled_bytes: Mutex<u64>,
 }
 
 impl Mailbox {

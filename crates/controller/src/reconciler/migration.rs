@@ -93,7 +93,10 @@ impl Reconciler {
                 return self.admit_migration(step, None, &intent, plan.moves);
             }
         }
-        let Some((id, intent)) = step.first_queued_migration.clone() else {
+        let queued = step.first_queued_migration.clone();
+        let Some((id, intent)) =
+            queued.filter(|(_, intent)| intent.restriping.is_none() && !record.has_backing_work())
+        else {
             self.migration.slots = None;
             return None;
         };

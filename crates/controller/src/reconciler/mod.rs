@@ -7,9 +7,11 @@
 mod catch_up;
 mod configure;
 mod damage;
+mod fill;
 mod generation;
 mod mailbox;
 mod migration;
+mod restripe;
 mod slots;
 mod symptoms;
 
@@ -24,6 +26,7 @@ use futures::{FutureExt, StreamExt};
 pub use mailbox::{Demand, Mailbox, Progress};
 pub use slots::TargetSlots;
 use stripefs_layout::{BootTime, Epoch, FileId, Generation, MigrationId, ObjectId, ReplicaId};
+use stripefs_protocol::backing::FillStatus;
 use stripefs_protocol::metadata::{FileError, MetadataError};
 use stripefs_protocol::storage::{CatchUpStatus, ObjectStatus, StorageError};
 use stripefs_rpc::CallError;
@@ -50,6 +53,8 @@ enum Event {
     CatchUp { object: ObjectId, replica: ReplicaId, result: CallResult<CatchUpStatus> },
     DamageProbe { object: ObjectId, range: Range<u64>, is_intact: bool },
     MigrationSlots(Vec<OwnedSemaphorePermit>),
+    RestripeSlots(Vec<OwnedSemaphorePermit>),
+    Fill { object: ObjectId, result: CallResult<FillStatus> },
 }
 
 /// Spaces out the attempts of something that fails.
@@ -77,6 +82,7 @@ struct Step<'a> {
     last_epoch: Epoch,
     first_queued_migration: Option<(MigrationId, MigrationIntent)>,
     has_writers: bool,
+    has_frozen_lock: bool,
     now: BootTime,
     changes: Vec<FileChange>,
     calls: Vec<BoxFuture<'static, Event>>,
@@ -107,6 +113,7 @@ struct ObjectTracker {
     complaints: symptoms::Complaints,
     copies: BTreeMap<ReplicaId, catch_up::CopyState>,
     damage: damage::DamageState,
+    fill: fill::FillState,
     /// A command that starts another epoch is planned or in flight.
     is_reconfiguring: bool,
 }
@@ -124,6 +131,7 @@ pub struct Reconciler {
     generation: generation::GenerationState,
     migration: migration::MigrationState,
     avoided_server: Option<symptoms::AvoidedServer>,
+    restripe: restripe::RestripeState,
     progress: Progress,
     /// The number of the last submission that was taken from the inbox.
     received_number: u64,
@@ -149,6 +157,7 @@ impl Reconciler {
             generation: Default::default(),
             migration: Default::default(),
             avoided_server: None,
+            restripe: Default::default(),
             progress: Progress::default(),
             received_number: 0,
             last_activity: controller.runtime.get_boot_time(),
@@ -221,6 +230,7 @@ impl Reconciler {
         events.into_iter().for_each(|event| self.handle_event(&record, event, now));
         demands.into_iter().for_each(|demand| self.handle_demand(&record, demand, now));
         let has_writers = self.exchange_lock_state(&record);
+        let has_frozen_lock = self.has_frozen_lock(&record);
 
         let cluster = controller.cluster.read();
         let mut step = Step {
@@ -231,6 +241,7 @@ impl Reconciler {
             last_epoch,
             first_queued_migration,
             has_writers,
+            has_frozen_lock,
             now,
             changes: Vec::new(),
             calls: Vec::new(),
@@ -243,6 +254,7 @@ impl Reconciler {
         }
         self.start_configure_calls(&mut step);
         self.start_catch_up_calls(&mut step);
+        self.start_fill_calls(&mut step);
         self.start_damage_probes(&mut step);
         let Step { changes, calls, wake_time, is_unsettled, .. } = step;
         drop(cluster);
@@ -267,12 +279,15 @@ impl Reconciler {
         self.mailbox.publish_progress(&self.progress);
         let keeps_timers = now - self.last_activity < RETRY_PERIOD
             || record.migration.is_some()
+            || record.has_backing_work()
+            || self.restripe.is_admitted()
             || self.generation.awaits_seal();
         Ok(wake_time.filter(|_| keeps_timers || !self.in_flight.is_empty()).map(|time| time - now))
     }
 
     /// Forgets what was learned about epochs that have ended.
     fn track_epochs(&mut self, record: &FileRecord) {
+        self.objects.retain(|&id, _| record.find_object(id).is_some());
         for object in &record.objects {
             let tracker = self.objects.entry(object.id).or_default();
             if std::mem::replace(&mut tracker.epoch, object.get_epoch()) != object.get_epoch() {
@@ -313,8 +328,16 @@ impl Reconciler {
                 }
             }
             Event::DamageProbe { object, range, is_intact } => {
-                self.objects.entry(object).or_default().damage.record_probe(range, is_intact);
+                if let Some(tracker) = self.objects.get_mut(&object) {
+                    tracker.damage.record_probe(range, is_intact);
+                }
             }
+            Event::Fill { object, result } => {
+                if let Some(object) = record.find_object(object) {
+                    self.handle_fill_result(object, result, now);
+                }
+            }
+            Event::RestripeSlots(permits) => self.restripe.receive_slots(permits),
             Event::MigrationSlots(permits) => self.migration.receive_slots(permits),
         }
     }
@@ -340,8 +363,11 @@ impl Reconciler {
         self.plan_damage_changes(step);
         let observation_count = step.changes.len();
         self.plan_reconfigurations(step);
-        if step.changes.len() == observation_count {
+        if step.changes.len() == observation_count && !self.plan_restripe(step) {
             self.plan_write_or_seal(step);
+        }
+        if step.changes.is_empty() {
+            self.plan_backing_removal(step);
         }
         if step.changes.is_empty() {
             self.plan_migration(step);

@@ -155,6 +155,11 @@ impl Controller {
                 .lock()
                 .get(&record.file)
                 .map_or((0, 0), |mailbox| *mailbox.migration_bytes.lock()),
+            MigrationPhase::Filling => {
+                let filled_bytes =
+                    self.mailboxes.lock().get(&record.file).map(|mailbox| *mailbox.filled_bytes.lock());
+                (filled_bytes.unwrap_or(0).min(record.moved_bytes), record.moved_bytes)
+            }
             _ => (record.moved_bytes, record.moved_bytes),
         };
         Ok(MigrationReport {

@@ -127,6 +127,7 @@ impl Controller {
             is_sealed,
             size: record.size,
             modification_time: record.modification_time,
+            backed_bytes: record.get_backed_bytes(),
         }
     }
 
@@ -201,7 +202,7 @@ impl Controller {
             generation: record.generation,
             layout: record.get_layout(),
             objects: record.objects.iter().map(report_object).collect(),
-            migration: record.migration.as_ref().map(|migration| migration.id),
+            migration: record.get_fill().or(record.migration.as_ref()).map(|migration| migration.id),
         })
     }
 }

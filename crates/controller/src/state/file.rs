@@ -5,13 +5,14 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{
-    DEFAULT_COPY_COUNT, FileId, Generation, Layout, MigrationId, ObjectId, Placement, Striping, Timestamp,
+    ComponentChange, DEFAULT_COPY_COUNT, FileId, Generation, Layout, MigrationId, ObjectId, Placement,
+    Striping, Timestamp,
 };
 use stripefs_protocol::metadata::MigrationPhase;
 use stripefs_protocol::object::GenerationChange;
 use stripefs_protocol::storage::CopyPriority;
 
-use super::ObjectRecord;
+use super::{BackingRecord, ObjectRecord};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SealState {
@@ -27,6 +28,8 @@ pub struct MigrationIntent {
     /// `Drain` moves the replicas on draining servers; any other value moves all replicas.
     pub priority: CopyPriority,
     pub placement: Placement,
+    /// Makes the migration a restripe.
+    pub restriping: Option<Vec<ComponentChange>>,
     pub bandwidth_limit: Option<u64>,
 }
 
@@ -69,8 +72,9 @@ pub struct FileRecord {
     pub stored_bytes: u64,
     pub modification_time: Timestamp,
     pub change_time: Timestamp,
-    /// Sorted by ID, which within a component is the stripe order.
+    /// Sorted by ID, which within a component is the stripe order. Includes frozen objects.
     pub objects: Vec<ObjectRecord>,
+    pub backing: Option<BackingRecord>,
     pub migration: Option<RunningMigration>,
     pub queued_migrations: Vec<MigrationId>,
 }
@@ -90,6 +94,7 @@ impl FileRecord {
             modification_time: now,
             change_time: now,
             objects: Vec::new(),
+            backing: None,
             migration: None,
             queued_migrations: Vec::new(),
         };
@@ -122,7 +127,7 @@ impl FileRecord {
 
     pub fn get_layout(&self) -> Layout {
         let mut layout = Layout::new(&self.get_striping());
-        for object in &self.objects {
+        for object in self.list_current_objects() {
             layout.components[usize::from(object.component_index)].objects.push(object.id);
         }
         layout
@@ -160,7 +165,11 @@ impl FileRecord {
                 generation,
                 truncate_offset,
                 clears_modification_time,
+                backing_length: None,
             });
+        }
+        if let Some((backing, offset)) = self.backing.as_mut().zip(truncate_offset) {
+            backing.length = backing.length.min(offset);
         }
         if self.seal_state == SealState::Sealed {
             self.seal_state = SealState::Sealing;
@@ -180,13 +189,17 @@ impl FileRecord {
 
     /// Returns whether no object's history can grow in the current generation.
     pub fn is_immutable(&self) -> bool {
-        self.seal_state == SealState::Sealed && self.confirmed_generation == self.generation
+        self.seal_state == SealState::Sealed
+            && self.confirmed_generation == self.generation
+            && (self.backing.is_none() || self.list_current_objects().next().is_none())
     }
 
     /// Returns what a `Configure` for `object` must carry. The last entry is the resulting generation.
     pub fn list_generation_changes(&self, object: &ObjectRecord) -> Vec<GenerationChange> {
         let (mut changes, generation) = if object.write_set.is_read_only {
             (Vec::new(), self.confirmed_generation)
+        } else if object.freeze.is_some() {
+            (Vec::new(), self.generation)
         } else {
             (self.pending_changes.clone(), self.generation)
         };
@@ -204,6 +217,7 @@ impl FileRecord {
     pub fn has_outstanding_work(&self) -> bool {
         !self.is_immutable()
             || self.migration.is_some()
+            || self.has_backing_work()
             || self.objects.iter().any(|object| object.has_outstanding_work(self.get_copy_count()))
     }
 }

@@ -1,11 +1,13 @@
 //! The replicated records.
 
+mod backing;
 mod file;
 mod membership;
 mod object;
 pub mod tables;
 mod update;
 
+pub use backing::*;
 pub use file::*;
 pub use membership::*;
 pub use object::*;

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use stripefs_layout::{Epoch, FileId, ObjectId, ReplicaId, TargetId, Timestamp};
 use stripefs_protocol::object::ObjectIdentity;
 
+use super::Freeze;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replica {
     pub id: ReplicaId,
@@ -68,6 +70,7 @@ pub struct ObjectRecord {
     pub failover_time: Option<Timestamp>,
     /// Bytes of which no intact copy is known.
     pub damaged_ranges: Vec<Range<u64>>,
+    pub freeze: Option<Freeze>,
 }
 
 impl ObjectRecord {

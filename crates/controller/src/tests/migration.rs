@@ -19,7 +19,7 @@ impl Fixture {
             ..Placement::default()
         };
         let id = RequestId { client: ClientId(1), number: 1, watermark: 1 };
-        let request = StartMigration { id, file: FILE, placement, bandwidth_limit: None };
+        let request = StartMigration { id, file: FILE, restriping: None, placement, bandwidth_limit: None };
         self.run_transaction(move |transaction| start_migration(transaction, &request).map(drop)).unwrap();
         self.get_counters().last_migration
     }

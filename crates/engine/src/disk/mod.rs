@@ -32,7 +32,8 @@ use self::log::blob::{BlobData, BlobReader};
 use self::log::pipeline::{QueuedOperation, STAGE_COUNT};
 use self::superblock::FORMAT_VERSION;
 use crate::assembly::{
-    assemble_payload, build_replica_info, clip_read_range, collect_extents, collect_mapped_ranges, load_tail,
+    ReadState, assemble_read, build_replica_info, clip_read_range, collect_extents, collect_mapped_ranges,
+    load_tail,
 };
 use crate::{Change, Completion, MappedRange, ReadOutput, ReplicaInfo, Store, StoreError};
 
@@ -176,17 +177,17 @@ impl Store for DiskStore {
     fn read_range(&self, replica: ReplicaId, range: Range<u64>) -> Result<ReadOutput, StoreError> {
         let engine = &self.engine;
         let _pin = engine.read_epoch.pin_segments();
-        let (snapshot, size) = engine.inspect_replica(replica, |replica| {
+        let (snapshot, state) = engine.inspect_replica(replica, |replica| {
             let attributes = &replica.row.state.committed.attributes;
             let range = clip_read_range(range, attributes);
-            (replica.snapshot_runs(&engine.index.get_snapshot(), range, usize::MAX), attributes.size)
+            let snapshot = replica.snapshot_runs(&engine.index.get_snapshot(), range, usize::MAX);
+            (snapshot, ReadState::new(&replica.row.state))
         })?;
         let range = snapshot.range.clone();
         let runs =
             engine.run_critical_io(|| snapshot.iterate_runs())?.map(|run| engine.run_critical_io(|| run));
         let mut reader = self.create_blob_reader();
-        let data = assemble_payload(range, runs, |run, blob, buffer| reader.append_run(run, blob, buffer))?;
-        Ok(ReadOutput { data, size })
+        assemble_read(range, state, runs, |run, blob, buffer| reader.append_run(run, blob, buffer))
     }
 
     fn read_extents(

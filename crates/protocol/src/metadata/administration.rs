@@ -4,7 +4,9 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{FileId, Generation, MetadataNodeId, MigrationId, Placement, ServerId, TargetId};
+use stripefs_layout::{
+    ComponentChange, FileId, Generation, MetadataNodeId, MigrationId, Placement, ServerId, TargetId,
+};
 
 use super::{DiskHealth, MetadataError, MetadataRequest, RequestId, TargetUsage};
 use crate::define_requests;
@@ -104,6 +106,8 @@ pub struct StartMigration {
     pub id: RequestId,
     pub file: FileId,
     pub placement: Placement,
+    /// Replaces the file's objects with ones that have this striping.
+    pub restriping: Option<Vec<ComponentChange>>,
     /// Bytes per second of the background copy.
     pub bandwidth_limit: Option<u64>,
 }
@@ -115,6 +119,8 @@ pub enum MigrationPhase {
     Mirroring,
     /// Swapped. The new configurations are being activated.
     Activating,
+    /// Swapped to backed objects, which are being filled.
+    Filling,
     Finished,
     Aborted {
         reason: String,

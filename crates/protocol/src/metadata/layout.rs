@@ -38,13 +38,16 @@ pub struct LayoutGrant {
     /// Names the file and the generation.
     pub capability: Capability,
     pub layout: Layout,
-    /// One per object, sorted by object ID.
+    /// One per object, sorted by object ID. Objects that a restripe has replaced are listed until they are
+    /// freed, so that a client can learn the outcome of its mutations there.
     pub routes: Vec<Route>,
     /// Nobody writes in a sealed generation, so `size` and `modification_time` are exact for as long as
     /// it is current. Otherwise the file's values are the maximum of these and of its objects' values.
     pub is_sealed: bool,
     pub size: u64,
     pub modification_time: Timestamp,
+    /// The data that the file's backing holds, or zero. Its objects may store less until they are filled.
+    pub backed_bytes: u64,
 }
 
 /// A primary that failed to serve a client.

@@ -92,8 +92,12 @@ impl Node {
         self.replica.handle_committed_prefix(&source.state.get_committed_prefix());
         let versions = source.state.covered.compute_difference(&self.replica.get_state().covered);
         let byte = source.byte.filter(|(sequence, _)| versions.contains(*sequence));
-        let extent =
-            byte.map(|(sequence, value)| Extent { sequence, range: 0..1, data: Some(create_payload(value)) });
+        let extent = byte.map(|(sequence, value)| Extent {
+            sequence,
+            is_fill: false,
+            range: 0..1,
+            data: Some(create_payload(value)),
+        });
         if !versions.is_empty() {
             self.replica.handle_import(extent.into_iter().collect(), versions);
         }

@@ -92,7 +92,8 @@ impl System {
         configuration
             .prior_write_sets
             .extend((!members.is_empty()).then_some(PriorWriteSet { epoch, members }));
-        let configure = Configure { configuration: configuration.clone(), generation_changes: Vec::new() };
+        let configure =
+            Configure { configuration: configuration.clone(), generation_changes: Vec::new(), backing: None };
         let (primary, token) =
             (configuration.write_set[0].location.replica.0, Token::Configure(self.counter));
         self.update_node(primary as usize, |node| {

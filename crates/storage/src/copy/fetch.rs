@@ -6,7 +6,7 @@ use stripefs_engine::{Store, StoreError};
 use stripefs_layout::{MIB, ReplicaId};
 use stripefs_protocol::VersionSet;
 use stripefs_protocol::history::{Data, Extent};
-use stripefs_protocol::storage::{Fetch, FetchResponse, StorageError};
+use stripefs_protocol::storage::{CopyPriority, Fetch, FetchResponse, StorageError};
 use stripefs_rpc::{CallError, Lane};
 
 use crate::io_class::{Direction, TrafficClass};
@@ -102,12 +102,16 @@ fn read_response(store: &dyn Store, fetch: &Fetch) -> Result<FetchResponse, Stor
 /// Calls the source, and verifies what it returns.
 pub(crate) async fn fetch_extents(target: &Target, fetch: Fetch) -> Result<FetchResponse, StorageError> {
     let source = fetch.source;
-    let response = target.node.transport.call(source.address, Lane::Background, fetch).await.map_err(
-        |error| match error {
+    let lane = if fetch.priority == CopyPriority::Blocking {
+        Lane::Data(source.replica.0)
+    } else {
+        Lane::Background
+    };
+    let response =
+        target.node.transport.call(source.address, lane, fetch).await.map_err(|error| match error {
             CallError::Rpc(_) => StorageError::MemberUnreachable(source),
             CallError::Service(error) => error,
-        },
-    )?;
+        })?;
     verify_extents(&response.extents)?;
     let size = count_data_bytes(&response.extents);
     target.node.link.wait_for_transfer(Direction::Receive, TrafficClass::Copy, size).await;

@@ -1,11 +1,12 @@
 //! `stripefs migrate`.
 
 use anyhow::{Context, Result, bail, ensure};
-use clap::Args;
+use clap::{ArgMatches, Args};
 use stripefs_client::Administration;
-use stripefs_layout::{MIB, MigrationId};
+use stripefs_layout::{ComponentChange, MIB, MigrationId};
 use stripefs_protocol::metadata::{CancelMigration, GetMigrations, MigrationPhase, MigrationReport};
 
+use super::components::ComponentArguments;
 use super::connection::{ClusterSelector, retry_query};
 use super::location::{FailureCounter, FileAccess, Location};
 use super::migration::{convert_to_json, get_phase_name};
@@ -14,15 +15,18 @@ use crate::output::{ProgressUnit, create_progress_bar, escape_text, print_json, 
 use crate::signals::{Interrupted, StopSignals};
 use crate::size::{format_size, parse_size_with_unit};
 
-/// Move files to other servers while programs keep using them; Ctrl-C aborts
+/// Move files to other servers, or restripe them, while programs keep using them; Ctrl-C aborts
 #[derive(Args)]
 #[command(after_help = "Examples:
   stripefs migrate /mnt/scratch/checkpoint
   stripefs migrate -o 8-15 -W 200 /mnt/scratch/checkpoint
+  stripefs migrate -c 16 -S 1M /mnt/scratch/checkpoint
   stripefs migrate -p flash stripefs:/run7/checkpoint")]
 pub struct MigrateArguments {
     #[command(flatten)]
     placement: PlacementArguments,
+    #[command(flatten)]
+    components: ComponentArguments,
     /// Limit the background copy, in MiB/s unless it has a suffix
     #[arg(short = 'W', long, value_name = "RATE", value_parser = parse_bandwidth)]
     bandwidth_limit: Option<u64>,
@@ -62,6 +66,7 @@ impl MigrateArguments {
         &self,
         access: &FileAccess,
         location: &Location,
+        changes: Option<Vec<ComponentChange>>,
         signals: &mut StopSignals,
     ) -> Result<()> {
         let file = tokio::select! {
@@ -70,9 +75,11 @@ impl MigrateArguments {
             file = access.get_file_id(location) => file?,
         };
         let administration = access.get_client().await?.get_administration();
-        let id = administration
-            .start_migration(file, self.placement.get_placement(), self.bandwidth_limit)
-            .await?;
+        let (placement, limit) = (self.placement.get_placement(), self.bandwidth_limit);
+        let id = match changes {
+            Some(changes) => administration.start_restripe(file, changes, placement, limit).await?,
+            None => administration.start_migration(file, placement, limit).await?,
+        };
         let progress = create_progress_bar(format!("migration {id}"), ProgressUnit::Bytes, 0);
         let report_progress = |report: &MigrationReport| {
             progress.set_length(report.total_bytes);
@@ -80,16 +87,17 @@ impl MigrateArguments {
             progress.set_message(format!("{} {}", get_phase_name(&report.phase), location.format_argument()));
         };
         let report = tokio::select! {
-            report = wait_for_migration(&administration, id, report_progress) => report?,
-            () = signals.wait_for_signal() => {
-                let outcome = match administration.call(CancelMigration { id }).await.map(|report| report.phase) {
-                    Ok(MigrationPhase::Aborted { .. }) => "was aborted, and the file keeps its layout".into(),
-                    Ok(_) => "had already swapped the layout".into(),
-                    Err(error) => format!("may continue, because {error}"),
+                    report = wait_for_migration(&administration, id, report_progress) => report?,
+                    () = signals.wait_for_signal() => {
+                        let outcome = match administration.call(CancelMigration { id }).await.map(|report| report.phase) {
+                            Ok(MigrationPhase::Aborted { .. }) => "was aborted, and the file keeps its layout".into(),
+                            Ok(MigrationPhase::Filling) => "had already swapped the layout, and continues to fill it".into(),
+        Ok(_) => "had already swapped the layout".into(),
+                            Err(error) => format!("may continue, because {error}"),
+                        };
+                        return Err(Interrupted).context(format!("migration {id} {outcome}"));
+                    }
                 };
-                return Err(Interrupted).context(format!("migration {id} {outcome}"));
-            }
-        };
         progress.finish_and_clear();
         if self.json {
             print_json(&convert_to_json(&report, location.get_argument().to_string_lossy().into()))?;
@@ -110,12 +118,16 @@ impl MigrateArguments {
         }
     }
 
-    pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
+    pub async fn run(self, selector: &ClusterSelector, matches: &ArgMatches) -> Result<()> {
+        let changes = self.components.list_changes(matches)?;
         let access = FileAccess::new(selector, &self.paths);
         let mut signals = StopSignals::install()?;
         let mut failures = FailureCounter::default();
         for location in &self.paths {
-            failures.record_result(location, self.migrate_file(&access, location, &mut signals).await)?;
+            failures.record_result(
+                location,
+                self.migrate_file(&access, location, changes.clone(), &mut signals).await,
+            )?;
         }
         failures.get_result()
     }

@@ -36,6 +36,7 @@ pub fn get_phase_name(phase: &MigrationPhase) -> &'static str {
         MigrationPhase::Copying => "copying",
         MigrationPhase::Mirroring => "mirroring",
         MigrationPhase::Activating => "activating",
+        MigrationPhase::Filling => "filling",
         MigrationPhase::Finished => "finished",
         MigrationPhase::Aborted { .. } => "aborted",
     }

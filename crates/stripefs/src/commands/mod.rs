@@ -1,6 +1,7 @@
 //! The command line. Each subcommand has its own module.
 
 mod cluster;
+mod components;
 mod connection;
 mod credential;
 mod demo;
@@ -114,7 +115,9 @@ fn run_command(matches: &ArgMatches) -> Result<()> {
             run_async(arguments.run(&selector, matches.subcommand_matches("setstripe").unwrap_or(matches)))
         }
         Command::Getstripe(arguments) => run_async(arguments.run(&selector)),
-        Command::Migrate(arguments) => run_async(arguments.run(&selector)),
+        Command::Migrate(arguments) => {
+            run_async(arguments.run(&selector, matches.subcommand_matches("migrate").unwrap_or(matches)))
+        }
         Command::Migration(command) => run_async(command.run(&selector)),
     }
 }

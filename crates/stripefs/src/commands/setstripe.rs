@@ -1,19 +1,14 @@
 //! `stripefs setstripe`.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, ensure};
 use clap::{ArgMatches, Args};
-use stripefs_layout::{
-    ComponentStriping, DEFAULT_COPY_COUNT, KIB, MAX_FILE_SIZE, Placement, ServerId, StripeCount, Striping,
-};
+use stripefs_layout::{DEFAULT_COPY_COUNT, Placement, ServerId, Striping};
 use stripefs_protocol::metadata::StripingReport;
 
+use super::components::ComponentArguments;
 use super::connection::ClusterSelector;
 use super::location::{FailureCounter, FileAccess, Location};
 use super::server_list::ServerIds;
-use crate::size::parse_size;
-
-/// Lustre reads a smaller stripe size as a number of KiB.
-const MIN_STRIPE_SIZE_IN_BYTES: u64 = 4096;
 
 #[derive(Args)]
 pub struct PlacementArguments {
@@ -43,15 +38,8 @@ impl PlacementArguments {
   stripefs setstripe -E 64M -c 1 -E eof -c 16 stripefs:/run8
   stripefs setstripe -d /mnt/scratch/run7")]
 pub struct SetstripeArguments {
-    /// Objects to stripe over; 0 is the default (32) and -1 is all targets
-    #[arg(short = 'c', long, value_name = "COUNT", allow_negative_numbers = true, value_parser = parse_stripe_count)]
-    stripe_count: Vec<Option<StripeCount>>,
-    /// A multiple of 64K up to 64M; 0 is the default (4M)
-    #[arg(short = 'S', long, value_name = "SIZE", value_parser = parse_stripe_size)]
-    stripe_size: Vec<u64>,
-    /// Start a component that ends at this offset, or at eof; the -c and -S after it apply to it
-    #[arg(short = 'E', long, value_name = "OFFSET", allow_negative_numbers = true, value_parser = parse_component_end)]
-    component_end: Vec<u64>,
+    #[command(flatten)]
+    components: ComponentArguments,
     /// The server of the first stripe; -1 chooses one
     #[arg(short = 'i', long, value_name = "ID", allow_negative_numbers = true, default_value = "-1")]
     #[arg(value_parser = clap::value_parser!(i32).range(-1..))]
@@ -71,54 +59,15 @@ pub struct SetstripeArguments {
     paths: Vec<Location>,
 }
 
-fn parse_stripe_count(text: &str) -> Result<Option<StripeCount>> {
-    Ok(match text {
-        "0" => None,
-        "-1" => Some(StripeCount::All),
-        _ => Some(StripeCount::AtMost(text.parse().ok().context("expected a count, 0 or -1")?)),
-    })
-}
-
-fn parse_stripe_size(text: &str) -> Result<u64> {
-    let size = parse_size(text)?;
-    let has_suffix = text.ends_with(|character: char| character.is_ascii_alphabetic());
-    Ok(if size < MIN_STRIPE_SIZE_IN_BYTES && !has_suffix { size * KIB } else { size })
-}
-
-fn parse_component_end(text: &str) -> Result<u64> {
-    if text == "-1" || text.eq_ignore_ascii_case("eof") { Ok(MAX_FILE_SIZE) } else { parse_size(text) }
-}
-
 impl SetstripeArguments {
     /// `matches` supplies the order of the flags.
     fn build_striping(&self, matches: &ArgMatches) -> Result<Striping> {
         let mut striping = Striping { copy_count: self.mirror_count, ..Striping::default() };
         striping.placement = self.placement.get_placement();
         striping.placement.first_server = u32::try_from(self.stripe_index).ok().map(ServerId);
-        let list_indexes = |id| matches.indices_of(id).into_iter().flatten();
-        let end_indexes: Vec<_> = list_indexes("component_end").collect();
-        let find_component = |index| match end_indexes.partition_point(|&end_index| end_index < index) {
-            0 if !end_indexes.is_empty() => bail!("-c and -S must follow the -E of their component"),
-            end_count => Ok(end_count.saturating_sub(1)),
-        };
-
-        let last_default = striping.components.last().context("the default has no component")?.clone();
-        if !self.component_end.is_empty() {
-            let create_component = |&end| ComponentStriping { end, ..last_default };
-            striping.components = self.component_end.iter().map(create_component).collect();
-        } else if self.stripe_count.iter().any(Option::is_some)
-            || self.stripe_size.iter().any(|&size| size > 0)
-        {
-            striping.components = vec![last_default];
-        }
-        for (index, count) in list_indexes("stripe_count").zip(&self.stripe_count) {
-            let component = &mut striping.components[find_component(index)?];
-            component.stripe_count = count.unwrap_or(component.stripe_count);
-        }
-        for (index, &size) in
-            list_indexes("stripe_size").zip(&self.stripe_size).filter(|(_, size)| **size > 0)
-        {
-            striping.components[find_component(index)?].stripe_size = size;
+        if let Some(changes) = self.components.list_changes(matches)? {
+            striping.components.drain(..striping.components.len() - 1);
+            striping = striping.change_components(&changes)?;
         }
         striping.validate()?;
         Ok(striping)
@@ -143,7 +92,10 @@ async fn apply_striping(access: &FileAccess, location: &Location, striping: Opti
     }
     if let StripingReport::File { objects, .. } = access.get_striping(location).await? {
         ensure!(striping.is_some(), "-d applies only to directories");
-        ensure!(objects.is_empty(), "the file has been written, so its striping is fixed");
+        ensure!(
+            objects.is_empty(),
+            "the file has been written, so only `stripefs migrate -c/-S/-E` changes its striping"
+        );
     }
     access.set_striping(location, striping).await
 }
@@ -151,7 +103,7 @@ async fn apply_striping(access: &FileAccess, location: &Location, striping: Opti
 #[cfg(test)]
 mod tests {
     use clap::{Command, FromArgMatches};
-    use stripefs_layout::MIB;
+    use stripefs_layout::{KIB, MAX_FILE_SIZE, MIB, StripeCount};
 
     use super::*;
 

@@ -188,6 +188,7 @@ impl Replica {
         for entry in &mut Arc::make_mut(&mut self.row).state.tail {
             if let Mutation::Write { data, .. }
             | Mutation::Append { data, .. }
+            | Mutation::Fill { data, .. }
             | Mutation::CopyOverflow { data, .. } = &mut entry.mutation
                 && (data.position, data.length) == (source, copy.length)
             {

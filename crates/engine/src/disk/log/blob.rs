@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use stripefs_layout::intersect_ranges;
 use stripefs_protocol::compute_checksum;
 use stripefs_protocol::history::Data;
 
 use super::segments::{LogPosition, get_segment_name};
 use crate::StoreError;
 use crate::disk::files::{Directory, File};
-use crate::extent_map::{Run, intersect_ranges};
+use crate::extent_map::Run;
 
 pub const BLOCK_BYTES: u64 = 4096;
 const CHECKSUM_BYTES: u64 = 4;

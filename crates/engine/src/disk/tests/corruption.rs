@@ -62,7 +62,7 @@ fn a_flipped_bit_costs_one_block_across_restarts_and_compaction_until_it_is_repa
 
     let expected = create_payload(1, 9000).data;
     let data = Some(Payload::new(expected.slice(4096..8192)));
-    let extents = vec![Extent { sequence: Sequence(1), range: SECOND_BLOCK, data }];
+    let extents = vec![Extent { sequence: Sequence(1), is_fill: false, range: SECOND_BLOCK, data }];
     apply_change(&store, REPLICA, Change::Apply(Record::Import { extents, versions: VersionSet::default() }))
         .unwrap();
     assert_eq!(store.read_range(REPLICA, 100..9000).unwrap().data.data, expected[100..]);

@@ -102,8 +102,12 @@ fn each_byte_keeps_the_last_extent_with_the_highest_sequence() {
         {
             *byte = (sequence, data.as_ref().map_or(0, |data| data.data[index]));
         }
-        let extents =
-            vec![Extent { sequence: Sequence(sequence), range: range.start as u64..range.end as u64, data }];
+        let extents = vec![Extent {
+            sequence: Sequence(sequence),
+            is_fill: false,
+            range: range.start as u64..range.end as u64,
+            data,
+        }];
         apply_change(
             &store,
             REPLICA,

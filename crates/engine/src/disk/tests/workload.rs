@@ -111,6 +111,7 @@ impl Workload {
         let range = self.choose_range();
         let mutation = match self.random.random_range(0..20) {
             0 => Mutation::ChangeGeneration(GenerationChange {
+                backing_length: None,
                 generation: Generation(sequence.0),
                 truncate_offset: Some(range.start),
                 clears_modification_time: false,
@@ -151,7 +152,7 @@ impl Workload {
                     let range = self.choose_range();
                     let data = self.random.random_bool(0.8).then(|| self.create_data(&range));
                     let sequence = Sequence(self.random.random_range(1..=state.committed.sequence.0.max(1)));
-                    Extent { sequence, range, data }
+                    Extent { sequence, is_fill: false, range, data }
                 });
                 Record::Import { extents: extents.collect(), versions: VersionSet::from_sequence(last) }
             }

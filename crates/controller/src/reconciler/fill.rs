@@ -1,0 +1,148 @@
+//! Keeps the fill of a backed file running, and frees the objects that it leaves behind.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use stripefs_layout::{BootTime, ObjectId};
+use stripefs_protocol::backing::{
+    Backing, BackingSource, FillObject, FillStatus, FrozenLayout, FrozenObject,
+};
+use stripefs_protocol::storage::StorageError;
+use stripefs_rpc::{CallError, Lane};
+
+use super::{Backoff, CallResult, Event, Reconciler, Step};
+use crate::cluster::TICK_INTERVAL;
+use crate::command::file::FileChange;
+use crate::migration::backing::BackingChange;
+use crate::state::{FileRecord, ObjectRecord, SourceRecord};
+
+/// Progress is reported, and limits apply, at this interval.
+const CALL_DURATION: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct FillState {
+    is_in_flight: bool,
+    backoff: Backoff,
+    /// An object is backed at most once, so it stays finished.
+    status: FillStatus,
+}
+
+/// Returns what `object` needs to read its unfilled bytes.
+pub(super) fn describe_backing(step: &Step, object: &ObjectRecord) -> Option<Box<Backing>> {
+    let backing = step.record.backing.as_ref().filter(|_| object.freeze.is_none())?;
+    let source = match &backing.source {
+        SourceRecord::Objects { layout, overflow } => BackingSource::Objects(FrozenLayout {
+            layout: layout.clone(),
+            objects: step
+                .record
+                .objects
+                .iter()
+                .filter_map(|object| describe_frozen_object(step, object))
+                .collect(),
+            overflow: overflow.clone(),
+        }),
+    };
+    let stripe = step.record.get_layout().find_stripe(object.id)?;
+    Some(Box::new(Backing { stripe, source }))
+}
+
+/// A standby may hold the only intact copy of some bytes, so it is listed too.
+fn describe_frozen_object(step: &Step, object: &ObjectRecord) -> Option<FrozenObject> {
+    let (cluster, sequence) = (step.cluster, object.freeze?.sequence);
+    let replicas = object.list_copies().chain(object.list_standbys());
+    let mut replicas: Vec<_> = replicas.filter(|replica| !cluster.is_lost(replica.target)).collect();
+    replicas.sort_by_key(|replica| (!cluster.is_available(replica.target), !replica.is_complete));
+    let replicas = replicas.into_iter().map(|replica| cluster.get_location(replica)).collect();
+    Some(FrozenObject { object: object.id, sequence, replicas })
+}
+
+impl Reconciler {
+    fn list_unfilled_objects<'a>(&self, record: &'a FileRecord) -> Vec<&'a ObjectRecord> {
+        let is_filled =
+            |id: ObjectId| self.objects.get(&id).is_some_and(|tracker| tracker.fill.status.is_finished);
+        record.list_current_objects().filter(|object| !is_filled(object.id)).collect()
+    }
+
+    /// Returns whether a client may still have a mutation in flight to a frozen object.
+    pub(super) fn has_frozen_lock(&self, record: &FileRecord) -> bool {
+        let generation = record.get_freeze_generation();
+        generation.is_some_and(|generation| self.controller.locks.has_older_lock(self.file, generation))
+    }
+
+    pub(super) fn plan_backing_removal(&mut self, step: &mut Step) {
+        let record = step.record;
+        if record.get_fill().is_some() {
+            if self.list_unfilled_objects(record).is_empty() {
+                step.changes.push(FileChange::Backing(BackingChange::FinishFill));
+            }
+        } else if let Some(generation) = record.get_freeze_generation() {
+            // Once freed, the objects could no longer be made to refuse older generations.
+            if step.has_frozen_lock || record.confirmed_generation < generation {
+                step.is_due(step.now + TICK_INTERVAL);
+            } else {
+                step.changes.push(FileChange::Backing(BackingChange::FreeFrozenObjects));
+            }
+        }
+    }
+
+    pub(super) fn start_fill_calls(&mut self, step: &mut Step) {
+        let record = step.record;
+        let Some((fill, generation)) = record.get_fill().and_then(|fill| Some((fill, fill.swap_generation?)))
+        else {
+            return *self.mailbox.filled_bytes.lock() = 0;
+        };
+        let trackers = record.list_current_objects().filter_map(|object| self.objects.get(&object.id));
+        *self.mailbox.filled_bytes.lock() = trackers.map(|tracker| tracker.fill.status.stored_bytes).sum();
+        if self.progress.committed_generation < generation {
+            return;
+        }
+        let objects = self.list_unfilled_objects(record);
+        let bandwidth_limit =
+            fill.intent.bandwidth_limit.map(|limit| (limit / objects.len().max(1) as u64).max(1));
+        for object in
+            objects.into_iter().filter(|object| object.is_activated && object.get_primary().is_complete)
+        {
+            let state = &mut self.get_tracker(object).fill;
+            if state.is_in_flight || !step.is_due(state.backoff.next_attempt) {
+                continue;
+            }
+            state.is_in_flight = true;
+            let primary = step.cluster.get_location(object.get_primary());
+            let call = FillObject {
+                primary,
+                generation,
+                priority: fill.intent.priority,
+                bandwidth_limit,
+                duration: CALL_DURATION,
+            };
+            let (reply, object) =
+                (step.controller.call_storage(primary.address, Lane::Control, call), object.id);
+            step.calls.push(reply.map(move |result| Event::Fill { object, result }).boxed());
+        }
+    }
+
+    pub(super) fn handle_fill_result(
+        &mut self,
+        object: &ObjectRecord,
+        result: CallResult<FillStatus>,
+        now: BootTime,
+    ) {
+        let file = self.file;
+        let tracker = self.get_tracker(object);
+        tracker.fill.is_in_flight = false;
+        match result {
+            Ok(status) => (tracker.fill.status, tracker.fill.backoff) = (status, Backoff::default()),
+            Err(error) => {
+                tracing::debug!(%file, object = %object.id, %error, "cannot fill");
+                tracker.fill.backoff.record_failure(now);
+                match error {
+                    CallError::Service(StorageError::BackingLost { range, .. }) => {
+                        tracker.damage.add_range(range)
+                    }
+                    // The answer to a `Configure` shows what the primary lacks.
+                    _ => tracker.configure.is_requested = true,
+                }
+            }
+        }
+    }
+}

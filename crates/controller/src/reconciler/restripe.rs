@@ -1,0 +1,145 @@
+//! Admits a file's next restripe, seals the file, and swaps its objects in the command that ends the seal.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use stripefs_layout::{BootTime, MigrationId};
+use stripefs_protocol::storage::ObjectStatus;
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::{Event, Reconciler, Step};
+
+use crate::command::file::FileChange;
+use crate::migration::MigrationChange;
+use crate::migration::backing::BackingChange;
+use crate::migration::begin::is_small_file;
+use crate::migration::restripe::{Restripe, plan_restripe};
+use crate::planning::placement::hash_pair;
+use crate::state::{MigrationIntent, SealState};
+
+/// Writers wait at most this long for the seal, and then run for as long before the next try.
+const SEAL_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_REFUSAL_COUNT: u32 = 2;
+
+#[derive(Default)]
+pub struct RestripeState {
+    is_awaiting_slots: bool,
+    /// Held until the fill ends. A fill that an earlier leader admitted runs without slots.
+    slots: Option<Vec<OwnedSemaphorePermit>>,
+    /// When the current try began to seal the file, and whether the file had writers.
+    seal: Option<(BootTime, bool)>,
+    next_try: BootTime,
+}
+
+impl RestripeState {
+    pub fn is_admitted(&self) -> bool {
+        self.slots.is_some()
+    }
+
+    pub fn receive_slots(&mut self, permits: Vec<OwnedSemaphorePermit>) {
+        (self.is_awaiting_slots, self.slots) = (false, Some(permits));
+    }
+}
+
+impl Reconciler {
+    /// Returns whether the file must stay sealed for now.
+    pub(super) fn plan_restripe(&mut self, step: &mut Step) -> bool {
+        let (cluster, record) = (step.cluster, step.record);
+        let queued = step.first_queued_migration.clone().filter(|(_, intent)| intent.restriping.is_some());
+        let is_ready = record.migration.is_none()
+            && record.backing.is_none()
+            && !record.has_backing_work()
+            && record.objects.iter().all(|object| {
+                let primary = object.get_primary();
+                object.is_activated
+                    && !object.write_set.is_read_only
+                    && primary.is_complete
+                    && cluster.is_available(primary.target)
+            });
+        let Some((id, intent)) = queued.filter(|_| is_ready) else {
+            self.restripe.seal = None;
+            self.restripe.slots.take_if(|_| record.get_fill().is_none());
+            return false;
+        };
+        self.continue_restripe(step, id, &intent).unwrap_or_else(|reason| {
+            tracing::warn!(file = %step.file, migration = %id, reason, "aborting a restripe");
+            step.changes.push(FileChange::Migration(MigrationChange::Abort { id, reason }));
+            (self.restripe.seal, self.restripe.slots) = (None, None);
+            true
+        })
+    }
+
+    fn continue_restripe(
+        &mut self,
+        step: &mut Step,
+        id: MigrationId,
+        intent: &MigrationIntent,
+    ) -> Result<bool, String> {
+        let (cluster, record, min_copies) = (step.cluster, step.record, step.controller.options.min_copies);
+        let seed = hash_pair(self.seed, id.0);
+        let create_plan = |sizes| plan_restripe(cluster, record, intent, sizes, min_copies, seed);
+        let state = &mut self.restripe;
+        if state.slots.is_none() {
+            if !state.is_awaiting_slots {
+                // The size of an unsealed file is not known yet.
+                let size = if record.is_immutable() { record.size } else { u64::MAX };
+                let plan = create_plan((size, 0))?;
+                let sources = record.objects.iter().map(|object| object.get_primary().target);
+                let targets = sources.chain(plan.list_targets()).collect();
+                let slots = step.controller.migration_slots.acquire_slots(targets, is_small_file(record));
+                step.calls.push(slots.map(Event::RestripeSlots).boxed());
+                state.is_awaiting_slots = true;
+            }
+            return Ok(false);
+        }
+        let Some((start_time, had_writers)) = state.seal else {
+            if !step.is_due(state.next_try) {
+                return Ok(false);
+            }
+            state.seal = Some((step.now, step.has_writers));
+            step.changes.push(FileChange::BeginSeal);
+            return Ok(true);
+        };
+        // A refused swap takes the end of the seal with it, for which readers wait.
+        let is_refused = self.proposal_backoff.failure_count >= MAX_REFUSAL_COUNT;
+        if let Some(statuses) = self.list_sealed_statuses(step).filter(|_| !is_refused) {
+            let size = statuses.iter().map(|status| status.attributes.size).fold(record.size, u64::max);
+            let ids = || record.objects.iter().map(|object| object.id);
+            let overflows =
+                ids().zip(&statuses).map(|(object, status)| (object, size..status.attributes.append_end));
+            let overflow =
+                overflows.filter(|(_, range)| !range.is_empty()).max_by_key(|(_, range)| range.end);
+            let size = overflow.as_ref().map_or(size, |(_, range)| range.end);
+            let plan = create_plan((size, statuses.iter().map(|status| status.stored_bytes).sum()))?;
+            let sequences = ids().zip(statuses.iter().map(|status| status.committed)).collect();
+            let restripe = Restripe {
+                id,
+                generation: record.generation,
+                sequences,
+                overflow,
+                plan,
+                unseals: had_writers,
+            };
+            step.changes.push(FileChange::Backing(BackingChange::Restripe(Box::new(restripe))));
+        } else if is_refused
+            || (step.is_due(start_time + SEAL_TIMEOUT) && self.generation.has_write_demands())
+        {
+            (self.restripe.seal, self.restripe.next_try) = (None, step.now + SEAL_TIMEOUT);
+            step.is_due(self.restripe.next_try);
+            return Ok(false);
+        } else if record.seal_state != SealState::Sealing {
+            step.changes.push(FileChange::BeginSeal);
+        }
+        Ok(true)
+    }
+
+    /// Returns the status of each object in the current generation, if `step` leaves that one sealed.
+    fn list_sealed_statuses(&self, step: &Step) -> Option<Vec<&ObjectStatus>> {
+        let record = step.record;
+        let statuses = record.objects.iter().map(|object| {
+            let (generation, status) = self.objects.get(&object.id)?.configure.status.as_ref()?;
+            (*generation == record.generation).then_some(status)
+        });
+        statuses.collect::<Option<_>>().filter(|_| record.seal_state != SealState::Unsealed)
+    }
+}

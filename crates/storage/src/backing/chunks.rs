@@ -1,0 +1,149 @@
+//! Copies chunks from the backing into the object, each once, for readers and the background fill alike.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use stripefs_layout::{Epoch, Generation, MIB, intersect_ranges, subtract_ranges};
+use stripefs_protocol::Frame;
+use stripefs_protocol::history::Mutation;
+use stripefs_protocol::storage::{CopyPriority, MutateResponse, StorageError};
+use stripefs_replication::{Request, RequestKind};
+use stripefs_rpc::Responder;
+use tokio::sync::{SetOnce, oneshot};
+
+use super::source::Pieces;
+use super::{BackedObject, read_replica};
+use crate::client_requests::{Continuation, Token, respond_with_error};
+
+/// A chunk is a contiguous part of the object's stripe between two multiples of this.
+const CHUNK_BYTES: u64 = MIB;
+/// With more chunks in memory, the source is faster than the object's disks.
+const MAX_UNSTORED_CHUNK_COUNT: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Chunk {
+    /// Includes the backing's data for every byte that was unfilled when the fetch began, or is later.
+    pub fetched: SetOnce<Result<Pieces, StorageError>>,
+    /// Set once the fills are committed.
+    pub stored: SetOnce<Result<(), StorageError>>,
+}
+
+#[derive(Default)]
+pub(super) struct ChunkTable {
+    /// The chunks that are being fetched or stored, by their offset.
+    running: BTreeMap<u64, Arc<Chunk>>,
+    /// The last fill found no space. Until the background fill succeeds again, reads store nothing.
+    pub is_full: bool,
+}
+
+impl ChunkTable {
+    pub fn is_backlogged(&self) -> bool {
+        self.running.len() > MAX_UNSTORED_CHUNK_COUNT
+    }
+}
+
+impl BackedObject {
+    /// Returns the whole chunks that share a byte with `range`, in ascending order.
+    pub(super) fn list_chunks(&self, range: Range<u64>) -> impl Iterator<Item = Range<u64>> + '_ {
+        let find_chunk = move |offset: u64| {
+            let start = self.stripe.find_owned_range(offset..range.end)?.start;
+            let aligned_start = start - start % CHUNK_BYTES;
+            let mut chunks =
+                self.stripe.list_owned_ranges(aligned_start..aligned_start.saturating_add(CHUNK_BYTES));
+            chunks.find(|chunk| chunk.contains(&start))
+        };
+        std::iter::successors(find_chunk(range.start), move |previous| find_chunk(previous.end))
+    }
+
+    /// Starts to copy the chunk `range`, unless that is under way.
+    pub(super) fn start_chunk(self: &Arc<Self>, range: Range<u64>, priority: CopyPriority) -> Arc<Chunk> {
+        let mut table = self.chunks.lock();
+        if let Some(chunk) = table.running.get(&range.start) {
+            return chunk.clone();
+        }
+        let chunk = table.running.entry(range.start).or_default().clone();
+        let skips_store = table.is_full && priority == CopyPriority::Blocking;
+        drop(table);
+        let (object, shared_chunk) = (self.clone(), chunk.clone());
+        self.target.node.runtime.spawn(async move {
+            let fetched = object.fetch_chunk(range.clone(), priority).await;
+            _ = shared_chunk.fetched.set(fetched.clone());
+            let stored = match fetched {
+                Ok(_) if skips_store => Err(StorageError::NoSpace),
+                Ok(pieces) => object.store_pieces(pieces).await,
+                Err(error) => Err(error),
+            };
+            object.chunks.lock().running.remove(&range.start);
+            _ = shared_chunk.stored.set(stored);
+        });
+        chunk
+    }
+
+    async fn fetch_chunk(&self, range: Range<u64>, priority: CopyPriority) -> Result<Pieces, StorageError> {
+        let replica = self.replica;
+        let unfilled_ranges = read_replica(&self.target, move |store| {
+            let range = intersect_ranges(&range, &store.get_replica_info(replica)?.attributes.backed_range);
+            if range.is_empty() {
+                return Ok(Vec::new());
+            }
+            let (runs, _) = store.map_range(replica, range.clone(), usize::MAX)?;
+            Ok(subtract_ranges(range, runs.into_iter().map(|run| run.range).collect()))
+        });
+        let unfilled_ranges = unfilled_ranges.await?;
+        let Some((first, last)) = unfilled_ranges.first().zip(unfilled_ranges.last()) else {
+            return Ok(Vec::new());
+        };
+        // One request also returns the bytes that are overwritten. Their loss must not fail the others.
+        match self.get_source().read_data(first.start..last.end, priority).await {
+            Err(StorageError::BackingLost { .. }) if unfilled_ranges.len() > 1 => {
+                self.fetch_ranges(&unfilled_ranges, priority).await
+            }
+            result => result,
+        }
+    }
+
+    pub(super) async fn fetch_ranges(
+        &self,
+        ranges: &[Range<u64>],
+        priority: CopyPriority,
+    ) -> Result<Pieces, StorageError> {
+        let (source, mut pieces) = (self.get_source(), Vec::new());
+        for range in ranges {
+            pieces.extend(source.read_data(range.clone(), priority).await?);
+        }
+        Ok(pieces)
+    }
+
+    async fn store_pieces(&self, pieces: Pieces) -> Result<(), StorageError> {
+        if pieces.is_empty() {
+            return Ok(());
+        }
+        let fills =
+            pieces.into_iter().map(|(offset, data)| self.commit_fill(Mutation::Fill { offset, data }));
+        let result = try_join_all(fills).await.map(drop);
+        self.chunks.lock().is_full = result == Err(StorageError::NoSpace);
+        result
+    }
+
+    /// Returns once `mutation` is committed on the whole write set.
+    pub(super) async fn commit_fill(&self, mutation: Mutation) -> Result<(), StorageError> {
+        let (sender, receiver) = oneshot::channel::<Frame>();
+        let responder = Responder::new(move |reply| drop(sender.send(reply)));
+        self.target.run_action(self.replica, None, move |driver| match driver {
+            Ok(driver) => {
+                let request = Request {
+                    token: Token { responder, continuation: Continuation::Mutate },
+                    route_epoch: Epoch::default(),
+                    generation: Generation::default(),
+                    kind: RequestKind::Fill(mutation),
+                };
+                driver.replica.handle_request(driver.conditions, request);
+            }
+            Err(error) => respond_with_error(responder, error),
+        });
+        let reply = receiver.await.ok().and_then(|reply| reply.decode::<Result<MutateResponse, _>>().ok());
+        reply.unwrap_or(Err(StorageError::NotReady)).map(drop)
+    }
+}

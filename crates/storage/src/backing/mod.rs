@@ -1,0 +1,99 @@
+//! Serves and fills backed objects. `docs/protocol.md` describes them.
+//!
+//! Everything here runs on the primary, and is lost when it is unloaded. The object's history records
+//! which bytes are still in the backing.
+
+mod chunks;
+mod fill;
+mod frozen;
+mod read;
+mod source;
+
+use std::sync::Arc;
+
+pub(crate) use fill::run_fill;
+pub(crate) use frozen::serve_replica_map;
+use parking_lot::Mutex;
+pub(crate) use read::{FetchedData, complete_map, read_unfilled};
+use stripefs_engine::{Store, StoreError};
+use stripefs_layout::{ReplicaId, Stripe};
+use stripefs_protocol::backing::{Backing, BackingSource};
+use stripefs_protocol::metadata::Problem;
+use stripefs_protocol::storage::StorageError;
+
+use self::source::{Source, open_source};
+use crate::driver::Driver;
+use crate::target::Target;
+
+/// What a loaded primary keeps about its backing.
+pub(crate) struct BackedObject {
+    target: Arc<Target>,
+    replica: ReplicaId,
+    stripe: Stripe,
+    source: Mutex<(BackingSource, Arc<dyn Source>)>,
+    chunks: Mutex<chunks::ChunkTable>,
+    read_streams: Mutex<read::ReadStreams>,
+    /// Locked for the duration of a `FillObject` call.
+    fill_cursor: tokio::sync::Mutex<fill::FillCursor>,
+}
+
+impl Driver {
+    /// Takes over the backing of a `Configure` call. The replicas of a source can move between two calls.
+    pub fn update_backing(&mut self, target: &Arc<Target>, backing: Option<Box<Backing>>) {
+        let Some(Backing { stripe, source }) = backing.map(|backing| *backing) else {
+            // A delayed call can precede the one that made the object backed.
+            self.backing.take_if(|_| self.replica.get_state().committed.attributes.backed_range.is_empty());
+            return;
+        };
+        let open = || (source.clone(), open_source(target, &source));
+        match &self.backing {
+            Some(object) if object.source.lock().0 == source => {}
+            Some(object) => *object.source.lock() = open(),
+            None => {
+                self.backing = Some(Arc::new(BackedObject {
+                    target: target.clone(),
+                    replica: self.id,
+                    stripe,
+                    source: Mutex::new(open()),
+                    chunks: Mutex::default(),
+                    read_streams: Mutex::default(),
+                    fill_cursor: tokio::sync::Mutex::default(),
+                }));
+            }
+        }
+    }
+}
+
+/// Runs `action` on the replica's backing. `NotReady` also asks the controller to describe it again.
+async fn access_backing<T, F: Future<Output = Result<T, StorageError>>>(
+    target: &Arc<Target>,
+    replica: ReplicaId,
+    action: impl FnOnce(Arc<BackedObject>) -> F,
+) -> Result<T, StorageError> {
+    let query = target.query_replica(replica, None, |driver| {
+        let state = driver.replica.get_state();
+        (driver.backing.clone(), state.identity, state.fenced_epoch)
+    });
+    let (object, identity, epoch) = query.await?;
+    let result = match object {
+        Some(object) => action(object).await,
+        None => Err(StorageError::NotReady),
+    };
+    if let Err(StorageError::NotReady) = result {
+        target.node.problems.add_report(identity, epoch, Problem::NotReady);
+    }
+    result
+}
+
+impl BackedObject {
+    fn get_source(&self) -> Arc<dyn Source> {
+        self.source.lock().1.clone()
+    }
+}
+
+async fn read_replica<T: Send + 'static>(
+    target: &Target,
+    read: impl FnOnce(&dyn Store) -> Result<T, StoreError> + Send + 'static,
+) -> Result<T, StorageError> {
+    target.read_store(read).await.map_err(|error| target.convert_error(error))
+}

@@ -1,0 +1,134 @@
+//! Answers reads and maps of ranges that are not filled yet.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::BytesMut;
+use stripefs_engine::{MappedRange, ReadOutput};
+use stripefs_layout::{MAX_FILE_SIZE, MIB, ReplicaId, intersect_ranges, merge_ranges, subtract_ranges};
+use stripefs_protocol::Payload;
+use stripefs_protocol::storage::{CopyPriority, MapResponse, ReadResponse, StorageError};
+
+use super::source::Pieces;
+use super::{BackedObject, access_backing};
+use crate::target::Target;
+
+const MAX_STREAM_COUNT: usize = 64;
+const MAX_READ_AHEAD_BYTES: u64 = 8 * MIB;
+
+/// For each recent reader, the chunks in which it faults next if it is sequential, and the bytes that it
+/// has then consumed.
+#[derive(Default)]
+pub(super) struct ReadStreams(VecDeque<(Range<u64>, u64)>);
+
+/// Returns the parts of `range` within `ranges`, which are disjoint and ascending.
+fn list_overlaps(ranges: &[Range<u64>], range: Range<u64>) -> impl Iterator<Item = Range<u64>> + '_ {
+    let later = &ranges[ranges.partition_point(|other| other.end <= range.start)..];
+    later.iter().map(move |other| intersect_ranges(other, &range)).take_while(|part| !part.is_empty())
+}
+
+/// The backing's data for one read.
+pub(crate) struct FetchedData(Pieces);
+
+impl FetchedData {
+    /// `output` is a read at `offset` that began after the fetch. Bytes never become unfilled, so the fetch
+    /// covers it, and the result is the object's content at the instant of `output`.
+    pub fn complete_read(&self, offset: u64, output: ReadOutput) -> ReadResponse {
+        let mut buffer = BytesMut::from(output.data.data);
+        for (start, payload) in &self.0 {
+            for part in list_overlaps(&output.unfilled_ranges, *start..start + payload.data.len() as u64) {
+                let get_indexes = |base: u64| (part.start - base) as usize..(part.end - base) as usize;
+                buffer[get_indexes(offset)].copy_from_slice(&payload.data[get_indexes(*start)]);
+            }
+        }
+        ReadResponse { data: Payload::new(buffer.freeze()), size: output.size }
+    }
+}
+
+/// Fetches `unfilled_ranges`, and starts to fill them. It does not need the fill to succeed.
+pub(crate) async fn read_unfilled(
+    target: &Arc<Target>,
+    replica: ReplicaId,
+    unfilled_ranges: Vec<Range<u64>>,
+) -> Result<FetchedData, StorageError> {
+    access_backing(target, replica, |object| async move {
+        match object.fault_chunks(&unfilled_ranges).await {
+            // The lost bytes may be in a part of a chunk that this read does not need.
+            Err(StorageError::BackingLost { .. }) => {
+                object.fetch_ranges(&unfilled_ranges, CopyPriority::Blocking).await
+            }
+            result => result,
+        }
+        .map(FetchedData)
+    })
+    .await
+}
+
+impl BackedObject {
+    async fn fault_chunks(self: &Arc<Self>, ranges: &[Range<u64>]) -> Result<Pieces, StorageError> {
+        let mut ranges: Vec<_> = ranges.iter().flat_map(|range| self.list_chunks(range.clone())).collect();
+        ranges.dedup();
+        let is_backlogged = self.chunks.lock().is_backlogged();
+        let chunks: Vec<_> =
+            ranges.iter().map(|range| self.start_chunk(range.clone(), CopyPriority::Blocking)).collect();
+        if !is_backlogged && !self.chunks.lock().is_full {
+            for range in self.plan_read_ahead(&ranges) {
+                self.start_chunk(range, CopyPriority::Blocking);
+            }
+        }
+        let mut pieces = Vec::new();
+        for chunk in chunks {
+            pieces.extend(chunk.fetched.wait().await.clone()?);
+            if is_backlogged {
+                chunk.stored.wait().await;
+            }
+        }
+        Ok(pieces)
+    }
+
+    /// Returns the chunks to fetch after `faulted`: as many bytes as its reader has read sequentially.
+    fn plan_read_ahead(&self, faulted: &[Range<u64>]) -> Vec<Range<u64>> {
+        let Some((first, last)) = faulted.first().zip(faulted.last()) else { return Vec::new() };
+        let streams = &mut self.read_streams.lock().0;
+        let index = streams.iter().position(|(expected, _)| expected.contains(&first.start));
+        let consumed_bytes = index.and_then(|index| streams.remove(index)).map_or(0, |stream| stream.1);
+        let (mut planned, mut planned_bytes) = (Vec::new(), 0);
+        for chunk in self.list_chunks(last.end..MAX_FILE_SIZE) {
+            if planned_bytes >= consumed_bytes.min(MAX_READ_AHEAD_BYTES) {
+                let faulted_bytes: u64 = faulted.iter().map(|range| range.end - range.start).sum();
+                streams.push_front((last.end..chunk.end, consumed_bytes + faulted_bytes + planned_bytes));
+                streams.truncate(MAX_STREAM_COUNT);
+                break;
+            }
+            planned_bytes += chunk.end - chunk.start;
+            planned.push(chunk);
+        }
+        planned
+    }
+}
+
+/// Maps `range`, in which the object has `runs`. `backed_range` was read before `runs`.
+pub(crate) async fn complete_map(
+    target: &Arc<Target>,
+    replica: ReplicaId,
+    mut range: Range<u64>,
+    runs: Vec<MappedRange>,
+    backed_range: Range<u64>,
+) -> Result<MapResponse, StorageError> {
+    let mapped_ranges = runs.iter().map(|run| run.range.clone()).collect();
+    let unfilled_ranges = subtract_ranges(intersect_ranges(&range, &backed_range), mapped_ranges);
+    let mut ranges: Vec<_> = runs.into_iter().filter(|run| !run.is_tombstone).map(|run| run.range).collect();
+    if let Some((first, last)) = unfilled_ranges.first().zip(unfilled_ranges.last()) {
+        let map_source = |object: Arc<BackedObject>| async move {
+            object.get_source().map_data(&object.stripe, first.start..last.end).await
+        };
+        let page = access_backing(target, replica, map_source).await?;
+        if page.end < last.end {
+            range.end = page.end;
+        }
+        ranges.extend(page.data_ranges.into_iter().flat_map(|data| list_overlaps(&unfilled_ranges, data)));
+    }
+    let data_ranges = merge_ranges(ranges.iter().map(|data| intersect_ranges(data, &range)).collect());
+    Ok(MapResponse { data_ranges, end: range.end })
+}
