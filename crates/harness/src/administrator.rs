@@ -1,0 +1,158 @@
+//! Blocking administrator requests, and the checks of a cluster's health.
+
+use std::fs;
+use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use stripefs::configuration::Configuration;
+use stripefs_client::{Administration, Client};
+use stripefs_protocol::Call;
+use stripefs_protocol::metadata::{ClusterStatus, DiskHealth, GetStatus, MetadataError, ServerState};
+
+use crate::workload::ROOT_DIRECTORY_NAME;
+
+/// Longer than the expiry of a killed mount's session, which delays the deletion of replicas.
+const HEALING_TIMEOUT: Duration = Duration::from_secs(180);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+pub struct Administrator {
+    pub requests: Administration,
+    runtime: tokio::runtime::Runtime,
+}
+
+/// Returns why the cluster could not survive the loss of any one node.
+fn find_redundancy_problem(status: &ClusterStatus) -> Option<String> {
+    let mut servers = status.servers.iter().filter(|server| server.state != ServerState::Removed);
+    if let Some(replica) =
+        status.metadata_replicas.iter().find(|replica| !replica.is_reachable || !replica.is_voter)
+    {
+        Some(format!("a metadata replica does not vote: {replica:?}"))
+    } else if let Some(server) = servers.find(|server| {
+        !server.is_up || server.targets.iter().all(|target| target.health != DiskHealth::Healthy)
+    }) {
+        Some(format!("a server is unusable: {server:?}"))
+    } else {
+        let is_degraded = status.data.degraded_object_count > 0 || !status.data.damaged_files.is_empty();
+        is_degraded.then(|| format!("objects lack copies: {:?}", status.data))
+    }
+}
+
+/// Returns what still uses space in a cluster without files.
+fn find_leak(status: &ClusterStatus) -> Option<String> {
+    let data = &status.data;
+    if data.object_count
+        + data.retired_replica_count
+        + data.queued_migration_count
+        + data.running_migration_count
+        > 0
+    {
+        return Some(format!("the metadata service still has {data:?}"));
+    }
+    let mut targets = status.servers.iter().filter(|server| server.is_up).flat_map(|server| &server.targets);
+    let target = targets.find(|target| {
+        target.health != DiskHealth::Failed && target.usage.replica_count + target.usage.stored_bytes > 0
+    })?;
+    Some(format!("a target still stores data: {target:?}"))
+}
+
+impl Administrator {
+    pub fn connect(cluster_directory: &Path) -> Result<Self> {
+        let options = Configuration::load(cluster_directory)?.get_client_options()?;
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        Ok(Self { requests: runtime.block_on(Client::connect(&options))?.get_administration(), runtime })
+    }
+
+    pub fn block_on<T>(&self, request: impl Future<Output = T>) -> T {
+        self.runtime.block_on(request)
+    }
+
+    pub fn call<C: Call<Error = MetadataError>>(&self, call: C) -> stripefs_client::Result<C::Response> {
+        self.block_on(self.requests.call(call))
+    }
+
+    pub fn get_status(&self) -> stripefs_client::Result<ClusterStatus> {
+        self.call(GetStatus)
+    }
+
+    fn wait_for_status(&self, find_problem: fn(&ClusterStatus) -> Option<String>) -> Result<ClusterStatus> {
+        let deadline = Instant::now() + HEALING_TIMEOUT;
+        loop {
+            let problem = match self.get_status().map(|status| (find_problem(&status), status)) {
+                Ok((None, status)) => return Ok(status),
+                Ok((Some(problem), _)) => problem,
+                Err(error) => error.to_string(),
+            };
+            if Instant::now() > deadline {
+                bail!("after {HEALING_TIMEOUT:?}, {problem}");
+            }
+            thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    pub fn wait_for_redundancy(&self) -> Result<ClusterStatus> {
+        self.wait_for_status(find_redundancy_problem).context("redundancy was not restored")
+    }
+
+    /// Requires full redundancy, removes the workloads' files, and requires that nothing stays stored.
+    pub fn settle_cluster(&self, mount_point: &Path) -> Result<()> {
+        let object_count = self.wait_for_redundancy()?.data.object_count;
+        println!("all {object_count} objects have all their copies");
+        let directory = mount_point.join(ROOT_DIRECTORY_NAME);
+        fs::remove_dir_all(&directory).with_context(|| format!("cannot remove {directory:?}"))?;
+        self.wait_for_status(find_leak).context("space was leaked")?;
+        println!("no replica remains after the removal of all files");
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stripefs_layout::{ServerId, TargetId};
+    use stripefs_protocol::metadata::{ServerStatus, TargetStatus};
+
+    use super::*;
+
+    /// Returns whether the changed status lacks redundancy, and whether it has a leak.
+    fn check_status(change: impl FnOnce(&mut ClusterStatus)) -> (bool, bool) {
+        let target = TargetStatus {
+            id: TargetId(0),
+            health: DiskHealth::Healthy,
+            usage: Default::default(),
+            referenced_replica_count: 0,
+        };
+        let server = ServerStatus {
+            id: ServerId(0),
+            name: String::new(),
+            address: ([127, 0, 0, 1], 1).into(),
+            failure_domain: String::new(),
+            pool: None,
+            state: ServerState::Active,
+            is_up: true,
+            targets: vec![target],
+            drain_obstacle: None,
+        };
+        let mut status = ClusterStatus {
+            metadata_replicas: Vec::new(),
+            servers: vec![server],
+            data: Default::default(),
+            file_count: 0,
+            session_count: 0,
+        };
+        change(&mut status);
+        (find_redundancy_problem(&status).is_some(), find_leak(&status).is_some())
+    }
+
+    #[test]
+    fn missing_copies_and_leaked_replicas_are_found() {
+        assert_eq!(check_status(|_| {}), (false, false));
+        assert_eq!(check_status(|status| status.servers[0].is_up = false), (true, false));
+        assert_eq!(check_status(|status| status.data.degraded_object_count = 1), (true, false));
+        assert_eq!(check_status(|status| status.data.retired_replica_count = 1), (false, true));
+        assert_eq!(
+            check_status(|status| status.servers[0].targets[0].usage.replica_count = 1),
+            (false, true)
+        );
+    }
+}

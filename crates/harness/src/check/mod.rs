@@ -1,0 +1,164 @@
+//! Checks a history against the guarantees in docs/guarantees.md.
+
+mod availability;
+mod content;
+mod linearizability;
+mod size;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use self::availability::Stalls;
+use crate::cell::FileNumber;
+use crate::fault::Fault;
+use crate::history::{Call, Event, History, NANOSECONDS_PER_SECOND, Operation, Time};
+
+/// A write whose mount was killed may take effect until its last attempt has timed out.
+const FAILED_MUTATION_LIFETIME_SECONDS: f64 = 7.0;
+const MAX_PRINTED_VIOLATION_COUNT: usize = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ViolationKind {
+    /// Bytes that no write produced.
+    Corrupt,
+    /// A write's bytes at another offset or in another file.
+    Misplaced,
+    /// Zeros or the end of the file in place of an acknowledged write.
+    Zeros,
+    /// Bytes that an acknowledged mutation had replaced before the read began.
+    Stale,
+    /// No order of the calls in one stripe unit explains the reads, as with a torn write.
+    NotLinearizable,
+    WrongSize,
+    LostAppend,
+    /// A scenario found a wrong result by itself.
+    Mismatch,
+    Error,
+    Stall,
+    /// The history is too incomplete or too concurrent to prove anything.
+    Inconclusive,
+}
+
+#[derive(Debug)]
+pub struct Violation {
+    pub kind: ViolationKind,
+    pub time: Time,
+    pub description: String,
+}
+
+#[derive(Default)]
+pub struct Report {
+    pub violations: Vec<Violation>,
+    unix_origin: f64,
+    stalls: Stalls,
+    counters: BTreeMap<String, u64>,
+}
+
+/// A call with the last time at which it may take effect.
+#[derive(Clone, Copy)]
+struct BoundedCall<'a> {
+    call: &'a Call,
+    deadline: Time,
+}
+
+impl<'a> BoundedCall<'a> {
+    fn new(call: &'a Call, history: &History, faults: &[Fault]) -> Self {
+        if call.errno.is_none() {
+            return Self { call, deadline: call.end };
+        }
+        // A mutation that is in a log when its server stops takes effect after the restart.
+        let failure_time = history.convert_to_unix_time(call.end);
+        let started_faults = faults.iter().filter(|fault| fault.start <= failure_time);
+        let recovery_time = started_faults.map(|fault| fault.end).fold(failure_time, f64::max);
+        Self {
+            call,
+            deadline: history.convert_from_unix_time(recovery_time + FAILED_MUTATION_LIFETIME_SECONDS),
+        }
+    }
+}
+
+/// Returns (time, is end, index) in order of time. Intervals that touch count as concurrent.
+fn sort_endpoints(intervals: impl Iterator<Item = (Time, Time)>) -> Vec<(Time, bool, usize)> {
+    let list_endpoints = |(index, (start, end))| [(start, false, index), (end, true, index)];
+    let mut endpoints: Vec<_> = intervals.enumerate().flat_map(list_endpoints).collect();
+    endpoints.sort_unstable();
+    endpoints
+}
+
+fn count_events(history: &History) -> BTreeMap<String, u64> {
+    let mut counters = BTreeMap::new();
+    let mut add_count = |name: &'static str, count| *counters.entry(name).or_default() += count;
+    for call in history.list_calls() {
+        add_count("calls", 1);
+        match &call.operation {
+            _ if call.errno.is_some() => add_count("failed calls", 1),
+            Operation::Write { length, .. } | Operation::Append { length, .. } => {
+                add_count("bytes written", *length)
+            }
+            Operation::Read { runs, .. } => add_count("bytes read", runs.iter().map(|run| run.length).sum()),
+            _ => {}
+        }
+    }
+    let mut counters: BTreeMap<String, u64> =
+        counters.into_iter().map(|(name, count)| (name.into(), count)).collect();
+    for event in &history.events {
+        if let Event::Progress(name) = event {
+            *counters.entry(name.clone()).or_default() += 1;
+        }
+    }
+    counters
+}
+
+pub fn check_history(history: &History, faults: &[Fault]) -> Report {
+    let mut violations = Vec::new();
+    let stalls = availability::check_availability(history, faults, &mut violations);
+    let mut calls_by_file: BTreeMap<FileNumber, Vec<BoundedCall>> = BTreeMap::new();
+    for call in history.list_calls() {
+        calls_by_file.entry(call.file).or_default().push(BoundedCall::new(call, history, faults));
+    }
+    for event in &history.events {
+        match event {
+            Event::FileDeclared { file, path, stripe_size } => {
+                let calls = calls_by_file.remove(file).unwrap_or_default();
+                for mut violation in content::check_file(&calls, *stripe_size) {
+                    violation.description = format!("{path:?}: {}", violation.description);
+                    violations.push(violation);
+                }
+            }
+            Event::Mismatch { time, description } => {
+                violations.push(Violation {
+                    kind: ViolationKind::Mismatch,
+                    time: *time,
+                    description: description.clone(),
+                });
+            }
+            _ => {}
+        }
+    }
+    if history.events.last() != Some(&Event::Finished) {
+        let time = history.list_calls().last().map_or(0, |call| call.end);
+        let description = "the workload did not finish".into();
+        violations.push(Violation { kind: ViolationKind::Inconclusive, time, description });
+    }
+    violations.sort_by_key(|violation| (violation.kind, violation.time));
+    Report { violations, unix_origin: history.unix_origin, stalls, counters: count_events(history) }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (name, count) in &self.counters {
+            writeln!(formatter, "{name}: {count}")?;
+        }
+        write!(formatter, "\n{}\n", self.stalls)?;
+        for group in self.violations.chunk_by(|left, right| left.kind == right.kind) {
+            writeln!(formatter, "{:?}: {} violations", group[0].kind, group.len())?;
+            for violation in group.iter().take(MAX_PRINTED_VIOLATION_COUNT) {
+                let unix_time = self.unix_origin + violation.time as f64 / NANOSECONDS_PER_SECOND;
+                writeln!(formatter, "  at {unix_time:.3}: {}", violation.description)?;
+            }
+        }
+        write!(formatter, "violations: {}", self.violations.len())
+    }
+}

@@ -1,0 +1,166 @@
+//! Each check accepts a legal history, and rejects one that differs in a single result.
+
+use super::ViolationKind::*;
+use super::*;
+use crate::cell::{Content, Run, WriteId};
+
+const UNIT: u64 = 64;
+const SECOND: Time = 1_000_000_000;
+
+fn build_call(start: Time, end: Time, operation: Operation) -> Call {
+    Call { start, end, mount_index: 0, file: 1, operation, errno: None }
+}
+
+fn build_write(start: Time, end: Time, id: WriteId, offset: u64, length: u64) -> Call {
+    build_call(start, end, Operation::Write { id, offset, length })
+}
+
+/// Reads two units from offset 0.
+fn build_read(start: Time, end: Time, runs: &[(u64, Content)]) -> Call {
+    let runs = runs.iter().map(|&(length, content)| Run { length, content }).collect();
+    build_call(start, end, Operation::Read { offset: 0, length: 2 * UNIT, runs })
+}
+
+fn build_content(id: WriteId, origin: i64) -> Content {
+    Content::Written { id, origin }
+}
+
+fn list_violations_under(faults: &[Fault], calls: &[Call]) -> Vec<ViolationKind> {
+    let mut events = vec![Event::FileDeclared { file: 1, path: "file".into(), stripe_size: UNIT }];
+    events.extend(calls.iter().cloned().map(Event::Call).chain([Event::Finished]));
+    let report = check_history(&History { unix_origin: 0.0, events }, faults);
+    let mut kinds: Vec<_> = report.violations.iter().map(|violation| violation.kind).collect();
+    kinds.dedup();
+    kinds
+}
+
+fn list_violations(calls: &[Call]) -> Vec<ViolationKind> {
+    list_violations_under(&[], calls)
+}
+
+#[test]
+fn a_read_must_return_the_last_acknowledged_write() {
+    let check_read = |runs: &[_]| {
+        list_violations(&[build_write(1, 2, 1, 0, 32), build_write(3, 4, 2, 0, 32), build_read(5, 6, runs)])
+    };
+    assert_eq!(check_read(&[(32, build_content(2, 0))]), []);
+    assert_eq!(check_read(&[(32, build_content(1, 0))]), [Stale]);
+    assert_eq!(check_read(&[(32, Content::Zeros)]), [Zeros]);
+    assert_eq!(check_read(&[(16, build_content(2, 0))]), [Zeros, WrongSize]);
+    assert_eq!(check_read(&[(32, Content::Corrupt)]), [Corrupt]);
+    assert_eq!(check_read(&[(32, build_content(2, 16))]), [Misplaced]);
+    assert_eq!(check_read(&[(32, Content::OtherFile(2))]), [Misplaced]);
+}
+
+#[test]
+fn a_write_is_atomic_only_within_a_stripe_unit() {
+    let check_split = |offset| {
+        let read =
+            build_read(4, 5, &[(offset, build_content(2, 0)), (2 * UNIT - offset, build_content(1, 0))]);
+        list_violations(&[build_write(1, 2, 1, 0, 2 * UNIT), build_write(3, 6, 2, 0, 2 * UNIT), read])
+    };
+    assert_eq!(check_split(UNIT), []);
+    assert_eq!(check_split(32), [NotLinearizable]);
+}
+
+#[test]
+fn reads_must_agree_on_the_order_of_concurrent_writes() {
+    let check_reads = |ids: [WriteId; 3]| {
+        let mut calls = vec![build_write(1, 20, 1, 0, 32), build_write(1, 20, 2, 0, 32)];
+        calls.extend(
+            [2, 4, 6]
+                .into_iter()
+                .zip(ids)
+                .map(|(time, id)| build_read(time, time + 1, &[(32, build_content(id, 0))])),
+        );
+        list_violations(&calls)
+    };
+    assert_eq!(check_reads([2, 1, 1]), []);
+    assert_eq!(check_reads([1, 1, 2]), []);
+    assert_eq!(check_reads([1, 2, 1]), [NotLinearizable]);
+}
+
+#[test]
+fn the_size_must_follow_writes_and_truncates() {
+    let check_sizes = |during, after| {
+        list_violations(&[
+            build_write(1, 2, 1, 0, 96),
+            build_call(3, 6, Operation::Truncate { size: 32 }),
+            build_call(4, 5, Operation::Stat { size: during }),
+            build_call(7, 8, Operation::Stat { size: after }),
+        ])
+    };
+    assert_eq!(check_sizes(96, 32), []);
+    assert_eq!(check_sizes(32, 32), []);
+    assert_eq!(check_sizes(16, 32), [WrongSize]);
+    assert_eq!(check_sizes(96, 96), [WrongSize]);
+}
+
+#[test]
+fn erased_bytes_must_not_return() {
+    for erasure in [Operation::Truncate { size: 0 }, Operation::Punch { offset: 0, length: 32 }] {
+        let check_read = |content| {
+            let read = build_read(7, 8, &[(32, content), (16, build_content(2, 32))]);
+            list_violations(&[
+                build_write(1, 2, 1, 0, 32),
+                build_call(3, 4, erasure.clone()),
+                build_write(5, 6, 2, 32, 16),
+                read,
+            ])
+        };
+        assert_eq!(check_read(Content::Zeros), []);
+        assert_eq!(check_read(build_content(1, 0)), [Stale]);
+    }
+}
+
+#[test]
+fn appends_must_appear_once_in_order_and_without_gaps() {
+    let check_read = |runs: &[_]| {
+        let build_append = |time, id| build_call(time, time + 1, Operation::Append { id, length: 16 });
+        list_violations(&[build_append(1, 1), build_append(3, 2), build_read(5, 6, runs)])
+    };
+    let (first, second) = ((16, build_content(1, 0)), (16, build_content(2, 16)));
+    assert_eq!(check_read(&[first, second]), []);
+    assert_eq!(check_read(&[first]), [LostAppend]);
+    assert_eq!(check_read(&[first, second, (16, build_content(2, 32))]), [Misplaced]);
+    assert_eq!(check_read(&[(16, build_content(2, 0)), (16, build_content(1, 16))]), [WrongSize]);
+    assert_eq!(check_read(&[first, (16, Content::Zeros), (16, build_content(2, 32))]), [Zeros]);
+}
+
+#[test]
+fn a_failed_write_is_excused_by_a_killed_mount_and_must_not_apply_late() {
+    let faults = [Fault { end: 1.0, killed_mounts: vec![0], ..Fault::default() }];
+    let write = Call { errno: Some(libc::ENOTCONN), ..build_write(1, 2, 1, 0, 32) };
+    let build_calls = |time| {
+        [
+            write.clone(),
+            build_read(time, time + 1, &[]),
+            build_read(time + 2, time + 3, &[(32, build_content(1, 0))]),
+        ]
+    };
+    assert_eq!(list_violations_under(&faults, &build_calls(SECOND)), []);
+    assert_eq!(list_violations_under(&faults, &build_calls(9 * SECOND)), [NotLinearizable]);
+    assert_eq!(list_violations(&build_calls(SECOND)), [Error]);
+}
+
+#[test]
+fn only_an_outage_excuses_a_stall() {
+    let check_stall = |is_outage, seconds| {
+        let faults = [Fault { start: 1.0, end: 10.0, is_outage, ..Fault::default() }];
+        list_violations_under(&faults, &[build_write(0, seconds * SECOND, 1, 0, 32)])
+    };
+    assert_eq!(check_stall(false, 4), []);
+    assert_eq!(check_stall(false, 6), [Stall]);
+    assert_eq!(check_stall(true, 12), []);
+    assert_eq!(check_stall(true, 41), [Stall]);
+}
+
+#[test]
+fn a_mismatch_and_an_unfinished_workload_are_violations() {
+    let events = vec![Event::Mismatch { time: 0, description: String::new() }];
+    let report = check_history(&History { unix_origin: 0.0, events }, &[]);
+    assert_eq!(
+        Vec::from_iter(report.violations.iter().map(|violation| violation.kind)),
+        [Mismatch, Inconclusive]
+    );
+}

@@ -1,0 +1,78 @@
+//! The fault harness for real processes and mounts. docs/testing.md describes its use.
+
+mod administrator;
+mod cell;
+mod check;
+mod fault;
+mod history;
+mod injector;
+mod local_run;
+mod workload;
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+
+use crate::administrator::Administrator;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// The `stripefs` commands that start a node. This binary runs them too, so it tests the code it was built with.
+const NODE_COMMANDS: [&str; 3] = ["metadata", "server", "mount"];
+
+/// Record client calls while nodes fail, and check them against the guarantees
+#[derive(Parser)]
+enum Command {
+    Run(local_run::RunArguments),
+    Workload(workload::WorkloadArguments),
+    /// Check a workload's history, and print the stall of each kind of fault
+    Check {
+        history: PathBuf,
+        /// One JSON object per fault, with kind, start and end (Unix seconds), and optionally target,
+        /// is_outage, paused_mounts and killed_mounts
+        #[arg(long, value_name = "FILE")]
+        faults: Option<PathBuf>,
+    },
+    /// Wait for full redundancy, remove the workloads' files, and require that the cluster stores nothing
+    Settle {
+        /// An administrator's directory
+        #[arg(long, value_name = "DIR")]
+        cluster: PathBuf,
+        mount_point: PathBuf,
+    },
+}
+
+fn check_files(history_path: &Path, faults_path: Option<&Path>) -> Result<()> {
+    let faults = faults_path.map(fault::load_faults).transpose()?.unwrap_or_default();
+    let report = check::check_history(&history::History::load(history_path)?, &faults);
+    println!("{report}");
+    ensure!(report.violations.is_empty(), "{history_path:?} violates the guarantees");
+    Ok(())
+}
+
+fn run_command(command: Command) -> Result<()> {
+    match command {
+        Command::Run(arguments) => arguments.run(),
+        Command::Workload(arguments) => arguments.run(),
+        Command::Check { history, faults } => check_files(&history, faults.as_deref()),
+        Command::Settle { cluster, mount_point } => {
+            Administrator::connect(&cluster)?.settle_cluster(&mount_point)
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    if std::env::args_os().nth(1).is_some_and(|name| NODE_COMMANDS.iter().any(|command| name == *command)) {
+        return stripefs::commands::run_program();
+    }
+    match run_command(Command::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("stripefs-harness: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! A workload of ordinary POSIX calls on several mounts of one machine, with migrations and drains.
+//!
+//! To add a scenario, write a function that runs one round on a [`Worker`], and list it in [`SCENARIOS`].
+
+mod exchange;
+mod models;
+mod movement;
+mod shared_files;
+mod worker;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use stripefs_layout::FileId;
+
+use self::worker::Worker;
+use crate::administrator::Administrator;
+use crate::cell::FileNumber;
+use crate::history::{Event, Recorder};
+
+/// Under a mount point. It holds the files of all workloads.
+pub const ROOT_DIRECTORY_NAME: &str = "harness";
+/// The scenarios' threads that do I/O, among which the rate limit is divided.
+const IO_THREAD_COUNT: f64 = 25.0;
+/// How long the scenarios may take to verify their files after the run's duration.
+const FINISH_TIMEOUT: Duration = Duration::from_secs(180);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+type Scenario = (&'static str, fn(&mut Worker));
+
+/// Each entry is repeated on its own thread.
+const SCENARIOS: &[Scenario] = &[
+    ("checkpoint", shared_files::write_checkpoint),
+    ("hot", shared_files::overwrite_hot_range),
+    ("random", shared_files::access_random_ranges),
+    ("truncate", shared_files::truncate_under_writes),
+    ("append", shared_files::append_records),
+    ("cold", shared_files::revisit_cold_files),
+    ("bytes", models::edit_bytes),
+    ("names", models::change_names),
+    ("race", models::race_for_ownership),
+    ("exchange", exchange::exchange_records),
+    ("migrate", movement::migrate_file),
+    ("migrate", movement::migrate_file),
+    ("drain", movement::drain_server),
+];
+
+/// The options that `run` passes on to its workload.
+#[derive(clap::Args, Clone, Debug)]
+pub struct LoadOptions {
+    /// How long the load lasts
+    #[arg(long, default_value_t = 60)]
+    pub seconds: u64,
+    /// Selects the calls and the faults, but not their timing
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Limits the bytes read and written, in MB/s; 0 is unlimited
+    #[arg(long, value_name = "MB/S", default_value_t = 100)]
+    pub rate: u32,
+    /// Scenarios to leave out
+    #[arg(long, value_delimiter = ',', value_parser = Vec::from_iter(SCENARIOS.iter().map(|(name, _)| *name)))]
+    pub skip: Vec<String>,
+}
+
+/// Run the workload on existing mounts, and record its history
+#[derive(clap::Args)]
+pub struct WorkloadArguments {
+    #[command(flatten)]
+    load: LoadOptions,
+    /// An administrator's directory; without it, nothing is migrated or drained
+    #[arg(long, value_name = "DIR")]
+    cluster: Option<PathBuf>,
+    /// Must differ among the workloads that run at once; only workload 0 drains servers
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..i64::from(exchange::MAX_WORKLOAD_COUNT)))]
+    index: u32,
+    /// The file to write; it must not be under a mount
+    #[arg(long, value_name = "FILE")]
+    history: PathBuf,
+    /// Mounts of the same cluster on this machine
+    #[arg(required = true, num_args = 2.., value_name = "MOUNT_POINT")]
+    mount_points: Vec<PathBuf>,
+}
+
+pub struct Mount {
+    path: PathBuf,
+    /// Changes when a call finds the mount's process dead, which invalidates all its handles.
+    generation: AtomicU32,
+}
+
+pub struct Workload {
+    index: u32,
+    mounts: Vec<Mount>,
+    /// Relative to a mount point.
+    directory: PathBuf,
+    recorder: Recorder,
+    deadline: Instant,
+    /// Bytes per second.
+    thread_rate: Option<f64>,
+    last_number: AtomicU32,
+    live_files: Mutex<BTreeMap<FileNumber, FileId>>,
+    administrator: Option<Administrator>,
+}
+
+impl Workload {
+    fn is_running(&self) -> bool {
+        Instant::now() < self.deadline
+    }
+
+    /// Returns a new file number or write ID.
+    fn allocate_number(&self) -> u32 {
+        self.last_number.fetch_add(1, Ordering::Relaxed) + 1
+    }
+
+    /// Returns `false` if `timeout` passes or the run ends first.
+    fn wait_until(&self, timeout: Duration, is_satisfied: impl Fn() -> bool) -> bool {
+        let deadline = self.deadline.min(Instant::now() + timeout);
+        while Instant::now() < deadline {
+            if is_satisfied() {
+                return true;
+            }
+            thread::sleep(POLL_INTERVAL);
+        }
+        false
+    }
+}
+
+impl WorkloadArguments {
+    pub fn run(self) -> Result<()> {
+        for mount_point in &self.mount_points {
+            stripefs_fuse::control::get_file_identity(mount_point)?;
+        }
+        let directory = Path::new(ROOT_DIRECTORY_NAME).join(self.index.to_string());
+        let path = self.mount_points[0].join(&directory);
+        fs::create_dir_all(self.mount_points[0].join(ROOT_DIRECTORY_NAME))?;
+        fs::create_dir(&path)
+            .with_context(|| format!("cannot create {path:?}; `settle` removes an earlier run's files"))?;
+        let workload = Arc::new(Workload {
+            index: self.index,
+            mounts: self.mount_points.into_iter().map(|path| Mount { path, generation: 0.into() }).collect(),
+            directory,
+            recorder: Recorder::create(&self.history)?,
+            deadline: Instant::now() + Duration::from_secs(self.load.seconds),
+            thread_rate: (self.load.rate > 0).then(|| f64::from(self.load.rate) * 1e6 / IO_THREAD_COUNT),
+            last_number: 0.into(),
+            live_files: Mutex::default(),
+            administrator: self.cluster.as_deref().map(Administrator::connect).transpose()?,
+        });
+        let is_enabled = |name: &str| {
+            !self.load.skip.iter().any(|skipped| skipped == name) && (name != "drain" || self.index == 0)
+        };
+        let mut threads = Vec::new();
+        for (scenario_index, &(name, run_round)) in
+            (0..).zip(SCENARIOS).filter(|(_, (name, _))| is_enabled(name))
+        {
+            let (workload, seed) =
+                (workload.clone(), self.load.seed << 16 | u64::from(self.index) << 8 | scenario_index);
+            let run_rounds = move || {
+                let mut worker = Worker::new(&workload, seed);
+                while workload.is_running() {
+                    run_round(&mut worker);
+                }
+            };
+            threads.push((name, thread::Builder::new().name(name.into()).spawn(run_rounds)?));
+        }
+        let list_unfinished = || {
+            Vec::from_iter(threads.iter().filter(|(_, thread)| !thread.is_finished()).map(|(name, _)| name))
+        };
+        while !list_unfinished().is_empty() && Instant::now() < workload.deadline + FINISH_TIMEOUT {
+            thread::sleep(POLL_INTERVAL);
+            workload.recorder.flush_events()?;
+        }
+        let unfinished = list_unfinished();
+        ensure!(
+            unfinished.is_empty(),
+            "the scenarios {unfinished:?} still run {FINISH_TIMEOUT:?} after the end"
+        );
+        for (name, thread) in threads {
+            ensure!(thread.join().is_ok(), "the scenario {name} panicked");
+        }
+        workload.recorder.record_event(&Event::Finished);
+        workload.recorder.flush_events()
+    }
+}

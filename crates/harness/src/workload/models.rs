@@ -1,0 +1,201 @@
+//! Scenarios that compare each result with a model by themselves. Consecutive calls use random mounts.
+//! A failed call leaves the model uncertain, and ends the round.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Barrier;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use rand::RngExt;
+use stripefs_layout::KIB;
+
+use super::worker::{CallResult, TestFile, Worker};
+
+const STEP_COUNT: usize = 500;
+const NAME_COUNT: u32 = 8;
+const RACER_COUNT: usize = 3;
+
+/// Turns the error `expected` into `None`.
+fn allow_error<T>(result: io::Result<T>, expected: ErrorKind) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == expected => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Writes, truncates and reads at any byte offset. The file is unlinked halfway, and stays open.
+pub fn edit_bytes(worker: &mut Worker) {
+    let file = worker.create_undeclared_file("bytes");
+    let mut is_linked = true;
+    let _ = compare_bytes(worker, &file, &mut is_linked);
+    if is_linked {
+        worker.remove_file(&file);
+    }
+}
+
+fn compare_bytes(worker: &mut Worker, file: &TestFile, is_linked: &mut bool) -> CallResult {
+    let handles = [worker.open_file(file, 0, Some(0))?, worker.open_file(file, 1, Some(0))?];
+    let mut model = Vec::new();
+    for step_index in 0..STEP_COUNT {
+        if !worker.workload.is_running() {
+            break;
+        }
+        if step_index == STEP_COUNT / 2 && std::mem::take(is_linked) {
+            worker.remove_file(file);
+        }
+        let handle = &handles[worker.random.random_range(0..handles.len())];
+        let offset = worker.random.random_range(0..300 * KIB as usize);
+        let mut bytes =
+            vec![0; 1 + worker.random.random_range(0..1 << 17) % (1 << worker.random.random_range(0..17))];
+        let end = offset + bytes.len();
+        match worker.random.random_range(0..20) {
+            0 => {
+                worker.call_on_handle(handle, "ftruncate", |file| file.set_len(offset as u64))?;
+                model.resize(offset, 0);
+            }
+            1..10 => {
+                worker.random.fill(&mut bytes[..]);
+                worker.call_on_handle(handle, "pwrite", |file| file.write_all_at(&bytes, offset as u64))?;
+                model.resize(model.len().max(end), 0);
+                model[offset..end].copy_from_slice(&bytes);
+            }
+            _ => {
+                let count =
+                    worker.call_on_handle(handle, "pread", |file| file.read_at(&mut bytes, offset as u64))?;
+                if bytes[..count] != model[offset.min(model.len())..end.min(model.len())] {
+                    let (path, size) = (&file.path, model.len());
+                    worker.report_mismatch(format!(
+                        "{path:?} of size {size}: wrong {count} bytes in {offset}..{end}"
+                    ));
+                    break;
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Creates, renames, unlinks, reads and lists small files in one directory.
+pub fn change_names(worker: &mut Worker) {
+    let directory = worker.workload.directory.join(format!("names-{}", worker.workload.allocate_number()));
+    let _ = compare_names(worker, &directory);
+}
+
+fn compare_names(worker: &mut Worker, directory: &Path) -> CallResult {
+    let mount_index = worker.choose_mount();
+    worker.call_on_mount(mount_index, "mkdir", |root| fs::create_dir(root.join(directory)))?;
+    let mut model: BTreeMap<OsString, String> = BTreeMap::new();
+    for _ in 0..STEP_COUNT {
+        if !worker.workload.is_running() {
+            break;
+        }
+        let mount_index = worker.choose_mount();
+        let [name, new_name] =
+            [(); 2].map(|()| OsString::from(worker.random.random_range(0..NAME_COUNT).to_string()));
+        let get_path = |root: &Path, name: &OsString| root.join(directory).join(name);
+        let (operation, is_correct) = match worker.random.random_range(0..6) {
+            0 | 1 => {
+                let content = worker.workload.allocate_number().to_string();
+                let file =
+                    worker.call_on_mount(mount_index, "creat", |root| File::create(get_path(root, &name)))?;
+                worker.call_on_mount(mount_index, "pwrite", |_| file.write_all_at(content.as_bytes(), 0))?;
+                model.insert(name.clone(), content);
+                continue;
+            }
+            2 => {
+                let rename = |root: &Path| {
+                    allow_error(
+                        fs::rename(get_path(root, &name), get_path(root, &new_name)),
+                        ErrorKind::NotFound,
+                    )
+                };
+                let result = worker.call_on_mount(mount_index, "rename", rename)?;
+                let content = model.remove(&name);
+                let is_correct = result.is_some() == content.is_some();
+                model.extend(content.map(|content| (new_name, content)));
+                ("rename", is_correct)
+            }
+            3 => {
+                let unlink =
+                    |root: &Path| allow_error(fs::remove_file(get_path(root, &name)), ErrorKind::NotFound);
+                (
+                    "unlink",
+                    worker.call_on_mount(mount_index, "unlink", unlink)?.is_some()
+                        == model.remove(&name).is_some(),
+                )
+            }
+            4 => {
+                let read =
+                    |root: &Path| allow_error(fs::read_to_string(get_path(root, &name)), ErrorKind::NotFound);
+                (
+                    "read",
+                    worker.call_on_mount(mount_index, "open and read", read)?.as_ref() == model.get(&name),
+                )
+            }
+            _ => {
+                let list = |root: &Path| {
+                    fs::read_dir(root.join(directory))?.map(|entry| Ok(entry?.file_name())).collect()
+                };
+                let mut names: Vec<_> = worker.call_on_mount(mount_index, "readdir", list)?;
+                names.sort();
+                ("readdir", names.iter().eq(model.keys()))
+            }
+        };
+        if !is_correct {
+            // Under a mount that is being replaced, every path is missing.
+            worker.call_on_mount(mount_index, "stat", |root| fs::metadata(root.join(directory)))?;
+            worker.report_mismatch(format!(
+                "{operation} of {name:?} in {directory:?} on mount {mount_index} contradicts {model:?}"
+            ));
+            break;
+        }
+    }
+    for name in model.keys() {
+        worker
+            .call_on_mount(mount_index, "unlink", |root| fs::remove_file(root.join(directory).join(name)))?;
+    }
+    worker.call_on_mount(mount_index, "rmdir", |root| fs::remove_dir(root.join(directory)))
+}
+
+/// Threads on different mounts race to create one name with `O_EXCL`, and then to lock the file.
+pub fn race_for_ownership(worker: &mut Worker) {
+    let number = worker.workload.allocate_number();
+    let file =
+        TestFile { number, path: worker.workload.directory.join(format!("race-{number}")), stripe_size: 0 };
+    let [creator_count, holder_count, failure_count] = [0; 3].map(AtomicUsize::new);
+    let barrier = Barrier::new(RACER_COUNT);
+    worker.wait_for_rate_limit(128 * KIB);
+    worker.run_threads(RACER_COUNT, |worker, thread_index| {
+        let mount_index = thread_index % worker.workload.mounts.len();
+        let create =
+            |root: &Path| allow_error(File::create_new(root.join(&file.path)), ErrorKind::AlreadyExists);
+        barrier.wait();
+        let result = worker.call_on_mount(mount_index, "create", create).and_then(|created| {
+            creator_count.fetch_add(created.is_some().into(), Ordering::Relaxed);
+            let handle = worker.open_file(&file, mount_index, Some(0))?;
+            let is_locked = worker.call_on_handle(&handle, "flock", |file| match file.try_lock() {
+                Ok(()) => Ok(true),
+                Err(TryLockError::WouldBlock) => Ok(false),
+                Err(TryLockError::Error(error)) => Err(error),
+            })?;
+            holder_count.fetch_add(is_locked.into(), Ordering::Relaxed);
+            Ok(handle)
+        });
+        failure_count.fetch_add(result.is_err().into(), Ordering::Relaxed);
+        // The lock is held until every thread has tried.
+        barrier.wait();
+    });
+    let has_failed = failure_count.into_inner() > 0;
+    for (count, subject) in [(creator_count.into_inner(), "created"), (holder_count.into_inner(), "locked")] {
+        if count > 1 || (count == 0 && !has_failed) {
+            worker.report_mismatch(format!("{count} threads {subject} {:?}; expected 1", file.path));
+        }
+    }
+    if !has_failed {
+        worker.remove_file(&file);
+    }
+}

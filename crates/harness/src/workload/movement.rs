@@ -1,0 +1,107 @@
+//! Scenarios that move the other scenarios' files, as an administrator does. Each function is one round.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+use stripefs_client::Error;
+use stripefs_layout::{MIB, Placement};
+use stripefs_protocol::metadata::{
+    CancelMigration, GetMigrations, MigrationPhase, ServerState, SetServerState,
+};
+
+use super::worker::Worker;
+use crate::administrator::Administrator;
+
+const ROUND_DELAY: Duration = Duration::from_millis(200);
+const MIGRATION_TIMEOUT: Duration = Duration::from_secs(180);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
+const DRAIN_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Counts how a round ended. A request may be refused, for example if its file has just been unlinked.
+fn run_round(worker: &mut Worker, round: fn(&mut Worker, &Administrator) -> Result<&'static str, Error>) {
+    thread::sleep(ROUND_DELAY);
+    if let Some(administrator) = &worker.workload.administrator {
+        let outcome = round(worker, administrator);
+        worker.report_progress(outcome.unwrap_or("administrator requests that failed"));
+    }
+}
+
+/// Migrates a random file. Half of the migrations have a bandwidth limit, and a quarter are cancelled.
+pub fn migrate_file(worker: &mut Worker) {
+    run_round(worker, |worker, administrator| {
+        // Most files are cold ones, which are the oldest.
+        let candidate_count = if worker.random.random() { 8 } else { usize::MAX };
+        let file = worker
+            .workload
+            .live_files
+            .lock()
+            .values()
+            .rev()
+            .take(candidate_count)
+            .copied()
+            .choose(&mut worker.random);
+        let Some(file) = file else { return Ok("migrations skipped") };
+        let bandwidth_limit = worker.random.random_bool(0.5).then_some(16 * MIB);
+        let id = administrator.block_on(administrator.requests.start_migration(
+            file,
+            Placement::default(),
+            bandwidth_limit,
+        ))?;
+        if worker.random.random_bool(0.25) {
+            thread::sleep(Duration::from_micros(1 << worker.random.random_range(8..20)));
+            administrator.call(CancelMigration { id })?;
+        }
+        let deadline = Instant::now() + MIGRATION_TIMEOUT;
+        while worker.workload.is_running() {
+            match administrator
+                .call(GetMigrations { ids: vec![id], waits: true })?
+                .pop()
+                .map(|report| report.phase)
+            {
+                Some(MigrationPhase::Finished) => return Ok("migrations finished"),
+                Some(MigrationPhase::Aborted { .. }) => return Ok("migrations aborted"),
+                phase if Instant::now() > deadline => {
+                    worker.report_mismatch(format!(
+                        "migration {id} is in phase {phase:?} after {MIGRATION_TIMEOUT:?}"
+                    ));
+                    break;
+                }
+                _ => {}
+            }
+        }
+        Ok("migrations left running")
+    });
+}
+
+/// Drains a random server, and returns it to service when it is empty or the drain times out.
+pub fn drain_server(worker: &mut Worker) {
+    run_round(worker, |worker, administrator| {
+        let servers = administrator
+            .get_status()?
+            .servers
+            .into_iter()
+            .filter(|server| server.state == ServerState::Active);
+        let Some(id) = servers.map(|server| server.id).choose(&mut worker.random) else {
+            return Ok("drains skipped");
+        };
+        let set_state = |state| loop {
+            match administrator.call(SetServerState { servers: vec![id], state }) {
+                Err(error) if error.is_retryable() => {}
+                result => return result,
+            }
+        };
+        set_state(ServerState::Draining)?;
+        let is_drained = worker.workload.wait_until(DRAIN_TIMEOUT, || {
+            administrator.get_status().is_ok_and(|status| {
+                let mut targets =
+                    status.servers.iter().filter(|server| server.id == id).flat_map(|server| &server.targets);
+                targets.all(|target| target.referenced_replica_count == 0)
+            })
+        });
+        set_state(ServerState::Active)?;
+        worker.workload.wait_until(DRAIN_INTERVAL, || false);
+        Ok(if is_drained { "drains finished" } else { "drains cancelled" })
+    });
+}

@@ -1,0 +1,165 @@
+//! Scenarios in which threads on several mounts share a file. The checker judges their results.
+//! Each function is one round.
+
+use std::fs::File;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use rand::RngExt;
+use stripefs_layout::{KIB, MIB};
+
+use super::worker::{CallResult, Handle, TestFile, Worker};
+use crate::cell::CELL_SIZE;
+
+const ROUND_DURATION: Duration = Duration::from_secs(20);
+const RANK_COUNT: usize = 6;
+const MAX_RANK_SIZE: u64 = 8 * MIB;
+const MAX_RECORD_COUNT: u64 = 400;
+const COLD_FILE_COUNT: usize = 48;
+
+/// Repeats `step` on `thread_count` threads for a round, then reads and removes the file.
+fn run_round(
+    worker: &mut Worker,
+    file: &TestFile,
+    (thread_count, flags): (usize, i32),
+    step: impl Fn(&mut Worker, &Handle, usize) -> CallResult + Sync,
+) {
+    let deadline = Instant::now() + ROUND_DURATION;
+    worker.run_threads(thread_count, |worker, thread_index| {
+        worker.retry_task(|worker| {
+            let handle = worker.open_file(file, thread_index, Some(flags))?;
+            while Instant::now() < deadline && worker.workload.is_running() {
+                step(worker, &handle, thread_index)?;
+            }
+            Ok(())
+        });
+    });
+    worker.read_whole_file(file);
+    worker.remove_file(file);
+}
+
+/// Reads across the end of the file, where a hole and a write in progress are hardest to tell apart.
+fn read_at_end(worker: &mut Worker, handle: &Handle) -> CallResult {
+    let offset = worker.get_size(handle)?.saturating_sub(worker.choose_length(256 * KIB));
+    let length = worker.choose_length(MIB);
+    worker.read_cells(handle, offset / CELL_SIZE * CELL_SIZE, length).map(drop)
+}
+
+/// Ranks write interleaved records to a growing file, fsync, and overwrite it. After each pass every rank
+/// verifies another rank's records, which another mount wrote.
+pub fn write_checkpoint(worker: &mut Worker) {
+    let file = worker.create_file("checkpoint");
+    for _ in 0..2 {
+        let record_size = [1008, 2880, 47_008, MIB, 3 * MIB + 16][worker.random.random_range(0..5)];
+        let record_count = (MAX_RANK_SIZE / record_size).min(MAX_RECORD_COUNT);
+        let list_offsets = |rank: usize| {
+            (0..record_count).map(move |index| (index * RANK_COUNT as u64 + rank as u64) * record_size)
+        };
+        let writer_count = AtomicUsize::new(RANK_COUNT);
+        worker.run_threads(RANK_COUNT + 1, |worker, rank| {
+            let mut offsets = list_offsets(rank).peekable();
+            worker.retry_task(|worker| {
+                let handle = worker.open_file(&file, rank, (rank < RANK_COUNT).then_some(0))?;
+                if rank == RANK_COUNT {
+                    while writer_count.load(Ordering::Relaxed) > 0 {
+                        read_at_end(worker, &handle)?;
+                    }
+                    return Ok(());
+                }
+                while let Some(&offset) = offsets.peek().filter(|_| worker.workload.is_running()) {
+                    worker.write_cells(&handle, Some(offset), record_size)?;
+                    offsets.next();
+                }
+                worker.call_on_handle(&handle, "fsync", File::sync_all)?;
+                writer_count.fetch_sub(1, Ordering::Relaxed);
+                Ok(())
+            });
+        });
+        worker.run_threads(RANK_COUNT, |worker, rank| {
+            worker.retry_task(|worker| {
+                let handle = worker.open_file(&file, rank + 1, None)?;
+                list_offsets(rank)
+                    .try_for_each(|offset| worker.read_cells(&handle, offset, record_size).map(drop))
+            });
+        });
+        worker.report_progress("checkpoints");
+    }
+    worker.remove_file(&file);
+}
+
+/// Three writers and two readers overlap in a small range around the end of a stripe unit.
+pub fn overwrite_hot_range(worker: &mut Worker) {
+    const HOT_SIZE: u64 = 16 * KIB;
+    let file = worker.create_file("hot");
+    let start = file.stripe_size - HOT_SIZE / 2;
+    run_round(worker, &file, (5, 0), |worker, handle, thread_index| {
+        if thread_index >= 3 {
+            return worker.read_cells(handle, start, HOT_SIZE).map(drop);
+        }
+        let [first, last] = [(); 2].map(|()| worker.random.random_range(0..HOT_SIZE / CELL_SIZE) * CELL_SIZE);
+        worker.write_cells(handle, Some(start + first.min(last)), first.abs_diff(last) + CELL_SIZE)
+    });
+}
+
+/// Skewed writes, reads and hole punches of all sizes in a sparse file.
+pub fn access_random_ranges(worker: &mut Worker) {
+    let file = worker.create_file("random");
+    run_round(worker, &file, (3, 0), |worker, handle, _| {
+        let (offset, length) = (worker.choose_skewed_offset(24 * MIB), worker.choose_length(3 * MIB));
+        match worker.random.random_range(0..100) {
+            0..45 => worker.write_cells(handle, Some(offset), length),
+            45..90 => worker.read_cells(handle, offset, length).map(drop),
+            90..93 => worker.punch_hole(handle, offset, length),
+            93..95 => worker.call_on_handle(handle, "fsync", File::sync_all),
+            _ => read_at_end(worker, handle),
+        }
+    });
+}
+
+/// Truncates race with extending writes, and with reads at the end of the file.
+pub fn truncate_under_writes(worker: &mut Worker) {
+    let file = worker.create_file("truncate");
+    let size_limit = 3 * file.stripe_size;
+    run_round(worker, &file, (3, 0), |worker, handle, _| {
+        let offset = worker.random.random_range(0..size_limit / CELL_SIZE) * CELL_SIZE;
+        let length = worker.choose_length(128 * KIB);
+        match worker.random.random_range(0..100) {
+            0..3 => worker.truncate_file(handle, offset),
+            3..45 => worker.write_cells(handle, Some(offset), length),
+            45..60 => worker.read_cells(handle, offset, length).map(drop),
+            _ => read_at_end(worker, handle),
+        }
+    });
+}
+
+/// Three threads append while a fourth follows the end of the file.
+pub fn append_records(worker: &mut Worker) {
+    let file = worker.create_file("append");
+    run_round(worker, &file, (4, libc::O_APPEND), |worker, handle, thread_index| {
+        let length = worker.choose_length(4 * KIB);
+        if thread_index == 3 { read_at_end(worker, handle) } else { worker.write_cells(handle, None, length) }
+    });
+}
+
+/// Files that last for the whole run, and are closed, sealed and idle during most faults.
+pub fn revisit_cold_files(worker: &mut Worker) {
+    let mut files = Vec::new();
+    while worker.workload.is_running() {
+        let is_new = files.len() < COLD_FILE_COUNT;
+        if is_new {
+            files.push(worker.create_file("cold"));
+        }
+        let skewed_index = (worker.random.random::<f64>().powi(3) * files.len() as f64) as usize;
+        let file = &files[if is_new { files.len() - 1 } else { skewed_index }];
+        if is_new || worker.random.random_bool(0.2) {
+            let mount_index = worker.choose_mount();
+            let (offset, length) = (worker.choose_skewed_offset(MIB), worker.choose_length(MIB));
+            let _ = worker
+                .open_file(file, mount_index, Some(0))
+                .and_then(|handle| worker.write_cells(&handle, Some(offset), length));
+        } else {
+            worker.read_whole_file(file);
+        }
+    }
+    files.iter().for_each(|file| worker.read_whole_file(file));
+}

@@ -1,0 +1,328 @@
+//! One thread's recorded POSIX calls.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use rustix::fs::FallocateFlags;
+use stripefs_fuse::control;
+use stripefs_layout::{KIB, MIB, StripeCount, Striping};
+
+use super::Workload;
+use crate::cell::{CELL_SIZE, FileNumber, Run, decode_runs, fill_cells};
+use crate::history::{Call, Event, Operation, get_unix_time};
+
+/// What a small call costs under the rate limit.
+const MIN_CALL_COST: u64 = 16 * KIB;
+const PAGE_SIZE: usize = 4096;
+const FAILURE_DELAY: Duration = Duration::from_millis(50);
+const LOGGED_CALL_DURATION: Duration = Duration::from_millis(2500);
+/// The file number of calls that concern no declared file.
+const NO_FILE: FileNumber = 0;
+
+/// The error of a call, which is already in the history.
+#[derive(Debug)]
+pub struct CallFailed;
+pub type CallResult<T = ()> = Result<T, CallFailed>;
+
+#[derive(Clone, Debug)]
+pub struct TestFile {
+    pub number: FileNumber,
+    /// Relative to a mount point.
+    pub path: PathBuf,
+    pub stripe_size: u64,
+}
+
+/// An open file on one mount.
+pub struct Handle {
+    pub descriptor: File,
+    pub mount_index: usize,
+    number: FileNumber,
+    mount_generation: u32,
+}
+
+pub struct Worker<'a> {
+    pub workload: &'a Workload,
+    pub random: SmallRng,
+    buffer: Vec<u8>,
+    next_call_time: Instant,
+}
+
+impl<'a> Worker<'a> {
+    pub fn new(workload: &'a Workload, seed: u64) -> Self {
+        Self {
+            workload,
+            random: SmallRng::seed_from_u64(seed),
+            buffer: Vec::new(),
+            next_call_time: Instant::now(),
+        }
+    }
+
+    /// Runs `task` with each index below `thread_count` on its own thread.
+    pub fn run_threads(&mut self, thread_count: usize, task: impl Fn(&mut Worker, usize) + Sync) {
+        thread::scope(|scope| {
+            for thread_index in 0..thread_count {
+                let (mut worker, task) = (Worker::new(self.workload, self.random.random()), &task);
+                scope.spawn(move || task(&mut worker, thread_index));
+            }
+        });
+    }
+
+    pub fn choose_mount(&mut self) -> usize {
+        self.random.random_range(0..self.workload.mounts.len())
+    }
+
+    /// Returns a multiple of the cell size up to `maximum`, with every order of magnitude equally likely.
+    pub fn choose_length(&mut self, maximum: u64) -> u64 {
+        ((maximum / CELL_SIZE + 1) as f64).powf(self.random.random()) as u64 * CELL_SIZE
+    }
+
+    /// Returns a multiple of the cell size below `limit`. Half of them are in its first sixteenth.
+    pub fn choose_skewed_offset(&mut self, limit: u64) -> u64 {
+        (self.random.random::<f64>().powi(4) * (limit / CELL_SIZE) as f64) as u64 * CELL_SIZE
+    }
+
+    pub fn report_mismatch(&self, description: String) {
+        eprintln!("{:.3} mismatch: {description}", get_unix_time());
+        let recorder = &self.workload.recorder;
+        recorder.record_event(&Event::Mismatch { time: recorder.get_time(), description });
+    }
+
+    pub fn report_progress(&self, name: &str) {
+        self.workload.recorder.record_event(&Event::Progress(name.into()));
+    }
+
+    /// Repeats `task` until it succeeds, for example after its mount has been restarted.
+    pub fn retry_task<T>(&mut self, mut task: impl FnMut(&mut Self) -> CallResult<T>) -> T {
+        loop {
+            if let Ok(output) = task(self) {
+                return output;
+            }
+        }
+    }
+
+    pub fn wait_for_rate_limit(&mut self, byte_count: u64) {
+        if let Some(rate) = self.workload.thread_rate {
+            let cost = Duration::from_secs_f64(byte_count.max(MIN_CALL_COST) as f64 / rate);
+            thread::sleep(self.next_call_time.saturating_duration_since(Instant::now()));
+            self.next_call_time = Instant::now() + cost;
+        }
+    }
+
+    /// Times `call`, and records it as the operation that `describe` builds from its output.
+    fn record_call<T>(
+        &self,
+        (mount_index, file): (usize, FileNumber),
+        call: impl FnOnce() -> io::Result<T>,
+        describe: impl FnOnce(Option<&T>) -> Operation,
+    ) -> CallResult<T> {
+        let recorder = &self.workload.recorder;
+        let start = recorder.get_time();
+        let result = call();
+        let end = recorder.get_time();
+        let errno = result.as_ref().err().map(|error| error.raw_os_error().unwrap_or(libc::EIO));
+        let call = Call { start, end, mount_index, file, operation: describe(result.as_ref().ok()), errno };
+        let duration = Duration::from_nanos(end - start);
+        let is_disconnected = matches!(errno, Some(libc::ENOTCONN | libc::ECONNABORTED));
+        if duration > LOGGED_CALL_DURATION || (errno.is_some() && !is_disconnected) {
+            let operation = format!("{:?}", call.operation);
+            eprintln!(
+                "{:.3} mount {mount_index} file {file} {operation:.70}: {duration:.2?}, errno {errno:?}",
+                get_unix_time()
+            );
+        }
+        recorder.record_event(&Event::Call(call));
+        result.map_err(|_| {
+            if is_disconnected {
+                self.workload.mounts[mount_index].generation.fetch_add(1, Ordering::Relaxed);
+            }
+            thread::sleep(FAILURE_DELAY);
+            CallFailed
+        })
+    }
+
+    /// Records a call that the checker does not model. `call` gets the mount point.
+    pub fn call_on_mount<T>(
+        &mut self,
+        mount_index: usize,
+        name: &str,
+        call: impl FnOnce(&Path) -> io::Result<T>,
+    ) -> CallResult<T> {
+        self.wait_for_rate_limit(0);
+        let mount_point = &self.workload.mounts[mount_index].path;
+        self.record_call((mount_index, NO_FILE), || call(mount_point), |_| Operation::Other(name.into()))
+    }
+
+    /// Like [`Self::call_on_mount`], for a call on a descriptor.
+    pub fn call_on_handle<T>(
+        &mut self,
+        handle: &Handle,
+        name: &str,
+        call: impl FnOnce(&File) -> io::Result<T>,
+    ) -> CallResult<T> {
+        self.wait_for_rate_limit(0);
+        self.record_call(
+            self.get_subject(handle)?,
+            || call(&handle.descriptor),
+            |_| Operation::Other(name.into()),
+        )
+    }
+
+    /// Fails without a call if the handle's mount has been killed.
+    fn get_subject(&self, handle: &Handle) -> CallResult<(usize, FileNumber)> {
+        let generation = self.workload.mounts[handle.mount_index].generation.load(Ordering::Relaxed);
+        (generation == handle.mount_generation)
+            .then_some((handle.mount_index, handle.number))
+            .ok_or(CallFailed)
+    }
+
+    /// Creates a file with a random striping, and offers it for migration. The checker ignores its content.
+    pub fn create_undeclared_file(&mut self, prefix: &str) -> TestFile {
+        self.retry_task(|worker| {
+            let striping = match worker.random.random_range(0..4) {
+                3 => Striping::default(),
+                index => Striping::new(
+                    (64 * KIB) << (2 * index),
+                    StripeCount::AtMost(worker.random.random_range(1..=4)),
+                ),
+            };
+            let stripe_size =
+                striping.components.iter().map(|component| component.stripe_size).min().unwrap_or(MIB);
+            let number = worker.workload.allocate_number();
+            let path = worker.workload.directory.join(format!("{prefix}-{number}"));
+            let mount_index = worker.choose_mount();
+            worker
+                .call_on_mount(mount_index, "create", |root| File::create_new(root.join(&path)).map(drop))?;
+            let identity = worker.call_on_mount(mount_index, "setstripe", |root| {
+                control::set_striping(&root.join(&path), Some(&striping)).map_err(io::Error::other)?;
+                control::get_file_identity(&root.join(&path)).map_err(io::Error::other)
+            })?;
+            worker.workload.live_files.lock().insert(number, identity.file);
+            Ok(TestFile { number, path, stripe_size })
+        })
+    }
+
+    /// Creates a file whose content and size the checker verifies.
+    pub fn create_file(&mut self, prefix: &str) -> TestFile {
+        let file = self.create_undeclared_file(prefix);
+        let (path, stripe_size) = (file.path.display().to_string(), file.stripe_size);
+        self.workload.recorder.record_event(&Event::FileDeclared { file: file.number, path, stripe_size });
+        file
+    }
+
+    pub fn remove_file(&mut self, file: &TestFile) {
+        self.workload.live_files.lock().remove(&file.number);
+        let mount_index = self.choose_mount();
+        // After a failure the name may be gone, so the final cleanup deals with it.
+        let _ = self.call_on_mount(mount_index, "unlink", |root| fs::remove_file(root.join(&file.path)));
+    }
+
+    /// `mount_index` wraps around. `flags` are added to `O_RDWR`, unless they are `None` for `O_RDONLY`.
+    pub fn open_file(
+        &mut self,
+        file: &TestFile,
+        mount_index: usize,
+        flags: Option<i32>,
+    ) -> CallResult<Handle> {
+        let mount_index = mount_index % self.workload.mounts.len();
+        let mount_generation = self.workload.mounts[mount_index].generation.load(Ordering::Relaxed);
+        let mut options = File::options();
+        options.read(true).write(flags.is_some()).custom_flags(flags.unwrap_or(0));
+        let descriptor =
+            self.call_on_mount(mount_index, "open", |root| options.open(root.join(&file.path)))?;
+        Ok(Handle { descriptor, mount_index, number: file.number, mount_generation })
+    }
+
+    /// Lends a page-aligned buffer, for which the kernel's request boundaries are known.
+    fn use_buffer<T>(&mut self, length: u64, task: impl FnOnce(&Self, &mut [u8]) -> T) -> T {
+        self.wait_for_rate_limit(length);
+        let mut buffer = std::mem::take(&mut self.buffer);
+        buffer.resize(buffer.len().max(length as usize + PAGE_SIZE), 0);
+        let start = buffer.as_ptr().align_offset(PAGE_SIZE);
+        let output = task(self, &mut buffer[start..][..length as usize]);
+        self.buffer = buffer;
+        output
+    }
+
+    /// Writes new cells at `offset`, or without one through an `O_APPEND` handle.
+    pub fn write_cells(&mut self, handle: &Handle, offset: Option<u64>, length: u64) -> CallResult {
+        let id = self.workload.allocate_number();
+        self.use_buffer(length, |worker, buffer| {
+            fill_cells(buffer, handle.number, id);
+            let subject = worker.get_subject(handle)?;
+            match offset {
+                Some(offset) => worker.record_call(
+                    subject,
+                    || handle.descriptor.write_all_at(buffer, offset),
+                    |_| Operation::Write { id, offset, length },
+                ),
+                None => worker.record_call(
+                    subject,
+                    || (&handle.descriptor).write_all(buffer),
+                    |_| Operation::Append { id, length },
+                ),
+            }
+        })
+    }
+
+    /// Returns the number of bytes read.
+    pub fn read_cells(&mut self, handle: &Handle, offset: u64, length: u64) -> CallResult<u64> {
+        self.use_buffer(length, |worker, buffer| {
+            let read = || {
+                let buffer = buffer;
+                let count = handle.descriptor.read_at(buffer, offset)?;
+                // The kernel returns a short count if a request fails after an earlier one has succeeded.
+                if count > 0 && count < buffer.len() && (count as u64).is_multiple_of(MIB) {
+                    handle.descriptor.metadata()?;
+                }
+                Ok(&buffer[..count])
+            };
+            let describe = |bytes: Option<&&[u8]>| {
+                let runs: Vec<Run> =
+                    bytes.map(|bytes| decode_runs(bytes, handle.number, offset)).unwrap_or_default();
+                Operation::Read { offset, length, runs }
+            };
+            worker.record_call(worker.get_subject(handle)?, read, describe).map(|bytes| bytes.len() as u64)
+        })
+    }
+
+    pub fn get_size(&mut self, handle: &Handle) -> CallResult<u64> {
+        self.wait_for_rate_limit(0);
+        let describe = |size: Option<&u64>| Operation::Stat { size: size.copied().unwrap_or(0) };
+        self.record_call(self.get_subject(handle)?, || Ok(handle.descriptor.metadata()?.len()), describe)
+    }
+
+    pub fn truncate_file(&mut self, handle: &Handle, size: u64) -> CallResult {
+        self.record_call(
+            self.get_subject(handle)?,
+            || handle.descriptor.set_len(size),
+            |_| Operation::Truncate { size },
+        )
+    }
+
+    pub fn punch_hole(&mut self, handle: &Handle, offset: u64, length: u64) -> CallResult {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        let punch = || Ok(rustix::fs::fallocate(&handle.descriptor, flags, offset, length)?);
+        self.record_call(self.get_subject(handle)?, punch, |_| Operation::Punch { offset, length })
+    }
+
+    /// Reads all of `file` through a new handle.
+    pub fn read_whole_file(&mut self, file: &TestFile) {
+        let mut offset = 0;
+        self.retry_task(|worker| {
+            let mount_index = worker.choose_mount();
+            let handle = worker.open_file(file, mount_index, None)?;
+            worker.get_size(&handle)?;
+            while worker.read_cells(&handle, offset, MIB)? == MIB {
+                offset += MIB;
+            }
+            Ok(())
+        });
+    }
+}
