@@ -81,7 +81,11 @@ pub fn create_progress_bar(label: impl Into<String>, unit: ProgressUnit, length:
         ProgressUnit::Items => "{prefix} [{bar:30}] {pos}/{len} {elapsed} {wide_msg}",
     };
     let style = ProgressStyle::with_template(template).expect("the template is valid").progress_chars("=> ");
-    let bar = ProgressBar::new(length).with_style(style).with_prefix(label.into());
+    let bar = ProgressBar::no_length().with_style(style).with_prefix(label.into());
+    // A length of 0 would draw a full bar.
+    if length > 0 {
+        bar.set_length(length);
+    }
     if !bar.is_hidden() {
         bar.enable_steady_tick(Duration::from_millis(200));
     }

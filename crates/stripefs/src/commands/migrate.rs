@@ -82,7 +82,9 @@ impl MigrateArguments {
         };
         let progress = create_progress_bar(format!("migration {id}"), ProgressUnit::Bytes, 0);
         let report_progress = |report: &MigrationReport| {
-            progress.set_length(report.total_bytes);
+            if report.total_bytes > 0 {
+                progress.set_length(report.total_bytes);
+            }
             progress.set_position(report.copied_bytes);
             progress.set_message(format!("{} {}", get_phase_name(&report.phase), location.format_argument()));
         };

@@ -7,6 +7,7 @@ mod storage;
 use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 pub use metadata::{format_metadata_replica, run_metadata_replica};
@@ -21,6 +22,7 @@ use crate::pid_file::PidFile;
 use crate::signals::StopSignals;
 
 const MAX_DEFAULT_THREAD_COUNT: usize = 16;
+const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(5);
 /// The libraries report routine events at the info level.
 const DEFAULT_LOG_FILTER: &str = "warn,stripefs=info";
 
@@ -70,6 +72,14 @@ fn build_tokio_runtime(settings: &ProcessSettings) -> io::Result<tokio::runtime:
     tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()
 }
 
+/// The allocator returns free pages to the kernel only during later calls, which an idle node does not make.
+async fn release_free_memory() {
+    loop {
+        tokio::time::sleep(MEMORY_RELEASE_INTERVAL).await;
+        drop(tokio::task::spawn_blocking(|| mimalloc::collect(false)).await);
+    }
+}
+
 fn run_node(
     settings: &ProcessSettings,
     node: impl AsyncFnOnce(&mut NodeContext) -> Result<()>,
@@ -86,6 +96,7 @@ fn run_node(
     let runtime = Runtime::from_tokio(tokio.handle().clone());
     let mut context =
         NodeContext { runtime, signals: tokio.block_on(async { StopSignals::install() })?, pid_file };
+    tokio.spawn(release_free_memory());
     let result = tokio.block_on(node(&mut context));
     // Everything acknowledged is durable, so a node stops as in a crash, without waiting for its tasks.
     // The PID file stays locked until the process is gone.
