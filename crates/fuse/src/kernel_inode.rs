@@ -23,8 +23,8 @@ const INFLATED_SIZE: u64 = 4 * MAX_FILE_SIZE;
 const INFLATION_INTERVAL: Duration = Duration::from_millis(10);
 /// Bounds a pause of writes if the kernel does not repeat the request.
 const WRITE_PAUSE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The time that the kernel gets to apply a reply before paused writes resume.
-const WRITE_RESUME_DELAY: Duration = Duration::from_millis(20);
+/// The time that a woken thread gets to apply its reply, at the start and at the end of a pause.
+const REPLY_SETTLE_TIME: Duration = Duration::from_millis(100);
 
 /// Identifies a writer. The thread ID alone is 0 for all threads of other PID namespaces.
 pub(crate) type Writer = (FileHandle, u32);
@@ -41,8 +41,10 @@ struct State {
     /// `None` if an attribute reply followed.
     inflation_time: Option<Instant>,
     has_been_inflated: bool,
-    /// False once the kernel has replaced the inflated size for certain.
+    /// False once the kernel has been given the true size during a pause.
     may_be_inflated: bool,
+    /// When a short read of one page last corrected an inflated size.
+    end_report_time: Option<Instant>,
     append_handle_count: usize,
     has_had_locks: bool,
     uses_page_cache: bool,
@@ -119,6 +121,7 @@ impl KernelInode {
         state.size = attributes.size;
         state.mode = Some(attributes.mode);
         state.inflation_time = None;
+        state.end_report_time = None;
     }
 
     /// Records a completed request with which the kernel raises its size to `end`.
@@ -187,10 +190,17 @@ impl KernelInode {
         {
             let mut state = self.state.lock();
             state.uses_page_cache = true;
+            // A read past the end that was just reported proves that the kernel discarded that reply too.
+            if length == 0 && state.end_report_time.is_some_and(|time| time.elapsed() < WRITE_PAUSE_TIMEOUT) {
+                state.end_report_time = Some(Instant::now());
+                state.may_be_inflated = true;
+                return true;
+            }
             if length == requested_length || !state.may_be_inflated {
                 return false;
             }
             if requested_length <= rustix::param::page_size() {
+                state.end_report_time = Some(Instant::now());
                 state.may_be_inflated = state.write_pause.take().is_none_or(|pause| pause.is_closed());
                 return false;
             }
@@ -209,7 +219,7 @@ impl KernelInode {
         self.state.lock().write_pause = Some(sender);
         tokio::spawn(resume_writes(guard, receiver));
         // The threads whose writes just completed still have to record that in the kernel.
-        tokio::time::sleep(WRITE_RESUME_DELAY).await;
+        tokio::time::sleep(REPLY_SETTLE_TIME).await;
     }
 
     /// Returns whether programs read the file in a way that depends on the kernel's cache.
@@ -255,7 +265,7 @@ impl KernelInode {
 async fn resume_writes(guard: OwnedRwLockWriteGuard<()>, pause: oneshot::Receiver<()>) {
     // Either outcome ends the pause.
     let _ = tokio::time::timeout(WRITE_PAUSE_TIMEOUT, pause).await;
-    tokio::time::sleep(WRITE_RESUME_DELAY).await;
+    tokio::time::sleep(REPLY_SETTLE_TIME).await;
     drop(guard);
 }
 

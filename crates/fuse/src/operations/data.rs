@@ -33,7 +33,7 @@ impl FileSystem {
         let open_file = self.files.get(handle)?;
         let data = open_file.file.read_at(offset, length).await.map_err(to_errno)?;
         if fills_page_cache && open_file.inode.record_cached_read(length, data.len()).await {
-            return Err(Errno::EAGAIN);
+            return Err(Errno::EIO);
         }
         Ok(data)
     }

@@ -115,7 +115,7 @@ fn inflated_size_is_invisible_to_appenders_and_mappings() {
     assert_eq!(read_content(&file), [b"A", &CONTENT[1..]].concat());
 }
 
-/// Runs `probe` while four threads extend the file with records of ones. It gets a lower bound of the size.
+/// Runs `probe` while four threads write ascending records. It gets a lower bound of the size.
 fn probe_during_extension(file: &File, probe: impl FnOnce(&dyn Fn() -> u64)) {
     let (next_offset, written_end, is_stopped) =
         (AtomicU64::new(0), AtomicU64::new(0), AtomicBool::new(false));
@@ -151,10 +151,10 @@ fn inflated_size_is_invisible_while_writers_run() {
         }
     });
     for round in 0..3 {
-        let file = open_file(&directory.get_path(0, &format!("sendfile-{round}")));
+        let file = create_inflated_file(&directory, &format!("sendfile-{round}"));
+        file.write_all_at(b"end", MAX_SIZE).unwrap();
         probe_during_extension(&file, |_| {
-            let content = read_with_sendfile(&file, 0, MAX_SIZE as usize);
-            assert_eq!(content.last(), Some(&1), "sendfile passed the end, with {} bytes", content.len());
+            assert_eq!(read_with_sendfile(&file, MAX_SIZE, MIB).len(), 3, "sendfile passed the end");
         });
         let path = directory.get_path(0, &format!("append-{round}"));
         probe_during_extension(&open_file(&path), |get_written_end| {
