@@ -6,7 +6,8 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stripefs_layout::{
-    ClientId, FileId, MetadataNodeId, MigrationId, ObjectId, ReplicaId, ServerId, SessionId, TargetId,
+    ArchiveCopyId, ClientId, FileId, MetadataNodeId, MigrationId, ObjectId, ReplicaId, ServerId, SessionId,
+    TargetId,
 };
 
 use crate::{StoreError, Transaction, View};
@@ -48,6 +49,7 @@ macro_rules! implement_id_keys {
 
 implement_integer_keys!(u8, u16, u32, u64, u128);
 implement_id_keys!(
+    ArchiveCopyId,
     ClientId,
     FileId,
     MetadataNodeId,

@@ -16,11 +16,12 @@ use stripefs_rpc::{CallError, Lane, RpcError, Transport};
 use stripefs_runtime::Runtime;
 use tokio::sync::{Notify, SetOnce};
 
+use crate::archive::tier::TierRecord;
 use crate::cluster::ClusterMap;
 use crate::command::Command;
 use crate::reconciler::{Mailbox, TargetSlots};
 use crate::state::FileRecord;
-use crate::state::tables::{Counters, FILES, SERVERS, TARGETS};
+use crate::state::tables::{Counters, FILES, SERVERS, TARGETS, TIER};
 use crate::{ControllerOptions, background};
 
 /// Every call to a storage server is idempotent, so one that takes longer is repeated.
@@ -54,6 +55,8 @@ pub struct Controller {
     pub(crate) topology_change: Notify,
     pub(crate) queue_change: Notify,
     pub(crate) migration_end: Notify,
+    /// A copy of the stored row, so that a heartbeat reads no disk.
+    pub(crate) tier: Mutex<Option<TierRecord>>,
     stop_signal: SetOnce<()>,
 }
 
@@ -71,6 +74,7 @@ impl Controller {
         capability_key: CapabilityKey,
         options: ControllerOptions,
     ) -> Result<Arc<Self>, StoreError> {
+        let tier = TIER.get_row(&*store.get_view(), &())?;
         let controller = Arc::new(Self {
             runtime,
             transport,
@@ -86,6 +90,7 @@ impl Controller {
             topology_change: Notify::new(),
             queue_change: Notify::new(),
             migration_end: Notify::new(),
+            tier: Mutex::new(tier),
             stop_signal: SetOnce::new(),
         });
         controller.load_view()?;

@@ -7,6 +7,7 @@
 //! | `cluster` | What the leader knows about servers, disks and links |
 //! | `planning` | Pure functions that choose targets and write sets |
 //! | `migration` | The plan and the change of each migration phase |
+//! | `archive` | The tier, and the jobs that archive, release and restore files |
 //! | `reconciler` | One task per file with work outstanding |
 //! | `background` | Tasks that detect failures, find files by index, and delete replicas |
 //! | `requests` | The methods of [`Controller`] that answer requests |
@@ -14,6 +15,7 @@
 //! Each command is conditional on the state that it was planned from, so a repeated proposal or one from a
 //! deposed leader is harmless. Storage servers only get configurations that are committed.
 
+mod archive;
 mod background;
 mod cluster;
 mod command;

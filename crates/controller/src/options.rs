@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use stripefs_protocol::archive::TierLocation;
+
 #[derive(Clone, Debug)]
 pub struct ControllerOptions {
     /// The smallest write set that takes writes. With 1, writes continue on one disk when no other failure
@@ -20,6 +22,8 @@ pub struct ControllerOptions {
     /// The interval between searches of a target for replicas that no layout references. A target is also
     /// searched after each registration.
     pub orphan_scan_interval: Duration,
+    /// The archive tier, unless an administrator configures one.
+    pub default_tier: Option<TierLocation>,
     /// Swaps on a readiness report from any epoch, and frees the sources on the strength of it. This loses
     /// acknowledged writes.
     #[cfg(feature = "fault-injection")]
@@ -36,6 +40,7 @@ impl Default for ControllerOptions {
             scan_concurrency: 256,
             migration_retention: Duration::from_secs(3600),
             orphan_scan_interval: Duration::from_secs(6 * 3600),
+            default_tier: None,
             #[cfg(feature = "fault-injection")]
             skips_swap_epoch_check: false,
         }

@@ -134,6 +134,7 @@ mod tests {
             drain_obstacle: None,
         };
         let mut status = ClusterStatus {
+            tier: None,
             metadata_replicas: Vec::new(),
             servers: vec![server],
             data: Default::default(),

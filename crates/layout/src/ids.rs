@@ -64,6 +64,10 @@ define_id! {
     MigrationId(u64)
 }
 define_id! {
+    /// One version of one file in the archive tier.
+    ArchiveCopyId(u64)
+}
+define_id! {
     /// The version of a file's layout. Storage servers refuse requests with an older one.
     Generation(u64)
 }

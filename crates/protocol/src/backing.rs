@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{Generation, Layout, ObjectId, Sequence, Stripe};
+use stripefs_layout::{ArchiveCopyId, Generation, Layout, ObjectId, Sequence, Stripe};
 
 use crate::object::ReplicaLocation;
 use crate::storage::CopyPriority;
@@ -19,6 +19,7 @@ pub struct Backing {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BackingSource {
     Objects(FrozenLayout),
+    Archive(ArchiveCopyId),
 }
 
 /// The objects that a restripe has replaced.

@@ -6,6 +6,7 @@
 //! | [`peer`] | replicas | other replicas of the same object |
 //! | [`metadata`] | clients, administrators, storage servers | the metadata leader |
 
+pub mod archive;
 pub mod backing;
 mod call;
 mod capability;

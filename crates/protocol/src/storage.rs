@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{BootTime, Epoch, Generation, ReplicaId, Sequence, TargetId, Timestamp};
+use stripefs_layout::{ArchiveCopyId, BootTime, Epoch, Generation, ReplicaId, Sequence, TargetId, Timestamp};
 
+use crate::archive::{AccessTier, ArchiveError, ListCopies, ProbeTier, UploadChunk, UploadOutcome};
 use crate::backing::{Backing, FillObject, FillStatus, MapReplica};
 use crate::history::{CommittedPrefix, Extent, ObjectAttributes, WriteId};
 use crate::object::{GenerationChange, ObjectConfiguration, ObjectIdentity, ReplicaLocation};
@@ -25,6 +26,10 @@ define_requests! {
         FillObject => FillStatus,
         DeleteReplicas => (),
         ListReplicas => Vec<StoredReplica>,
+        ProbeTier => (),
+        UploadChunk => UploadOutcome,
+        AccessTier => (),
+        ListCopies => Vec<ArchiveCopyId>,
         // From other storage servers.
         Fetch => FetchResponse,
         Forward => (),
@@ -69,6 +74,8 @@ pub enum StorageError {
     PermissionDenied,
     #[error("invalid request: {0}")]
     InvalidRequest(String),
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
 }
 
 /// A reading of a server's boot clock, which is meaningful only within one registration.

@@ -66,8 +66,12 @@ pub(crate) async fn send_heartbeats(
             health: target.store.get_health(),
         };
         let targets = targets.iter().map(create_heartbeat).collect();
+        let tier_revision = node.archive.get_revision();
         let result = metadata
-            .call(Heartbeat { server, registration: node.registration, targets }, Some(SILENCE_TIMEOUT * 2))
+            .call(
+                Heartbeat { server, registration: node.registration, targets, tier_revision },
+                Some(SILENCE_TIMEOUT * 2),
+            )
             .await;
         match &result {
             Ok(response) if !response.is_registered => return,
@@ -78,6 +82,9 @@ pub(crate) async fn send_heartbeats(
             _ => {}
         }
         is_connected = result.is_ok();
+        if let Some(tier) = result.ok().and_then(|response| response.tier) {
+            node.archive.update_configuration(tier);
+        }
         interval.await;
     }
 }

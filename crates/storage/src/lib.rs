@@ -2,6 +2,7 @@
 //!
 //! The protocol is in `stripefs-replication`. This crate connects it to disks, the network and a clock.
 
+mod archive;
 mod backing;
 mod client_requests;
 mod controller_link;

@@ -10,6 +10,8 @@ use stripefs_rpc::{Lane, Transport};
 use stripefs_runtime::Runtime;
 
 use crate::StorageOptions;
+use crate::archive::ArchiveCache;
+use crate::backing::FetchWindow;
 use crate::controller_link::ProblemQueue;
 use crate::io_class::{Direction, Link, TrafficClass, count_attached_bytes};
 
@@ -20,6 +22,8 @@ pub(crate) struct Node {
     pub options: StorageOptions,
     pub registration: Epoch,
     pub problems: ProblemQueue,
+    pub archive: ArchiveCache,
+    pub tier_window: Arc<FetchWindow>,
 }
 
 /// Returns whether `message` must stay in order with the file data that its primary sends.

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
+use stripefs_archive::TierOpener;
 use stripefs_layout::MIB;
 use stripefs_replication::Defect;
 
@@ -24,6 +25,7 @@ pub struct StorageOptions {
     pub scrub_interval: Duration,
     /// Bytes per second and target.
     pub scrub_rate: u64,
+    pub tier_opener: TierOpener,
     /// For testing the checkers; see [`Defect`].
     pub defect: Option<Defect>,
 }
@@ -41,6 +43,7 @@ impl StorageOptions {
             scrub_interval: Duration::from_secs(3600),
             // Reads a full 30 TB disk in three weeks.
             scrub_rate: 16 * MIB,
+            tier_opener: TierOpener::default(),
             defect: None,
         }
     }

@@ -18,8 +18,7 @@ use stripefs_rpc::{CallError, MetadataClient, Peer, Responder, Role, Service, Tr
 use stripefs_runtime::Runtime;
 use tokio::sync::SetOnce;
 
-use crate::StorageOptions;
-use crate::backing::{run_fill, serve_replica_map};
+use crate::backing::{FetchWindow, run_fill, serve_replica_map};
 use crate::client_requests::{Continuation, Token, check_operation, check_range, respond_with_error};
 use crate::controller_link::{ProblemQueue, send_heartbeats};
 use crate::copy::{run_catch_up, serve_fetch, store_forwarded};
@@ -27,6 +26,7 @@ use crate::io_class::{Direction, Link, TrafficClass, count_attached_bytes};
 use crate::node::{Node, is_ordered};
 use crate::scrub::run_scrub;
 use crate::target::Target;
+use crate::{StorageOptions, archive};
 
 const REPLICAS_PER_PAGE: usize = 4096;
 
@@ -69,6 +69,8 @@ impl StorageServer {
             options,
             registration: registration.epoch,
             problems,
+            archive: archive::ArchiveCache::default(),
+            tier_window: FetchWindow::new(runtime.clone()),
         });
         let targets = registration.targets.into_iter().zip(stores);
         let server = Arc::new(Self {
@@ -211,6 +213,18 @@ impl Service for StorageServer {
             }
             _ if peer.role != Role::Server => respond_with_error(responder, StorageError::PermissionDenied),
             StorageRequest::Configure(configure) => self.configure_object(configure, responder),
+            StorageRequest::ProbeTier(call) => {
+                archive::spawn_call(&self.node, call, responder, archive::probe_tier)
+            }
+            StorageRequest::UploadChunk(call) => {
+                archive::spawn_call(&self.node, call, responder, archive::upload_chunk)
+            }
+            StorageRequest::AccessTier(call) => {
+                archive::spawn_call(&self.node, call, responder, archive::access_tier)
+            }
+            StorageRequest::ListCopies(call) => {
+                archive::spawn_call(&self.node, call, responder, archive::list_copies)
+            }
             StorageRequest::CatchUp(call) => {
                 self.spawn_call::<CatchUp, _>(call.destination.target, responder, |target| {
                     run_catch_up(target, call)

@@ -99,6 +99,9 @@ define_settings!(MetadataSettings {
     /// Treat root on client nodes as `nobody`; set it on all replicas [default: false]
     #[arg(long, value_name = "BOOL")]
     squash_root: Option<bool>,
+    /// A directory that is the archive tier until `tier configure` sets one; set it on all replicas
+    #[arg(long, value_name = "DIR")]
+    default_tier: Option<PathBuf>,
 });
 
 define_settings!(ServerSettings {
@@ -149,7 +152,12 @@ impl Configuration {
         let file = std::path::absolute(get_file_path(path))?;
         let mut configuration = Self::read(&file)?;
         let Self { credential, process, metadata, server, mount, .. } = &mut configuration;
-        let optional_paths = [&mut process.pid_file, &mut metadata.directory, &mut mount.mount_point];
+        let optional_paths = [
+            &mut process.pid_file,
+            &mut metadata.directory,
+            &mut metadata.default_tier,
+            &mut mount.mount_point,
+        ];
         for path in optional_paths.into_iter().flatten().chain(&mut server.targets).chain([credential]) {
             *path = file.with_file_name("").join(&path);
         }

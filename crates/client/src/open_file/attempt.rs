@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use stripefs_layout::ObjectId;
 use stripefs_protocol::Call;
+use stripefs_protocol::archive::ArchiveError;
 use stripefs_protocol::metadata::{FileError, Route, RouteFailure};
 use stripefs_protocol::storage::{ObjectAccess, StorageError};
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
@@ -112,6 +113,7 @@ impl OpenFile {
                 }
                 StorageError::StaleGeneration { .. }
                 | StorageError::ChecksumMismatch
+                | StorageError::Archive(ArchiveError::Unavailable(_))
                 | StorageError::DeadlineExpired(_) => None,
                 // The cached route can be outdated either way.
                 StorageError::DataLost(_)
@@ -125,6 +127,7 @@ impl OpenFile {
                 | StorageError::UnitFull { .. }
                 | StorageError::DataLost(_)
                 | StorageError::BackingLost { .. }
+                | StorageError::Archive(_)
                 | StorageError::PermissionDenied
                 | StorageError::InvalidRequest(_) => {
                     return Err(Error::Storage { file: self.id, object, error: error.clone() });

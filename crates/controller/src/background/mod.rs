@@ -20,6 +20,7 @@ pub fn start_tasks(controller: &Arc<Controller>) {
     controller.spawn_task(scan::scan_migration_queue);
     controller.spawn_task(scan::expire_migration_records);
     controller.spawn_task(targets::supervise_targets);
+    controller.spawn_task(crate::archive::tier::apply_default_tier);
 }
 
 /// Background work is repeated, so its errors need no more than a record.

@@ -11,7 +11,7 @@ use stripefs_consensus::{StoreError, Transaction, decode_value, encode_value};
 use stripefs_layout::{Epoch, FileId, MigrationId, ReplicaId, StripingError, TargetId, Timestamp};
 use stripefs_protocol::metadata::{FileError, MetadataError, SetServerState};
 
-use crate::migration;
+use crate::{archive, migration};
 
 /// Commands whose first byte is at least this belong to [`apply_command`]. The byte is the format version.
 pub const FIRST_COMMAND_TAG: u8 = 128;
@@ -60,6 +60,7 @@ pub(crate) enum Command {
     ForgetRetiredReplicas { target: TargetId, replicas: Vec<ReplicaId> },
     CancelMigration { id: MigrationId, now: Timestamp },
     ForgetMigrations(Vec<(u64, MigrationId)>),
+    SetTier(Box<archive::tier::SetTier>),
 }
 
 impl Command {
@@ -89,6 +90,7 @@ pub fn apply_command(transaction: &mut dyn Transaction, command: &[u8]) -> Resul
             retirement::forget_replicas(transaction, target, &replicas)
         }
         Command::CancelMigration { id, now } => migration::abort::cancel_migration(transaction, id, now),
+        Command::SetTier(command) => archive::tier::set_tier(transaction, *command),
         Command::ForgetMigrations(keys) => migration::queue::forget_migrations(transaction, &keys),
     };
     let reply = match result {

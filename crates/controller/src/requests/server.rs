@@ -75,6 +75,7 @@ impl Controller {
     }
 
     pub fn record_heartbeat(&self, heartbeat: Heartbeat) -> Result<HeartbeatResponse, MetadataError> {
+        let tier = self.get_tier().filter(|tier| tier.revision > heartbeat.tier_revision);
         let mut cluster = self.cluster.write();
         // Only a deposed leader can lack a registration, and its answer must not make the server exit.
         if cluster
@@ -84,7 +85,7 @@ impl Controller {
         {
             return Err(MetadataError::NotLeader { leader: None });
         }
-        Ok(HeartbeatResponse { is_registered: cluster.record_heartbeat(&heartbeat) })
+        Ok(HeartbeatResponse { is_registered: cluster.record_heartbeat(&heartbeat), tier })
     }
 
     pub fn report_problems(self: &Arc<Self>, request: ReportProblems) -> Result<(), MetadataError> {

@@ -2,9 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{StoreError, Table, View};
-use stripefs_layout::{Epoch, FileId, Generation, MigrationId, ObjectId, ReplicaId, ServerId, TargetId};
+use stripefs_layout::{
+    ArchiveCopyId, Epoch, FileId, Generation, MigrationId, ObjectId, ReplicaId, ServerId, TargetId,
+};
 
 use super::{FileRecord, MigrationRecord, ServerRecord, TargetRecord};
+use crate::archive::tier::TierRecord;
 
 pub const COUNTERS: Table<(), Counters> = Table::new(128);
 pub const FILES: Table<FileId, FileRecord> = Table::new(129);
@@ -22,6 +25,10 @@ pub const QUEUED_MIGRATIONS: Table<MigrationId, FileId> = Table::new(138);
 pub const RUNNING_MIGRATIONS: Table<MigrationId, FileId> = Table::new(139);
 /// Keyed by the wall time of the end, in seconds.
 pub const ENDED_MIGRATIONS: Table<(u64, MigrationId), ()> = Table::new(140);
+
+pub const TIER: Table<(), TierRecord> = Table::new(160);
+/// Every copy that a file record references.
+pub const ARCHIVE_COPIES: Table<ArchiveCopyId, FileId> = Table::new(161);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {

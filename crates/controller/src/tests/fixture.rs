@@ -134,6 +134,7 @@ impl Fixture {
                 };
                 let usage = self.cluster.get_target(target).usage;
                 self.cluster.record_heartbeat(&Heartbeat {
+                    tier_revision: 0,
                     server: self.cluster.get_server_id(target),
                     registration: self.cluster.get_registration(target),
                     targets: vec![TargetHeartbeat { target, durable_counter: 0, usage, health }],

@@ -162,6 +162,9 @@ impl Leader {
             Request::SetServerState(request) => {
                 encode_response::<SetServerState>(controller.set_server_state(request).await?)
             }
+            Request::ConfigureTier(request) => {
+                encode_response::<ConfigureTier>(controller.configure_tier(request).await?)
+            }
             Request::ChangeMetadataMembership(change) => {
                 encode_response::<ChangeMetadataMembership>(self.store.change_membership(change).await?)
             }
@@ -208,6 +211,7 @@ impl Leader {
                 data: controller.get_data_status()?,
                 file_count: counters.file_count,
                 session_count: counters.session_count,
+                tier: controller.get_tier_status(),
             })
         };
         self.read_applied_state(read).await

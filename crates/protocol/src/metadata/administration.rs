@@ -10,6 +10,7 @@ use stripefs_layout::{
 
 use super::{DiskHealth, MetadataError, MetadataRequest, RequestId, TargetUsage};
 use crate::define_requests;
+use crate::metadata::archive::*;
 use crate::storage::CopyPriority;
 
 define_requests! {
@@ -21,6 +22,7 @@ define_requests! {
         CancelMigration => MigrationReport,
         SetServerState => (),
         ChangeMetadataMembership => (),
+        ConfigureTier => (),
     }
 }
 
@@ -92,6 +94,7 @@ pub struct ClusterStatus {
     pub data: DataStatus,
     pub file_count: u64,
     pub session_count: u64,
+    pub tier: Option<TierStatus>,
 }
 
 /// Returns one absolute path for each file, or `None` if it is unlinked.

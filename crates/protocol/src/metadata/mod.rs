@@ -1,6 +1,7 @@
 //! Requests to the metadata leader, grouped by the part of the service that answers them.
 
 mod administration;
+mod archive;
 mod error;
 mod layout;
 mod namespace;
@@ -8,6 +9,7 @@ mod server;
 mod session;
 
 pub use administration::*;
+pub use archive::*;
 pub use error::*;
 pub use layout::*;
 pub use namespace::*;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use stripefs_layout::{Epoch, ReplicaId, ServerId, TargetId};
 
 use super::{MetadataError, MetadataRequest};
+use crate::archive::TierConfiguration;
 use crate::object::{ObjectIdentity, ReplicaLocation};
 use crate::{CapabilityKey, define_requests};
 
@@ -89,12 +90,16 @@ pub struct Heartbeat {
     pub server: ServerId,
     pub registration: Epoch,
     pub targets: Vec<TargetHeartbeat>,
+    /// The revision of the archive tier's configuration that the server has, or zero.
+    pub tier_revision: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HeartbeatResponse {
     /// False if the server was removed, or another process registered under its name. It must exit.
     pub is_registered: bool,
+    /// The archive tier's configuration, if it is newer than the server's.
+    pub tier: Option<TierConfiguration>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

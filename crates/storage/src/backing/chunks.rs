@@ -66,9 +66,16 @@ impl BackedObject {
         let chunk = table.running.entry(range.start).or_default().clone();
         let skips_store = table.is_full && priority == CopyPriority::Blocking;
         drop(table);
+        let running_fetch =
+            self.get_source().get_window().map(|window| window.start_fetch(range.end - range.start));
         let (object, shared_chunk) = (self.clone(), chunk.clone());
         self.target.node.runtime.spawn(async move {
             let fetched = object.fetch_chunk(range.clone(), priority).await;
+            if let Some(fetch) = running_fetch
+                && fetched.as_ref().is_ok_and(|pieces| !pieces.is_empty())
+            {
+                fetch.record_latency();
+            }
             _ = shared_chunk.fetched.set(fetched.clone());
             let stored = match fetched {
                 Ok(_) if skips_store => Err(StorageError::NoSpace),

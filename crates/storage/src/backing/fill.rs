@@ -5,13 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use stripefs_layout::{BootTime, MIB, intersect_ranges};
 use stripefs_protocol::backing::{FillObject, FillStatus};
 use stripefs_protocol::history::{Data, Mutation};
 use stripefs_protocol::storage::StorageError;
 
 use super::chunks::Chunk;
-use super::{BackedObject, access_backing, read_replica};
+use super::{BackedObject, FetchWindow, access_backing, read_replica};
 use crate::target::Target;
 
 /// Half of a replica's tail, which leaves the other half to clients.
@@ -97,6 +98,10 @@ impl BackedObject {
                 match cursor.chunks.get(running.len()).cloned() {
                     Some((range, size)) => match cursor.take_credit(call, now, size) {
                         Ok(()) => {
+                            let window = self.get_source().get_window();
+                            let _turn =
+                                OptionFuture::from(window.as_deref().map(FetchWindow::wait_for_capacity))
+                                    .await;
                             running.push_back(self.start_chunk(range, call.priority));
                             running_bytes += size;
                             continue;

@@ -3,11 +3,13 @@
 //! Everything here runs on the primary, and is lost when it is unloaded. The object's history records
 //! which bytes are still in the backing.
 
+mod archived;
 mod chunks;
 mod fill;
 mod frozen;
 mod read;
 mod source;
+mod window;
 
 use std::sync::Arc;
 
@@ -20,6 +22,7 @@ use stripefs_layout::{ReplicaId, Stripe};
 use stripefs_protocol::backing::{Backing, BackingSource};
 use stripefs_protocol::metadata::Problem;
 use stripefs_protocol::storage::StorageError;
+pub(crate) use window::FetchWindow;
 
 use self::source::{Source, open_source};
 use crate::driver::Driver;

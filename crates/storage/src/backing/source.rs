@@ -9,6 +9,8 @@ use stripefs_protocol::Payload;
 use stripefs_protocol::backing::BackingSource;
 use stripefs_protocol::storage::{CopyPriority, MapResponse, StorageError};
 
+use super::FetchWindow;
+use super::archived::ArchiveSource;
 use super::frozen::FrozenSource;
 use crate::target::Target;
 
@@ -17,7 +19,7 @@ pub(super) type Pieces = Vec<(u64, Payload)>;
 
 /// The content of a file at one instant. All offsets are file offsets.
 ///
-/// A call may take any time while it makes progress. It fails with `NotReady` if the source is unreachable,
+/// A call may take any time while it makes progress. It fails with `NotReady` or `Archive` if the source is unreachable,
 /// which makes readers retry, and with `BackingLost` if the bytes are gone.
 pub(super) trait Source: Send + Sync {
     /// Lists the first ranges within `range` that hold data and belong to `stripe`. The list ends after
@@ -34,10 +36,16 @@ pub(super) trait Source: Send + Sync {
         range: Range<u64>,
         priority: CopyPriority,
     ) -> BoxFuture<'_, Result<Pieces, StorageError>>;
+
+    /// Returns the limit of a source that cannot put `Blocking` reads first itself.
+    fn get_window(&self) -> Option<Arc<FetchWindow>> {
+        None
+    }
 }
 
 pub(super) fn open_source(target: &Arc<Target>, source: &BackingSource) -> Arc<dyn Source> {
     match source {
+        BackingSource::Archive(copy) => Arc::new(ArchiveSource { node: target.node.clone(), copy: *copy }),
         BackingSource::Objects(layout) => Arc::new(FrozenSource::new(target.clone(), layout.clone())),
     }
 }

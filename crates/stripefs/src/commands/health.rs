@@ -183,6 +183,7 @@ mod tests {
             drain_obstacle: None,
         };
         let mut status = ClusterStatus {
+            tier: None,
             metadata_replicas: Vec::new(),
             servers: (0..3).map(create_server).collect(),
             data: DataStatus::default(),

@@ -16,6 +16,7 @@ mod server;
 mod server_list;
 mod setstripe;
 mod status;
+mod tier;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -89,6 +90,9 @@ enum Command {
     /// List and cancel migrations
     #[command(subcommand)]
     Migration(migration::MigrationCommand),
+    /// Configure the archive tier, or read it while no cluster runs
+    #[command(subcommand)]
+    Tier(tier::TierCommand),
 }
 
 /// Runs a command that needs few threads. Nodes build their own runtime.
@@ -118,6 +122,7 @@ fn run_command(matches: &ArgMatches) -> Result<()> {
         Command::Migrate(arguments) => {
             run_async(arguments.run(&selector, matches.subcommand_matches("migrate").unwrap_or(matches)))
         }
+        Command::Tier(command) => run_async(command.run(&selector)),
         Command::Migration(command) => run_async(command.run(&selector)),
     }
 }

@@ -11,7 +11,7 @@ use stripefs_rpc::Role;
 
 use super::{
     DATA_DIRECTORY_NAME, LOG_DIRECTORY_NAME, Launcher, LocalCluster, MOUNTS_DIRECTORY_NAME,
-    NODES_DIRECTORY_NAME, NodeKind, NodeName, PID_FILE_NAME, lock_directory,
+    NODES_DIRECTORY_NAME, NodeKind, NodeName, PID_FILE_NAME, TIER_DIRECTORY_NAME, lock_directory,
 };
 use crate::cluster_directory::{create_cluster_directory, issue_credential};
 use crate::configuration::{Bandwidth, Configuration};
@@ -88,6 +88,7 @@ impl LocalCluster {
         // The disks hold all users' data without their permissions.
         fs::DirBuilder::new().mode(0o700).create(nodes_directory)?;
         let create_nodes = || {
+            fs::create_dir(cluster.get_tier_directory())?;
             for address in addresses {
                 let node = cluster.create_metadata_replica(address)?;
                 format_metadata_replica(&Configuration::load(&cluster.get_node_directory(node))?)?;
@@ -144,6 +145,7 @@ impl LocalCluster {
         let thread_count = compute_thread_count(1).min(METADATA_THREAD_LIMIT);
         self.create_node(NodeKind::Metadata, thread_count, |_, directory, configuration| {
             configuration.metadata.address = Some(address);
+            configuration.metadata.default_tier = Some(Path::new("..").join(TIER_DIRECTORY_NAME));
             configuration.metadata.directory = Some(DATA_DIRECTORY_NAME.into());
             Ok(fs::create_dir(directory.join(DATA_DIRECTORY_NAME))?)
         })

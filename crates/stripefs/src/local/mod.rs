@@ -4,6 +4,7 @@
 //! DIR/stripefs.toml, credential.pem, authority.pem   the administrator's files
 //! DIR/nodes/NODE/stripefs.toml, credential.pem, pid  one node's files
 //! DIR/nodes/NODE/data/                               its disks
+//! DIR/nodes/archive/                                 the default archive tier
 //! DIR/mnt/INDEX/                                     mount points
 //! DIR/log/NODE.log
 //! ```
@@ -31,6 +32,7 @@ const NODES_DIRECTORY_NAME: &str = "nodes";
 const MOUNTS_DIRECTORY_NAME: &str = "mnt";
 const LOG_DIRECTORY_NAME: &str = "log";
 const DATA_DIRECTORY_NAME: &str = "data";
+const TIER_DIRECTORY_NAME: &str = "archive";
 const PID_FILE_NAME: &str = "pid";
 /// Exists in the directory of a node that has left the cluster for good.
 const REMOVAL_MARKER_NAME: &str = "removed";
@@ -72,6 +74,11 @@ impl LocalCluster {
     /// Returns a metadata replica's disk, or the parent of a storage server's targets `0`, `1` and so on.
     pub fn get_data_directory(&self, node: NodeName) -> PathBuf {
         self.get_node_directory(node).join(DATA_DIRECTORY_NAME)
+    }
+
+    /// Returns the directory of the default archive tier.
+    pub fn get_tier_directory(&self) -> PathBuf {
+        self.directory.join(NODES_DIRECTORY_NAME).join(TIER_DIRECTORY_NAME)
     }
 
     pub fn get_mount_point(&self, index: usize) -> PathBuf {

@@ -1,7 +1,9 @@
 //! The metadata replica's process.
 
+use std::fs::{self, Permissions};
 use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +13,7 @@ use rustix::process::{getegid, geteuid};
 use stripefs_consensus::{RaftOptions, RaftStore};
 use stripefs_layout::MetadataNodeId;
 use stripefs_metadata::{MetadataOptions, MetadataService, MetadataStateMachine, RootDirectory};
+use stripefs_protocol::archive::TierLocation;
 use stripefs_rpc::{Listener, TlsTransport};
 use stripefs_runtime::Runtime;
 
@@ -39,7 +42,7 @@ pub fn format_metadata_replica(configuration: &Configuration) -> Result<()> {
     let (id, _) = members.iter().find(|(_, member_address)| *member_address == address).with_context(|| {
         format!("{address} is not in metadata_addresses {names:?}; a later replica needs `metadata add` instead")
     })?;
-    std::fs::create_dir_all(directory).with_context(|| format!("cannot create {directory:?}"))?;
+    fs::create_dir_all(directory).with_context(|| format!("cannot create {directory:?}"))?;
     Ok(RaftStore::format(directory, *id, &members)?)
 }
 
@@ -49,7 +52,7 @@ pub fn run_metadata_replica(configuration: &Configuration, override_startup_prob
     let credential = load_server_credential(configuration)?;
     let seed_addresses = configuration.resolve_metadata_addresses()?;
     let raft_options = RaftOptions { seed_addresses, override_startup_probe, ..RaftOptions::new(directory) };
-    let options = MetadataOptions {
+    let mut options = MetadataOptions {
         squashes_root: configuration.metadata.squash_root.unwrap_or(false),
         // A user who starts a cluster without being root can then write to it.
         root_directory: RootDirectory {
@@ -59,6 +62,14 @@ pub fn run_metadata_replica(configuration: &Configuration, override_startup_prob
         },
         ..MetadataOptions::default()
     };
+    if let Some(path) = &configuration.metadata.default_tier {
+        // Each replica's path must be the same. If the directory is missing, the storage servers report it.
+        let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
+        options.controller.default_tier = Some(TierLocation::Directory { path, link: Default::default() });
+    }
+    // The state holds the cluster's capability key and the archive tier's access keys.
+    fs::set_permissions(directory, Permissions::from_mode(0o700))
+        .with_context(|| format!("cannot set the mode of {directory:?} to 0700"))?;
     // The service's reads block on the disk. On the same threads as Raft they would delay its heartbeats.
     // Like the main runtime, this one lasts until the process exits.
     let service_tokio = ManuallyDrop::new(build_tokio_runtime(&configuration.process)?);

@@ -1,0 +1,70 @@
+//! The interface to a store of objects, and its implementations.
+
+mod link;
+pub mod memory;
+pub mod store;
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use stripefs_protocol::archive::TierLocation;
+
+use crate::Result;
+
+/// The names of the entries directly in a directory, with the size of each that is an object.
+pub type Listing = Vec<(String, Option<u64>)>;
+
+/// Keys are paths with `/` as the separator. A directory is a key prefix, without the trailing `/`.
+pub trait Tier: Send + Sync + 'static {
+    /// Creates or replaces an object atomically. It is durable when this returns.
+    fn write_object<'a>(&'a self, key: &'a str, data: Bytes) -> BoxFuture<'a, Result<()>>;
+
+    /// Returns an object, or the part of the non-empty `range` that it has. `None` if it does not exist.
+    fn read_object<'a>(
+        &'a self,
+        key: &'a str,
+        range: Option<Range<u64>>,
+    ) -> BoxFuture<'a, Result<Option<Bytes>>>;
+
+    fn list_directory<'a>(&'a self, directory: &'a str) -> BoxFuture<'a, Result<Listing>>;
+
+    /// Fails if objects under `directory` can seem missing although they exist, as on a file system that is
+    /// not mounted, or in a bucket that does not answer.
+    fn check_presence<'a>(&'a self, directory: &'a str) -> BoxFuture<'a, Result<()>>;
+
+    /// Deletes everything under `directory`, which need not exist.
+    fn delete_directory<'a>(&'a self, directory: &'a str) -> BoxFuture<'a, Result<()>>;
+}
+
+type OpenFunction = dyn Fn(&TierLocation) -> Result<Arc<dyn Tier>> + Send + Sync;
+
+/// Decides which implementation serves a location. The default is [`crate::open_tier`].
+#[derive(Clone)]
+pub struct TierOpener(Arc<OpenFunction>);
+
+impl TierOpener {
+    /// Returns an opener that uses `tier` for every location.
+    pub fn from_tier(tier: Arc<dyn Tier>) -> Self {
+        Self(Arc::new(move |_| Ok(tier.clone())))
+    }
+
+    /// May block on a disk.
+    pub fn open_tier(&self, location: &TierLocation) -> Result<Arc<dyn Tier>> {
+        (self.0)(location)
+    }
+}
+
+impl Default for TierOpener {
+    fn default() -> Self {
+        Self(Arc::new(store::open_tier))
+    }
+}
+
+impl fmt::Debug for TierOpener {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("TierOpener")
+    }
+}

@@ -1,0 +1,159 @@
+//! The directory and S3 tiers, on `object_store`. They need a tokio runtime.
+
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{StreamExt, TryStreamExt};
+use object_store::aws::{AmazonS3Builder, AwsCredential};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{
+    ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig, StaticCredentialProvider,
+};
+use stripefs_protocol::archive::{AccessKeys, ArchiveError, SimulatedLink, TierLocation};
+
+use super::link::ThrottledTier;
+use super::{Listing, Tier};
+use crate::Result;
+
+/// Long enough for a chunk on a slow link. Callers repeat a request that fails.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
+const MAX_RETRY_COUNT: usize = 2;
+
+struct StoreTier {
+    store: Box<dyn ObjectStore>,
+    directory: Option<PathBuf>,
+    /// An S3 server's error messages can repeat these.
+    keys: Option<AccessKeys>,
+}
+
+/// Sends no request, but may block on a directory's file system.
+pub fn open_tier(location: &TierLocation) -> Result<Arc<dyn Tier>> {
+    let convert_error = |error: object_store::Error| ArchiveError::Unavailable(error.to_string());
+    match location {
+        TierLocation::Directory { path, link } => {
+            let store = LocalFileSystem::new_with_prefix(path).map_err(convert_error)?.with_fsync(true);
+            let tier = StoreTier { store: Box::new(store), directory: Some(path.clone()), keys: None };
+            Ok(if *link == SimulatedLink::default() {
+                Arc::new(tier)
+            } else {
+                Arc::new(ThrottledTier::new(tier, *link, path))
+            })
+        }
+        TierLocation::S3 { endpoint, region, bucket, prefix, keys } => {
+            let credential = AwsCredential {
+                key_id: keys.access_key_id.clone(),
+                secret_key: keys.secret_access_key.clone(),
+                token: None,
+            };
+            let options = ClientOptions::new()
+                .with_allow_http(endpoint.starts_with("http://"))
+                .with_timeout(REQUEST_TIMEOUT);
+            // With a provider and an endpoint, the builder reads no environment and asks no other service.
+            let store = AmazonS3Builder::new()
+                .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
+                .with_endpoint(endpoint)
+                .with_region(region)
+                .with_bucket_name(bucket)
+                .with_client_options(options)
+                .with_retry(RetryConfig { max_retries: MAX_RETRY_COUNT, ..RetryConfig::default() })
+                .build()
+                .map_err(convert_error)?;
+            let store = Box::new(PrefixStore::new(store, prefix.as_str()));
+            Ok(Arc::new(StoreTier { store, directory: None, keys: Some(keys.clone()) }))
+        }
+    }
+}
+
+impl StoreTier {
+    fn convert_error(&self, error: impl std::error::Error) -> ArchiveError {
+        let mut message = error.to_string();
+        // A connection error has its reason only in its last source.
+        if let Some(cause) = std::iter::successors(error.source(), |cause| cause.source()).last()
+            && !message.contains(&cause.to_string())
+        {
+            message = format!("{message}: {cause}");
+        }
+        for key in self.keys.iter().flat_map(|keys| [&keys.secret_access_key, &keys.access_key_id]) {
+            message = message.replace(key, "<redacted>");
+        }
+        ArchiveError::Unavailable(message.escape_debug().collect())
+    }
+}
+
+impl Tier for StoreTier {
+    fn write_object<'a>(&'a self, key: &'a str, data: Bytes) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            let result = self.store.put(&key.into(), data.into()).await;
+            result.map(drop).map_err(|error| self.convert_error(error))
+        })
+    }
+
+    fn read_object<'a>(
+        &'a self,
+        key: &'a str,
+        range: Option<Range<u64>>,
+    ) -> BoxFuture<'a, Result<Option<Bytes>>> {
+        Box::pin(async move {
+            let (path, options) = (Path::from(key), GetOptions::new().with_range(range.clone()));
+            match async { self.store.get_opts(&path, options).await?.bytes().await }.await {
+                Ok(data) => Ok(Some(data)),
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                // A range that starts after the end of the object has no error variant of its own.
+                Err(error) => match range {
+                    Some(range)
+                        if self.store.head(&path).await.is_ok_and(|head| head.size <= range.start) =>
+                    {
+                        Ok(Some(Bytes::new()))
+                    }
+                    _ => Err(self.convert_error(error)),
+                },
+            }
+        })
+    }
+
+    fn list_directory<'a>(&'a self, directory: &'a str) -> BoxFuture<'a, Result<Listing>> {
+        Box::pin(async move {
+            let listing = self.store.list_with_delimiter(Some(&directory.into())).await;
+            let listing = listing.map_err(|error| self.convert_error(error))?;
+            let objects = listing.objects.into_iter().map(|object| (object.location, Some(object.size)));
+            let entries = listing.common_prefixes.into_iter().map(|path| (path, None)).chain(objects);
+            Ok(entries.filter_map(|(path, size)| Some((path.filename()?.to_owned(), size))).collect())
+        })
+    }
+
+    fn check_presence<'a>(&'a self, directory: &'a str) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            // A missing bucket fails even an empty listing, but looks like a missing object to a read.
+            let Some(root) = &self.directory else {
+                return self.list_directory(&format!("{directory}/empty")).await.map(drop);
+            };
+            let path = root.join(directory);
+            let result = tokio::fs::metadata(&path).await;
+            result.map(drop).map_err(|error| ArchiveError::Unavailable(format!("{path:?}: {error}")))
+        })
+    }
+
+    fn delete_directory<'a>(&'a self, directory: &'a str) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            let Some(root) = &self.directory else {
+                let paths = self.store.list(Some(&directory.into())).map_ok(|object| object.location);
+                let result = self.store.delete_stream(paths.boxed()).try_for_each(async |_| Ok(())).await;
+                return result.map_err(|error| self.convert_error(error));
+            };
+            // A listing omits the temporary file of a write that a crash interrupted.
+            let path = root.join(directory);
+            let result = tokio::task::spawn_blocking(|| std::fs::remove_dir_all(path)).await;
+            match result.map_err(io::Error::other).flatten() {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => Err(self.convert_error(error)),
+                _ => Ok(()),
+            }
+        })
+    }
+}

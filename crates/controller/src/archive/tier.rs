@@ -1,0 +1,141 @@
+//! Configures the tier.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use stripefs_consensus::Transaction;
+use stripefs_protocol::archive::{ArchiveId, ProbeTier, TierConfiguration, TierLocation};
+use stripefs_protocol::metadata::{ConfigureTier, MetadataError, TierStatus};
+use stripefs_rpc::{CallError, Lane};
+
+use crate::command::{Command, check_condition};
+use crate::state::tables::{ARCHIVE_COPIES, TIER};
+use crate::{Controller, UpdateError};
+
+/// Two rounds of probes fit in a client's timeout.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_DEFAULT_TIER_DELAY: Duration = Duration::from_millis(50);
+const MAX_DEFAULT_TIER_DELAY: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TierRecord {
+    pub configuration: TierConfiguration,
+    /// Follows [`crate::ControllerOptions::default_tier`], until an administrator configures another.
+    pub is_default: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetTier {
+    record: TierRecord,
+    /// The location was not checked for existing copies.
+    requires_no_copies: bool,
+}
+
+pub fn set_tier(transaction: &mut dyn Transaction, command: SetTier) -> Result<(), UpdateError> {
+    let revision = TIER.get_row(transaction, &())?.map_or(0, |record| record.configuration.revision);
+    check_condition(command.record.configuration.revision == revision + 1, "the tier has changed")?;
+    let has_copies = !ARCHIVE_COPIES.scan_rows(transaction, &(), None, 1)?.is_empty();
+    check_condition(!(has_copies && command.requires_no_copies), "the tier has its first copy")?;
+    TIER.put_row(transaction, &(), &command.record);
+    Ok(())
+}
+
+/// Makes the default tier the cluster's, as soon as storage servers are up.
+pub async fn apply_default_tier(controller: Arc<Controller>) {
+    let Some(location) = &controller.options.default_tier else { return };
+    let is_outdated = |record: &TierRecord| record.is_default && record.configuration.location != *location;
+    let mut delay = MIN_DEFAULT_TIER_DELAY;
+    while controller.tier.lock().as_ref().is_none_or(is_outdated) {
+        let request = ConfigureTier { location: location.clone(), abandons_copies: false };
+        if let Err(error) = controller.change_tier(request, true).await {
+            tracing::debug!(%error, "cannot use the default archive tier");
+            controller.runtime.sleep(delay).await;
+            delay = (delay * 5 / 4).min(MAX_DEFAULT_TIER_DELAY);
+        }
+    }
+}
+
+fn check_location(location: &TierLocation) -> Result<(), MetadataError> {
+    let reason = match location {
+        TierLocation::Directory { path, .. } if !path.is_absolute() => format!("{path:?} is not absolute"),
+        TierLocation::S3 { keys, .. }
+            if keys.access_key_id.is_empty() || keys.secret_access_key.is_empty() =>
+        {
+            "access_key_id or secret_access_key is empty".into()
+        }
+        _ => return Ok(()),
+    };
+    Err(MetadataError::InvalidRequest(reason))
+}
+
+impl Controller {
+    pub(crate) fn get_tier(&self) -> Option<TierConfiguration> {
+        Some(self.tier.lock().as_ref()?.configuration.clone())
+    }
+
+    pub fn get_tier_status(&self) -> Option<TierStatus> {
+        self.get_tier().map(|tier| TierStatus { location: tier.location.to_string(), archive: tier.archive })
+    }
+
+    pub async fn configure_tier(&self, request: ConfigureTier) -> Result<(), MetadataError> {
+        self.run_until_stopped(self.change_tier(request, false)).await?
+    }
+
+    async fn change_tier(&self, request: ConfigureTier, is_default: bool) -> Result<(), MetadataError> {
+        let ConfigureTier { location, abandons_copies } = request;
+        check_location(&location)?;
+        let (previous, has_copies) = self.read_state(|view, _| {
+            Ok((TIER.get_row(view, &())?, !ARCHIVE_COPIES.scan_rows(view, &(), None, 1)?.is_empty()))
+        })?;
+        if is_default && previous.as_ref().is_some_and(|record| !record.is_default) {
+            return Err(MetadataError::Unavailable("an administrator has configured the tier".into()));
+        }
+        let generate_id =
+            || ArchiveId(u128::from(self.runtime.get_random()) << 64 | u128::from(self.runtime.get_random()));
+        let (revision, archive) = previous.map_or_else(
+            || (1, generate_id()),
+            |TierRecord { configuration, .. }| (configuration.revision + 1, configuration.archive),
+        );
+        let configuration = TierConfiguration { revision, archive, location };
+        let servers = self.list_live_servers();
+        let first = servers.first().ok_or(MetadataError::Unavailable("no storage server is up".into()))?;
+        let writes_marker = abandons_copies || !has_copies;
+        if writes_marker {
+            self.probe_tier(first, &configuration, true).await?;
+        }
+        // This also shows that a directory is the same one on all of them.
+        try_join_all(servers.iter().map(|server| self.probe_tier(server, &configuration, false))).await?;
+        let requires_no_copies = writes_marker && !abandons_copies;
+        let record = TierRecord { configuration, is_default };
+        let command = SetTier { record: record.clone(), requires_no_copies };
+        self.propose_command(&Command::SetTier(Box::new(command))).await?;
+        // Concurrent changes commit in the order of their revisions, but may arrive here in another.
+        let mut cached = self.tier.lock();
+        if cached.as_ref().is_none_or(|cached| cached.configuration.revision < revision) {
+            *cached = Some(record);
+        }
+        Ok(())
+    }
+
+    async fn probe_tier(
+        &self,
+        (name, address): &(String, std::net::SocketAddr),
+        tier: &TierConfiguration,
+        writes_marker: bool,
+    ) -> Result<(), MetadataError> {
+        let call = ProbeTier { tier: tier.clone(), writes_marker };
+        let reply = self.call_storage(*address, Lane::Control, call);
+        let reason = match self.runtime.run_with_timeout(PROBE_TIMEOUT, reply).await {
+            Ok(Ok(())) => return Ok(()),
+            Ok(Err(CallError::Rpc(error))) => return Err(MetadataError::Unavailable(error.to_string())),
+            Ok(Err(error)) => error.to_string(),
+            Err(error) => error.to_string(),
+        };
+        Err(MetadataError::InvalidRequest(format!(
+            "storage server {name:?} cannot use {}: {reason}",
+            tier.location
+        )))
+    }
+}

@@ -1,0 +1,201 @@
+//! The archive tier's settings, and the descriptions of the copies in it. `docs/archive.md` has the format.
+
+use std::fmt;
+use std::num::NonZeroU64;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stripefs_layout::{ArchiveCopyId, FileId, ObjectId, Timestamp};
+
+use crate::metadata::LayoutGrant;
+use crate::storage::StorageError;
+
+/// One cluster's directory in a tier, chosen at random so that clusters can share a bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ArchiveId(pub u128);
+
+impl fmt::Display for ArchiveId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:032x}", self.0)
+    }
+}
+
+/// Only the metadata service and storage servers hold these.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AccessKeys {
+    pub access_key_id: String,
+    pub secret_access_key: String,
+}
+
+impl fmt::Debug for AccessKeys {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("AccessKeys(redacted)")
+    }
+}
+
+/// Slows a directory down to a remote tier's speed, for benchmarks on one machine.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SimulatedLink {
+    /// Bytes per second, shared by all processes.
+    pub bandwidth: Option<NonZeroU64>,
+    pub request_delay: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TierLocation {
+    /// Every storage server has the same file system at `path`.
+    Directory {
+        path: PathBuf,
+        link: SimulatedLink,
+    },
+    S3 {
+        endpoint: String,
+        region: String,
+        bucket: String,
+        prefix: String,
+        keys: AccessKeys,
+    },
+}
+
+impl fmt::Display for TierLocation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Directory { path, .. } => path.display().fmt(formatter),
+            Self::S3 { endpoint, bucket, prefix, .. } => {
+                write!(formatter, "s3://{bucket}/{prefix} at {endpoint}")
+            }
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TierConfiguration {
+    /// Increases with each change of `location`.
+    pub revision: u64,
+    pub archive: ArchiveId,
+    pub location: TierLocation,
+}
+
+/// One version of one file's content in the tier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ArchiveCopy {
+    pub id: ArchiveCopyId,
+    /// The size of the file.
+    pub size: u64,
+    /// Chunk `i` holds the file's data from offset `i * chunk_size`.
+    pub chunk_size: u32,
+}
+
+/// Describes the extent table at the start of a chunk that has holes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExtentTable {
+    pub extent_count: u32,
+    pub data_length: u32,
+    pub checksum: u32,
+}
+
+/// `count` consecutive chunks with data, which all have the same holes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkRun {
+    pub first: u64,
+    pub count: u64,
+    /// `None` if the chunks have no holes.
+    pub table: Option<ExtentTable>,
+}
+
+impl ChunkRun {
+    /// Adds this run, which starts after the last of `runs`, and merges the two if possible.
+    pub fn append_to(self, runs: &mut Vec<Self>) {
+        match runs.last_mut() {
+            Some(last) if last.first + last.count == self.first && last.table == self.table => {
+                last.count += self.count
+            }
+            _ => runs.push(self),
+        }
+    }
+}
+
+/// What identifies a copy's file when no cluster is running, as of the time of archiving.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileDescription {
+    pub file: FileId,
+    /// Empty if the file was unlinked.
+    pub path: Bytes,
+    pub uid: u32,
+    pub gid: u32,
+    pub mode: u16,
+    pub modification_time: Timestamp,
+    pub archive_time: Timestamp,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error, Serialize, Deserialize)]
+pub enum ArchiveError {
+    /// The same request may succeed later.
+    #[error("the archive tier is unavailable: {0}")]
+    Unavailable(String),
+    #[error("archive object {key} is missing")]
+    Missing { key: String },
+    #[error("archive object {key} is corrupt: {reason}")]
+    Corrupt { key: String, reason: String },
+    #[error("archive object {key} has format version {version}, which this build does not support")]
+    UnknownVersion { key: String, version: u32 },
+}
+
+/// Checks that a storage server can use a tier that is not configured yet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProbeTier {
+    pub tier: TierConfiguration,
+    pub writes_marker: bool,
+}
+
+/// Copies one chunk of a sealed file to the tier. Idempotent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UploadChunk {
+    pub tier_revision: u64,
+    pub copy: ArchiveCopy,
+    pub index: u64,
+    /// The objects refuse its generation once the file is unsealed, so no later write reaches the copy.
+    pub grant: LayoutGrant,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UploadOutcome {
+    Stored(ChunkRun),
+    /// The file has no data from the chunk's start up to `end`.
+    Hole {
+        end: u64,
+    },
+    /// `error` is `MemberUnreachable` if the primary did not answer.
+    SourceFailed {
+        object: ObjectId,
+        error: StorageError,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum TierAction {
+    /// Reads the first chunk of the run, and checks every block.
+    VerifyChunk(ArchiveCopy, ChunkRun),
+    WriteManifest(ArchiveCopy, FileDescription, Vec<ChunkRun>),
+    /// Checks the manifest, and the presence and size of each chunk.
+    CheckCopy(ArchiveCopyId),
+    DeleteCopy(ArchiveCopyId),
+}
+
+/// Idempotent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AccessTier {
+    pub tier_revision: u64,
+    pub action: TierAction,
+}
+
+/// Returns one page of the tier's copies from `start`, complete or not, in ascending order. An empty page is
+/// the last.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListCopies {
+    pub tier_revision: u64,
+    pub start: ArchiveCopyId,
+}

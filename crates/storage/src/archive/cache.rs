@@ -1,0 +1,74 @@
+//! The tier's configuration, which arrives with heartbeats, and what has been opened with it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use stripefs_archive::{Archive, CopyReader};
+use stripefs_layout::ArchiveCopyId;
+use stripefs_protocol::archive::{ArchiveError, TierConfiguration};
+use tokio::sync::OnceCell;
+
+use crate::node::Node;
+
+const MAX_READER_COUNT: usize = 256;
+
+type ReaderCell = Arc<OnceCell<Arc<CopyReader>>>;
+
+struct Revision {
+    configuration: TierConfiguration,
+    archive: OnceCell<Archive>,
+    /// The most recently used first.
+    readers: Mutex<VecDeque<(ArchiveCopyId, ReaderCell)>>,
+}
+
+#[derive(Default)]
+pub(crate) struct ArchiveCache(Mutex<Option<Arc<Revision>>>);
+
+impl ArchiveCache {
+    pub fn get_revision(&self) -> u64 {
+        self.0.lock().as_ref().map_or(0, |current| current.configuration.revision)
+    }
+
+    pub fn update_configuration(&self, configuration: TierConfiguration) {
+        tracing::info!(location = ?configuration.location.to_string(), "using the archive tier");
+        let revision = Revision { configuration, archive: OnceCell::new(), readers: Mutex::default() };
+        *self.0.lock() = Some(Arc::new(revision));
+    }
+
+    fn get_current(&self, min_revision: u64) -> Result<Arc<Revision>, ArchiveError> {
+        let current = self.0.lock().clone().filter(|current| current.configuration.revision >= min_revision);
+        current.ok_or_else(|| ArchiveError::Unavailable("the storage server lacks its configuration".into()))
+    }
+}
+
+impl Node {
+    pub(super) async fn open_archive(
+        &self,
+        configuration: TierConfiguration,
+    ) -> Result<Archive, ArchiveError> {
+        let opener = self.options.tier_opener.clone();
+        let tier = self.runtime.run_blocking(move || opener.open_tier(&configuration.location)).await?;
+        Ok(Archive::new(tier, configuration.archive))
+    }
+
+    pub(super) async fn get_archive(&self, min_revision: u64) -> Result<Archive, ArchiveError> {
+        let current = self.archive.get_current(min_revision)?;
+        current.archive.get_or_try_init(|| self.open_archive(current.configuration.clone())).await.cloned()
+    }
+
+    /// Reads each manifest once for all of this server's objects.
+    pub(crate) async fn get_copy_reader(&self, copy: ArchiveCopyId) -> Result<Arc<CopyReader>, ArchiveError> {
+        let cell = {
+            let current = self.archive.get_current(0)?;
+            let mut readers = current.readers.lock();
+            let index = readers.iter().position(|(id, _)| *id == copy);
+            let (_, cell) = index.and_then(|index| readers.remove(index)).unwrap_or_default();
+            readers.push_front((copy, cell.clone()));
+            readers.truncate(MAX_READER_COUNT);
+            cell
+        };
+        let open_copy = || async { Ok(Arc::new(self.get_archive(0).await?.open_copy(copy).await?)) };
+        cell.get_or_try_init(open_copy).await.cloned()
+    }
+}

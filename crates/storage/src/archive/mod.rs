@@ -1,0 +1,64 @@
+//! Transfers between this server and the archive tier.
+
+mod cache;
+mod upload;
+
+use std::sync::Arc;
+
+pub(crate) use cache::ArchiveCache;
+use stripefs_archive::{COPIES_PER_GROUP, Manifest};
+use stripefs_layout::ArchiveCopyId;
+use stripefs_protocol::Call;
+use stripefs_protocol::archive::{AccessTier, ListCopies, ProbeTier, TierAction};
+use stripefs_protocol::storage::StorageError;
+use stripefs_rpc::Responder;
+pub(crate) use upload::upload_chunk;
+
+use crate::node::Node;
+
+/// Answers a call from a task of its own.
+pub(crate) fn spawn_call<C, F>(node: &Arc<Node>, call: C, responder: Responder, serve: fn(Arc<Node>, C) -> F)
+where
+    C: Call<Error = StorageError>,
+    F: Future<Output = Result<C::Response, StorageError>> + Send + 'static,
+{
+    let response = serve(node.clone(), call);
+    node.runtime.spawn(async move { responder.respond::<C>(response.await) });
+}
+
+pub(crate) async fn probe_tier(node: Arc<Node>, call: ProbeTier) -> Result<(), StorageError> {
+    let archive = node.open_archive(call.tier).await?;
+    if call.writes_marker {
+        archive.write_marker().await?;
+    }
+    Ok(archive.check_marker().await?)
+}
+
+pub(crate) async fn access_tier(node: Arc<Node>, call: AccessTier) -> Result<(), StorageError> {
+    let archive = node.get_archive(call.tier_revision).await?;
+    Ok(match call.action {
+        TierAction::VerifyChunk(copy, chunk) => archive.verify_chunk(copy, chunk.first, chunk.table).await,
+        TierAction::WriteManifest(copy, description, chunks) => {
+            archive.write_manifest(Manifest { copy, description, chunks }).await
+        }
+        TierAction::CheckCopy(copy) => archive.check_copy(copy).await,
+        TierAction::DeleteCopy(copy) => archive.delete_copy(copy).await,
+    }?)
+}
+
+pub(crate) async fn list_copies(
+    node: Arc<Node>,
+    call: ListCopies,
+) -> Result<Vec<ArchiveCopyId>, StorageError> {
+    let archive = node.get_archive(call.tier_revision).await?;
+    let mut groups = archive.list_groups().await?;
+    groups.retain(|&group| group >= call.start.0 / COPIES_PER_GROUP);
+    for group in groups {
+        let mut copies = archive.list_copies(group).await?;
+        copies.retain(|&copy| copy >= call.start);
+        if !copies.is_empty() {
+            return Ok(copies);
+        }
+    }
+    Ok(Vec::new())
+}
