@@ -24,6 +24,7 @@ define_requests! {
         Configure => ObjectStatus,
         CatchUp => CatchUpStatus,
         FillObject => FillStatus,
+        MeasureLoad => LoadCounters,
         DeleteReplicas => (),
         ListReplicas => Vec<StoredReplica>,
         ProbeTier => (),
@@ -216,6 +217,8 @@ pub struct ObjectStatus {
 pub enum CopyPriority {
     /// The primary cannot serve reads until the copy ends, so it is not throttled.
     Blocking,
+    /// A migration whose slowdown budget is unlimited. It is not throttled either.
+    Forced,
     Repair,
     Restore,
     Drain,
@@ -259,6 +262,20 @@ pub struct CatchUpStatus {
     pub pass_bytes: u64,
     pub stored_bytes: u64,
     pub source_stored_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MeasureLoad {
+    pub replica: ReplicaLocation,
+}
+
+/// Running totals of the file data that has become durable, by writes and by copies. They start again
+/// at 0 when the replica is loaded or the server restarts.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LoadCounters {
+    pub time: BootTime,
+    pub replica_bytes: u64,
+    pub target_bytes: u64,
 }
 
 /// Idempotent. Answered once the deletions are durable.

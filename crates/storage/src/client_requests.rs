@@ -159,7 +159,11 @@ fn serve_read(
     fetched: Option<FetchedData>,
     responder: Responder,
 ) {
-    match target.store.read_range(replica, range.clone()) {
+    let start_time = target.node.runtime.get_boot_time();
+    let result = target.store.read_range(replica, range.clone());
+    let size = result.as_ref().map_or(0, |output| output.data.get_length());
+    target.scheduler.record_request(size, target.node.runtime.get_boot_time() - start_time);
+    match result {
         Err(StoreError::Corrupt { range: corrupt_range, sequence }) => {
             let target = target.clone();
             target.node.runtime.clone().spawn(async move {

@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 use crate::backing::BackedObject;
 use crate::client_requests::Token;
 use crate::copy::{CatchUpProgress, Subscribers};
+use crate::io_class::RecordLoad;
 use crate::target::{Slot, SlotState, Target};
 
 /// A loaded replica.
@@ -26,6 +27,8 @@ pub(crate) struct Driver {
     pub catch_up: Option<Arc<CatchUpProgress>>,
     /// Shared with the running reads and fills.
     pub backing: Option<Arc<BackedObject>>,
+    /// The file data that has become durable since the replica was loaded.
+    pub written_bytes: u64,
     target: Arc<Target>,
     slot: Weak<Mutex<SlotState>>,
     submitted_count: u64,
@@ -51,6 +54,7 @@ impl Driver {
             subscribers: Subscribers::default(),
             catch_up: None,
             backing: None,
+            written_bytes: 0,
             target,
             slot: Arc::downgrade(slot),
             submitted_count: 0,
@@ -110,7 +114,7 @@ impl Driver {
                 Output::Commit { last, versions, extents } => {
                     self.target.store.commit_entries(self.id, last);
                     let write_set = &self.replica.get_state().write_set;
-                    self.subscribers.forward_extents(&self.target.node, write_set, versions, extents);
+                    self.subscribers.forward_extents(&self.target, write_set, versions, extents);
                 }
                 Output::Send(message) => self.target.node.send_message(&message),
                 Output::Reply(token, result) => token.finish_request(&self.target, self.id, result),
@@ -128,18 +132,20 @@ impl Driver {
     fn submit_record(&mut self, record: Record) {
         self.submitted_count += 1;
         let slot = self.slot.clone();
-        let completion = move |result| finish_record(&slot, result);
+        let load = RecordLoad::new(&record, self.conditions.now);
+        let completion = move |result| finish_record(&slot, load, result);
         self.target.store.submit_change(self.id, Change::Apply(record), Box::new(completion));
     }
 }
 
-fn finish_record(slot: &Weak<Mutex<SlotState>>, result: Result<(), StoreError>) {
+fn finish_record(slot: &Weak<Mutex<SlotState>>, load: RecordLoad, result: Result<(), StoreError>) {
     let Some(slot) = slot.upgrade() else { return };
     let mut state = slot.lock();
     let SlotState::Loaded(driver) = &mut *state else { return };
     match result {
         Ok(()) => driver.run_action(|driver| {
             driver.durable_count += 1;
+            driver.written_bytes += load.record_completion(&driver.target, driver.conditions.now);
             driver.replica.handle_durable(driver.conditions);
             driver.wake_flush_waiters();
         }),

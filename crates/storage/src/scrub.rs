@@ -8,6 +8,7 @@ use stripefs_layout::{MIB, ReplicaId, Sequence};
 use stripefs_protocol::VersionSet;
 
 use crate::copy::count_data_bytes;
+use crate::io_class::IoClass;
 use crate::repair::repair_range;
 use crate::target::Target;
 
@@ -41,12 +42,14 @@ pub(crate) async fn run_scrub(target: Arc<Target>) {
 async fn scrub_replica(target: &Arc<Target>, replica: ReplicaId) {
     let mut offset = 0;
     while offset < u64::MAX {
+        let grant = target.scheduler.admit_chunk(IoClass::Scrub, MIB).await;
+        let max_bytes = grant.get_size();
         let result = target.read_store(move |store| {
             let (extents, end) = store.read_extents(
                 replica,
                 &VersionSet::from_prefix(Sequence(u64::MAX)),
                 offset..u64::MAX,
-                MIB,
+                max_bytes,
             )?;
             Ok((count_data_bytes(&extents), end))
         });
@@ -59,6 +62,7 @@ async fn scrub_replica(target: &Arc<Target>, replica: ReplicaId) {
             }
             Err(StoreError::MissingReplica(_) | StoreError::Failed(_)) => return,
         };
+        grant.record_usage(size);
         offset = end.max(offset + 1);
         let seconds = size.max(MIN_READ_COST_BYTES) as f64 / target.node.options.scrub_rate.max(1) as f64;
         target.node.runtime.sleep(Duration::from_secs_f64(seconds)).await;

@@ -9,8 +9,8 @@ use stripefs_protocol::history::Entry;
 use stripefs_protocol::metadata::{MetadataError, RegisterServer};
 use stripefs_protocol::peer::{MemberMessage, PeerBody, PeerMessage, PrimaryMessage, Refusal};
 use stripefs_protocol::storage::{
-    CatchUp, Configure, DeleteReplicas, Fetch, Forward, ListReplicas, Mutate, ObjectAccess, ReadClock,
-    StorageError, StorageRequest,
+    CatchUp, Configure, DeleteReplicas, Fetch, Forward, ListReplicas, MeasureLoad, Mutate, ObjectAccess,
+    ReadClock, StorageError, StorageRequest,
 };
 use stripefs_protocol::{AccessMode, Call, CapabilityKey, Frame, Payload};
 use stripefs_replication::{MutationRequest, RequestKind};
@@ -22,7 +22,7 @@ use crate::backing::{FetchWindow, run_fill, serve_replica_map};
 use crate::client_requests::{Continuation, Token, check_operation, check_range, respond_with_error};
 use crate::controller_link::{ProblemQueue, send_heartbeats};
 use crate::copy::{run_catch_up, serve_fetch, store_forwarded};
-use crate::io_class::{Direction, Link, TrafficClass, count_attached_bytes};
+use crate::io_class::{Direction, Link, TrafficClass, count_attached_bytes, measure_load};
 use crate::node::{Node, is_ordered};
 use crate::scrub::run_scrub;
 use crate::target::Target;
@@ -238,6 +238,11 @@ impl Service for StorageServer {
             StorageRequest::MapReplica(call) => {
                 self.spawn_call::<MapReplica, _>(call.source.target, responder, |target| {
                     serve_replica_map(target, call)
+                });
+            }
+            StorageRequest::MeasureLoad(call) => {
+                self.spawn_call::<MeasureLoad, _>(call.replica.target, responder, |target| {
+                    measure_load(target, call)
                 });
             }
             StorageRequest::Fetch(call) => {

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -15,6 +16,7 @@ use stripefs_replication::{Conditions, ReplicaState, TICK_INTERVAL};
 use tokio::sync::oneshot;
 
 use crate::driver::Driver;
+use crate::io_class::IoScheduler;
 use crate::node::Node;
 
 /// A deleted ID is remembered this long. After that only its epoch is, which makes the controller renew
@@ -51,6 +53,9 @@ pub(crate) struct Target {
     pub rollback_epoch: Epoch,
     pub store: Arc<dyn Store>,
     pub node: Arc<Node>,
+    pub scheduler: Arc<IoScheduler>,
+    /// The file data that has become durable since the server started.
+    pub written_bytes: AtomicU64,
     table: RwLock<ReplicaTable>,
     /// The slots whose replica has asked for the next tick.
     pub ticking: Mutex<Vec<Slot>>,
@@ -60,7 +65,17 @@ impl Target {
     pub fn new(node: Arc<Node>, registration: TargetRegistration, store: Arc<dyn Store>) -> Self {
         let table = ReplicaTable { lowest_creation_epoch: node.registration, ..ReplicaTable::default() };
         let TargetRegistration { target: id, rollback_epoch } = registration;
-        Self { id, rollback_epoch, store, node, table: RwLock::new(table), ticking: Mutex::default() }
+        let scheduler = IoScheduler::new(node.runtime.clone(), node.options.bandwidth_limit);
+        Self {
+            id,
+            rollback_epoch,
+            store,
+            node,
+            scheduler,
+            written_bytes: AtomicU64::new(0),
+            table: RwLock::new(table),
+            ticking: Mutex::default(),
+        }
     }
 
     pub fn get_location(&self, replica: ReplicaId) -> ReplicaLocation {
@@ -249,6 +264,7 @@ impl Target {
         let mut next_sweep = runtime.get_boot_time();
         loop {
             runtime.sleep(TICK_INTERVAL).await;
+            self.scheduler.handle_tick(self.node.link.get_application_wait());
             let ticking = std::mem::take(&mut *self.ticking.lock());
             for slot in ticking {
                 if let SlotState::Loaded(driver) = &mut *slot.lock() {

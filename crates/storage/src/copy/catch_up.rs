@@ -14,7 +14,8 @@ use stripefs_protocol::storage::{CatchUp, CatchUpStatus, Fetch, FetchResponse, S
 use super::fetch::{count_data_bytes, fetch_extents, import_extents};
 use crate::target::Target;
 
-const MAX_CHUNK_BYTES: u64 = 4 * MIB;
+/// The I/O classes of the source and the destination lower this.
+const MAX_CHUNK_BYTES: u64 = 8 * MIB;
 /// The next chunks are fetched while this many are being flushed.
 const MAX_UNFLUSHED_CHUNK_COUNT: usize = 3;
 /// How long an interrupted pass keeps its replica in memory, and with it its position.

@@ -9,7 +9,7 @@ use stripefs_protocol::history::{Data, Extent};
 use stripefs_protocol::storage::{CopyPriority, Fetch, FetchResponse, StorageError};
 use stripefs_rpc::{CallError, Lane};
 
-use crate::io_class::{Direction, TrafficClass};
+use crate::io_class::{Direction, Grant, IoClass, TrafficClass};
 use crate::repair::repair_range;
 use crate::target::Target;
 
@@ -28,7 +28,20 @@ pub(super) fn verify_extents(extents: &[Extent]) -> Result<(), StorageError> {
     if extents.iter().all(is_intact) { Ok(()) } else { Err(StorageError::ChecksumMismatch) }
 }
 
-pub(crate) async fn serve_fetch(target: Arc<Target>, fetch: Fetch) -> Result<FetchResponse, StorageError> {
+/// Waits for the fetch's I/O class on `target`, and lowers its size to what is admitted.
+async fn admit_fetch(target: &Target, fetch: &mut Fetch) -> Option<Grant> {
+    if fetch.versions.is_empty() {
+        return None;
+    }
+    let grant = target.scheduler.admit_chunk(IoClass::Copy(fetch.priority), fetch.max_bytes).await;
+    fetch.max_bytes = grant.get_size();
+    Some(grant)
+}
+
+pub(crate) async fn serve_fetch(
+    target: Arc<Target>,
+    mut fetch: Fetch,
+) -> Result<FetchResponse, StorageError> {
     let (replica, committed, subscriber) = (fetch.source.replica, fetch.committed.clone(), fetch.subscriber);
     // Subscribing comes before reading, so each version is either forwarded or among those read.
     let preparation = target.query_replica(replica, None, move |driver| {
@@ -45,6 +58,7 @@ pub(crate) async fn serve_fetch(target: Arc<Target>, fetch: Fetch) -> Result<Fet
     }
     // A repair's own fetch starts no repair here, or two corrupt copies would call each other forever.
     let is_scan = fetch.range.end == u64::MAX;
+    let grant = admit_fetch(&target, &mut fetch).await;
     let response = target.read_store(move |store| read_response(store, &fetch)).await;
     let response = response.map_err(|error| target.convert_error(error))?;
     if let Some((sequence, range)) = response.corrupt.clone().filter(|_| is_scan) {
@@ -57,6 +71,7 @@ pub(crate) async fn serve_fetch(target: Arc<Target>, fetch: Fetch) -> Result<Fet
             .spawn(async move { _ = repair_range(&target, replica, sequence, range).await });
     }
     let size = count_data_bytes(&response.extents);
+    grant.into_iter().for_each(|grant| grant.record_usage(size));
     target.node.link.wait_for_transfer(Direction::Send, TrafficClass::Copy, size).await;
     Ok(FetchResponse { skipped_bytes, ..response })
 }
@@ -99,8 +114,9 @@ fn read_response(store: &dyn Store, fetch: &Fetch) -> Result<FetchResponse, Stor
     })
 }
 
-/// Calls the source, and verifies what it returns.
-pub(crate) async fn fetch_extents(target: &Target, fetch: Fetch) -> Result<FetchResponse, StorageError> {
+/// Calls the source once this target admits the chunk, and verifies what it returns.
+pub(crate) async fn fetch_extents(target: &Target, mut fetch: Fetch) -> Result<FetchResponse, StorageError> {
+    let grant = admit_fetch(target, &mut fetch).await;
     let source = fetch.source;
     let lane = if fetch.priority == CopyPriority::Blocking {
         Lane::Data(source.replica.0)
@@ -115,6 +131,7 @@ pub(crate) async fn fetch_extents(target: &Target, fetch: Fetch) -> Result<Fetch
     verify_extents(&response.extents)?;
     let size = count_data_bytes(&response.extents);
     target.node.link.wait_for_transfer(Direction::Receive, TrafficClass::Copy, size).await;
+    grant.into_iter().for_each(|grant| grant.record_usage(size));
     Ok(response)
 }
 

@@ -14,7 +14,6 @@ use stripefs_rpc::Lane;
 use super::fetch::{count_data_bytes, import_extents, verify_extents};
 use crate::driver::Driver;
 use crate::io_class::{Direction, TrafficClass};
-use crate::node::Node;
 use crate::target::Target;
 
 /// A subscription ends unless a fetch renews it within this time.
@@ -58,11 +57,12 @@ impl Subscribers {
 
     pub fn forward_extents(
         &mut self,
-        node: &Node,
+        target: &Target,
         write_set: &[Member],
         versions: VersionSet,
         extents: Vec<Extent>,
     ) {
+        let node = &target.node;
         self.0.retain(|subscriber| {
             subscriber.expiry > node.runtime.get_boot_time()
                 && write_set.iter().all(|member| member.location.replica != subscriber.location.replica)
@@ -76,6 +76,7 @@ impl Subscribers {
                 continue;
             }
             counters.in_flight_bytes.fetch_add(size + CALL_OVERHEAD_BYTES, Ordering::Relaxed);
+            target.scheduler.record_application_bytes(size);
             let forward = Forward {
                 destination: subscriber.location,
                 extents: extents.clone(),
@@ -103,6 +104,7 @@ pub(crate) async fn store_forwarded(target: Arc<Target>, forward: Forward) -> Re
     }
     let size = count_data_bytes(&extents);
     target.node.link.wait_for_transfer(Direction::Receive, TrafficClass::Forward, size).await;
+    target.scheduler.record_application_bytes(size);
     import_extents(&target, destination.replica, extents, versions).await?;
     let count_bytes = move |driver: &mut Driver| {
         driver.catch_up.iter().for_each(|progress| progress.count_forwarded_bytes(size));

@@ -54,12 +54,25 @@ struct ClassQueue {
     virtual_time: u64,
 }
 
+/// How long application transfers have waited since the server started.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct WaitTotal {
+    duration: Duration,
+    count: u64,
+}
+
+impl WaitTotal {
+    pub(super) fn compute_mean_since(self, earlier: Self) -> Duration {
+        (self.duration - earlier.duration).div_f64((self.count - earlier.count).max(1) as f64)
+    }
+}
+
 /// A start-time fair queue.
 #[derive(Default)]
 struct Queues {
     classes: [ClassQueue; 3],
     virtual_time: u64,
-    application_wait: Duration,
+    application_wait: WaitTotal,
 }
 
 impl Queues {
@@ -79,7 +92,8 @@ impl Queues {
         self.virtual_time = queue.virtual_time;
         queue.virtual_time += transfer.size / class.get_weight();
         if class == TrafficClass::Application && transfer.size > 0 {
-            self.application_wait += now - transfer.queue_time;
+            self.application_wait.duration += now - transfer.queue_time;
+            self.application_wait.count += 1;
         }
         Some(transfer)
     }
@@ -142,6 +156,14 @@ impl Link {
     pub fn start(runtime: &Runtime, limit: Option<NonZeroU64>) -> Self {
         let directions = [Direction::Receive, Direction::Send];
         Self(limit.map(|rate| directions.map(|direction| Shaper::start(runtime, direction, rate))))
+    }
+
+    pub fn get_application_wait(&self) -> WaitTotal {
+        let waits = self.0.iter().flatten().map(|shaper| shaper.queues.lock().application_wait);
+        waits.fold(WaitTotal::default(), |total, wait| WaitTotal {
+            duration: total.duration + wait.duration,
+            count: total.count + wait.count,
+        })
     }
 
     /// Runs `action` when `size` bytes may pass. The transfers of one class keep their order.

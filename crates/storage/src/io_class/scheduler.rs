@@ -1,0 +1,216 @@
+//! Admits background work on one target. Applications never wait here: they only report what they did.
+
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stripefs_layout::{BootTime, KIB, MIB};
+use stripefs_protocol::storage::CopyPriority;
+use stripefs_replication::TICK_INTERVAL;
+use stripefs_runtime::Runtime;
+use tokio::sync::Notify;
+
+use super::feedback::{FLOOR_RATE, Feedback, Sample};
+use super::link::WaitTotal;
+
+const CLASS_COUNT: usize = 7;
+const MIN_CHUNK_BYTES: u64 = 64 * KIB;
+const IDLE_CHUNK_BYTES: u64 = 4 * MIB;
+const MAX_CHUNK_BYTES: u64 = 8 * MIB;
+/// Beside applications, a chunk is this many seconds of the spare rate.
+const CHUNK_SECONDS: f64 = 0.005;
+/// A class saves up for this many chunks.
+const BURST_CHUNK_COUNT: u64 = 4;
+/// The part of the spare capacity that a class gets while a higher one runs.
+const YIELD_FACTOR: f64 = 0.125;
+/// A class runs for this long after its last chunk.
+const ACTIVITY_DURATION: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum IoClass {
+    Copy(CopyPriority),
+    Scrub,
+}
+
+impl IoClass {
+    fn get_index(self) -> usize {
+        match self {
+            Self::Copy(priority) => priority as usize,
+            Self::Scrub => CLASS_COUNT - 1,
+        }
+    }
+
+    /// Returns the bytes that the class may move for each application byte, however high the latency is.
+    /// `journal/io-classes.md` compares other values.
+    fn get_guaranteed_ratio(self) -> f64 {
+        match self {
+            Self::Copy(CopyPriority::Blocking | CopyPriority::Forced) => f64::INFINITY,
+            Self::Copy(CopyPriority::Repair | CopyPriority::Restore | CopyPriority::Drain) => 0.5,
+            Self::Copy(CopyPriority::Rebalance) => 0.1,
+            Self::Scrub => 0.0,
+        }
+    }
+}
+
+/// A token bucket. A chunk may start while the balance is not negative.
+#[derive(Default)]
+struct Bucket {
+    balance: f64,
+    refill_time: BootTime,
+    active_until: BootTime,
+    /// How many seconds the last chunk took, which includes queues that the server cannot see.
+    chunk_latency: f64,
+}
+
+#[derive(Default)]
+struct State {
+    feedback: Feedback,
+    buckets: [Bucket; CLASS_COUNT],
+    background_bytes: u64,
+    tick_time: BootTime,
+    link_wait: WaitTotal,
+}
+
+#[derive(Default)]
+struct ClassQueue {
+    /// Held by the first waiter. It is fair, so the copies of one class take turns.
+    turn: tokio::sync::Mutex<()>,
+    refund: Notify,
+}
+
+pub(crate) struct IoScheduler {
+    runtime: Runtime,
+    max_chunk_bytes: u64,
+    state: Mutex<State>,
+    queues: [ClassQueue; CLASS_COUNT],
+    // The applications' totals since the last tick.
+    application_bytes: AtomicU64,
+    request_count: AtomicU64,
+    latency_nanoseconds: AtomicU64,
+}
+
+impl IoScheduler {
+    pub fn new(runtime: Runtime, link_rate: Option<NonZeroU64>) -> Arc<Self> {
+        Arc::new(Self {
+            // A chunk occupies the link for at most 100 ms.
+            max_chunk_bytes: link_rate
+                .map_or(u64::MAX, |rate| rate.get() / 10)
+                .clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES),
+            state: Mutex::new(State { tick_time: runtime.get_boot_time(), ..State::default() }),
+            runtime,
+            queues: Default::default(),
+            application_bytes: AtomicU64::new(0),
+            request_count: AtomicU64::new(0),
+            latency_nanoseconds: AtomicU64::new(0),
+        })
+    }
+
+    /// Counts an application's read or write that has spent `latency` on this target's disk.
+    pub fn record_request(&self, size: u64, latency: Duration) {
+        self.record_application_bytes(size);
+        self.request_count.fetch_add(1, Ordering::Relaxed);
+        self.latency_nanoseconds.fetch_add(latency.as_nanos() as u64, Ordering::Relaxed);
+    }
+
+    /// Counts data that no application waits for, but that moves at an application's rate.
+    pub fn record_application_bytes(&self, size: u64) {
+        self.application_bytes.fetch_add(size, Ordering::Relaxed);
+    }
+
+    pub fn handle_tick(&self, link_wait: WaitTotal) {
+        let (now, state) = (self.runtime.get_boot_time(), &mut *self.state.lock());
+        let request_count = self.request_count.swap(0, Ordering::Relaxed);
+        let disk_latency = self.latency_nanoseconds.swap(0, Ordering::Relaxed).checked_div(request_count);
+        let link_latency = link_wait.compute_mean_since(std::mem::replace(&mut state.link_wait, link_wait));
+        state.feedback.record_sample(Sample {
+            duration: now - std::mem::replace(&mut state.tick_time, now),
+            application_bytes: self.application_bytes.swap(0, Ordering::Relaxed),
+            application_latency: disk_latency.map(|latency| Duration::from_nanos(latency) + link_latency),
+            background_bytes: std::mem::take(&mut state.background_bytes),
+        });
+    }
+
+    /// Waits until `class` may read or write a chunk of up to `max_bytes`.
+    pub async fn admit_chunk(self: &Arc<Self>, class: IoClass, max_bytes: u64) -> Grant {
+        let queue = &self.queues[class.get_index()];
+        let _turn = queue.turn.lock().await;
+        loop {
+            match self.try_to_admit(class, max_bytes) {
+                Ok(size) => {
+                    let start_time = self.runtime.get_boot_time();
+                    return Grant { scheduler: self.clone(), class, size, used_size: 0, start_time };
+                }
+                Err(delay) => _ = self.runtime.run_with_timeout(delay, queue.refund.notified()).await,
+            }
+        }
+    }
+
+    /// Returns the size of the chunk, or when to try again.
+    fn try_to_admit(&self, class: IoClass, max_bytes: u64) -> Result<u64, Duration> {
+        let (now, state) = (self.runtime.get_boot_time(), &mut *self.state.lock());
+        let Feedback { spare_rate, application_rate, application_latency, .. } = state.feedback;
+        let is_outranked = state.buckets[..class.get_index()].iter().any(|bucket| bucket.active_until > now);
+        let factor = if is_outranked { YIELD_FACTOR } else { 1.0 };
+        let guaranteed_rate = class.get_guaranteed_ratio() * application_rate.max(1.0);
+        let rate = (spare_rate * factor).max(guaranteed_rate).max(FLOOR_RATE);
+        let bucket = &mut state.buckets[class.get_index()];
+        // A copy has one fetch in flight, so the chunk's size sets its share of a queue.
+        let spare_size = if spare_rate.is_finite() {
+            spare_rate * CHUNK_SECONDS
+        } else {
+            IDLE_CHUNK_BYTES.min(self.max_chunk_bytes) as f64
+        };
+        let latency = bucket.chunk_latency.max(application_latency / 2.0).max(CHUNK_SECONDS);
+        let chunk_size = ((spare_size * factor).max(guaranteed_rate * latency) as u64)
+            .clamp(MIN_CHUNK_BYTES, self.max_chunk_bytes);
+        let chunk_size = chunk_size - chunk_size % MIN_CHUNK_BYTES;
+        let elapsed = now - std::mem::replace(&mut bucket.refill_time, now);
+        let income = if rate.is_finite() { rate * elapsed.as_secs_f64() } else { rate };
+        bucket.balance = (bucket.balance + income).min((BURST_CHUNK_COUNT * chunk_size) as f64);
+        bucket.active_until = now + ACTIVITY_DURATION;
+        if bucket.balance < 0.0 {
+            let delay = Duration::from_secs_f64(-bucket.balance / rate);
+            return Err(delay.clamp(Duration::from_millis(1), TICK_INTERVAL));
+        }
+        let size = chunk_size.min(max_bytes);
+        bucket.balance -= size as f64;
+        Ok(size)
+    }
+}
+
+/// The permission to move one chunk. Dropping it refunds the bytes that were not used.
+pub(crate) struct Grant {
+    scheduler: Arc<IoScheduler>,
+    class: IoClass,
+    size: u64,
+    used_size: u64,
+    start_time: BootTime,
+}
+
+impl Grant {
+    pub fn get_size(&self) -> u64 {
+        self.size
+    }
+
+    pub fn record_usage(mut self, size: u64) {
+        self.used_size = size;
+    }
+}
+
+impl Drop for Grant {
+    fn drop(&mut self) {
+        let (index, mut state) = (self.class.get_index(), self.scheduler.state.lock());
+        state.buckets[index].balance += self.size as f64 - self.used_size as f64;
+        state.background_bytes += self.used_size;
+        if self.used_size > 0 {
+            state.buckets[index].chunk_latency =
+                (self.scheduler.runtime.get_boot_time() - self.start_time).as_secs_f64();
+        }
+        drop(state);
+        if self.used_size < self.size {
+            self.scheduler.queues[index].refund.notify_one();
+        }
+    }
+}
