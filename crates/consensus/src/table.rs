@@ -107,6 +107,14 @@ pub struct Table<K, V> {
     types: PhantomData<fn() -> (K, V)>,
 }
 
+impl<K, V> Copy for Table<K, V> {}
+
+impl<K, V> Clone for Table<K, V> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
 impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
     pub const fn new(tag: u8) -> Self {
         assert!(tag < u8::MAX);

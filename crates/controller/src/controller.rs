@@ -19,7 +19,9 @@ use tokio::sync::{Notify, SetOnce};
 use crate::archive::tier::TierRecord;
 use crate::cluster::ClusterMap;
 use crate::command::Command;
-use crate::reconciler::{Mailbox, TargetSlots};
+use crate::reconciler::Mailbox;
+use crate::scheduler::pacer::Pacer;
+use crate::scheduler::slots::TargetSlots;
 use crate::state::FileRecord;
 use crate::state::tables::{Counters, FILES, SERVERS, TARGETS, TIER};
 use crate::{ControllerOptions, background};
@@ -47,9 +49,8 @@ pub struct Controller {
     pub(crate) cluster: RwLock<ClusterMap>,
     /// One for each file that has a reconciler.
     pub(crate) mailboxes: Mutex<BTreeMap<FileId, Arc<Mailbox>>>,
-    pub(crate) migration_slots: TargetSlots,
-    /// Separate, so that a repair never queues behind a migration.
-    pub(crate) repair_slots: TargetSlots,
+    pub(crate) slots: TargetSlots,
+    pub(crate) pacer: Pacer,
     /// Why each server's drain last failed to move a replica, and when.
     pub(crate) drain_obstacles: Mutex<BTreeMap<ServerId, (String, BootTime)>>,
     pub(crate) topology_change: Notify,
@@ -83,8 +84,8 @@ impl Controller {
             capability_key,
             cluster: RwLock::new(ClusterMap::new(options.repair_grace_period)),
             mailboxes: Mutex::default(),
-            migration_slots: TargetSlots::new(options.target_slot_count),
-            repair_slots: TargetSlots::new(options.target_slot_count),
+            slots: TargetSlots::new(options.target_slot_count),
+            pacer: Pacer::new(options.busy_migration_rate),
             options,
             drain_obstacles: Mutex::default(),
             topology_change: Notify::new(),
@@ -136,6 +137,15 @@ impl Controller {
         read: impl FnOnce(&dyn View, Counters) -> Result<T, StoreError>,
     ) -> Result<T, MetadataError> {
         self.load_view().and_then(|(view, counters)| read(&*view, counters)).map_err(convert_store_error)
+    }
+
+    /// Like [`Self::read_state`], for a scan or many rows. Those would hold up the tasks that share the thread.
+    pub(crate) async fn read_state_in_background<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce(&dyn View, Counters) -> Result<T, StoreError> + Send + 'static,
+    ) -> Result<T, MetadataError> {
+        let controller = self.clone();
+        self.runtime.run_blocking(move || controller.read_state(read)).await
     }
 
     pub(crate) fn load_file(&self, file: FileId) -> Result<FileRecord, MetadataError> {

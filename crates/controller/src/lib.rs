@@ -8,6 +8,7 @@
 //! | `planning` | Pure functions that choose targets and write sets |
 //! | `migration` | The plan and the change of each migration phase |
 //! | `archive` | The tier, and the jobs that archive, release and restore files |
+//! | `scheduler` | Slots, the admission rate, pauses and rebalancing |
 //! | `reconciler` | One task per file with work outstanding |
 //! | `background` | Tasks that detect failures, find files by index, and delete replicas |
 //! | `requests` | The methods of [`Controller`] that answer requests |
@@ -25,6 +26,7 @@ mod options;
 mod planning;
 mod reconciler;
 mod requests;
+mod scheduler;
 mod state;
 #[cfg(test)]
 mod tests;

@@ -13,8 +13,10 @@ pub struct ControllerOptions {
     pub repair_grace_period: Duration,
     /// How long after its last writer leaves a file is sealed.
     pub seal_delay: Duration,
-    /// How many large files may migrate from or to one target at once. Small files use part of a slot.
+    /// How many large files of one priority may be copied from or to one target at once.
     pub target_slot_count: u16,
+    /// How many migrations may begin each second while clients use the metadata service.
+    pub busy_migration_rate: u32,
     /// How many files each scan (of a target, of the migration queue, of unfinished work) handles at once.
     pub scan_concurrency: usize,
     /// How long the record of a finished or aborted migration is kept.
@@ -37,7 +39,8 @@ impl Default for ControllerOptions {
             repair_grace_period: Duration::from_secs(300),
             seal_delay: Duration::from_secs(5),
             target_slot_count: 4,
-            scan_concurrency: 256,
+            busy_migration_rate: 500,
+            scan_concurrency: 1024,
             migration_retention: Duration::from_secs(3600),
             orphan_scan_interval: Duration::from_secs(6 * 3600),
             default_tier: None,

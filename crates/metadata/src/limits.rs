@@ -110,6 +110,12 @@ pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
         Administration(AdministrationRequest::GetMigrations(request)) => {
             check_limit("migration count", request.ids.len(), MAX_LIST_LENGTH)
         }
+        Administration(AdministrationRequest::PauseMigrations(request)) => {
+            check_limit("migration count", request.ids.as_ref().map_or(0, Vec::len), MAX_LIST_LENGTH)
+        }
+        Administration(AdministrationRequest::CheckServerStop(request)) => {
+            check_limit("server count", request.servers.len(), MAX_LIST_LENGTH)
+        }
         Administration(AdministrationRequest::SetServerState(request)) => {
             check_limit("server count", request.servers.len(), MAX_LIST_LENGTH)
         }

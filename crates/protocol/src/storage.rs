@@ -25,6 +25,7 @@ define_requests! {
         CatchUp => CatchUpStatus,
         FillObject => FillStatus,
         MeasureLoad => LoadCounters,
+        CompareReplicas => crate::metadata::Comparison,
         DeleteReplicas => (),
         ListReplicas => Vec<StoredReplica>,
         ProbeTier => (),
@@ -276,6 +277,14 @@ pub struct LoadCounters {
     pub time: BootTime,
     pub replica_bytes: u64,
     pub target_bytes: u64,
+}
+
+/// Compares the committed data of two replicas of one object from `offset`, for a fraction of a second.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CompareReplicas {
+    pub local: ReplicaLocation,
+    pub remote: ReplicaLocation,
+    pub offset: u64,
 }
 
 /// Idempotent. Answered once the deletions are durable.

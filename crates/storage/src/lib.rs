@@ -5,6 +5,7 @@
 mod archive;
 mod backing;
 mod client_requests;
+mod compare;
 mod controller_link;
 mod copy;
 mod driver;

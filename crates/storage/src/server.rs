@@ -9,8 +9,8 @@ use stripefs_protocol::history::Entry;
 use stripefs_protocol::metadata::{MetadataError, RegisterServer};
 use stripefs_protocol::peer::{MemberMessage, PeerBody, PeerMessage, PrimaryMessage, Refusal};
 use stripefs_protocol::storage::{
-    CatchUp, Configure, DeleteReplicas, Fetch, Forward, ListReplicas, MeasureLoad, Mutate, ObjectAccess,
-    ReadClock, StorageError, StorageRequest,
+    CatchUp, CompareReplicas, Configure, DeleteReplicas, Fetch, Forward, ListReplicas, MeasureLoad, Mutate,
+    ObjectAccess, ReadClock, StorageError, StorageRequest,
 };
 use stripefs_protocol::{AccessMode, Call, CapabilityKey, Frame, Payload};
 use stripefs_replication::{MutationRequest, RequestKind};
@@ -20,6 +20,7 @@ use tokio::sync::SetOnce;
 
 use crate::backing::{FetchWindow, run_fill, serve_replica_map};
 use crate::client_requests::{Continuation, Token, check_operation, check_range, respond_with_error};
+use crate::compare::compare_replicas;
 use crate::controller_link::{ProblemQueue, send_heartbeats};
 use crate::copy::{run_catch_up, serve_fetch, store_forwarded};
 use crate::io_class::{Direction, Link, TrafficClass, count_attached_bytes, measure_load};
@@ -253,6 +254,11 @@ impl Service for StorageServer {
             StorageRequest::Forward(call) => {
                 self.spawn_call::<Forward, _>(call.destination.target, responder, |target| {
                     store_forwarded(target, call)
+                });
+            }
+            StorageRequest::CompareReplicas(call) => {
+                self.spawn_call::<CompareReplicas, _>(call.local.target, responder, |target| {
+                    compare_replicas(target, call)
                 });
             }
             StorageRequest::DeleteReplicas(call) => {

@@ -1,12 +1,15 @@
 //! The tasks that run for a whole leadership term.
 
 mod monitor;
+mod queue;
+mod rebalance;
 mod scan;
 mod targets;
 
 use std::sync::Arc;
 
 use stripefs_protocol::metadata::MetadataError;
+use stripefs_protocol::storage::CopyPriority;
 
 use crate::Controller;
 
@@ -17,7 +20,10 @@ pub fn start_tasks(controller: &Arc<Controller>) {
     controller.spawn_task(monitor::run_ticks);
     controller.spawn_task(monitor::record_heartbeats);
     controller.spawn_task(scan::scan_unfinished_work);
-    controller.spawn_task(scan::scan_migration_queue);
+    for priority in [CopyPriority::Restore, CopyPriority::Drain, CopyPriority::Rebalance] {
+        controller.spawn_task(|controller| queue::scan_migration_queue(controller, priority));
+    }
+    controller.spawn_task(rebalance::run_rebalances);
     controller.spawn_task(scan::expire_migration_records);
     controller.spawn_task(targets::supervise_targets);
     controller.spawn_task(crate::archive::tier::apply_default_tier);

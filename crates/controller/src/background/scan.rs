@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use stripefs_consensus::{Key, Table};
+use stripefs_consensus::{Key, StoreError, Table, View};
 use stripefs_layout::FileId;
 use stripefs_protocol::metadata::MetadataError;
 use tokio::sync::Semaphore;
@@ -15,10 +15,9 @@ use crate::Controller;
 use crate::cluster::TICK_INTERVAL;
 use crate::command::Command;
 use crate::reconciler::Demand;
-use crate::state::tables::{ENDED_MIGRATIONS, PENDING_FILES, QUEUED_MIGRATIONS};
+use crate::state::tables::{ENDED_MIGRATIONS, FILES, PENDING_FILES};
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(5);
-const QUEUE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Starts reconcilers, of which only so many are busy at once.
 pub struct Scanner {
@@ -31,33 +30,44 @@ impl Scanner {
         Self { window: Arc::new(Semaphore::new(controller.options.scan_concurrency.max(1))), controller }
     }
 
-    /// Visits the file that `select_file` returns for each row under `prefix`, and returns their count.
-    pub async fn visit_files<K: Key + Copy, V: Serialize + DeserializeOwned>(
+    /// Visits the file that `select_file` returns for each row under `prefix` and after `cursor`, which it
+    /// advances. Returns the count of files.
+    pub async fn visit_files<
+        K: Key + Copy + Send + 'static,
+        V: Serialize + DeserializeOwned + Send + 'static,
+    >(
         &self,
         table: Table<K, V>,
-        prefix: impl Key,
-        select_file: impl Fn(&K, &V) -> Result<Option<FileId>, MetadataError>,
+        prefix: impl Key + Copy + Send + 'static,
+        cursor: &mut Option<K>,
+        select_file: impl Fn(&dyn View, &K, &V) -> Result<Option<FileId>, StoreError> + Copy + Send + 'static,
     ) -> Result<u64, MetadataError> {
-        let (mut cursor, mut previous_file, mut file_count) = (None, None, 0);
+        let mut file_count = 0;
         loop {
-            let rows = self
-                .controller
-                .read_state(|view, _| table.scan_rows(view, &prefix, cursor.as_ref(), PAGE_SIZE))?;
-            for (key, value) in &rows {
-                cursor = Some(*key);
-                if let Some(file) = select_file(key, value)?
-                    && previous_file.replace(file) != Some(file)
-                {
-                    let permit = self.window.clone().acquire_owned().await.ok();
-                    self.controller.submit_demands(file, [Demand::Scan], permit);
-                    file_count += 1;
+            let after = *cursor;
+            let page = self.controller.read_state_in_background(move |view, _| {
+                let rows = table.scan_rows(view, &prefix, after.as_ref(), PAGE_SIZE)?;
+                let mut files = Vec::new();
+                for (key, value) in &rows {
+                    if let Some(file) =
+                        select_file(view, key, value)?.filter(|file| files.last() != Some(file))
+                    {
+                        // The reconciler reads on a shared thread, so the record must be in the cache by then.
+                        files.extend(FILES.get_row(view, &file)?.map(|_| file));
+                    }
                 }
+                Ok((files, rows.last().map(|(key, _)| *key), rows.len()))
+            });
+            let (files, last_key, row_count) = page.await?;
+            *cursor = last_key.or(after);
+            for file in files {
+                let permit = self.window.clone().acquire_owned().await.ok();
+                self.controller.submit_demands(file, [Demand::Scan], permit);
+                file_count += 1;
             }
-            if rows.len() < PAGE_SIZE {
+            if row_count < PAGE_SIZE {
                 return Ok(file_count);
             }
-            // Yields to other tasks, even if no row of the page had to wait.
-            self.controller.runtime.sleep(Duration::from_millis(1)).await;
         }
     }
 }
@@ -70,22 +80,9 @@ pub async fn scan_unfinished_work(controller: Arc<Controller>) {
         let topology_change = controller.topology_change.notified();
         log_failure(
             "scan unfinished work",
-            scanner.visit_files(PENDING_FILES, (), |file, ()| Ok(Some(*file))).await,
+            scanner.visit_files(PENDING_FILES, (), &mut None, |_, file, ()| Ok(Some(*file))).await,
         );
         _ = controller.runtime.run_with_timeout(interval, topology_change).await;
-    }
-}
-
-pub async fn scan_migration_queue(controller: Arc<Controller>) {
-    let scanner = Scanner::new(controller.clone());
-    loop {
-        log_failure(
-            "scan the migration queue",
-            scanner.visit_files(QUEUED_MIGRATIONS, (), |_, file| Ok(Some(*file))).await,
-        );
-        _ = controller.runtime.run_with_timeout(QUEUE_INTERVAL, controller.queue_change.notified()).await;
-        // Bounds the rate of scans while many migrations are being queued.
-        controller.runtime.sleep(Duration::from_millis(2)).await;
     }
 }
 
@@ -96,10 +93,12 @@ pub async fn expire_migration_records(controller: Arc<Controller>) {
     }
 }
 
-async fn expire_page(controller: &Controller) -> Result<usize, MetadataError> {
+async fn expire_page(controller: &Arc<Controller>) -> Result<usize, MetadataError> {
     let now = u64::try_from(controller.runtime.get_wall_time().seconds).unwrap_or(0);
     let cutoff = now.saturating_sub(controller.options.migration_retention.as_secs());
-    let rows = controller.read_state(|view, _| ENDED_MIGRATIONS.scan_rows(view, &(), None, PAGE_SIZE))?;
+    let rows = controller
+        .read_state_in_background(|view, _| ENDED_MIGRATIONS.scan_rows(view, &(), None, PAGE_SIZE))
+        .await?;
     let keys: Vec<_> =
         rows.into_iter().map(|(key, ())| key).take_while(|(end_time, _)| *end_time < cutoff).collect();
     let expired_count = keys.len();

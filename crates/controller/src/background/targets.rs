@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use stripefs_consensus::View;
 use stripefs_layout::{BootTime, Epoch, TargetId};
 use stripefs_protocol::metadata::MetadataError;
 use stripefs_protocol::storage::{DeleteReplicas, ListReplicas};
@@ -13,8 +14,9 @@ use stripefs_rpc::Lane;
 use super::scan::Scanner;
 use super::{PAGE_SIZE, log_failure};
 use crate::Controller;
+use crate::cluster::ClusterMap;
 use crate::command::Command;
-use crate::state::tables::{FILES, RETIRED_REPLICAS, TARGET_REPLICAS, TargetCounts};
+use crate::state::tables::{Counters, FILES, RETIRED_REPLICAS, TARGET_REPLICAS, TargetCounts};
 
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(200);
 const MIN_RESCAN_DELAY: Duration = Duration::from_millis(250);
@@ -28,7 +30,7 @@ enum Job {
     CollectOrphans,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Schedule {
     running_jobs: BTreeSet<(TargetId, Job)>,
     /// The registration and the time of each target's last complete orphan collection.
@@ -40,9 +42,8 @@ pub async fn supervise_targets(controller: Arc<Controller>) {
     let schedule = Arc::new(Mutex::new(Schedule::default()));
     loop {
         let topology_change = controller.topology_change.notified();
-        for (target, job) in
-            log_failure("list target jobs", list_jobs(&controller, &schedule)).unwrap_or_default()
-        {
+        let jobs = list_jobs(&controller, &schedule).await;
+        for (target, job) in log_failure("list target jobs", jobs).unwrap_or_default() {
             if schedule.lock().running_jobs.insert((target, job)) {
                 controller.spawn_task(|controller| run_job(controller, schedule.clone(), target, job));
             }
@@ -51,35 +52,40 @@ pub async fn supervise_targets(controller: Arc<Controller>) {
     }
 }
 
-fn list_jobs(
-    controller: &Controller,
-    schedule: &Mutex<Schedule>,
+async fn list_jobs(
+    controller: &Arc<Controller>,
+    schedule: &Arc<Mutex<Schedule>>,
 ) -> Result<Vec<(TargetId, Job)>, MetadataError> {
     let now = controller.runtime.get_boot_time();
-    controller.read_state(|view, counters| {
-        let (cluster, schedule) = (controller.cluster.read(), schedule.lock());
-        let mut jobs = Vec::new();
-        for (&id, target) in &cluster.targets {
-            let needs_evacuation = (cluster.is_draining(id) || cluster.needs_repair(id))
-                && TargetCounts::load(view, id)?.referenced_replica_count > 0;
-            let needs_deletion = counters.retired_replica_count > 0
-                && (cluster.is_available(id) || cluster.is_lost(id))
-                && !RETIRED_REPLICAS.scan_rows(view, &id, None, 1)?.is_empty();
-            let needs_collection = cluster.is_stable(id)
-                && schedule.orphan_collections.get(&id).is_none_or(|&(registration, time)| {
-                    registration < cluster.get_registration(id)
-                        || now - time > controller.options.orphan_scan_interval
-                });
-            let needs = [
-                (Job::Evacuate, needs_evacuation),
-                (Job::CheckRollback, target.record.needs_rollback_check),
-                (Job::DeleteRetired, needs_deletion),
-                (Job::CollectOrphans, needs_collection),
-            ];
-            jobs.extend(needs.into_iter().filter(|(_, is_needed)| *is_needed).map(|(job, _)| (id, job)));
-        }
-        Ok(jobs)
-    })
+    let (reader, schedule) = (controller.clone(), schedule.clone());
+    controller
+        .read_state_in_background(move |view, counters| {
+            // Copies, because a scan over deleted rows can take too long to hold a lock.
+            let (cluster, schedule) = (reader.cluster.read().clone(), schedule.lock().clone());
+            let mut jobs = Vec::new();
+            for (&id, target) in &cluster.targets {
+                let needs_evacuation = needs_evacuation(&cluster, &counters, id)
+                    && TargetCounts::load(view, id)?.referenced_replica_count > 0;
+                let needs_deletion = counters.retired_replica_count > 0
+                    && !schedule.running_jobs.contains(&(id, Job::DeleteRetired))
+                    && (cluster.is_available(id) || cluster.is_lost(id))
+                    && !RETIRED_REPLICAS.scan_rows(view, &id, None, 1)?.is_empty();
+                let needs_collection = cluster.is_stable(id)
+                    && schedule.orphan_collections.get(&id).is_none_or(|&(registration, time)| {
+                        registration < cluster.get_registration(id)
+                            || now - time > reader.options.orphan_scan_interval
+                    });
+                let needs = [
+                    (Job::Evacuate, needs_evacuation),
+                    (Job::CheckRollback, target.record.needs_rollback_check),
+                    (Job::DeleteRetired, needs_deletion),
+                    (Job::CollectOrphans, needs_collection),
+                ];
+                jobs.extend(needs.into_iter().filter(|(_, is_needed)| *is_needed).map(|(job, _)| (id, job)));
+            }
+            Ok(jobs)
+        })
+        .await
 }
 
 async fn run_job(controller: Arc<Controller>, schedule: Arc<Mutex<Schedule>>, target: TargetId, job: Job) {
@@ -103,28 +109,42 @@ async fn run_job(controller: Arc<Controller>, schedule: Arc<Mutex<Schedule>>, ta
 
 /// Starts the reconciler of each file on the target, which migrates or repairs it as the target requires.
 async fn evacuate_target(controller: &Arc<Controller>, target: TargetId) -> Result<(), MetadataError> {
-    let select_file = |&(_, (file, _)): &(TargetId, (_, _)), _: &()| {
-        let cluster = controller.cluster.read();
-        if cluster.is_draining(target) || cluster.needs_repair(target) {
-            Ok(Some(file))
-        } else {
-            Err(MetadataError::Unavailable("the target no longer needs to be evacuated".into()))
+    let scanner = Scanner::new(controller.clone());
+    let mut cursor = None;
+    let scan =
+        scanner.visit_files(TARGET_REPLICAS, target, &mut cursor, |_, &(_, (file, _)), ()| Ok(Some(file)));
+    let cancellation = async {
+        while controller
+            .read_state(|_, counters| Ok(needs_evacuation(&controller.cluster.read(), &counters, target)))?
+        {
+            controller.runtime.sleep(SUPERVISION_INTERVAL).await;
         }
+        Ok(())
     };
-    Scanner::new(controller.clone()).visit_files(TARGET_REPLICAS, target, select_file).await.map(drop)
+    tokio::select! {
+        biased;
+        result = cancellation => result,
+        result = scan => result.map(drop),
+    }
+}
+
+fn needs_evacuation(cluster: &ClusterMap, counters: &Counters, target: TargetId) -> bool {
+    (cluster.is_draining(target) && !counters.are_migrations_paused) || cluster.needs_repair(target)
 }
 
 /// Gives each write set with a rolled-back target a new epoch, whose activation finds out what it lacks.
 async fn check_rollback(controller: &Arc<Controller>, target: TargetId) -> Result<(), MetadataError> {
     let rollback_epoch = controller.cluster.read().get_target(target).record.rollback_epoch;
-    let select_file = |&(_, (file, replica)): &(TargetId, (_, _)), _: &()| {
-        let record = controller.read_state(|view, _| FILES.get_row(view, &file))?;
+    let select_file = move |view: &dyn View, &(_, (file, replica)): &(TargetId, (_, _)), _: &()| {
+        let record = FILES.get_row(view, &file)?;
         let mut objects = record.iter().flat_map(|record| &record.objects);
         Ok(objects
             .any(|object| object.is_member(replica) && object.get_epoch() < rollback_epoch)
             .then_some(file))
     };
-    if Scanner::new(controller.clone()).visit_files(TARGET_REPLICAS, target, select_file).await? == 0 {
+    if Scanner::new(controller.clone()).visit_files(TARGET_REPLICAS, target, &mut None, select_file).await?
+        == 0
+    {
         controller.propose_command(&Command::FinishRollbackCheck { target, rollback_epoch }).await?;
     }
     Ok(())
@@ -138,11 +158,17 @@ fn convert_call_error(error: impl std::fmt::Display) -> MetadataError {
     MetadataError::Unavailable(error.to_string())
 }
 
-async fn delete_retired_replicas(controller: &Controller, target: TargetId) -> Result<(), MetadataError> {
+async fn delete_retired_replicas(
+    controller: &Arc<Controller>,
+    target: TargetId,
+) -> Result<(), MetadataError> {
     let mut cursor = None;
     loop {
         let mut rows = controller
-            .read_state(|view, _| RETIRED_REPLICAS.scan_rows(view, &target, cursor.as_ref(), PAGE_SIZE))?;
+            .read_state_in_background(move |view, _| {
+                RETIRED_REPLICAS.scan_rows(view, &target, cursor.as_ref(), PAGE_SIZE)
+            })
+            .await?;
         let Some(&(last_key, _)) = rows.last() else { return Ok(()) };
         cursor = Some(last_key);
         rows.retain(|(_, retired)| {
@@ -163,7 +189,7 @@ async fn delete_retired_replicas(controller: &Controller, target: TargetId) -> R
 }
 
 /// The command checks each candidate again, so a stale view cannot delete a replica.
-async fn collect_orphans(controller: &Controller, target: TargetId) -> Result<(), MetadataError> {
+async fn collect_orphans(controller: &Arc<Controller>, target: TargetId) -> Result<(), MetadataError> {
     let mut after = None;
     loop {
         let listing = controller.call_storage(
@@ -174,15 +200,17 @@ async fn collect_orphans(controller: &Controller, target: TargetId) -> Result<()
         let page = listing.await.map_err(convert_call_error)?;
         let Some(last) = page.last() else { return Ok(()) };
         after = Some(last.replica);
-        let replicas = controller.read_state(|view, _| {
-            let mut orphans = Vec::new();
-            for key in page.iter().map(|stored| (stored.identity.file, stored.replica)) {
-                if TARGET_REPLICAS.get_row(view, &(target, key))?.is_none() {
-                    orphans.push(key);
+        let replicas = controller
+            .read_state_in_background(move |view, _| {
+                let mut orphans = Vec::new();
+                for key in page.iter().map(|stored| (stored.identity.file, stored.replica)) {
+                    if TARGET_REPLICAS.get_row(view, &(target, key))?.is_none() {
+                        orphans.push(key);
+                    }
                 }
-            }
-            Ok(orphans)
-        })?;
+                Ok(orphans)
+            })
+            .await?;
         if !replicas.is_empty() {
             controller.propose_command(&Command::RetireOrphans { target, replicas }).await?;
         }

@@ -74,7 +74,7 @@ pub(super) fn start_fill(
     id: MigrationId,
     components: Vec<(u16, Vec<Vec<TargetId>>)>,
 ) -> Result<(), UpdateError> {
-    check_condition(dequeue_migration(update, id), "the migration is not queued")?;
+    check_condition(dequeue_migration(update, id)?, "the migration is not queued")?;
     RUNNING_MIGRATIONS.put_row(update.transaction, &id, &update.file);
     update.counters.running_migration_count += 1;
     allocate_components(update, components, false)?;

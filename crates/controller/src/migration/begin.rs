@@ -33,6 +33,8 @@ pub fn create_drain_intent() -> MigrationIntent {
     MigrationIntent {
         priority: CopyPriority::Drain,
         restriping: None,
+        moves: Vec::new(),
+        is_paused: false,
         placement: Placement::default(),
         bandwidth_limit: None,
     }
@@ -59,10 +61,12 @@ pub fn plan_moves(
         let is_in_pool = placement.pool.is_none() || placement.pool == cluster.get_server(target).record.pool;
         is_explicit && !(is_listed && is_in_pool)
     };
+    let find_planned = |id| intent.moves.iter().find(|planned| planned.source == id);
     // `Some(true)` must move; `Some(false)` moves if it can.
     let classify_replica = |object: &ObjectRecord, replica: &Replica| match record.migration {
         Some(_) => (replica.is_leaving && object.find_destination(replica.id).is_none()).then_some(true),
         None if is_drain => cluster.is_draining(replica.target).then_some(true),
+        None if !intent.moves.is_empty() => find_planned(replica.id).map(|_| false),
         None => Some(is_misplaced(replica.target)),
     };
     let list_staying = |object| {
@@ -92,10 +96,17 @@ pub fn plan_moves(
         for (must_move, index, source) in sources {
             let mut peers = final_targets.clone();
             peers.remove(index);
+            let planned = find_planned(source.id).map(|planned| planned.destination);
             let destination = candidates.choose_target(&peers, seed, |target| {
+                if !must_move && planned.is_some_and(|planned| planned != target) {
+                    return None;
+                }
                 let server = cluster.get_server_id(target);
+                // A rebalance may move a replica to another target of its own server.
+                let stays_on_server = planned == Some(target) && target != source.target;
                 let is_in_use = object.list_members().chain(object.list_destinations()).any(|replica| {
-                    cluster.get_server_id(replica.target) == server
+                    (cluster.get_server_id(replica.target) == server
+                        && !(stays_on_server && replica.id == source.id))
                         || cluster.has_link_failed(replica.target, target, LINK_MEMORY_TICKS)
                 });
                 let is_first = (object_index, index) == (0, 0) && placement.first_server == Some(server);
@@ -126,9 +137,10 @@ pub(super) fn begin_migration(
 ) -> Result<(), UpdateError> {
     check_condition(update.record.migration.is_none(), "the file has a running migration")?;
     let id = queued.unwrap_or_else(|| queue::enqueue_migration(update, create_drain_intent()));
-    check_condition(dequeue_migration(update, id), "the migration is not queued")?;
+    check_condition(dequeue_migration(update, id)?, "the migration is not queued")?;
     let generation = update.record.generation;
     let intent = update_report(update, id, |report| report.old_generation = generation)?.intent;
+
     update.record.migration = Some(RunningMigration { id, intent, retry_count: 0, swap_generation: None });
     RUNNING_MIGRATIONS.put_row(update.transaction, &id, &update.file);
     update.counters.running_migration_count += 1;

@@ -21,6 +21,7 @@ use stripefs_layout::{MigrationId, ReplicaId, Timestamp};
 use stripefs_protocol::metadata::MigrationPhase;
 
 use crate::UpdateError;
+use crate::scheduler::rebalance::count_ended_migration;
 use crate::state::tables::{ENDED_MIGRATIONS, MIGRATIONS, QUEUED_MIGRATIONS, RUNNING_MIGRATIONS};
 use crate::state::{FileRecord, FileUpdate, MigrationRecord, RunningMigration};
 
@@ -70,26 +71,32 @@ fn get_unswapped_migration(record: &mut FileRecord) -> Result<&mut RunningMigrat
     migration.ok_or_else(|| UpdateError::from_conflict("the migration has swapped or ended"))
 }
 
+fn load_report(update: &FileUpdate, id: MigrationId) -> Result<MigrationRecord, StoreError> {
+    MIGRATIONS
+        .get_row(update.transaction, &id)?
+        .ok_or_else(|| StoreError(format!("migration {id} has no record")))
+}
+
 fn update_report(
     update: &mut FileUpdate,
     id: MigrationId,
     change: impl FnOnce(&mut MigrationRecord),
 ) -> Result<MigrationRecord, StoreError> {
-    let report = MIGRATIONS.get_row(update.transaction, &id)?;
-    let mut report = report.ok_or_else(|| StoreError(format!("migration {id} has no record")))?;
+    let mut report = load_report(update, id)?;
     change(&mut report);
     MIGRATIONS.put_row(update.transaction, &id, &report);
     Ok(report)
 }
 
 /// Returns whether migration `id` was queued.
-fn dequeue_migration(update: &mut FileUpdate, id: MigrationId) -> bool {
+fn dequeue_migration(update: &mut FileUpdate, id: MigrationId) -> Result<bool, StoreError> {
     let was_queued = update.record.queued_migrations.extract_if(.., |queued| *queued == id).count() > 0;
     if was_queued {
-        QUEUED_MIGRATIONS.delete_row(update.transaction, &id);
+        let priority = load_report(update, id)?.intent.priority;
+        QUEUED_MIGRATIONS.delete_row(update.transaction, &(priority as u8, id));
         update.counters.queued_migration_count -= 1;
     }
-    was_queued
+    Ok(was_queued)
 }
 
 /// Ends the file's queued or running migration `id` with `phase`.
@@ -99,7 +106,8 @@ fn end_migration(
     phase: MigrationPhase,
     now: Timestamp,
 ) -> Result<(), StoreError> {
-    if !dequeue_migration(update, id) {
+    let report = update_report(update, id, |report| report.phase = phase)?;
+    if !dequeue_migration(update, id)? {
         update.record.migration.take_if(|migration| migration.id == id);
         update
             .record
@@ -110,5 +118,5 @@ fn end_migration(
         update.counters.running_migration_count -= 1;
     }
     ENDED_MIGRATIONS.put_row(update.transaction, &(now.seconds.try_into().unwrap_or(0), id), &());
-    update_report(update, id, |report| report.phase = phase).map(drop)
+    count_ended_migration(update.transaction, &report)
 }

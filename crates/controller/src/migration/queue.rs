@@ -32,6 +32,8 @@ pub fn start_migration(
     let intent = MigrationIntent {
         restriping: request.restriping.clone(),
         priority: CopyPriority::Rebalance,
+        moves: Vec::new(),
+        is_paused: false,
         placement: request.placement.clone(),
         bandwidth_limit: request.bandwidth_limit,
     };
@@ -40,7 +42,7 @@ pub fn start_migration(
     Ok(id)
 }
 
-pub(super) fn enqueue_migration(update: &mut FileUpdate, intent: MigrationIntent) -> MigrationId {
+pub(crate) fn enqueue_migration(update: &mut FileUpdate, intent: MigrationIntent) -> MigrationId {
     let id = update.counters.allocate_migration();
     let report = MigrationRecord {
         file: update.file,
@@ -51,7 +53,7 @@ pub(super) fn enqueue_migration(update: &mut FileUpdate, intent: MigrationIntent
         new_generation: None,
     };
     MIGRATIONS.put_row(update.transaction, &id, &report);
-    QUEUED_MIGRATIONS.put_row(update.transaction, &id, &update.file);
+    QUEUED_MIGRATIONS.put_row(update.transaction, &(report.intent.priority as u8, id), &update.file);
     update.record.queued_migrations.push(id);
     update.counters.queued_migration_count += 1;
     id

@@ -103,6 +103,7 @@ impl FailoverPlanner<'_> {
             abandoned: symptoms.missing.clone(),
         };
         self.promote_destinations(&mut draft);
+        self.drop_surplus_copies(&mut draft);
         // A surviving member makes it likely that the next epoch can fence this one, even if this one is
         // never activated.
         let has_survivor = draft.kept.iter().any(|replica| object.is_member(replica.id));
@@ -155,6 +156,18 @@ impl FailoverPlanner<'_> {
                 draft.kept.push(destination);
                 draft.abandoned.push(source);
             }
+        }
+    }
+
+    /// Follows a lower copy count. The dropped replicas stay as sources until the others are complete.
+    fn drop_surplus_copies(&self, draft: &mut Draft) {
+        let (object, copy_count) = (draft.object, self.record.get_copy_count().into());
+        if draft.kept.len() > copy_count {
+            draft.kept.sort_by_key(|replica| {
+                let is_leaving = replica.is_leaving || self.cluster.is_draining(replica.target);
+                (!self.cluster.is_complete(object, replica), !object.is_member(replica.id), is_leaving)
+            });
+            draft.abandoned.extend(draft.kept.drain(copy_count..).map(|replica| replica.id));
         }
     }
 

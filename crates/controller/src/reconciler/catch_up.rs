@@ -12,6 +12,7 @@ use super::{Backoff, CallResult, Event, Reconciler, Step};
 use crate::migration::begin::is_small_file;
 use crate::migration::copy::CopyProgress;
 use crate::migration::mirror::list_unmirrored_destinations;
+use crate::scheduler::slots::SlotRequest;
 use crate::state::{ObjectRecord, Replica};
 
 /// Progress is reported, and priorities and limits apply, at this interval.
@@ -74,7 +75,8 @@ fn choose_priority(
     if replica.is_complete || !step.cluster.is_reachable(replica.target) {
         None
     } else if replica.is_destination() {
-        step.record.migration.as_ref().map(|migration| migration.intent.priority)
+        let priority = step.record.migration.as_ref().map(|migration| migration.intent.priority);
+        priority.filter(|_| step.find_running_pause().is_none())
     } else if replica.id == object.get_primary().id {
         Some(CopyPriority::Blocking)
     } else {
@@ -130,7 +132,10 @@ impl Reconciler {
                     .collect();
                 let targets = sources.iter().take(1).map(|source| source.target).chain([replica.target]);
                 let slots = (priority == CopyPriority::Repair).then(|| {
-                    step.controller.repair_slots.acquire_slots(targets.collect(), is_small_file(record))
+                    let request =
+                        SlotRequest { targets: targets.collect(), priority, is_small: is_small_file(record) };
+                    let mut ticket = step.controller.slots.request_slots(request);
+                    async move { ticket.wait_for_permit().await }
                 });
                 let subscribes = !object.is_member(replica.id);
                 let call = CatchUp {

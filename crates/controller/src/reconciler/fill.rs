@@ -14,6 +14,7 @@ use super::{Backoff, CallResult, Event, Reconciler, Step};
 use crate::cluster::TICK_INTERVAL;
 use crate::command::file::FileChange;
 use crate::migration::backing::BackingChange;
+use crate::scheduler::pause::find_pause;
 use crate::state::{FileRecord, ObjectRecord, SourceRecord};
 
 /// Progress is reported, and limits apply, at this interval.
@@ -89,11 +90,17 @@ impl Reconciler {
         let record = step.record;
         let Some((fill, generation)) = record.get_fill().and_then(|fill| Some((fill, fill.swap_generation?)))
         else {
-            return *self.mailbox.filled_bytes.lock() = 0;
+            return *self.mailbox.fill_progress.lock() = Default::default();
         };
         let trackers = record.list_current_objects().filter_map(|object| self.objects.get(&object.id));
-        *self.mailbox.filled_bytes.lock() = trackers.map(|tracker| tracker.fill.status.stored_bytes).sum();
-        if self.progress.committed_generation < generation {
+        let (filled_bytes, total_bytes) = (
+            trackers.map(|tracker| tracker.fill.status.stored_bytes).sum::<u64>(),
+            record.get_backed_bytes(),
+        );
+        self.mailbox.fill_progress.lock().record_bytes(step.now, filled_bytes.min(total_bytes), total_bytes);
+        if self.progress.committed_generation < generation
+            || find_pause(&fill.intent, step.are_migrations_paused).is_some()
+        {
             return;
         }
         let objects = self.list_unfilled_objects(record);

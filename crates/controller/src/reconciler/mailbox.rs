@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use stripefs_layout::{FileId, Generation};
-use stripefs_protocol::metadata::{MetadataError, ProblemReport, RouteFailure};
+use stripefs_protocol::metadata::{MetadataError, ProblemReport, RouteFailure, WaitReason};
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 
 use super::Reconciler;
 use crate::Controller;
+use crate::scheduler::progress::ProgressMeter;
 
 #[derive(Debug)]
 pub enum Demand {
@@ -48,10 +49,10 @@ pub struct Mailbox {
     pub wake_signal: Notify,
     pub progress: Mutex<Progress>,
     pub progress_signal: Notify,
-    /// The copied and total bytes of the running migration.
-    pub migration_bytes: Mutex<(u64, u64)>,
-    /// What the objects of the running fill store.
-    pub filled_bytes: Mutex<u64>,
+    pub migration_progress: Mutex<ProgressMeter>,
+    /// Of the running fill.
+    pub fill_progress: Mutex<ProgressMeter>,
+    pub wait_reason: Mutex<Option<WaitReason>>,
 }
 
 impl Mailbox {

@@ -2,18 +2,19 @@
 
 use std::time::Duration;
 
-use futures::FutureExt;
 use stripefs_layout::{BootTime, MigrationId, Placement, TargetId};
-use tokio::sync::OwnedSemaphorePermit;
+use stripefs_protocol::metadata::WaitReason;
 
-use super::{Event, Reconciler, Step};
+use super::admission::Admission;
+use super::{Reconciler, Step};
 use crate::command::file::FileChange;
 use crate::migration::MigrationChange;
-use crate::migration::begin::{Move, create_drain_intent, is_small_file, plan_moves};
+use crate::migration::begin::{create_drain_intent, plan_moves};
 use crate::migration::mirror::list_unmirrored_destinations;
 use crate::migration::swap::{is_ready_to_swap, plan_swap};
 use crate::planning::placement::hash_pair;
-use crate::state::{MigrationIntent, RunningMigration};
+
+use crate::state::RunningMigration;
 
 const MAX_RETRY_COUNT: u8 = 8;
 /// How long a migration waits for a target that can take over from a failed destination.
@@ -29,20 +30,13 @@ const NO_DESTINATION: &str =
 pub struct MigrationState {
     /// The running migration at the previous step, and whether it had swapped.
     running: Option<(MigrationId, bool)>,
-    is_awaiting_slots: bool,
-    /// A migration that an earlier leader admitted runs without slots.
-    slots: Option<Vec<OwnedSemaphorePermit>>,
+    pub admission: Admission,
+    pub wait_reason: Option<WaitReason>,
     blocked_since: Option<BootTime>,
     next_drain_time: BootTime,
     pub last_progress: BootTime,
     /// Varies the placement of successive migrations, but not that of one before and after its admission.
     ended_count: u64,
-}
-
-impl MigrationState {
-    pub fn receive_slots(&mut self, permits: Vec<OwnedSemaphorePermit>) {
-        (self.is_awaiting_slots, self.slots) = (false, Some(permits));
-    }
 }
 
 impl Reconciler {
@@ -57,9 +51,9 @@ impl Reconciler {
         if let Some((id, has_swapped)) = previous
             && running.is_none_or(|running| running.0 != id)
         {
-            (state.slots, state.ended_count) = (None, state.ended_count + 1);
+            (state.admission, state.ended_count) = (Admission::Unrequested, state.ended_count + 1);
             state.next_drain_time = step.now + if has_swapped { Duration::ZERO } else { DRAIN_RETRY_DELAY };
-            *self.mailbox.migration_bytes.lock() = (0, 0);
+            *self.mailbox.migration_progress.lock() = Default::default();
             let copies = self.objects.values_mut().flat_map(|tracker| tracker.copies.values_mut());
             copies.for_each(|copy| copy.progress = Default::default());
         }
@@ -69,7 +63,7 @@ impl Reconciler {
         let change = match &record.migration {
             None => self.plan_begin(step),
             Some(migration) if migration.swap_generation.is_none() => self.plan_next_phase(step, migration),
-            Some(_) => return self.migration.slots = None,
+            Some(_) => return self.migration.admission = Admission::Unrequested,
         };
         if let Some(MigrationChange::Abort { id, reason }) = &change {
             tracing::warn!(file = %step.file, migration = %id, reason, "aborting a migration");
@@ -84,7 +78,9 @@ impl Reconciler {
     fn plan_begin(&mut self, step: &mut Step) -> Option<MigrationChange> {
         let (cluster, record) = (step.cluster, step.record);
         let mut copies = record.objects.iter().flat_map(|object| object.list_copies());
-        if copies.any(|copy| cluster.is_draining(copy.target)) && step.is_due(self.migration.next_drain_time)
+        if !step.are_migrations_paused
+            && copies.any(|copy| cluster.is_draining(copy.target))
+            && step.is_due(self.migration.next_drain_time)
         {
             let intent = create_drain_intent();
             let plan = plan_moves(cluster, record, &intent, self.get_placement_seed());
@@ -97,7 +93,7 @@ impl Reconciler {
         let Some((id, intent)) =
             queued.filter(|(_, intent)| intent.restriping.is_none() && !record.has_backing_work())
         else {
-            self.migration.slots = None;
+            self.migration.admission = Admission::Unrequested;
             return None;
         };
         let plan = plan_moves(cluster, record, &intent, self.get_placement_seed());
@@ -110,35 +106,12 @@ impl Reconciler {
         self.admit_migration(step, Some(id), &intent, plan.moves)
     }
 
-    /// Returns the change that begins the migration, once its sources and destinations have slots.
-    fn admit_migration(
-        &mut self,
-        step: &mut Step,
-        queued: Option<MigrationId>,
-        intent: &MigrationIntent,
-        moves: Vec<Move>,
-    ) -> Option<MigrationChange> {
-        let (record, state) = (step.record, &mut self.migration);
-        if state.slots.is_some() {
-            let starts_at_mirror = is_small_file(record) && intent.bandwidth_limit.is_none();
-            #[cfg(feature = "fault-injection")]
-            let starts_at_mirror = starts_at_mirror && !step.controller.options.skips_swap_epoch_check;
-            return Some(MigrationChange::Begin { queued, moves, starts_at_mirror });
-        }
-        if !std::mem::replace(&mut state.is_awaiting_slots, true) {
-            let sources = moves
-                .iter()
-                .filter_map(|planned| Some(record.find_object(planned.object)?.get_primary().target));
-            let targets = sources.chain(moves.iter().map(|planned| planned.destination)).collect();
-            let slots = step.controller.migration_slots.acquire_slots(targets, is_small_file(record));
-            step.calls.push(slots.map(Event::MigrationSlots).boxed());
-        }
-        None
-    }
-
     fn plan_next_phase(&mut self, step: &mut Step, migration: &RunningMigration) -> Option<MigrationChange> {
         let (cluster, record) = (step.cluster, step.record);
-        let total_bytes = self.publish_migration_bytes();
+        let total_bytes = self.publish_migration_bytes(step.now);
+        if self.apply_pause(step, migration) {
+            return None;
+        }
         let abort = |reason: &str| Some(MigrationChange::Abort { id: migration.id, reason: reason.into() });
         let lacks_destination = record.objects.iter().any(|object| {
             object.list_copies().any(|copy| copy.is_leaving && object.find_destination(copy.id).is_none())
@@ -153,6 +126,7 @@ impl Reconciler {
                 return Some(MigrationChange::ReplaceDestinations(plan.moves));
             }
             step.is_due(step.now + DRAIN_RETRY_DELAY);
+            self.set_wait_reason(WaitReason::NoDestination);
             let blocked_since = *self.migration.blocked_since.get_or_insert(step.now);
             return abort(NO_DESTINATION).filter(|_| step.is_due(blocked_since + DESTINATION_TIMEOUT));
         }
@@ -183,17 +157,17 @@ impl Reconciler {
     }
 
     /// Returns the total.
-    fn publish_migration_bytes(&self) -> u64 {
+    fn publish_migration_bytes(&self, now: BootTime) -> u64 {
         let copies = self.objects.values().flat_map(|tracker| tracker.copies.values());
         let bytes = copies.fold((0, 0), |(copied, total), copy| {
             (copied + copy.progress.copied_bytes, total + copy.progress.total_bytes)
         });
-        *self.mailbox.migration_bytes.lock() = bytes;
+        self.mailbox.migration_progress.lock().record_bytes(now, bytes.0, bytes.1);
         bytes.1
     }
 }
 
-fn report_drain_obstacle(step: &Step, targets: &[TargetId], reason: &str) {
+pub(super) fn report_drain_obstacle(step: &Step, targets: &[TargetId], reason: &str) {
     let cluster = step.cluster;
     for &target in targets.iter().filter(|&&target| cluster.is_draining(target)) {
         let obstacle = format!("file {} cannot move: {reason}", step.file);

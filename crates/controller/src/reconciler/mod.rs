@@ -4,6 +4,7 @@
 //! asks for. A step never waits, so one slow object delays no other. Nothing in memory is needed for
 //! safety: a new leader starts from the record alone.
 
+mod admission;
 mod catch_up;
 mod configure;
 mod damage;
@@ -12,7 +13,6 @@ mod generation;
 mod mailbox;
 mod migration;
 mod restripe;
-mod slots;
 mod symptoms;
 
 use std::collections::BTreeMap;
@@ -20,11 +20,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, OptionFuture};
+use futures::future::{Aborted, BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 pub use mailbox::{Demand, Mailbox, Progress};
-pub use slots::TargetSlots;
 use stripefs_layout::{BootTime, Epoch, FileId, Generation, MigrationId, ObjectId, ReplicaId};
 use stripefs_protocol::backing::FillStatus;
 use stripefs_protocol::metadata::{FileError, MetadataError};
@@ -37,6 +36,8 @@ use crate::cluster::ClusterMap;
 use crate::command::Command;
 use crate::command::file::{FileChange, UpdateFile};
 use crate::command::object::ObjectChange;
+use crate::scheduler::pause::find_pause;
+use crate::scheduler::slots::SlotPermit;
 use crate::state::tables::{FILES, MIGRATIONS};
 use crate::state::{FileRecord, MigrationIntent, ObjectRecord};
 
@@ -52,8 +53,8 @@ enum Event {
     Configure { object: ObjectId, epoch: Epoch, generation: Generation, result: CallResult<ObjectStatus> },
     CatchUp { object: ObjectId, replica: ReplicaId, result: CallResult<CatchUpStatus> },
     DamageProbe { object: ObjectId, range: Range<u64>, is_intact: bool },
-    MigrationSlots(Vec<OwnedSemaphorePermit>),
-    RestripeSlots(Vec<OwnedSemaphorePermit>),
+    MigrationSlots(Result<Option<SlotPermit>, Aborted>),
+    RestripeSlots(Result<Option<SlotPermit>, Aborted>),
     Fill { object: ObjectId, result: CallResult<FillStatus> },
 }
 
@@ -80,7 +81,9 @@ struct Step<'a> {
     record: &'a FileRecord,
     /// The cluster's last epoch, in the snapshot that `record` is from.
     last_epoch: Epoch,
+    /// `None` while it is paused.
     first_queued_migration: Option<(MigrationId, MigrationIntent)>,
+    are_migrations_paused: bool,
     has_writers: bool,
     has_frozen_lock: bool,
     now: BootTime,
@@ -222,9 +225,11 @@ impl Reconciler {
                 Some(id) => MIGRATIONS.get_row(view, id)?.map(|report| (*id, report.intent)),
                 None => None,
             };
-            Ok(Some((record, counters.last_epoch, first_queued)))
+            let first_queued = first_queued
+                .filter(|(_, intent)| find_pause(intent, counters.are_migrations_paused).is_none());
+            Ok(Some((record, counters, first_queued)))
         });
-        let (record, last_epoch, first_queued_migration) = snapshot?.ok_or(FileError::StaleHandle)?;
+        let (record, counters, first_queued_migration) = snapshot?.ok_or(FileError::StaleHandle)?;
         let now = controller.runtime.get_boot_time();
         self.track_epochs(&record);
         events.into_iter().for_each(|event| self.handle_event(&record, event, now));
@@ -238,8 +243,9 @@ impl Reconciler {
             cluster: &cluster,
             file,
             record: &record,
-            last_epoch,
+            last_epoch: counters.last_epoch,
             first_queued_migration,
+            are_migrations_paused: counters.are_migrations_paused,
             has_writers,
             has_frozen_lock,
             now,
@@ -280,7 +286,7 @@ impl Reconciler {
         let keeps_timers = now - self.last_activity < RETRY_PERIOD
             || record.migration.is_some()
             || record.has_backing_work()
-            || self.restripe.is_admitted()
+            || self.restripe.admission.is_admitted()
             || self.generation.awaits_seal();
         Ok(wake_time.filter(|_| keeps_timers || !self.in_flight.is_empty()).map(|time| time - now))
     }
@@ -337,8 +343,8 @@ impl Reconciler {
                     self.handle_fill_result(object, result, now);
                 }
             }
-            Event::RestripeSlots(permits) => self.restripe.receive_slots(permits),
-            Event::MigrationSlots(permits) => self.migration.receive_slots(permits),
+            Event::RestripeSlots(result) => self.restripe.admission.receive_slots(result),
+            Event::MigrationSlots(result) => self.migration.admission.receive_slots(result),
         }
     }
 
@@ -348,7 +354,11 @@ impl Reconciler {
         }
         match demand {
             Demand::Check => {}
-            Demand::Scan => self.objects.values_mut().for_each(|tracker| tracker.damage.needs_probe = true),
+            Demand::Scan => {
+                self.migration.admission.end_deferral();
+                self.restripe.admission.end_deferral();
+                self.objects.values_mut().for_each(|tracker| tracker.damage.needs_probe = true);
+            }
             Demand::Write(range) => self.generation.add_write_demand(range, now),
             Demand::LastWriterLeft => self.generation.restart_seal_delay(now),
             Demand::RouteFailure(failure) => self.handle_route_failure(record, failure, now),
@@ -371,6 +381,7 @@ impl Reconciler {
         }
         if step.changes.is_empty() {
             self.plan_migration(step);
+            *self.mailbox.wait_reason.lock() = self.migration.wait_reason.take();
         }
         if step.changes.len() == observation_count && self.has_recent_configure_call(step) {
             // The other objects are about to answer, and one command records them all.

@@ -2,19 +2,18 @@
 
 use std::time::Duration;
 
-use futures::FutureExt;
 use stripefs_layout::{BootTime, MigrationId};
 use stripefs_protocol::storage::ObjectStatus;
-use tokio::sync::OwnedSemaphorePermit;
 
+use super::admission::{Admission, build_request};
 use super::{Event, Reconciler, Step};
-
 use crate::command::file::FileChange;
 use crate::migration::MigrationChange;
 use crate::migration::backing::BackingChange;
-use crate::migration::begin::is_small_file;
+
 use crate::migration::restripe::{Restripe, plan_restripe};
 use crate::planning::placement::hash_pair;
+use crate::scheduler::pause::find_pause;
 use crate::state::{MigrationIntent, SealState};
 
 /// Writers wait at most this long for the seal, and then run for as long before the next try.
@@ -23,22 +22,11 @@ const MAX_REFUSAL_COUNT: u32 = 2;
 
 #[derive(Default)]
 pub struct RestripeState {
-    is_awaiting_slots: bool,
     /// Held until the fill ends. A fill that an earlier leader admitted runs without slots.
-    slots: Option<Vec<OwnedSemaphorePermit>>,
+    pub admission: Admission,
     /// When the current try began to seal the file, and whether the file had writers.
     seal: Option<(BootTime, bool)>,
     next_try: BootTime,
-}
-
-impl RestripeState {
-    pub fn is_admitted(&self) -> bool {
-        self.slots.is_some()
-    }
-
-    pub fn receive_slots(&mut self, permits: Vec<OwnedSemaphorePermit>) {
-        (self.is_awaiting_slots, self.slots) = (false, Some(permits));
-    }
 }
 
 impl Reconciler {
@@ -58,13 +46,18 @@ impl Reconciler {
             });
         let Some((id, intent)) = queued.filter(|_| is_ready) else {
             self.restripe.seal = None;
-            self.restripe.slots.take_if(|_| record.get_fill().is_none());
+            if record
+                .get_fill()
+                .is_none_or(|fill| find_pause(&fill.intent, step.are_migrations_paused).is_some())
+            {
+                self.restripe.admission = Admission::Unrequested;
+            }
             return false;
         };
         self.continue_restripe(step, id, &intent).unwrap_or_else(|reason| {
             tracing::warn!(file = %step.file, migration = %id, reason, "aborting a restripe");
             step.changes.push(FileChange::Migration(MigrationChange::Abort { id, reason }));
-            (self.restripe.seal, self.restripe.slots) = (None, None);
+            (self.restripe.seal, self.restripe.admission) = (None, Admission::Unrequested);
             true
         })
     }
@@ -79,17 +72,16 @@ impl Reconciler {
         let seed = hash_pair(self.seed, id.0);
         let create_plan = |sizes| plan_restripe(cluster, record, intent, sizes, min_copies, seed);
         let state = &mut self.restripe;
-        if state.slots.is_none() {
-            if !state.is_awaiting_slots {
-                // The size of an unsealed file is not known yet.
-                let size = if record.is_immutable() { record.size } else { u64::MAX };
-                let plan = create_plan((size, 0))?;
-                let sources = record.objects.iter().map(|object| object.get_primary().target);
-                let targets = sources.chain(plan.list_targets()).collect();
-                let slots = step.controller.migration_slots.acquire_slots(targets, is_small_file(record));
-                step.calls.push(slots.map(Event::RestripeSlots).boxed());
-                state.is_awaiting_slots = true;
-            }
+        if state.admission.needs_request(intent.priority) {
+            // The size of an unsealed file is not known yet.
+            let size = if record.is_immutable() { record.size } else { u64::MAX };
+            let plan = create_plan((size, 0))?;
+            let sources = record.objects.iter().map(|object| object.get_primary().target);
+            let request = build_request(record, intent.priority, sources.chain(plan.list_targets()));
+            state.admission.request_slots(step, request, self.scan_permit.as_ref(), Event::RestripeSlots);
+        }
+        if let Some(reason) = state.admission.get_wait_reason() {
+            self.set_wait_reason(reason);
             return Ok(false);
         }
         let Some((start_time, had_writers)) = state.seal else {

@@ -4,18 +4,21 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use stripefs_consensus::{StoreError, View};
 use stripefs_layout::{DEFAULT_COPY_COUNT, MigrationId};
 use stripefs_protocol::metadata::{
     Capacity, DataStatus, DiskHealth, GetMigrations, MetadataError, MigrationPhase, MigrationReport,
-    ServerState, ServerStatus, SetServerState, TargetStatus,
+    ServerState, ServerStatus, SetServerState, TargetStatus, WaitReason,
 };
 
 use crate::Controller;
 use crate::command::Command;
-use crate::state::tables::{DAMAGED_FILES, MIGRATIONS, QUEUED_MIGRATIONS, RUNNING_MIGRATIONS, TargetCounts};
+use crate::state::tables::{
+    Counters, DAMAGED_FILES, MIGRATIONS, QUEUED_MIGRATIONS, RUNNING_MIGRATIONS, TargetCounts,
+};
 
 const MAX_DAMAGED_FILE_COUNT: usize = 100;
-const MAX_LISTED_MIGRATION_COUNT: usize = 1000;
+
 const MAX_REQUESTED_MIGRATION_COUNT: usize = 100_000;
 const MIGRATION_WAIT: Duration = Duration::from_secs(1);
 /// A drain that is still blocked reports its obstacle again within this time.
@@ -40,7 +43,7 @@ impl Controller {
 
     pub fn list_servers(&self) -> Result<Vec<ServerStatus>, MetadataError> {
         let now = self.runtime.get_boot_time();
-        self.read_state(|view, _| {
+        self.read_state(|view, counters| {
             let cluster = self.cluster.read();
             let mut targets = BTreeMap::<_, Vec<_>>::new();
             for (&id, target) in &cluster.targets {
@@ -67,7 +70,11 @@ impl Controller {
                     state: server.record.state,
                     is_up: server.is_up,
                     targets,
-                    drain_obstacle: obstacle.map(|(reason, _)| reason.clone()),
+                    drain_obstacle: if is_draining && counters.are_migrations_paused {
+                        Some(WaitReason::AllPaused.to_string())
+                    } else {
+                        obstacle.map(|(reason, _)| reason.clone())
+                    },
                 }
             });
             Ok(servers.collect())
@@ -91,6 +98,7 @@ impl Controller {
                 retired_replica_count: counters.retired_replica_count,
                 queued_migration_count: counters.queued_migration_count,
                 running_migration_count: counters.running_migration_count,
+                are_migrations_paused: counters.are_migrations_paused,
                 damaged_files: damaged_files.into_iter().map(|(file, ())| file).collect(),
             })
         })
@@ -105,7 +113,7 @@ impl Controller {
     }
 
     pub async fn get_migrations(
-        &self,
+        self: &Arc<Self>,
         request: &GetMigrations,
     ) -> Result<Vec<MigrationReport>, MetadataError> {
         let id_count = request.ids.len();
@@ -114,55 +122,66 @@ impl Controller {
                 format!("{id_count} migration IDs exceed the limit of {MAX_REQUESTED_MIGRATION_COUNT}");
             return Err(MetadataError::InvalidRequest(reason));
         }
-        let Some(&first) = request.ids.first() else {
-            let mut ids = Vec::new();
-            for table in [RUNNING_MIGRATIONS, QUEUED_MIGRATIONS] {
-                let rows = self.read_state(|view, _| {
-                    table.scan_rows(view, &(), None, MAX_LISTED_MIGRATION_COUNT - ids.len())
-                })?;
-                ids.extend(rows.into_iter().map(|(id, _)| id));
-            }
-            // A migration that starts between the two scans is missed, but none is listed twice.
-            return ids.into_iter().map(|id| self.get_migration_report(id)).collect();
-        };
-        if request.waits {
-            self.run_until_stopped(
-                self.runtime.run_with_timeout(MIGRATION_WAIT, self.wait_for_migration(first)),
-            )
-            .await?
-            .ok();
+        if let Some(&first) = request.ids.first().filter(|_| request.waits) {
+            let wait = self.runtime.run_with_timeout(MIGRATION_WAIT, self.wait_for_migration(first));
+            self.run_until_stopped(wait).await?.ok();
         }
-        request.ids.iter().map(|&id| self.get_migration_report(id)).collect()
+        let (controller, mut ids) = (self.clone(), request.ids.clone());
+        let reports = self.read_state_in_background(move |view, counters| {
+            if ids.is_empty() {
+                let running =
+                    RUNNING_MIGRATIONS.scan_rows(view, &(), None, GetMigrations::MAX_LISTED_COUNT)?;
+                let queued = QUEUED_MIGRATIONS.scan_rows(
+                    view,
+                    &(),
+                    None,
+                    GetMigrations::MAX_LISTED_COUNT - running.len(),
+                )?;
+                ids.extend(
+                    running.into_iter().map(|(id, _)| id).chain(queued.into_iter().map(|((_, id), _)| id)),
+                );
+            }
+            ids.into_iter().map(|id| controller.build_migration_report(view, &counters, id)).collect()
+        });
+        Vec::into_iter(reports.await?).collect()
     }
 
     async fn wait_for_migration(&self, id: MigrationId) {
         loop {
             let signal = self.migration_end.notified();
-            match self.get_migration_report(id).map(|report| report.phase) {
-                Ok(MigrationPhase::Finished | MigrationPhase::Aborted { .. }) | Err(_) => return,
-                Ok(_) => signal.await,
+            match self.read_state(|view, _| MIGRATIONS.get_row(view, &id)) {
+                Ok(Some(record)) if !record.phase.has_ended() => signal.await,
+                _ => return,
             }
         }
     }
 
-    fn get_migration_report(&self, id: MigrationId) -> Result<MigrationReport, MetadataError> {
-        let record = self
-            .read_state(|view, _| MIGRATIONS.get_row(view, &id))?
-            .ok_or(MetadataError::UnknownMigration(id))?;
-        let (copied_bytes, total_bytes) = match record.phase {
-            MigrationPhase::Copying | MigrationPhase::Mirroring => self
-                .mailboxes
-                .lock()
-                .get(&record.file)
-                .map_or((0, 0), |mailbox| *mailbox.migration_bytes.lock()),
-            MigrationPhase::Filling => {
-                let filled_bytes =
-                    self.mailboxes.lock().get(&record.file).map(|mailbox| *mailbox.filled_bytes.lock());
-                (filled_bytes.unwrap_or(0).min(record.moved_bytes), record.moved_bytes)
-            }
-            _ => (record.moved_bytes, record.moved_bytes),
+    fn build_migration_report(
+        &self,
+        view: &dyn View,
+        counters: &Counters,
+        id: MigrationId,
+    ) -> Result<Result<MigrationReport, MetadataError>, StoreError> {
+        let Some(record) = MIGRATIONS.get_row(view, &id)? else {
+            return Ok(Err(MetadataError::UnknownMigration(id)));
         };
-        Ok(MigrationReport {
+        let wait_reason = self.find_wait_reason(view, counters, id, &record)?;
+        let (copied_bytes, total_bytes, time_left) = match record.phase {
+            MigrationPhase::Copying | MigrationPhase::Mirroring | MigrationPhase::Filling => {
+                let meter = self.mailboxes.lock().get(&record.file).map(|mailbox| match record.phase {
+                    MigrationPhase::Filling => *mailbox.fill_progress.lock(),
+                    _ => *mailbox.migration_progress.lock(),
+                });
+                let meter = meter.unwrap_or_default();
+                (
+                    meter.copied_bytes,
+                    meter.total_bytes.max(record.moved_bytes),
+                    meter.estimate_time_left().filter(|_| wait_reason.is_none()),
+                )
+            }
+            _ => (record.moved_bytes, record.moved_bytes, None),
+        };
+        Ok(Ok(MigrationReport {
             id,
             file: record.file,
             priority: record.intent.priority,
@@ -171,7 +190,9 @@ impl Controller {
             total_bytes,
             old_generation: record.old_generation,
             new_generation: record.new_generation,
-        })
+            wait_reason,
+            time_left,
+        }))
     }
 
     /// Aborts a migration unless its swap has won, and returns the outcome.
@@ -180,7 +201,7 @@ impl Controller {
         id: MigrationId,
     ) -> Result<MigrationReport, MetadataError> {
         self.propose_command(&Command::CancelMigration { id, now: self.runtime.get_wall_time() }).await?;
-        let report = self.get_migration_report(id)?;
+        let report = self.read_state(|view, counters| self.build_migration_report(view, &counters, id))??;
         self.notify_file_changed(report.file);
         self.migration_end.notify_waiters();
         Ok(report)

@@ -157,7 +157,7 @@ impl Controller {
         let Ok(record) = self.load_file(file) else { return self.wake_reconciler(file) };
         self.locks.revoke_locks(file, record.generation);
         if !record.queued_migrations.is_empty() {
-            self.queue_change.notify_one();
+            self.queue_change.notify_waiters();
         }
         if record.has_outstanding_work() {
             self.submit_demands(file, [Demand::Check], None);

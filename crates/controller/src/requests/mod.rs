@@ -2,4 +2,5 @@
 
 mod administration;
 mod layout;
+pub(crate) mod scheduling;
 mod server;

@@ -13,6 +13,7 @@ use stripefs_protocol::object::GenerationChange;
 use stripefs_protocol::storage::CopyPriority;
 
 use super::{BackingRecord, ObjectRecord};
+use crate::scheduler::balance::PlannedMove;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SealState {
@@ -25,8 +26,11 @@ pub enum SealState {
 /// What a migration was asked to do.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MigrationIntent {
-    /// `Drain` moves the replicas on draining servers; any other value moves all replicas.
+    /// `Drain` moves the replicas on draining servers; any other value moves `moves`, or else all replicas.
     pub priority: CopyPriority,
+    /// What a rebalance has planned.
+    pub moves: Vec<PlannedMove>,
+    pub is_paused: bool,
     pub placement: Placement,
     /// Makes the migration a restripe.
     pub restriping: Option<Vec<ComponentChange>>,

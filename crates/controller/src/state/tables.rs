@@ -5,9 +5,11 @@ use stripefs_consensus::{StoreError, Table, View};
 use stripefs_layout::{
     ArchiveCopyId, Epoch, FileId, Generation, MigrationId, ObjectId, ReplicaId, ServerId, TargetId,
 };
+use stripefs_protocol::metadata::RebalanceStatus;
 
 use super::{FileRecord, MigrationRecord, ServerRecord, TargetRecord};
 use crate::archive::tier::TierRecord;
+use crate::scheduler::balance::Quotas;
 
 pub const COUNTERS: Table<(), Counters> = Table::new(128);
 pub const FILES: Table<FileId, FileRecord> = Table::new(129);
@@ -21,10 +23,14 @@ pub const TARGET_REPLICAS: Table<(TargetId, (FileId, ReplicaId)), ()> = Table::n
 pub const TARGET_COUNTS: Table<TargetId, TargetCounts> = Table::new(135);
 pub const RETIRED_REPLICAS: Table<(TargetId, ReplicaId), RetiredReplica> = Table::new(136);
 pub const MIGRATIONS: Table<MigrationId, MigrationRecord> = Table::new(137);
-pub const QUEUED_MIGRATIONS: Table<MigrationId, FileId> = Table::new(138);
+/// Keyed by the priority first.
+pub const QUEUED_MIGRATIONS: Table<(u8, MigrationId), FileId> = Table::new(138);
 pub const RUNNING_MIGRATIONS: Table<MigrationId, FileId> = Table::new(139);
 /// Keyed by the wall time of the end, in seconds.
 pub const ENDED_MIGRATIONS: Table<(u64, MigrationId), ()> = Table::new(140);
+pub const REBALANCE_STATUS: Table<(), RebalanceStatus> = Table::new(150);
+/// With a revision that each change increases.
+pub const REBALANCE_QUOTAS: Table<(), (u64, Quotas)> = Table::new(151);
 
 pub const TIER: Table<(), TierRecord> = Table::new(160);
 /// Every copy that a file record references.
@@ -44,6 +50,7 @@ pub struct Counters {
     pub retired_replica_count: u64,
     pub queued_migration_count: u64,
     pub running_migration_count: u64,
+    pub are_migrations_paused: bool,
 }
 
 impl Counters {

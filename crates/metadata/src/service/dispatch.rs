@@ -19,6 +19,9 @@ fn encode_response<C: Call>(response: C::Response) -> Frame {
 
 impl Leader {
     pub async fn answer_request(self: Arc<Self>, request: MetadataRequest) -> Result<Frame> {
+        if matches!(request, MetadataRequest::Namespace(_)) {
+            self.controller.count_client_request();
+        }
         match request {
             MetadataRequest::Namespace(request) => self.answer_namespace_request(request).await,
             MetadataRequest::Session(request) => self.answer_session_request(request).await,
@@ -158,6 +161,28 @@ impl Leader {
             }
             Request::CancelMigration(request) => {
                 encode_response::<CancelMigration>(controller.cancel_migration(request.id).await?)
+            }
+            Request::PauseMigrations(request) => {
+                encode_response::<PauseMigrations>(controller.pause_migrations(request).await?)
+            }
+            Request::PlanRebalance(request) => {
+                encode_response::<PlanRebalance>(controller.plan_rebalance(&request)?)
+            }
+            Request::StartRebalance(request) => {
+                encode_response::<StartRebalance>(controller.start_rebalance(&request.0).await?)
+            }
+            Request::GetRebalance(_) => encode_response::<GetRebalance>(controller.get_rebalance()?),
+            Request::CancelRebalance(_) => {
+                encode_response::<CancelRebalance>(controller.cancel_rebalance().await?)
+            }
+            Request::SetCopyCount(request) => {
+                encode_response::<SetCopyCount>(controller.set_copy_count(request).await?)
+            }
+            Request::VerifyReplica(request) => {
+                encode_response::<VerifyReplica>(controller.verify_replica(request).await?)
+            }
+            Request::CheckServerStop(request) => {
+                encode_response::<CheckServerStop>(controller.check_server_stop(request).await?)
             }
             Request::SetServerState(request) => {
                 encode_response::<SetServerState>(controller.set_server_state(request).await?)

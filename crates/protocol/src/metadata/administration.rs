@@ -1,6 +1,7 @@
 //! Requests from administrators.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -8,6 +9,7 @@ use stripefs_layout::{
     ComponentChange, FileId, Generation, MetadataNodeId, MigrationId, Placement, ServerId, TargetId,
 };
 
+use super::scheduling::*;
 use super::{DiskHealth, MetadataError, MetadataRequest, RequestId, TargetUsage};
 use crate::define_requests;
 use crate::metadata::archive::*;
@@ -20,6 +22,14 @@ define_requests! {
         StartMigration => MigrationId,
         GetMigrations => Vec<MigrationReport>,
         CancelMigration => MigrationReport,
+        PauseMigrations => (),
+        PlanRebalance => Vec<TargetPlan>,
+        StartRebalance => RebalanceStatus,
+        GetRebalance => RebalanceStatus,
+        CancelRebalance => RebalanceStatus,
+        SetCopyCount => (),
+        VerifyReplica => Option<Comparison>,
+        CheckServerStop => StopCheck,
         SetServerState => (),
         ChangeMetadataMembership => (),
         ConfigureTier => (),
@@ -83,6 +93,7 @@ pub struct DataStatus {
     pub retired_replica_count: u64,
     pub queued_migration_count: u64,
     pub running_migration_count: u64,
+    pub are_migrations_paused: bool,
     /// The first files with bytes of which no intact copy exists.
     pub damaged_files: Vec<FileId>,
 }
@@ -130,6 +141,12 @@ pub enum MigrationPhase {
     },
 }
 
+impl MigrationPhase {
+    pub fn has_ended(&self) -> bool {
+        matches!(self, Self::Finished | Self::Aborted { .. })
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MigrationReport {
     pub id: MigrationId,
@@ -140,6 +157,9 @@ pub struct MigrationReport {
     pub total_bytes: u64,
     pub old_generation: Generation,
     pub new_generation: Option<Generation>,
+    pub wait_reason: Option<WaitReason>,
+    /// The remaining bytes at the recent copy rate.
+    pub time_left: Option<Duration>,
 }
 
 /// Returns the listed migrations, or without any the first unfinished ones.
@@ -148,6 +168,11 @@ pub struct GetMigrations {
     pub ids: Vec<MigrationId>,
     /// Waits up to a second for the first of `ids` to end.
     pub waits: bool,
+}
+
+impl GetMigrations {
+    /// The limit of a request without IDs.
+    pub const MAX_LISTED_COUNT: usize = 1000;
 }
 
 /// Aborts a migration unless its swap has won.

@@ -5,6 +5,7 @@ mod archive;
 mod error;
 mod layout;
 mod namespace;
+mod scheduling;
 mod server;
 mod session;
 
@@ -13,6 +14,7 @@ pub use archive::*;
 pub use error::*;
 pub use layout::*;
 pub use namespace::*;
+pub use scheduling::*;
 use serde::{Deserialize, Serialize};
 pub use server::*;
 pub use session::*;

@@ -1,19 +1,33 @@
 //! `stripefs migrate`.
 
-use anyhow::{Context, Result, bail, ensure};
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{ArgMatches, Args};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use indicatif::ProgressBar;
 use stripefs_client::Administration;
-use stripefs_layout::{ComponentChange, MIB, MigrationId};
-use stripefs_protocol::metadata::{CancelMigration, GetMigrations, MigrationPhase, MigrationReport};
+use stripefs_layout::{ComponentChange, FileId, MIB, MigrationId};
+use stripefs_protocol::metadata::{CancelMigration, MigrationPhase, MigrationReport};
 
 use super::components::ComponentArguments;
-use super::connection::{ClusterSelector, retry_query};
+use super::connection::ClusterSelector;
 use super::location::{FailureCounter, FileAccess, Location};
-use super::migration::{convert_to_json, get_phase_name};
+use super::migration::{convert_to_json, fetch_reports, show_progress};
+use super::path_list::{PathArguments, walk_files};
 use super::setstripe::PlacementArguments;
 use crate::output::{ProgressUnit, create_progress_bar, escape_text, print_json, print_line};
 use crate::signals::{Interrupted, StopSignals};
 use crate::size::{format_size, parse_size_with_unit};
+
+/// Requests that are sent together share a log entry.
+const BATCH_SIZE: usize = 128;
+/// Further files are submitted as these finish.
+const MAX_UNFINISHED_COUNT: usize = 10_000;
+const POLL_INTERVAL_PER_MIGRATION: Duration = Duration::from_micros(100);
 
 /// Move files to other servers, or restripe them, while programs keep using them; Ctrl-C aborts
 #[derive(Args)]
@@ -21,21 +35,24 @@ use crate::size::{format_size, parse_size_with_unit};
   stripefs migrate /mnt/scratch/checkpoint
   stripefs migrate -o 8-15 -W 200 /mnt/scratch/checkpoint
   stripefs migrate -c 16 -S 1M /mnt/scratch/checkpoint
-  stripefs migrate -p flash stripefs:/run7/checkpoint")]
+  stripefs migrate -p flash stripefs:/run7
+  stripefs migrate --detach --files-from paths.txt")]
 pub struct MigrateArguments {
     #[command(flatten)]
     placement: PlacementArguments,
     #[command(flatten)]
     components: ComponentArguments,
-    /// Limit the background copy, in MiB/s unless it has a suffix
+    /// Limit each file's background copy, in MiB/s unless it has a suffix
     #[arg(short = 'W', long, value_name = "RATE", value_parser = parse_bandwidth)]
     bandwidth_limit: Option<u64>,
+    /// Return once the files are queued, and print the IDs of their migrations
+    #[arg(long)]
+    detach: bool,
     /// Print one line of JSON for each migration
     #[arg(long)]
     json: bool,
-    /// A path under a mount, or stripefs:/PATH
-    #[arg(required = true, value_name = "PATH")]
-    paths: Vec<Location>,
+    #[command(flatten)]
+    paths: PathArguments,
 }
 
 fn parse_bandwidth(text: &str) -> Result<u64> {
@@ -44,93 +61,155 @@ fn parse_bandwidth(text: &str) -> Result<u64> {
     Ok(bandwidth)
 }
 
-/// Returns the report of a migration that has finished or aborted.
-async fn wait_for_migration(
-    administration: &Administration,
-    id: MigrationId,
-    report_progress: impl Fn(&MigrationReport),
-) -> Result<MigrationReport> {
-    loop {
-        let reports =
-            retry_query(async || administration.call(GetMigrations { ids: vec![id], waits: true }).await);
-        let report = reports.await?.pop().with_context(|| format!("migration {id} does not exist"))?;
-        if matches!(report.phase, MigrationPhase::Finished | MigrationPhase::Aborted { .. }) {
-            return Ok(report);
-        }
-        report_progress(&report);
-    }
+/// One run of the command.
+struct Batch<'a> {
+    arguments: &'a MigrateArguments,
+    changes: Option<Vec<ComponentChange>>,
+    access: &'a FileAccess,
+    unfinished: BTreeMap<MigrationId, (Location, Instant)>,
+    ended_count: u64,
+    failures: FailureCounter,
+    progress: ProgressBar,
 }
 
-impl MigrateArguments {
-    async fn migrate_file(
-        &self,
-        access: &FileAccess,
-        location: &Location,
-        changes: Option<Vec<ComponentChange>>,
-        signals: &mut StopSignals,
-    ) -> Result<()> {
-        let file = tokio::select! {
-            biased;
-            () = signals.wait_for_signal() => bail!(Interrupted),
-            file = access.get_file_id(location) => file?,
-        };
-        let administration = access.get_client().await?.get_administration();
-        let (placement, limit) = (self.placement.get_placement(), self.bandwidth_limit);
-        let id = match changes {
+impl Batch<'_> {
+    async fn get_administration(&self) -> Result<Administration> {
+        Ok(self.access.get_client().await?.get_administration())
+    }
+
+    async fn start_migration(&self, file: Result<FileId>) -> Result<MigrationId> {
+        let (file, arguments) = (file?, self.arguments);
+        let administration = self.get_administration().await?;
+        let (placement, limit) = (arguments.placement.get_placement(), arguments.bandwidth_limit);
+        Ok(match self.changes.clone() {
             Some(changes) => administration.start_restripe(file, changes, placement, limit).await?,
             None => administration.start_migration(file, placement, limit).await?,
-        };
-        let progress = create_progress_bar(format!("migration {id}"), ProgressUnit::Bytes, 0);
-        let report_progress = |report: &MigrationReport| {
-            if report.total_bytes > 0 {
-                progress.set_length(report.total_bytes);
+        })
+    }
+
+    async fn submit_files(&mut self, files: Vec<(Location, Result<FileId>)>) -> Result<()> {
+        let submissions =
+            files.into_iter().map(async |(location, file)| (location, self.start_migration(file).await));
+        for (location, result) in join_all(submissions).await {
+            match result {
+                Ok(id) => drop(self.unfinished.insert(id, (location, Instant::now()))),
+                Err(error) => self.progress.suspend(|| self.failures.record_result(&location, Err(error)))?,
             }
-            progress.set_position(report.copied_bytes);
-            progress.set_message(format!("{} {}", get_phase_name(&report.phase), location.format_argument()));
-        };
-        let report = tokio::select! {
-                    report = wait_for_migration(&administration, id, report_progress) => report?,
-                    () = signals.wait_for_signal() => {
-                        let outcome = match administration.call(CancelMigration { id }).await.map(|report| report.phase) {
-                            Ok(MigrationPhase::Aborted { .. }) => "was aborted, and the file keeps its layout".into(),
-                            Ok(MigrationPhase::Filling) => "had already swapped the layout, and continues to fill it".into(),
-        Ok(_) => "had already swapped the layout".into(),
-                            Err(error) => format!("may continue, because {error}"),
-                        };
-                        return Err(Interrupted).context(format!("migration {id} {outcome}"));
-                    }
-                };
-        progress.finish_and_clear();
-        if self.json {
-            print_json(&convert_to_json(&report, location.get_argument().to_string_lossy().into()))?;
+        }
+        Ok(())
+    }
+
+    fn print_report(&self, report: &MigrationReport, location: &Location, duration: Duration) -> Result<()> {
+        let (id, name) = (report.id, location.format_argument());
+        if self.arguments.json {
+            print_json(&convert_to_json(report, location.get_argument().to_string_lossy().into()))?;
         }
         match &report.phase {
             MigrationPhase::Aborted { reason } => {
                 bail!("migration {id} was aborted: {}", escape_text(reason))
             }
-            _ if self.json => Ok(()),
+            _ if self.arguments.json => Ok(()),
+            _ if self.arguments.detach => print_line(format_args!("{id} {name}")),
             _ => print_line(format_args!(
-                "{}: copied {} in {:.1} s, generation {} -> {}",
-                location.format_argument(),
+                "{name}: copied {} in {:.1} s, generation {} -> {}",
                 format_size(report.copied_bytes),
-                progress.elapsed().as_secs_f64(),
+                duration.as_secs_f64(),
                 report.old_generation,
                 report.new_generation.unwrap_or(report.old_generation),
             )),
         }
     }
 
-    pub async fn run(self, selector: &ClusterSelector, matches: &ArgMatches) -> Result<()> {
-        let changes = self.components.list_changes(matches)?;
-        let access = FileAccess::new(selector, &self.paths);
-        let mut signals = StopSignals::install()?;
-        let mut failures = FailureCounter::default();
-        for location in &self.paths {
-            failures.record_result(
-                location,
-                self.migrate_file(&access, location, changes.clone(), &mut signals).await,
-            )?;
+    /// Prints and forgets the migrations that need no more waiting.
+    async fn collect_reports(&mut self, waits: bool) -> Result<()> {
+        let ids = self.unfinished.keys().copied().collect();
+        let mut reports = fetch_reports(&self.get_administration().await?, ids, waits).await?;
+        let is_detached = self.arguments.detach;
+        for report in reports.extract_if(.., |report| report.phase.has_ended() || is_detached) {
+            let (location, start_time) =
+                self.unfinished.remove(&report.id).context("a report was not requested")?;
+            self.ended_count += 1;
+            self.progress.clone().suspend(|| {
+                let result = self.print_report(&report, &location, start_time.elapsed());
+                self.failures.record_result(&location, result)
+            })?;
         }
-        failures.get_result()
+        show_progress(&self.progress, self.ended_count, &reports);
+        Ok(())
+    }
+
+    async fn wait_for_migrations(&mut self, allowed_count: usize) -> Result<()> {
+        while self.unfinished.len() > allowed_count {
+            self.collect_reports(!self.arguments.detach).await?;
+            tokio::time::sleep(POLL_INTERVAL_PER_MIGRATION * self.unfinished.len() as u32).await;
+        }
+        Ok(())
+    }
+
+    async fn migrate_files(&mut self, locations: Vec<Location>, signals: &mut StopSignals) -> Result<()> {
+        let mut batches = pin!(walk_files(self.access, locations).chunks(BATCH_SIZE).fuse());
+        let allowed_count = if self.arguments.detach { 0 } else { MAX_UNFINISHED_COUNT };
+        loop {
+            let next_batch = async {
+                self.wait_for_migrations(allowed_count).await?;
+                let files = batches.next().await;
+                if files.is_none() {
+                    self.wait_for_migrations(0).await?;
+                }
+                anyhow::Ok(files)
+            };
+            let files = tokio::select! {
+                biased;
+                () = signals.wait_for_signal() => return Err(self.cancel_migrations().await),
+                files = next_batch => files?,
+            };
+            let Some(files) = files else { return Ok(()) };
+            // A signal waits for this, or some migrations would be queued and unknown.
+            self.submit_files(files).await?;
+        }
+    }
+
+    async fn cancel_migrations(&self) -> anyhow::Error {
+        let cancel = async |&id| {
+            anyhow::Ok(self.get_administration().await?.call(CancelMigration { id }).await?.phase)
+        };
+        let mut results = stream::iter(self.unfinished.keys()).map(cancel).buffer_unordered(BATCH_SIZE);
+        let mut aborted_count = 0;
+        let subject = match self.unfinished.keys().collect::<Vec<_>>()[..] {
+            [] => return anyhow!(Interrupted),
+            [id] => format!("migration {id}"),
+            ref ids => format!("{} migrations", ids.len()),
+        };
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(phase) => aborted_count += usize::from(matches!(phase, MigrationPhase::Aborted { .. })),
+                Err(error) => {
+                    return anyhow!(Interrupted).context(format!("{subject} may continue, because {error}"));
+                }
+            }
+        }
+        anyhow!(Interrupted).context(match (self.unfinished.len(), aborted_count) {
+            (_, 0) => format!("{subject} had already swapped the layout, and will finish"),
+            (1, _) => format!("{subject} was aborted, and the file keeps its layout"),
+            _ => format!("{aborted_count} of {subject} were aborted, and their files keep their layouts"),
+        })
+    }
+}
+
+impl MigrateArguments {
+    pub async fn run(self, selector: &ClusterSelector, matches: &ArgMatches) -> Result<()> {
+        let locations = self.paths.read_locations()?;
+        let access = FileAccess::new(selector, &locations);
+        let mut batch = Batch {
+            arguments: &self,
+            changes: self.components.list_changes(matches)?,
+            access: &access,
+            unfinished: BTreeMap::new(),
+            ended_count: 0,
+            failures: FailureCounter::default(),
+            progress: create_progress_bar("migrating", ProgressUnit::Items, 0),
+        };
+        batch.migrate_files(locations, &mut StopSignals::install()?).await?;
+        batch.failures.get_result()
     }
 }

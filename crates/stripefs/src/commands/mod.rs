@@ -11,8 +11,12 @@ mod location;
 mod metadata;
 mod migrate;
 mod migration;
+mod mirror;
 mod mount;
+mod path_list;
+mod rebalance;
 mod server;
+mod server_checks;
 mod server_list;
 mod setstripe;
 mod status;
@@ -87,7 +91,11 @@ enum Command {
     Setstripe(setstripe::SetstripeArguments),
     Getstripe(getstripe::GetstripeArguments),
     Migrate(migrate::MigrateArguments),
-    /// List and cancel migrations
+    Rebalance(rebalance::RebalanceArguments),
+    /// Add, drop and compare the copies of files
+    #[command(subcommand)]
+    Mirror(mirror::MirrorCommand),
+    /// List, pause, resume, cancel and wait for migrations
     #[command(subcommand)]
     Migration(migration::MigrationCommand),
     /// Configure the archive tier, or read it while no cluster runs
@@ -123,6 +131,9 @@ fn run_command(matches: &ArgMatches) -> Result<()> {
             run_async(arguments.run(&selector, matches.subcommand_matches("migrate").unwrap_or(matches)))
         }
         Command::Tier(command) => run_async(command.run(&selector)),
+
+        Command::Rebalance(arguments) => run_async(arguments.run(&selector)),
+        Command::Mirror(command) => run_async(command.run(&selector)),
         Command::Migration(command) => run_async(command.run(&selector)),
     }
 }

@@ -13,6 +13,7 @@ use stripefs_protocol::metadata::{ServerState, ServerStatus, SetServerState};
 use super::cluster::LocalServerArguments;
 use super::connection::{ClusterSelector, retry_query};
 use super::run_async;
+use super::server_checks::CheckArguments;
 use super::server_list::{convert_to_json, count_replicas, format_servers, select_servers};
 use crate::configuration::{ProcessSettings, ServerSettings};
 use crate::local::NodeKind;
@@ -52,6 +53,11 @@ pub enum ServerCommand {
     },
     Drain(DrainArguments),
     Remove(RemoveArguments),
+    /// Succeed if every file stays readable and writable while these servers are stopped together
+    #[command(after_help = "Example:\n  stripefs server ok-to-stop 4-7")]
+    OkToStop(CheckArguments),
+    /// Succeed if no file depends on these servers' disks, and they are drained or removed
+    SafeToDestroy(CheckArguments),
 }
 
 /// Move all data off servers while programs keep using it
@@ -222,6 +228,8 @@ impl ServerCommand {
                 print_line(format_args!("added {}", join_items(nodes, ", ")))
             }
             Self::Drain(arguments) => run_async(arguments.run(selector)),
+            Self::OkToStop(arguments) => run_async(arguments.check_stop(selector)),
+            Self::SafeToDestroy(arguments) => run_async(arguments.check_destruction(selector)),
             Self::Remove(arguments) => run_async(arguments.run(selector)),
         }
     }

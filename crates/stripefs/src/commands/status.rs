@@ -82,7 +82,7 @@ fn convert_status(status: &ClusterStatus, checks: &[HealthCheck], damaged_files:
             "retired_replica_count": data.retired_replica_count,
             "damaged_files": damaged_files.iter().map(convert_file).collect::<Vec<_>>(),
         },
-        "migrations": {"running_count": data.running_migration_count, "queued_count": data.queued_migration_count},
+        "migrations": {"running_count": data.running_migration_count, "queued_count": data.queued_migration_count, "is_paused": data.are_migrations_paused},
         "session_count": status.session_count,
     })
 }
@@ -138,8 +138,11 @@ fn print_status(status: &ClusterStatus, checks: &[HealthCheck], damaged_files: &
         .iter()
         .try_for_each(|file| print_line(format_args!("  damaged: {}", file.format_path())))?;
     print_line(format_args!(
-        "migrations: {} running, {} queued\nclients: {}",
-        data.running_migration_count, data.queued_migration_count, status.session_count
+        "migrations: {} running, {} queued{}\nclients: {}",
+        data.running_migration_count,
+        data.queued_migration_count,
+        if data.are_migrations_paused { ", all paused" } else { "" },
+        status.session_count
     ))
 }
 

@@ -1,0 +1,228 @@
+//! Feeds a rebalance's moves into the migration queue, and starts one when a target is filling up.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use stripefs_consensus::{StoreError, View};
+use stripefs_layout::{BootTime, FileId, MigrationId, TargetId};
+use stripefs_protocol::metadata::{MetadataError, RebalanceStatus};
+use stripefs_protocol::storage::{CopyPriority, ListReplicas, StoredReplica};
+use stripefs_protocol::timing::HEARTBEAT_INTERVAL;
+use stripefs_rpc::Lane;
+
+use super::{PAGE_SIZE, log_failure};
+use crate::Controller;
+use crate::command::Command;
+use crate::planning::placement::hash_pair;
+use crate::scheduler::balance::{PlannedMove, Quotas, plan_relief};
+use crate::scheduler::rebalance::{RebalanceChange, find_queued_rebalance, load_status};
+use crate::state::tables::*;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Planning pauses at this many unfinished migrations, so that the plan stays close to the cluster's state.
+const MAX_UNFINISHED_COUNT: u64 = 10_000;
+/// How many targets one round lists. Their moves of one file become one migration.
+const SOURCES_PER_ROUND: usize = 16;
+/// Bounds the time for which one command occupies the state machine.
+const MOVES_PER_COMMAND: usize = 64;
+const RELIEF_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// An automatic rebalance that could move nothing is repeated after this long.
+const RELIEF_RETRY_DELAY: Duration = Duration::from_secs(300);
+/// How long the end of a rebalance waits for the deletion of its sources.
+const DELETION_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub async fn run_rebalances(controller: Arc<Controller>) {
+    let mut next_relief_check = controller.runtime.get_boot_time() + RELIEF_CHECK_INTERVAL;
+    loop {
+        let result = advance_rebalance(&controller, &mut next_relief_check).await;
+        if log_failure("rebalance", result) != Some(true) {
+            controller.runtime.sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+impl Controller {
+    pub(crate) async fn change_rebalance(&self, change: RebalanceChange) -> Result<(), MetadataError> {
+        self.propose_command(&Command::ChangeRebalance(change)).await
+    }
+}
+
+/// Returns whether more work is ready at once.
+async fn advance_rebalance(
+    controller: &Arc<Controller>,
+    next_relief_check: &mut BootTime,
+) -> Result<bool, MetadataError> {
+    let status = controller.read_state(|view, _| load_status(view))?;
+    if !status.is_running {
+        let now = controller.runtime.get_boot_time();
+        if now >= *next_relief_check {
+            *next_relief_check = now + RELIEF_CHECK_INTERVAL;
+            start_relief(controller, &status).await?;
+        }
+        return Ok(false);
+    }
+    let (revision, quotas) =
+        controller.read_state(|view, _| REBALANCE_QUOTAS.get_row(view, &()))?.unwrap_or_default();
+    if !quotas.sources.is_empty() {
+        return Ok(status.unfinished_migration_count < MAX_UNFINISHED_COUNT
+            && queue_round(controller, revision, quotas).await?);
+    } else if status.unfinished_migration_count == 0 {
+        wait_for_current_usage(controller).await?;
+        controller.change_rebalance(RebalanceChange::End { number: status.number }).await?;
+        if status.is_cancelled || (status.is_automatic && status.moved_bytes == 0) {
+            *next_relief_check = controller.runtime.get_boot_time() + RELIEF_RETRY_DELAY;
+        }
+    } else if status.is_cancelled {
+        let ids = controller.read_state_in_background(|view, _| list_migrations(view)).await?;
+        for ids in ids.chunks(MOVES_PER_COMMAND) {
+            try_join_all(ids.iter().map(|&id| controller.cancel_migration(id))).await?;
+        }
+    }
+    Ok(false)
+}
+
+async fn start_relief(controller: &Controller, status: &RebalanceStatus) -> Result<(), MetadataError> {
+    let quotas = Quotas::new(&plan_relief(&controller.cluster.read()));
+    if quotas.sources.is_empty() {
+        return Ok(());
+    }
+    tracing::warn!(targets = ?quotas.sources.keys(), "moving data off targets that are filling up");
+    let change = RebalanceChange::Start { previous_number: status.number, quotas, is_automatic: true };
+    controller.change_rebalance(change).await
+}
+
+/// Returns the unfinished migrations of the rebalance.
+fn list_migrations(view: &dyn View) -> Result<Vec<MigrationId>, StoreError> {
+    let mut ids = Vec::new();
+    let mut add_migration = |id| {
+        ids.extend(
+            MIGRATIONS.get_row(view, &id)?.filter(|report| !report.intent.moves.is_empty()).map(|_| id),
+        );
+        Ok::<_, StoreError>(())
+    };
+    let mut cursor = None;
+    loop {
+        let rows = QUEUED_MIGRATIONS.scan_rows(
+            view,
+            &(CopyPriority::Rebalance as u8),
+            cursor.as_ref(),
+            PAGE_SIZE,
+        )?;
+        let Some(&(last_key, _)) = rows.last() else { break };
+        cursor = Some(last_key);
+        rows.into_iter().try_for_each(|((_, id), _)| add_migration(id))?;
+    }
+    RUNNING_MIGRATIONS
+        .scan_rows(view, &(), None, usize::MAX)?
+        .into_iter()
+        .try_for_each(|(id, _)| add_migration(id))?;
+    Ok(ids)
+}
+
+/// Waits until the reported usage excludes the replicas that have moved, or the next plan would move more.
+async fn wait_for_current_usage(controller: &Controller) -> Result<(), MetadataError> {
+    let deadline = controller.runtime.get_boot_time() + DELETION_TIMEOUT;
+    while controller.read_state(|_, counters| Ok(counters.retired_replica_count))? > 0
+        && controller.runtime.get_boot_time() < deadline
+    {
+        controller.runtime.sleep(POLL_INTERVAL).await;
+    }
+    controller.runtime.sleep(2 * HEARTBEAT_INTERVAL).await;
+    Ok(())
+}
+
+/// Queues the moves of the next page of some sources, and returns whether any of them answered.
+async fn queue_round(
+    controller: &Arc<Controller>,
+    mut revision: u64,
+    mut quotas: Quotas,
+) -> Result<bool, MetadataError> {
+    let source_count = quotas.sources.len();
+    let mut sources = Vec::new();
+    {
+        let cluster = controller.cluster.read();
+        quotas.sources.retain(|&target, _| !cluster.is_draining(target) && !cluster.needs_repair(target));
+        let reachable = quotas.sources.iter().filter(|(target, _)| cluster.is_reachable(**target));
+        sources.extend(
+            reachable
+                .map(|(&target, source)| (source.cursor, target, cluster.get_server(target).record.address)),
+        );
+    }
+    sources.sort();
+    let listings = sources.into_iter().take(SOURCES_PER_ROUND).map(async |(after, target, address)| {
+        let page = controller.call_storage(address, Lane::Background, ListReplicas { target, after }).await;
+        page.ok().map(|page| (target, page))
+    });
+    let pages: Vec<_> = join_all(listings).await.into_iter().flatten().collect();
+    if pages.is_empty() && quotas.sources.len() == source_count {
+        return Ok(false);
+    }
+    // Beyond the end of one page, that source's replicas of the same files are still unknown.
+    let last_replica = pages.iter().filter_map(|(_, page)| Some(page.last()?.replica)).min();
+    let mut replicas = Vec::new();
+    for (target, page) in pages {
+        if page.is_empty() {
+            quotas.sources.remove(&target);
+        }
+        replicas.extend(
+            page.into_iter()
+                .filter(|stored| Some(stored.replica) <= last_replica)
+                .map(|stored| (target, stored)),
+        );
+    }
+    replicas.sort_by_key(|(_, stored)| stored.replica);
+    let mut replicas = replicas.into_iter();
+    loop {
+        let planner = controller.clone();
+        let plan = controller.read_state_in_background(move |view, _| {
+            let moves = plan_command(&planner, view, &mut quotas, &mut replicas)?;
+            Ok((moves, quotas, replicas))
+        });
+        let moves;
+        (moves, quotas, replicas) = plan.await?;
+        controller
+            .change_rebalance(RebalanceChange::Queue { revision, quotas: quotas.clone(), moves })
+            .await?;
+        controller.queue_change.notify_waiters();
+        revision += 1;
+        if replicas.len() == 0 {
+            return Ok(true);
+        }
+    }
+}
+
+/// Consumes `replicas` until one command is full.
+fn plan_command(
+    controller: &Controller,
+    view: &dyn View,
+    quotas: &mut Quotas,
+    replicas: &mut impl Iterator<Item = (TargetId, StoredReplica)>,
+) -> Result<Vec<(FileId, Vec<PlannedMove>)>, StoreError> {
+    let mut moves = BTreeMap::<FileId, Vec<PlannedMove>>::new();
+    for (target, StoredReplica { replica, identity, stored_bytes }) in replicas {
+        if !quotas
+            .sources
+            .get_mut(&target)
+            .is_some_and(|source| source.consider_replica(replica, stored_bytes))
+        {
+            continue;
+        }
+        let Some(record) = FILES.get_row(view, &identity.file)? else { continue };
+        let queued = find_queued_rebalance(view, &record)?;
+        let mut earlier_moves = queued.map(|(_, report)| report.intent.moves).unwrap_or_default();
+        earlier_moves.extend(moves.get(&identity.file).into_iter().flatten());
+        let (cluster, seed) = (controller.cluster.read(), hash_pair(0, replica.0));
+        if let Some(planned) =
+            quotas.plan_move(&cluster, &record, &earlier_moves, (replica, stored_bytes), seed)
+        {
+            quotas.sources.entry(target).and_modify(|source| source.select_replica(stored_bytes));
+            moves.entry(identity.file).or_default().push(planned);
+        }
+        if moves.len() == MOVES_PER_COMMAND {
+            break;
+        }
+    }
+    Ok(moves.into_iter().collect())
+}

@@ -1,0 +1,205 @@
+//! Gets a migration its slots, holds it while it is paused, and reports why it waits.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{AbortHandle, Aborted, abortable};
+use stripefs_layout::{MigrationId, TargetId};
+use stripefs_protocol::metadata::WaitReason;
+use stripefs_protocol::storage::CopyPriority;
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::{Event, Reconciler, Step};
+use crate::migration::MigrationChange;
+use crate::migration::begin::{Move, is_small_file};
+use crate::migration::mirror::list_unmirrored_destinations;
+use crate::scheduler::pause::find_pause;
+use crate::scheduler::slots::{SlotPermit, SlotRequest};
+use crate::state::{FileRecord, MigrationIntent, RunningMigration};
+
+/// At this interval a file that is far back in a target's queue gives up its position in a full scan window,
+/// so that the scan reaches the files of other targets. Its next pass finds the file again.
+const DEFERRAL_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_QUEUE_POSITION: usize = 128;
+const PAUSE_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub enum Admission {
+    #[default]
+    Unrequested,
+    Waiting(SlotWait),
+    /// Waits for the next scan.
+    Deferred,
+    Admitted(#[expect(dead_code, reason = "dropping it releases the slots")] SlotPermit),
+}
+
+pub struct SlotWait {
+    priority: CopyPriority,
+    reason: WaitReason,
+    abort_handle: AbortHandle,
+}
+
+impl Drop for SlotWait {
+    fn drop(&mut self) {
+        self.abort_handle.abort();
+    }
+}
+
+impl Admission {
+    pub fn is_admitted(&self) -> bool {
+        matches!(self, Self::Admitted(_))
+    }
+
+    pub fn needs_request(&self, priority: CopyPriority) -> bool {
+        match self {
+            Self::Unrequested => true,
+            Self::Waiting(wait) => wait.priority != priority,
+            Self::Deferred | Self::Admitted(_) => false,
+        }
+    }
+
+    /// Returns `None` once the migration may begin.
+    pub fn get_wait_reason(&self) -> Option<WaitReason> {
+        match self {
+            Self::Waiting(wait) => Some(wait.reason.clone()),
+            Self::Unrequested | Self::Deferred => Some(WaitReason::Queue),
+            Self::Admitted(_) => None,
+        }
+    }
+
+    /// Waits for the slots and the admission rate, and passes the result to [`Self::receive_slots`] as an event.
+    pub(super) fn request_slots(
+        &mut self,
+        step: &mut Step,
+        request: SlotRequest,
+        scan_permit: Option<&OwnedSemaphorePermit>,
+        create_event: fn(Result<Option<SlotPermit>, Aborted>) -> Event,
+    ) {
+        let (controller, priority) = (step.controller.clone(), request.priority);
+        let mut ticket = controller.slots.request_slots(request);
+        let busy_server = ticket.busy_target.map(|target| step.cluster.get_server_id(target));
+        let window = scan_permit.map(|permit| permit.semaphore().clone());
+        let (wait, abort_handle) = abortable(async move {
+            let runtime = &controller.runtime;
+            let permit = loop {
+                if let Ok(permit) =
+                    runtime.run_with_timeout(DEFERRAL_INTERVAL, ticket.wait_for_permit()).await
+                {
+                    break permit;
+                } else if window.as_ref().is_some_and(|window| window.available_permits() == 0)
+                    && ticket.is_behind(MAX_QUEUE_POSITION)
+                {
+                    return None;
+                }
+            };
+            let is_paced = priority >= CopyPriority::Drain;
+            if let Some(delay) = is_paced.then(|| controller.pacer.reserve_admission(runtime.get_boot_time()))
+                && !delay.is_zero()
+            {
+                runtime.sleep(delay).await;
+            }
+            Some(permit)
+        });
+        step.calls.push(wait.map(create_event).boxed());
+        let reason = busy_server.map_or(WaitReason::Queue, WaitReason::Slots);
+        *self = Self::Waiting(SlotWait { priority, reason, abort_handle });
+    }
+
+    pub fn receive_slots(&mut self, result: Result<Option<SlotPermit>, Aborted>) {
+        if let Ok(permit) = result {
+            *self = permit.map_or(Self::Deferred, Self::Admitted);
+        }
+    }
+
+    pub fn end_deferral(&mut self) {
+        if matches!(self, Self::Deferred) {
+            *self = Self::Unrequested;
+        }
+    }
+}
+
+pub fn build_request(
+    record: &FileRecord,
+    priority: CopyPriority,
+    targets: impl Iterator<Item = TargetId>,
+) -> SlotRequest {
+    SlotRequest { targets: targets.collect(), priority, is_small: is_small_file(record) }
+}
+
+impl Step<'_> {
+    /// Returns why the running migration must not copy. Once it mirrors, finishing costs writers the least.
+    pub(super) fn find_running_pause(&self) -> Option<WaitReason> {
+        let pause = find_pause(&self.record.migration.as_ref()?.intent, self.are_migrations_paused);
+        pause.filter(|_| list_unmirrored_destinations(self.record).next().is_some())
+    }
+}
+
+impl Reconciler {
+    /// The reason is published after `plan_migration`, and must then be set again.
+    pub(super) fn set_wait_reason(&mut self, reason: WaitReason) {
+        self.migration.wait_reason = Some(reason);
+    }
+
+    /// Returns the change that begins the migration, once its sources and destinations have slots.
+    pub(super) fn admit_migration(
+        &mut self,
+        step: &mut Step,
+        queued: Option<MigrationId>,
+        intent: &MigrationIntent,
+        moves: Vec<Move>,
+    ) -> Option<MigrationChange> {
+        let (record, admission) = (step.record, &mut self.migration.admission);
+        if admission.needs_request(intent.priority) {
+            let targets = moves.iter().filter_map(|planned| {
+                Some([record.find_object(planned.object)?.get_primary().target, planned.destination])
+            });
+            let request = build_request(record, intent.priority, targets.flatten());
+            admission.request_slots(step, request, self.scan_permit.as_ref(), Event::MigrationSlots);
+        }
+        if let Some(reason) = admission.get_wait_reason() {
+            self.set_wait_reason(reason);
+            return None;
+        }
+        let starts_at_mirror = is_small_file(record) && intent.bandwidth_limit.is_none();
+        #[cfg(feature = "fault-injection")]
+        let starts_at_mirror = starts_at_mirror && !step.controller.options.skips_swap_epoch_check;
+        Some(MigrationChange::Begin { queued, moves, starts_at_mirror })
+    }
+
+    /// Returns whether the running migration is paused, and makes sure that it holds slots only if it is not.
+    pub(super) fn apply_pause(&mut self, step: &mut Step, migration: &RunningMigration) -> bool {
+        let (cluster, record) = (step.cluster, step.record);
+        if let Some(pause) = step.find_running_pause() {
+            self.report_drain_pause(step, &format!("migration {} waits because {pause}", migration.id));
+            (self.migration.admission, self.migration.last_progress) = (Admission::Unrequested, step.now);
+            self.set_wait_reason(pause);
+            step.is_due(step.now + PAUSE_POLL_INTERVAL);
+            return true;
+        }
+        let targets = || {
+            record.objects.iter().flat_map(|object| {
+                object
+                    .list_destinations()
+                    .map(|destination| [object.get_primary().target, destination.target])
+            })
+        };
+        // It was resumed, or an earlier leader admitted it.
+        if !self.migration.admission.is_admitted() {
+            let request = build_request(record, migration.intent.priority, targets().flatten());
+            self.migration.admission = Admission::Admitted(step.controller.slots.take_slots(request));
+        }
+        if let Some(target) = targets().flatten().find(|&target| !cluster.is_available(target)) {
+            self.set_wait_reason(WaitReason::ServerUnavailable(cluster.get_server_id(target)));
+        }
+        false
+    }
+
+    fn report_drain_pause(&self, step: &Step, reason: &str) {
+        let replicas = step.record.objects.iter().flat_map(|object| &object.replicas);
+        super::migration::report_drain_obstacle(
+            step,
+            &replicas.map(|replica| replica.target).collect::<Vec<_>>(),
+            reason,
+        );
+    }
+}

@@ -1,0 +1,187 @@
+//! Requests that pause migrations, rebalance, change and verify copies, and check servers before a stop.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use stripefs_consensus::{StoreError, View};
+use stripefs_layout::{MigrationId, Placement, ReplicaId, TargetId};
+use stripefs_protocol::metadata::*;
+use stripefs_protocol::storage::CompareReplicas;
+use stripefs_rpc::Lane;
+
+use crate::Controller;
+use crate::cluster::ClusterMap;
+use crate::command::Command;
+use crate::planning::failover::list_unfenced_write_sets;
+use crate::planning::placement::Candidates;
+use crate::scheduler::balance::{Quotas, plan_balance};
+use crate::scheduler::pause::find_pause;
+use crate::scheduler::rebalance::{RebalanceChange, load_status};
+use crate::state::tables::{Counters, FILES, TARGET_REPLICAS};
+use crate::state::{FileRecord, MigrationRecord, ObjectRecord, Replica};
+
+const STOP_CHECK_PAGE_SIZE: usize = 4096;
+
+impl Controller {
+    /// Counts a client's request to the metadata service. Migrations begin more slowly while there are any.
+    pub fn count_client_request(&self) {
+        self.pacer.count_client_request();
+    }
+
+    pub async fn pause_migrations(&self, request: PauseMigrations) -> Result<(), MetadataError> {
+        self.propose_command(&Command::PauseMigrations(request)).await?;
+        self.drain_obstacles.lock().clear();
+        self.cluster.write().has_unannounced_change = true;
+        self.announce_topology_change();
+        Ok(())
+    }
+
+    pub(super) fn find_wait_reason(
+        &self,
+        view: &dyn View,
+        counters: &Counters,
+        id: MigrationId,
+        report: &MigrationRecord,
+    ) -> Result<Option<WaitReason>, StoreError> {
+        let get_published = || self.mailboxes.lock().get(&report.file)?.wait_reason.lock().clone();
+        let pause = find_pause(&report.intent, counters.are_migrations_paused);
+        Ok(match report.phase {
+            MigrationPhase::Queued | MigrationPhase::Copying | MigrationPhase::Filling if pause.is_some() => {
+                pause
+            }
+            MigrationPhase::Queued => {
+                let first = FILES.get_row(view, &report.file)?.and_then(|record| {
+                    record
+                        .get_fill()
+                        .or(record.migration.as_ref())
+                        .map(|running| running.id)
+                        .or(record.queued_migrations.first().copied())
+                });
+                let earlier = first.filter(|&first| first != id).map(WaitReason::EarlierMigration);
+                earlier.or_else(get_published).or(Some(WaitReason::Queue))
+            }
+            _ if report.phase.has_ended() => None,
+            _ => get_published(),
+        })
+    }
+
+    pub fn plan_rebalance(&self, request: &PlanRebalance) -> Result<Vec<TargetPlan>, MetadataError> {
+        let cluster = self.cluster.read();
+        if let Some(pool) = &request.pool
+            && !cluster.servers.values().any(|server| server.record.pool == request.pool)
+        {
+            return Err(MetadataError::InvalidRequest(format!("no storage server is in pool {pool:?}")));
+        }
+        Ok(plan_balance(&cluster, request))
+    }
+
+    pub fn get_rebalance(&self) -> Result<RebalanceStatus, MetadataError> {
+        self.read_state(|view, _| load_status(view))
+    }
+
+    pub async fn start_rebalance(&self, request: &PlanRebalance) -> Result<RebalanceStatus, MetadataError> {
+        let previous_number = self.get_rebalance()?.number;
+        let quotas = Quotas::new(&self.plan_rebalance(request)?);
+        self.change_rebalance(RebalanceChange::Start { previous_number, quotas, is_automatic: false })
+            .await?;
+        self.get_rebalance()
+    }
+
+    pub async fn cancel_rebalance(&self) -> Result<RebalanceStatus, MetadataError> {
+        self.change_rebalance(RebalanceChange::Cancel { number: self.get_rebalance()?.number }).await?;
+        self.get_rebalance()
+    }
+
+    pub async fn set_copy_count(self: &Arc<Self>, request: SetCopyCount) -> Result<(), MetadataError> {
+        let file = request.file;
+        self.propose_command(&Command::SetCopyCount(request)).await?;
+        self.notify_file_changed(file);
+        Ok(())
+    }
+
+    /// Returns `None` if the replica is the primary, or no longer a member.
+    pub async fn verify_replica(&self, request: VerifyReplica) -> Result<Option<Comparison>, MetadataError> {
+        let record = self.load_file(request.file)?;
+        let call = record.find_object(request.object).and_then(|object| {
+            let (cluster, other) = (
+                self.cluster.read(),
+                object.list_members().skip(1).find(|member| member.id == request.replica)?,
+            );
+            let (local, remote) = (cluster.get_location(object.get_primary()), cluster.get_location(other));
+            Some(CompareReplicas { local, remote, offset: request.offset })
+        });
+        let Some(call) = call else { return Ok(None) };
+        let result = self.call_storage(call.local.address, Lane::Control, call).await;
+        result.map(Some).map_err(|error| MetadataError::Unavailable(error.to_string()))
+    }
+
+    pub async fn check_server_stop(
+        self: &Arc<Self>,
+        request: CheckServerStop,
+    ) -> Result<StopCheck, MetadataError> {
+        let stopped: BTreeSet<_> = {
+            let cluster = self.cluster.read();
+            if let Some(&unknown) =
+                request.servers.iter().find(|server| !cluster.servers.contains_key(server))
+            {
+                return Err(MetadataError::UnknownServer(unknown));
+            }
+            let targets = cluster.targets.keys().copied();
+            targets.filter(|&target| request.servers.contains(&cluster.get_server_id(target))).collect()
+        };
+        let controller = self.clone();
+        self.read_state_in_background(move |view, _| {
+            let after = request.after.map(|(target, file)| (target, (file, ReplicaId(u64::MAX))));
+            let mut check = StopCheck::default();
+            for target in stopped.range(after.map_or(TargetId(0), |key| key.0)..) {
+                let after = after.filter(|key| key.0 == *target);
+                for ((_, (file, _)), ()) in
+                    TARGET_REPLICAS.scan_rows(view, target, after.as_ref(), STOP_CHECK_PAGE_SIZE)?
+                {
+                    if check.next.replace((*target, file)) != Some((*target, file))
+                        && let Some(record) = FILES.get_row(view, &file)?
+                    {
+                        let (cluster, min_copies) =
+                            (controller.cluster.read(), controller.options.min_copies);
+                        let obstacle = find_stop_obstacle(&cluster, &record, &stopped, min_copies);
+                        check.obstacles.extend(obstacle.map(|obstacle| (file, obstacle)));
+                    }
+                }
+                if check.next.is_some() {
+                    break;
+                }
+            }
+            Ok(check)
+        })
+        .await
+    }
+}
+
+pub(crate) fn find_stop_obstacle(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    stopped: &BTreeSet<TargetId>,
+    min_copies: u8,
+) -> Option<StopObstacle> {
+    let survives =
+        |replica: &Replica| !stopped.contains(&replica.target) && cluster.is_available(replica.target);
+    let can_fail_over = |object: &ObjectRecord| {
+        object.list_members().any(|member| survives(member) && cluster.is_complete(object, member))
+            && list_unfenced_write_sets(cluster, object)
+                .all(|write_set| object.list_replicas(write_set).any(survives))
+    };
+    let mut affected = record
+        .objects
+        .iter()
+        .filter(|object| object.replicas.iter().any(|replica| stopped.contains(&replica.target)));
+    if !affected.all(can_fail_over) {
+        return Some(StopObstacle::LastCopy);
+    }
+    let placement = Placement { pool: record.get_placement().pool, ..Placement::default() };
+    let spare = Candidates::new(cluster, &placement, 0, true)
+        .targets
+        .into_iter()
+        .filter(|target| !stopped.contains(target));
+    let domains: BTreeSet<_> = spare.map(|target| cluster.get_domain(target)).collect();
+    (domains.len() < min_copies.into()).then_some(StopObstacle::TooFewDomains)
+}
