@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use stripefs_layout::{Epoch, Generation, MIB, intersect_ranges, subtract_ranges};
@@ -21,9 +22,13 @@ use crate::client_requests::{Continuation, Token, respond_with_error};
 const CHUNK_BYTES: u64 = MIB;
 /// With more chunks in memory, the source is faster than the object's disks.
 const MAX_UNSTORED_CHUNK_COUNT: usize = 64;
+/// How long a reader waits for the background fill's fetch, which its I/O class may hold for seconds.
+const ESCALATION_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct Chunk {
+    /// Set when a reader finds the chunk under way.
+    is_awaited: SetOnce<()>,
     /// Includes the backing's data for every byte that was unfilled when the fetch began, or is later.
     pub fetched: SetOnce<Result<Pieces, StorageError>>,
     /// Set once the fills are committed.
@@ -61,6 +66,9 @@ impl BackedObject {
     pub(super) fn start_chunk(self: &Arc<Self>, range: Range<u64>, priority: CopyPriority) -> Arc<Chunk> {
         let mut table = self.chunks.lock();
         if let Some(chunk) = table.running.get(&range.start) {
+            if priority == CopyPriority::Blocking {
+                _ = chunk.is_awaited.set(());
+            }
             return chunk.clone();
         }
         let chunk = table.running.entry(range.start).or_default().clone();
@@ -70,7 +78,7 @@ impl BackedObject {
             self.get_source().get_window().map(|window| window.start_fetch(range.end - range.start));
         let (object, shared_chunk) = (self.clone(), chunk.clone());
         self.target.node.runtime.spawn(async move {
-            let fetched = object.fetch_chunk(range.clone(), priority).await;
+            let fetched = object.fetch_chunk(&shared_chunk, range.clone(), priority).await;
             if let Some(fetch) = running_fetch
                 && fetched.as_ref().is_ok_and(|pieces| !pieces.is_empty())
             {
@@ -88,7 +96,12 @@ impl BackedObject {
         chunk
     }
 
-    async fn fetch_chunk(&self, range: Range<u64>, priority: CopyPriority) -> Result<Pieces, StorageError> {
+    async fn fetch_chunk(
+        &self,
+        chunk: &Chunk,
+        range: Range<u64>,
+        priority: CopyPriority,
+    ) -> Result<Pieces, StorageError> {
         let replica = self.replica;
         let unfilled_ranges = read_replica(&self.target, move |store| {
             let range = intersect_ranges(&range, &store.get_replica_info(replica)?.attributes.backed_range);
@@ -103,11 +116,22 @@ impl BackedObject {
             return Ok(Vec::new());
         };
         // One request also returns the bytes that are overwritten. Their loss must not fail the others.
-        match self.get_source().read_data(first.start..last.end, priority).await {
-            Err(StorageError::BackingLost { .. }) if unfilled_ranges.len() > 1 => {
-                self.fetch_ranges(&unfilled_ranges, priority).await
-            }
-            result => result,
+        let read_with =
+            async |priority| match self.get_source().read_data(first.start..last.end, priority).await {
+                Err(StorageError::BackingLost { .. }) if unfilled_ranges.len() > 1 => {
+                    self.fetch_ranges(&unfilled_ranges, priority).await
+                }
+                result => result,
+            };
+        let escalate = async {
+            chunk.is_awaited.wait().await;
+            self.target.node.runtime.sleep(ESCALATION_DELAY).await;
+            read_with(CopyPriority::Blocking).await
+        };
+        tokio::select! {
+            biased;
+            result = read_with(priority) => result,
+            result = escalate, if priority != CopyPriority::Blocking => result,
         }
     }
 
