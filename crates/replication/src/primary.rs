@@ -275,7 +275,7 @@ impl Primary {
             Operation::CopyOverflow { offset, data, is_appender } => {
                 let end = offset.saturating_add(data.get_length());
                 // Another client copies only the bytes after the end of the file, which are a suffix.
-                let copies = self.head.copied_overflows.iter().filter(|copied| copied.end > offset);
+                let copies = self.head.copied_overflows.iter().filter(|copied| copied.end == end);
                 let uncopied_end = copies.map(|copied| copied.start).fold(end, u64::min);
                 if uncopied_end <= offset || (!is_appender && end <= self.head.append_end) {
                     Mutation::Extend { size: end }

@@ -133,3 +133,21 @@ async fn an_overflow_is_copied_although_a_write_and_later_appends_have_passed_it
         assert_eq!(read_runs(&second).await, [(1, UNIT + 5), (2, 1), (3, 3 * UNIT), (4, 1)]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_punch_is_atomic_with_an_append_that_extends_its_stripe_unit() {
+    let cluster = Cluster::start().await;
+    let ((first, link), (second, _)) = (cluster.open_file().await, cluster.open_file().await);
+    first.append(create_data(1, 10)).await.unwrap();
+    link.set_interceptor(|request| match get_operation(request) {
+        Some(Operation::Punch { .. }) => Fault::Delay(Duration::from_millis(500)),
+        _ => Fault::None,
+    });
+    let append = async {
+        sleep(Duration::from_millis(200)).await;
+        second.append(create_data(2, 10)).await.unwrap();
+        assert_eq!(read_runs(&second).await, [(1, 10), (2, 10)]);
+    };
+    tokio::join!(first.punch_hole(5..15), append).0.unwrap();
+    assert_eq!(read_runs(&second).await, [(1, 5), (0, 10), (2, 5)]);
+}
