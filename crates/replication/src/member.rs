@@ -34,7 +34,7 @@ impl<T> Local<T> {
     /// The fence takes effect before its record is durable. A crash cannot lose it, because the restarted
     /// server refuses every epoch below its new registration.
     pub(crate) fn fence_epoch(&mut self, epoch: Epoch) {
-        if epoch > self.state.fenced_epoch {
+        if epoch > self.state.fenced_epoch && !self.has_defect(Defect::SkipFence) {
             self.persist_record(Record::Fence(epoch));
         }
     }
@@ -49,9 +49,7 @@ impl<T> Local<T> {
         let is_activated = self.state.activated_epoch == epoch;
         match message {
             PrimaryMessage::Fence { primary_position, .. } => {
-                if !self.has_defect(Defect::SkipFence) {
-                    self.fence_epoch(epoch);
-                }
+                self.fence_epoch(epoch);
                 let summary = Box::new(self.create_summary(primary_position));
                 self.send_to_primary(primary, epoch, MemberMessage::Fenced(summary));
             }

@@ -29,6 +29,8 @@ enum Fault {
     Isolation,
     /// One link fails in one direction or both.
     BrokenLink,
+    /// A storage server loses only the metadata service, which then declares it down while it still serves.
+    LostHeartbeats,
     LeaderChange,
     StalledDisk,
     FailedFlush,
@@ -39,17 +41,20 @@ enum Fault {
     /// A machine is lost, removed and replaced by an empty one.
     RemovedServer,
     Partition,
+    /// A server and one client lose the other servers, so that client keeps using a deposed primary.
+    StaleRoute,
     LossyNetwork,
     ClusterPowerLoss,
 }
 
 /// Each of these is a single failure, which must cause no error and no stall over 5 s.
-const SINGLE_FAULT_WEIGHTS: [(Fault, u32); 13] = [
+const SINGLE_FAULT_WEIGHTS: [(Fault, u32); 14] = [
     (Fault::Crash, 10),
     (Fault::PowerLoss, 6),
     (Fault::Pause, 10),
     (Fault::Isolation, 6),
     (Fault::BrokenLink, 10),
+    (Fault::LostHeartbeats, 8),
     (Fault::LeaderChange, 4),
     (Fault::StalledDisk, 4),
     (Fault::FailedFlush, 3),
@@ -59,8 +64,12 @@ const SINGLE_FAULT_WEIGHTS: [(Fault, u32); 13] = [
     (Fault::CorruptData, 2),
     (Fault::RemovedServer, 2),
 ];
-const MULTIPLE_FAULT_WEIGHTS: [(Fault, u32); 3] =
-    [(Fault::Partition, 15), (Fault::LossyNetwork, 10), (Fault::ClusterPowerLoss, 2)];
+const MULTIPLE_FAULT_WEIGHTS: [(Fault, u32); 4] = [
+    (Fault::Partition, 15),
+    (Fault::StaleRoute, 15),
+    (Fault::LossyNetwork, 10),
+    (Fault::ClusterPowerLoss, 2),
+];
 /// How long after a single fault the next may begin, once the cluster reports that it has recovered.
 const RECOVERY_MARGIN: Duration = Duration::from_secs(3);
 
@@ -69,8 +78,9 @@ impl Fault {
         matches!(self, Self::EmptyDisk | Self::RolledBackDisk | Self::CorruptData | Self::RemovedServer)
     }
 
-    fn needs_disk(self) -> bool {
-        self.destroys_data() || matches!(self, Self::StalledDisk | Self::FailedFlush | Self::FullDisk)
+    fn needs_storage_server(self) -> bool {
+        self.destroys_data()
+            || matches!(self, Self::StalledDisk | Self::FailedFlush | Self::FullDisk | Self::LostHeartbeats)
     }
 }
 
@@ -113,9 +123,11 @@ impl<'a> FaultInjector<'a> {
             let host = self.choose_host(fault).await;
             let hosts = match fault {
                 Fault::ClusterPowerLoss => cluster.list_servers(),
-                Fault::BrokenLink | Fault::LeaderChange | Fault::Partition | Fault::LossyNetwork => {
-                    Vec::new()
-                }
+                Fault::BrokenLink
+                | Fault::LeaderChange
+                | Fault::Partition
+                | Fault::StaleRoute
+                | Fault::LossyNetwork => Vec::new(),
                 _ => vec![host],
             };
             if hosts.iter().any(|host| self.reserved_hosts.lock().contains(host))
@@ -157,15 +169,18 @@ impl<'a> FaultInjector<'a> {
             self.is_single_fault && matches!(fault, Fault::Pause | Fault::Isolation | Fault::BrokenLink);
         let weights =
             [(storage, 12), (leader, 3), (metadata, 1), (client, if spares_client { 0 } else { 3 })];
-        if fault.needs_disk() { storage } else { random.choose_weighted(&weights) }
+        if fault.needs_storage_server() { storage } else { random.choose_weighted(&weights) }
     }
 
     async fn inject_fault(&self, fault: Fault, host: Host) -> Result<(), Violation> {
         let (cluster, random) = (self.cluster, self.cluster.get_random());
         let others: Vec<_> = cluster.list_hosts().into_iter().filter(|other| *other != host).collect();
+        let metadata: Vec<_> = (0..cluster.metadata_count).map(Host::Metadata).collect();
         match fault {
             Fault::Crash => self.crash_hosts(&[host], self.sleep_for_fault()).await,
-            Fault::PowerLoss => self.crash_hosts(&[host], self.block_links(&[host], &others, false)).await,
+            Fault::PowerLoss => {
+                self.crash_hosts(&[host], self.block_links(list_links(&[host], &others, false))).await
+            }
             Fault::ClusterPowerLoss => {
                 self.crash_hosts(&cluster.list_servers(), self.sleep_for_fault()).await
             }
@@ -174,14 +189,14 @@ impl<'a> FaultInjector<'a> {
                 self.sleep_for_fault().await;
                 cluster.get_process(host).resume();
             }
-            Fault::Isolation => self.block_links(&[host], &others, random.draw_bool(0.3)).await,
+            Fault::Isolation => self.block_links(list_links(&[host], &others, random.draw_bool(0.3))).await,
             Fault::BrokenLink => {
                 // Raft cannot work around a broken link between its leader and another kind of node.
                 let is_metadata = |host: &Host| matches!(host, Host::Metadata(_));
                 let is_allowed =
                     |other: &&Host| !self.is_single_fault || is_metadata(other) == is_metadata(&host);
                 let other = **random.choose_item(&others.iter().filter(is_allowed).collect::<Vec<_>>());
-                self.block_links(&[host], &[other], random.draw_bool(0.5)).await;
+                self.block_links(list_links(&[host], &[other], random.draw_bool(0.5))).await;
             }
             Fault::Partition => {
                 let (mut near, mut far): (Vec<_>, Vec<_>) =
@@ -189,7 +204,17 @@ impl<'a> FaultInjector<'a> {
                 near.push(host);
                 // The hosts that are on neither side reach both.
                 far.retain(|other| !matches!(other, Host::Client(_)) || random.draw_bool(0.6));
-                self.block_links(&near, &far, random.draw_bool(0.3)).await;
+                self.block_links(list_links(&near, &far, random.draw_bool(0.3))).await;
+            }
+            Fault::LostHeartbeats => self.block_links(list_links(&[host], &metadata, false)).await,
+            Fault::StaleRoute => {
+                let client = Host::Client(random.draw_number(0..cluster.client_count));
+                let mut servers = cluster.list_servers();
+                servers.retain(|server| *server != host);
+
+                let mut links = list_links(&[host], &servers, false);
+                links.extend(list_links(&[client], &metadata, false));
+                self.block_links(links).await;
             }
             Fault::LossyNetwork => {
                 let draw_rate = || *random.choose_item(&[0.0, 0.01, 0.1]);
@@ -307,15 +332,11 @@ impl<'a> FaultInjector<'a> {
         }
     }
 
-    async fn block_links(&self, near: &[Host], far: &[Host], is_one_way: bool) {
-        let is_reversed = self.cluster.get_random().draw_bool(0.5);
-        let (near, far) = if is_reversed { (far, near) } else { (near, far) };
-        tracing::warn!(is_one_way, "blocked {near:?} to {far:?}");
-        let mut links: Vec<_> =
-            near.iter().flat_map(|near| far.iter().map(move |far| (*near, *far))).collect();
-        if !is_one_way {
-            links = links.iter().flat_map(|&(near, far)| [(near, far), (far, near)]).collect();
+    async fn block_links(&self, mut links: Vec<(Host, Host)>) {
+        if self.cluster.get_random().draw_bool(0.5) {
+            links.iter_mut().for_each(|link| *link = (link.1, link.0));
         }
+        tracing::warn!("blocked {links:?}");
         links.iter().for_each(|(source, destination)| self.cluster.network.block_link(*source, *destination));
         self.sleep_for_fault().await;
         links
@@ -360,4 +381,12 @@ impl<'a> FaultInjector<'a> {
             )
             .await
     }
+}
+
+/// Returns the links from `near` to `far`, and unless `is_one_way` those back.
+fn list_links(near: &[Host], far: &[Host], is_one_way: bool) -> Vec<(Host, Host)> {
+    let links = near.iter().flat_map(|near| far.iter().map(move |far| (*near, *far)));
+    links
+        .flat_map(|(near, far)| [(near, far), (far, near)].into_iter().take(if is_one_way { 1 } else { 2 }))
+        .collect()
 }

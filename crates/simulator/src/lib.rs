@@ -82,7 +82,12 @@ pub fn run_seeds(
         for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
             scope.spawn(|| {
                 while let Some(seed) = take_seed() {
-                    let report = run_seed(seed, options);
+                    // The thread's name puts the seed into the message of a panic.
+                    let thread = std::thread::Builder::new()
+                        .name(format!("seed {seed}"))
+                        .spawn(move || run_seed(seed, options));
+                    let report =
+                        thread.expect("cannot start a thread").join().expect("run_seed catches panics");
                     if handle_report.lock()(report).is_break() {
                         *seeds.lock() = 0..0;
                     }

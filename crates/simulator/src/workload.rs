@@ -26,6 +26,7 @@ pub(crate) const READ_WRITE_MASK: u8 = 6;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum CallKind {
     Read,
+    ReadHotRange,
     ReadEnd,
     GetSize,
     /// Like `stat` on a path, which needs no handle.
@@ -178,17 +179,19 @@ impl Workload {
     /// Opens `file`, makes a random number of calls, and closes it.
     async fn use_file(&self, client: &Client, file: &TestFile, wait_policy: WaitPolicy) {
         let random = self.cluster.get_random();
-        let (mask, weights) = if random.draw_bool(0.25) {
-            (READ_MASK, &READ_WEIGHTS[..])
-        } else {
-            (READ_WRITE_MASK, &file.weights[..])
-        };
+        // A client that only reads one range for a long time notices a deposed primary that still answers.
+        let polling = (READ_MASK, &[(CallKind::ReadHotRange, 1)][..], 150);
+        let (mask, weights, max_call_count) = random.choose_weighted(&[
+            (polling, 1),
+            ((READ_MASK, &READ_WEIGHTS[..], 40), 1),
+            ((READ_WRITE_MASK, &file.weights[..], 40), 5),
+        ]);
         let handle = match self.limit_duration("Open", file, client.open(&ROOT_USER, file.id, mask)).await {
             Ok(handle) => handle,
             Err(error) => return self.check_error("Open", file, &error, wait_policy, false),
         };
         let max_delay_milliseconds = *random.choose_item(&[2.0, 300.0, 300.0, 1500.0]);
-        for _ in 0..random.draw_number(1..40) {
+        for _ in 0..random.draw_number(1..max_call_count) {
             let kind = random.choose_weighted(weights);
             let name = format!("{kind:?}");
             if let Err(error) =
@@ -285,6 +288,9 @@ impl Workload {
         };
         match kind {
             CallKind::Read => self.read_cells(handle, file, offset..offset + 2 * length).await,
+            CallKind::ReadHotRange => {
+                self.read_cells(handle, file, file.hot_offset..file.hot_offset + 2).await
+            }
             CallKind::ReadEnd => {
                 let offset = file.recent_size.load(Relaxed).saturating_sub(length);
                 self.read_cells(handle, file, offset..offset + length + CELLS_PER_UNIT).await

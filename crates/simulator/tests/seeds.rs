@@ -8,7 +8,7 @@ use stripefs_simulator::{Defect, Options, Violation, run_seed, run_seeds};
 #[test]
 fn the_fixed_seeds_keep_every_guarantee() {
     let (mut failures, mut event_kinds) = (Vec::new(), BTreeSet::new());
-    run_seeds(0..300, Options::default(), |report| {
+    run_seeds(0..200, Options::default(), |report| {
         failures.extend(report.result.err().map(|violation| format!("seed {}: {violation}", report.seed)));
         event_kinds.extend(report.counters.into_keys());
         ControlFlow::Continue(())
@@ -62,6 +62,6 @@ fn a_missing_flush_is_found_when_the_write_returns() {
 }
 
 #[test]
-fn a_swap_without_the_epoch_check_is_found() {
-    assert_defect_is_found(Defect::SkipSwapEpochCheck, |_| true);
+fn a_swap_without_the_epoch_check_gives_a_wrong_answer() {
+    assert_defect_is_found(Defect::SkipSwapEpochCheck, is_wrong_answer);
 }

@@ -1,0 +1,43 @@
+# Simulator
+
+**Problem.** The exhaustive model covers one object. Bugs between the client, the controller and several
+objects need the whole system under faults, and a failure must be reproducible.
+
+## Decisions
+
+- **Own executor.** It gives each process its own clock rate, and can pause or drop all of its tasks. The order
+  of runnable tasks is random.
+- **Linearizability per stripe unit, bounds for the size.** A size is the maximum of several objects that answer
+  at different times, so by reasoning it can be a value between two true sizes. It is checked against bounds.
+- **Holes.** Treating bytes past the end as zeros cannot reject a hole that never existed. The first attempt
+  delayed a read until any write that explains the size had started. The checker's own test showed that the
+  write which fills the hole then explains it too, so such a write counts only after a punch.
+
+## What it found
+
+The first 1,500 seeds had 13 failures. Later runs found the last three rows, about once in 5,000 seeds each.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| An acknowledged append read back as zeros | A write past the append and then another append made its overflow look copied | The appender always copies; objects record copied overflows and truncates |
+| A punch erased only part of its range in one unit | The client cut the range at a size that a write then raised | Cut at the end of the last unit |
+| A read failed although a standby had the bytes | The primary asked only the write set | The controller decides whether data is lost |
+| One broken link stalled `stat` for over 5 s | Each migration put another primary on the unreachable server | Move all of the file's primaries off it |
+| A read failed after the damage was repaired | A report from before a catch-up, and a cached route | Report whether the source was complete; fetch the route again |
+| An object never activated | A complaint about a standby outlived its server's restart | Complaints end with the registration |
+| Two appends overlapped | An append with an outdated size ran into a concurrent write past the end of the file | None: its primary cannot know the other objects' sizes. Documented as a limit |
+
+## Sensitivity
+
+Failing seeds of the first 1,000, with one safety rule removed. Each column adds to the previous one.
+
+| Defect | First version | Clients that poll one range, and stale routes | Lost heartbeats, and no fence on the new primary |
+|---|---|---|---|
+| No fence | 3 | 1 | 8 |
+| No read confirmation | 3 | 13 | 11 |
+| Acknowledge before the flush | 983 | | |
+| Swap without the epoch check | 853 | | |
+
+We expected a missing fence to fail often. The first version of that defect removed only a member's fence, but
+the new primary is nearly always in the old write set and fences itself. Even without that, the activation
+fences the epoch one round trip later.
