@@ -128,7 +128,11 @@ impl Scenario {
     async fn check_idle_migration(&self, administrator: &mut Administrator<'_>) -> Result<(), Violation> {
         let file = self.workload.choose_file().id;
         let before = self.require_success("a stat", self.client.get_attributes(file)).await?;
-        self.require_success("a migration to be queued", administrator.start_migration(file)).await?;
+        if self.cluster.get_random().draw_bool(0.5) {
+            self.require_success("a migration to be queued", administrator.start_migration(file)).await?;
+        } else {
+            self.require_success("a restripe to be queued", administrator.start_restripe(file)).await?;
+        }
         self.wait_for_migrations(administrator).await?;
         let after = self.require_success("a stat", self.client.get_attributes(file)).await?;
         if before != after {

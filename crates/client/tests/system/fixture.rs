@@ -162,13 +162,18 @@ impl Transport for Link {
 pub struct Cluster {
     runtime: Runtime,
     services: Services,
+    /// In the order of the server IDs.
+    pub server_links: Vec<Arc<Link>>,
+    pub disks: Vec<Arc<MemoryStore>>,
 }
 
 impl Cluster {
     pub async fn start() -> Self {
         let environment = VirtualEnvironment { start: Instant::now(), random_state: AtomicU64::new(1) };
-        let cluster = Self { runtime: Runtime::new(Arc::new(environment)), services: Services::default() };
-        let runtime = &cluster.runtime;
+        let runtime = Runtime::new(Arc::new(environment));
+        let disks = (1..=SERVER_COUNT).map(start_disk).collect();
+        let mut cluster =
+            Self { runtime: runtime.clone(), services: Services::default(), server_links: Vec::new(), disks };
         let store = stripefs_consensus::MemoryStore::new(runtime.clone(), Arc::new(MetadataStateMachine));
         let link = cluster.create_link(Role::Server, METADATA_HOST);
         let metadata = MetadataService::start(runtime.clone(), link, store, MetadataOptions::default());
@@ -180,8 +185,9 @@ impl Cluster {
             let metadata =
                 MetadataClient::new(runtime.clone(), link.clone(), vec![get_address(METADATA_HOST)]);
             let options = StorageOptions::new(format!("server-{host}"), get_address(host));
-            let server =
-                StorageServer::start(runtime.clone(), link, metadata, options, vec![start_disk(host)]);
+            cluster.server_links.push(link.clone());
+            let disk = cluster.disks[usize::from(host) - 1].clone();
+            let server = StorageServer::start(runtime.clone(), link, metadata, options, vec![disk]);
             let server = server.await.unwrap();
             cluster.services.lock().insert(get_address(host), server);
         }

@@ -6,4 +6,5 @@ mod failures;
 mod files;
 mod fixture;
 mod paths;
+mod restripe;
 mod sessions;

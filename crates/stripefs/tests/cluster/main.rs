@@ -5,4 +5,5 @@ mod fixture;
 mod lifecycle;
 mod migration;
 mod recovery;
+mod restripe;
 mod workload;

@@ -1,0 +1,146 @@
+//! Calls that are in flight during the swap.
+
+use std::time::Duration;
+
+use stripefs_client::*;
+use stripefs_protocol::storage::{Mutate, Operation, StorageRequest};
+
+use super::{Setup, wait_until};
+use crate::fixture::*;
+
+/// Applies `faults` in order to the mutations that `is_selected` accepts.
+fn inject_faults(link: &Link, is_selected: fn(&Operation) -> bool, mut faults: Vec<Fault>) {
+    faults.reverse();
+    link.set_interceptor(move |request| match request {
+        Request::Storage(StorageRequest::Mutate(Mutate { operation, .. })) if is_selected(operation) => {
+            faults.pop().unwrap_or(Fault::None)
+        }
+        _ => Fault::None,
+    });
+}
+
+fn delay_by(seconds: u64) -> Fault {
+    Fault::Delay(Duration::from_secs(seconds))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_whose_reply_was_lost_before_the_swap_takes_effect_once() {
+    let setup = Setup::start(1).await;
+    let (writer, link) = setup.cluster.open_file().await;
+    let faults = [Fault::LoseReply(Duration::ZERO), delay_by(3), delay_by(3)];
+    inject_faults(&link, |_| true, faults.into());
+    let overwrite = async {
+        sleep_seconds(1).await;
+        setup.finish_restripe().await;
+        assert_eq!(read_runs(&setup.file).await, [(2, 10), (1, UNIT - 10)]);
+        setup.file.write_at(0, create_data(3, 10)).await.unwrap();
+    };
+    assert_eq!(tokio::join!(writer.write_at(0, create_data(2, 10)), overwrite).0, Ok(()));
+    assert_eq!(read_runs(&writer).await, [(3, 10), (1, UNIT - 10)]);
+    wait_until("the old objects are freed", async || setup.list_objects().await.len() == 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_was_cut_off_during_a_restripe_learns_that_its_write_was_applied() {
+    let setup = Setup::start(1).await;
+    let (client, link) = setup.cluster.start_client(WaitPolicy::Forever);
+    let writer = open_striped(&client, 3).await;
+    let mut faults = vec![Fault::LoseReply(Duration::ZERO)];
+    link.set_interceptor(move |request| match request {
+        Request::Storage(StorageRequest::Mutate(_)) => faults.pop().unwrap_or(Fault::Refuse),
+        _ => Fault::None,
+    });
+    let overwrite = async {
+        sleep_seconds(1).await;
+        setup.finish_restripe().await;
+        setup.file.write_at(0, create_data(3, 10)).await.unwrap();
+        sleep_seconds(60).await;
+        assert_eq!(setup.list_objects().await.len(), 5, "the writer's lock must keep the old objects");
+        link.clear_interceptor();
+    };
+    assert_eq!(tokio::join!(writer.write_at(0, create_data(2, 10)), overwrite).0, Ok(()));
+    assert_eq!(read_runs(&writer).await, [(3, 10), (1, UNIT - 10)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_pieces_of_a_write_that_is_split_again_are_not_duplicates() {
+    let setup = Setup::start(4).await;
+    setup.finish_restripe().await;
+    let (writer, link) = setup.cluster.open_file().await;
+    inject_faults(&link, |_| true, vec![Fault::LoseReply(Duration::from_secs(3)), delay_by(2)]);
+    let restripe = async { setup.wait_for_end(setup.queue_restripe(&[(None, 1, 1)], None).await).await };
+    assert_eq!(tokio::join!(writer.write_at(5, create_data(2, 2 * UNIT - 5)), restripe).0, Ok(()));
+    assert_eq!(read_runs(&setup.file).await, [(1, 5), (2, 2 * UNIT - 5), (1, 2 * UNIT)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_punch_is_repeated_only_in_the_units_that_refused_it() {
+    let setup = Setup::start(6).await;
+    let (writer, link) = setup.cluster.open_file().await;
+    inject_faults(&link, |_| true, vec![delay_by(3)]);
+    let overwrite = async {
+        sleep_seconds(1).await;
+        setup.finish_restripe().await;
+        setup.file.write_at(UNIT, create_data(3, 10)).await.unwrap();
+    };
+    assert_eq!(tokio::join!(writer.punch_hole(5..5 * UNIT), overwrite).0, Ok(()));
+    assert_eq!(read_runs(&writer).await, [(1, 5), (0, UNIT - 5), (3, 10), (0, 4 * UNIT - 10), (1, UNIT)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_append_whose_reply_was_lost_before_the_swap_is_stored_once() {
+    let setup = Setup::start(1).await;
+    let (writer, link) = setup.cluster.open_file().await;
+    inject_faults(&link, |_| true, vec![Fault::LoseReply(Duration::ZERO), delay_by(3)]);
+    let restripe = async {
+        sleep_seconds(1).await;
+        setup.finish_restripe().await;
+    };
+    assert_eq!(tokio::join!(writer.append(create_data(2, 10)), restripe).0, Ok(UNIT));
+    assert_eq!(read_runs(&writer).await, [(1, UNIT), (2, 10)]);
+}
+
+/// Appends four units of twos to one unit, and runs `other_calls` while the overflow is not copied.
+async fn interrupt_overflow(other_calls: impl AsyncFnOnce(&Setup)) -> Vec<(u8, u64)> {
+    let setup = Setup::start(1).await;
+    let (writer, link) = setup.cluster.open_file().await;
+    inject_faults(&link, |operation| matches!(operation, Operation::CopyOverflow { .. }), vec![delay_by(3)]);
+    let other_calls = async {
+        sleep_seconds(1).await;
+        other_calls(&setup).await;
+    };
+    assert_eq!(tokio::join!(writer.append(create_data(2, 4 * UNIT)), other_calls).0, Ok(UNIT));
+    read_runs(&writer).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_swap_completes_an_uncopied_overflow_once() {
+    let runs = interrupt_overflow(async |setup| {
+        setup.finish_restripe().await;
+        assert_eq!(setup.file.append(create_data(3, 10)).await, Ok(5 * UNIT));
+        setup.file.write_at(2 * UNIT, create_data(4, 10)).await.unwrap();
+    });
+    assert_eq!(runs.await, [(1, UNIT), (2, UNIT), (4, 10), (2, 3 * UNIT - 10), (3, 10)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overflow_that_a_write_has_passed_is_copied_to_the_new_objects() {
+    let runs = interrupt_overflow(async |setup| {
+        setup.file.write_at(5 * UNIT, create_data(3, 10)).await.unwrap();
+        setup.finish_restripe().await;
+    });
+    assert_eq!(runs.await, [(1, UNIT), (2, 4 * UNIT), (3, 10)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_truncate_on_either_side_of_the_swap_discards_an_overflow() {
+    for truncates_first in [false, true] {
+        let runs = interrupt_overflow(async |setup| {
+            setup.file.set_size(if truncates_first { 3 * UNIT } else { 6 * UNIT }).await.unwrap();
+            setup.finish_restripe().await;
+            setup.file.set_size(if truncates_first { 6 * UNIT } else { 3 * UNIT }).await.unwrap();
+            setup.file.set_size(6 * UNIT).await.unwrap();
+        });
+        assert_eq!(runs.await, [(1, UNIT), (2, 2 * UNIT), (0, 3 * UNIT)]);
+    }
+}

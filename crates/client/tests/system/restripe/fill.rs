@@ -1,0 +1,240 @@
+//! Files between the swap and the end of the fill.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::future::join_all;
+use stripefs_client::*;
+use stripefs_engine::Store;
+use stripefs_layout::ServerId;
+use stripefs_protocol::metadata::{CancelMigration, MigrationPhase, ServerState, SetServerState};
+use stripefs_protocol::storage::StorageRequest;
+
+use super::{STOPPED, Setup, wait_until};
+use crate::fixture::*;
+
+/// Returns the offsets at which data and holes start, alternately.
+async fn list_boundaries(file: &File) -> Vec<u64> {
+    let mut boundaries = Vec::new();
+    while let Some(start) = file.seek_data(boundaries.last().copied().unwrap_or(0)).await.unwrap() {
+        boundaries.extend([start, file.seek_hole(start).await.unwrap().unwrap()]);
+    }
+    boundaries
+}
+
+fn sum_stored_bytes(cluster: &Cluster) -> u64 {
+    cluster.disks.iter().map(|disk| disk.get_usage().stored_bytes).sum()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restripe_changes_nothing_that_stat_seek_or_read_reports() {
+    let setup = Setup::start(8).await;
+    let file = &setup.file;
+    file.punch_hole(UNIT + 7..3 * UNIT + 9).await.unwrap();
+    file.write_at(20 * UNIT + 1, create_data(2, 5)).await.unwrap();
+    file.set_size(30 * UNIT).await.unwrap();
+    let observe = async || (file.get_attributes().await.unwrap(), list_boundaries(file).await);
+    let (expected, expected_runs) = (observe().await, read_runs(file).await);
+    assert_eq!(expected.1, [0, UNIT + 7, 3 * UNIT + 9, 8 * UNIT, 20 * UNIT + 1, 20 * UNIT + 6]);
+    let stored_bytes = sum_stored_bytes(&setup.cluster);
+
+    let id = setup.swap_objects(Some(UNIT / 4)).await;
+    assert_eq!(observe().await, expected);
+    assert_eq!(sum_stored_bytes(&setup.cluster), stored_bytes, "a seek must fill nothing");
+    assert_eq!(file.read_at(UNIT, 8).await.unwrap(), [1, 1, 1, 1, 1, 1, 1, 0][..]);
+    setup.wait_for_end(id).await;
+    assert_eq!((observe().await, read_runs(file).await), (expected, expected_runs));
+    wait_until("the old replicas are deleted", async || sum_stored_bytes(&setup.cluster) == stored_bytes)
+        .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_closed_file_keeps_its_attributes() {
+    let setup = Setup::start(8).await;
+    setup.file.close().await.unwrap();
+    sleep_seconds(10).await;
+    let get_attributes = async || setup.client.get_attributes(setup.file.get_id()).await.unwrap();
+    let expected = get_attributes().await;
+    let id = setup.swap_objects(Some(UNIT)).await;
+    sleep_seconds(1).await;
+    assert_eq!(get_attributes().await, expected);
+    setup.wait_for_end(id).await;
+    assert_eq!(get_attributes().await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_punches_and_truncates_win_over_a_fill_that_arrives_later() {
+    let setup = Setup::start(12).await;
+    for link in &setup.cluster.server_links {
+        link.set_interceptor(|request| match request {
+            Request::Storage(StorageRequest::Fetch(_)) => Fault::Delay(Duration::from_secs(3)),
+            _ => Fault::None,
+        });
+    }
+    let id = setup.queue_restripe(&[(Some(4), 2, 2), (None, 1, 3)], None).await;
+    sleep_seconds(1).await;
+    assert_eq!(setup.get_phase(id).await, MigrationPhase::Filling);
+    let file = &setup.file;
+    file.write_at(5, create_data(2, 10)).await.unwrap();
+    file.punch_hole(20..UNIT).await.unwrap();
+    file.set_size(3 * UNIT).await.unwrap();
+    file.write_at(10 * UNIT, create_data(3, 1)).await.unwrap();
+    let expected = [(1, 5), (2, 10), (1, 5), (0, UNIT - 20), (1, 2 * UNIT), (0, 7 * UNIT), (3, 1)];
+    assert_eq!(read_runs(file).await, expected);
+    setup.wait_for_end(id).await;
+    assert_eq!(read_runs(file).await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_component_that_is_allocated_during_the_fill_shows_no_truncated_bytes() {
+    let setup = Setup::start(12).await;
+    setup.file.set_size(UNIT).await.unwrap();
+    setup.queue_restripe(&[(Some(2), 2, 2), (None, 1, 3)], STOPPED).await;
+    sleep_seconds(1).await;
+    setup.file.set_size(5).await.unwrap();
+    setup.file.write_at(10 * UNIT, create_data(3, 1)).await.unwrap();
+    assert_eq!(read_runs(&setup.file).await, [(1, 5), (0, 10 * UNIT - 5), (3, 1)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_wait_for_a_slow_source_and_each_range_is_fetched_once() {
+    let setup = Setup::start(12).await;
+    let first_replicas: BTreeSet<_> =
+        setup.list_objects().await.iter().map(|object| object.replicas[0].location).collect();
+    let fetched_bytes = Arc::new(AtomicU64::new(0));
+    for link in &setup.cluster.server_links {
+        let (fetched_bytes, first_replicas) = (fetched_bytes.clone(), first_replicas.clone());
+        link.set_interceptor(move |request| match request {
+            Request::Storage(StorageRequest::Fetch(fetch)) if first_replicas.contains(&fetch.source) => {
+                fetched_bytes.fetch_add(fetch.range.end - fetch.range.start, Ordering::Relaxed);
+                Fault::Delay(Duration::from_secs(8))
+            }
+            Request::Storage(StorageRequest::Fetch(_)) => Fault::Refuse,
+            _ => Fault::None,
+        });
+    }
+    setup.swap_objects(STOPPED).await;
+    let readers = join_all((0..8).map(|_| setup.cluster.open_file())).await;
+    for _ in 0..2 {
+        let contents = join_all(readers.iter().map(|(file, _)| read_runs(file))).await;
+        assert!(contents.iter().all(|runs| runs == &[(1, 12 * UNIT)]));
+    }
+    assert_eq!(fetched_bytes.load(Ordering::Relaxed), 12 * UNIT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sequential_reads_fill_ahead_of_the_reader() {
+    let setup = Setup::start(64).await;
+    setup.swap_objects(STOPPED).await;
+    for unit_index in 0..16 {
+        assert_eq!(setup.file.read_at(unit_index * UNIT, UNIT as usize).await, Ok(create_data(1, UNIT)));
+    }
+    sleep_seconds(1).await;
+    let filled_unit_count = sum_stored_bytes(&setup.cluster) / UNIT / 2 - 64;
+    assert!((17..64).contains(&filled_unit_count), "{filled_unit_count} units are filled");
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_succeed_on_a_full_cluster_and_after_the_primary_was_unloaded() {
+    let setup = Setup::start(12).await;
+    let id = setup.swap_objects(Some(UNIT)).await;
+    setup.cluster.disks.iter().for_each(|disk| disk.set_capacity(0));
+    for _ in 0..2 {
+        assert_eq!(read_runs(&setup.file).await, [(1, 12 * UNIT)]);
+        sleep_seconds(30).await;
+    }
+    assert_eq!(setup.get_phase(id).await, MigrationPhase::Filling);
+    setup.cluster.disks.iter().for_each(|disk| disk.set_capacity(1 << 30));
+    setup.wait_for_end(id).await;
+    assert_eq!(read_runs(&setup.file).await, [(1, 12 * UNIT)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restripe_that_does_not_fit_aborts_with_the_old_layout() {
+    let setup = Setup::start(64).await;
+    let objects = setup.list_objects().await;
+    setup.cluster.disks.iter().for_each(|disk| disk.set_capacity(disk.get_usage().stored_bytes + 32 * UNIT));
+    sleep_seconds(1).await;
+    let id = setup.queue_restripe(&[(None, 1, 1)], None).await;
+    sleep_seconds(1).await;
+    let phase = setup.get_phase(id).await;
+    assert!(
+        matches!(&phase, MigrationPhase::Aborted { reason } if reason.contains("need 4194304 bytes")),
+        "{phase:?}"
+    );
+    assert_eq!(setup.list_objects().await, objects);
+    setup.file.write_at(0, create_data(2, 1)).await.unwrap();
+    assert_eq!(read_runs(&setup.file).await, [(2, 1), (1, 64 * UNIT - 1)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn bytes_without_an_intact_source_give_an_error_until_they_are_overwritten() {
+    let setup = Setup::start(2).await;
+    let objects = setup.list_objects().await;
+    let corrupt_replica = |object_index: usize, replica_index: usize| {
+        let replica = &objects[object_index].replicas[replica_index];
+        let range = object_index as u64 * UNIT..object_index as u64 * UNIT + 10;
+        assert!(
+            setup.cluster.disks[replica.server.0 as usize].corrupt_range(replica.location.replica, range)
+        );
+    };
+    sleep_seconds(1).await;
+    [(0, 0), (1, 0), (1, 1)].into_iter().for_each(|(object, replica)| corrupt_replica(object, replica));
+    let id = setup.swap_objects(None).await;
+    assert_eq!(setup.file.read_at(0, UNIT as usize).await, Ok(create_data(1, UNIT)));
+    let error = setup.file.read_at(UNIT, 10).await.unwrap_err();
+    assert!(error.to_string().contains(&format!("no replica of object {}", objects[1].object)), "{error}");
+    sleep_seconds(5).await;
+    let status = setup.client.get_administration().get_status().await.unwrap();
+    assert_eq!(status.data.damaged_files, [setup.file.get_id()]);
+    setup.file.write_at(UNIT, create_data(2, 10)).await.unwrap();
+    setup.wait_for_end(id).await;
+    assert_eq!(read_runs(&setup.file).await, [(1, UNIT), (2, 10), (1, UNIT - 10)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_moves_old_and_new_objects_during_the_fill() {
+    let setup = Setup::start(12).await;
+    let id = setup.swap_objects(STOPPED).await;
+    let servers = vec![ServerId(0), ServerId(1)];
+    let administration = setup.client.get_administration();
+    administration.call(SetServerState { servers, state: ServerState::Draining }).await.unwrap();
+    let is_drained = async || setup.cluster.disks[..2].iter().all(|disk| disk.get_usage().replica_count == 0);
+    wait_until("the servers are drained", is_drained).await;
+    assert_eq!(setup.get_phase(id).await, MigrationPhase::Filling);
+    assert_eq!(read_runs(&setup.file).await, [(1, 12 * UNIT)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_restripe_waits_and_only_it_can_be_cancelled() {
+    let setup = Setup::start(12).await;
+    let first = setup.swap_objects(Some(UNIT)).await;
+    let second = setup.queue_restripe(&[(None, 1, 4)], None).await;
+    let third = setup.queue_restripe(&[(None, 4, 1)], None).await;
+    sleep_seconds(1).await;
+    let cancel =
+        async |id| setup.client.get_administration().call(CancelMigration { id }).await.unwrap().phase;
+    assert_eq!(cancel(first).await, MigrationPhase::Filling);
+    assert!(matches!(cancel(second).await, MigrationPhase::Aborted { .. }));
+    setup.wait_for_end(third).await;
+    assert_eq!(setup.get_phase(first).await, MigrationPhase::Finished);
+    wait_until("only the last object is left", async || setup.list_objects().await.len() == 1).await;
+    assert_eq!(read_runs(&setup.file).await, [(1, 12 * UNIT)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unlinked_file_is_readable_until_it_is_closed_and_then_leaves_no_replica() {
+    let setup = Setup::start(12).await;
+    let id = setup.swap_objects(STOPPED).await;
+    setup.client.unlink(ROOT, FileId::ROOT, b"file").await.unwrap();
+    sleep_seconds(5).await;
+    assert_eq!(setup.file.read_at(UNIT, 10).await, Ok(create_data(1, 10)));
+    let Setup { cluster, client, file } = setup;
+    drop(file);
+    let is_empty = async || cluster.disks.iter().all(|disk| disk.get_usage().replica_count == 0);
+    wait_until("all replicas are deleted", is_empty).await;
+    let report = client.get_administration().call(CancelMigration { id }).await.unwrap();
+    assert_eq!(report.phase, MigrationPhase::Aborted { reason: "the file was deleted".into() });
+}
