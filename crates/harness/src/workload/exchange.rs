@@ -37,7 +37,11 @@ pub fn exchange_records(worker: &mut Worker) {
             })
         });
         let number = worker.workload.allocate_number();
-        worker.workload.live_files.lock().insert(number, identity.file);
+        worker
+            .workload
+            .live_files
+            .lock()
+            .insert(number, (identity.file, stripefs_layout::STRIPE_SIZE_ALIGNMENT));
         TestFile { number, path, stripe_size: 0 }
     });
     let mut pass_number = 0;

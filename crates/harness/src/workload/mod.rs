@@ -104,7 +104,8 @@ pub struct Workload {
     /// Bytes per second.
     thread_rate: Option<f64>,
     last_number: AtomicU32,
-    live_files: Mutex<BTreeMap<FileNumber, FileId>>,
+    /// Each with the size of the units within which the checker expects atomic calls.
+    live_files: Mutex<BTreeMap<FileNumber, (FileId, u64)>>,
     administrator: Option<Administrator>,
 }
 

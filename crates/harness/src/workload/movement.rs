@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use stripefs_client::Error;
-use stripefs_layout::{MIB, Placement};
+use stripefs_layout::{ComponentChange, MAX_FILE_SIZE, MIB, Placement, StripeCount};
 use stripefs_protocol::metadata::{
     CancelMigration, GetMigrations, MigrationPhase, ServerState, SetServerState,
 };
@@ -28,7 +28,8 @@ fn run_round(worker: &mut Worker, round: fn(&mut Worker, &Administrator) -> Resu
     }
 }
 
-/// Migrates a random file. Half of the migrations have a bandwidth limit, and a quarter are cancelled.
+/// Migrates a random file. Half of the migrations have a bandwidth limit, a third restripe the file, and a
+/// quarter are cancelled.
 pub fn migrate_file(worker: &mut Worker) {
     run_round(worker, |worker, administrator| {
         // Most files are cold ones, which are the oldest.
@@ -42,13 +43,24 @@ pub fn migrate_file(worker: &mut Worker) {
             .take(candidate_count)
             .copied()
             .choose(&mut worker.random);
-        let Some(file) = file else { return Ok("migrations skipped") };
+        let Some((file, unit_size)) = file else { return Ok("migrations skipped") };
         let bandwidth_limit = worker.random.random_bool(0.5).then_some(16 * MIB);
-        let id = administrator.block_on(administrator.requests.start_migration(
-            file,
-            Placement::default(),
-            bandwidth_limit,
-        ))?;
+        let (requests, is_restripe) = (&administrator.requests, worker.random.random_ratio(1, 3));
+        let id = if is_restripe {
+            let change = ComponentChange {
+                end: MAX_FILE_SIZE,
+                stripe_size: Some(unit_size * worker.random.random_range(1..=3)),
+                stripe_count: Some(StripeCount::AtMost(worker.random.random_range(1..=4))),
+            };
+            administrator.block_on(requests.start_restripe(
+                file,
+                vec![change],
+                Placement::default(),
+                bandwidth_limit,
+            ))?
+        } else {
+            administrator.block_on(requests.start_migration(file, Placement::default(), bandwidth_limit))?
+        };
         if worker.random.random_bool(0.25) {
             thread::sleep(Duration::from_micros(1 << worker.random.random_range(8..20)));
             administrator.call(CancelMigration { id })?;
@@ -60,6 +72,7 @@ pub fn migrate_file(worker: &mut Worker) {
                 .pop()
                 .map(|report| report.phase)
             {
+                Some(MigrationPhase::Finished) if is_restripe => return Ok("restripes finished"),
                 Some(MigrationPhase::Finished) => return Ok("migrations finished"),
                 Some(MigrationPhase::Aborted { .. }) => return Ok("migrations aborted"),
                 phase if Instant::now() > deadline => {

@@ -203,7 +203,7 @@ impl<'a> Worker<'a> {
                 control::set_striping(&root.join(&path), Some(&striping)).map_err(io::Error::other)?;
                 control::get_file_identity(&root.join(&path)).map_err(io::Error::other)
             })?;
-            worker.workload.live_files.lock().insert(number, identity.file);
+            worker.workload.live_files.lock().insert(number, (identity.file, stripe_size));
             Ok(TestFile { number, path, stripe_size })
         })
     }

@@ -125,8 +125,7 @@ fn a_restripe_survives_a_rename_and_a_restart_of_every_server() {
     child.wait().unwrap();
     fs::rename(cluster.get_path(0, "old"), cluster.get_path(0, "new")).unwrap();
     assert_eq!(get_attributes("new"), attributes);
-    let nodes: Vec<_> =
-        (0..4).map(NodeName::for_storage).chain((0..3).map(NodeName::for_metadata)).collect();
+    let nodes: Vec<_> = (0..4).map(NodeName::for_storage).chain((0..3).map(NodeName::for_metadata)).collect();
     cluster.kill_nodes(&nodes).unwrap();
     cluster.start().unwrap();
     wait_until("the fill has ended", || list_items(&get_migrations()).count() == 0);
