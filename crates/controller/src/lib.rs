@@ -31,8 +31,10 @@ mod state;
 #[cfg(test)]
 mod tests;
 
+pub use command::copies::set_copy_count;
 pub use command::namespace::*;
 pub use command::{FIRST_COMMAND_TAG, UpdateError, apply_command};
 pub use controller::{Controller, LayoutLocks};
 pub use migration::queue::start_migration;
 pub use options::ControllerOptions;
+pub use scheduler::pause::pause_migrations;

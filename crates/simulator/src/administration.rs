@@ -23,9 +23,11 @@ enum Command {
     /// Starts to drain one server, or ends the current drain.
     ToggleDrain,
     ReplaceFile,
+    Schedule,
 }
 
-const COMMAND_WEIGHTS: [(Command, u32); 6] = [
+const COMMAND_WEIGHTS: [(Command, u32); 7] = [
+    (Command::Schedule, 12),
     (Command::Restripe, 8),
     (Command::RestripeAndCancel, 2),
     (Command::Migrate, 10),
@@ -86,6 +88,7 @@ impl Administrator<'_> {
                     result => result,
                 }
             }
+            Command::Schedule => self.run_scheduling_command().await,
             Command::ReplaceFile => {
                 let file = self.workload.choose_file();
                 self.workload.create_file(self.client).await?;

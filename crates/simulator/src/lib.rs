@@ -22,6 +22,7 @@ mod history;
 mod platform;
 mod report;
 mod scenario;
+mod scheduling;
 mod workload;
 
 use std::ops::{ControlFlow, Range};

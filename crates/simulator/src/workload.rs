@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use stripefs_client::{AccessMode, Client, Error, File, FileError, FileId, User, WaitPolicy};
@@ -51,7 +51,7 @@ const MUTATION_WEIGHTS: [(CallKind, u32); 5] = [
 pub(crate) struct TestFile {
     pub id: FileId,
     pub name: String,
-    pub copy_count: u8,
+    pub copy_count: AtomicU8,
     pub events: Mutex<Vec<Event>>,
     /// Set before the unlink is sent.
     pub is_unlinked: AtomicBool,
@@ -141,7 +141,7 @@ impl Workload {
         let file = TestFile {
             id: handle.get_id(),
             name,
-            copy_count,
+            copy_count: copy_count.into(),
             events: Mutex::default(),
             is_unlinked: false.into(),
             weights: [READ_WEIGHTS.to_vec(), random.choose_subset(&MUTATION_WEIGHTS)].concat(),

@@ -117,6 +117,9 @@ define_settings!(ServerSettings {
     /// No two copies of an object share a failure domain [default: the server's IP address]
     #[arg(long, value_name = "NAME")]
     failure_domain: Option<String>,
+    /// The most space that each target may use [default: its file system]
+    #[arg(long = "capacity", value_name = "SIZE", value_parser = crate::size::parse_size)]
+    capacity_bytes: Option<u64>,
     /// The pool that `setstripe -p` and `migrate -p` select
     #[arg(long, value_name = "NAME")]
     pool: Option<String>,

@@ -10,14 +10,12 @@ use crate::state::FileUpdate;
 use crate::state::tables::SERVERS;
 
 pub fn set_copy_count(transaction: &mut dyn Transaction, request: &SetCopyCount) -> Result<(), UpdateError> {
-    let &SetCopyCount { file, old_copy_count, copy_count } = request;
+    let &SetCopyCount { file, old_copy_count, copy_count, .. } = request;
     let mut update = FileUpdate::load(transaction, file)?;
     let mut striping = update.record.get_striping().into_owned();
     let current_count = std::mem::replace(&mut striping.copy_count, copy_count);
     striping.validate()?;
-    if current_count == copy_count {
-        return Ok(());
-    } else if current_count != old_copy_count {
+    if current_count != old_copy_count {
         let reason = format!("the copy count has changed from {old_copy_count} to {current_count}");
         return Err(MetadataError::InvalidRequest(reason).into());
     }

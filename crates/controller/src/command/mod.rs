@@ -1,6 +1,6 @@
 //! Deterministic changes of the replicated state.
 
-mod copies;
+pub mod copies;
 pub mod file;
 pub mod membership;
 pub mod namespace;
@@ -10,9 +10,9 @@ mod retirement;
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{StoreError, Transaction, decode_value, encode_value};
 use stripefs_layout::{Epoch, FileId, MigrationId, ReplicaId, StripingError, TargetId, Timestamp};
-use stripefs_protocol::metadata::{FileError, MetadataError, PauseMigrations, SetCopyCount, SetServerState};
+use stripefs_protocol::metadata::{FileError, MetadataError, SetServerState};
 
-use crate::scheduler::{pause, rebalance};
+use crate::scheduler::rebalance;
 use crate::{archive, migration};
 
 /// Commands whose first byte is at least this belong to [`apply_command`]. The byte is the format version.
@@ -60,9 +60,7 @@ pub(crate) enum Command {
     FinishRollbackCheck { target: TargetId, rollback_epoch: Epoch },
     RetireOrphans { target: TargetId, replicas: Vec<(FileId, ReplicaId)> },
     ForgetRetiredReplicas { target: TargetId, replicas: Vec<ReplicaId> },
-    PauseMigrations(PauseMigrations),
     ChangeRebalance(rebalance::RebalanceChange),
-    SetCopyCount(SetCopyCount),
     CancelMigration { id: MigrationId, now: Timestamp },
     ForgetMigrations(Vec<(u64, MigrationId)>),
     SetTier(Box<archive::tier::SetTier>),
@@ -94,9 +92,7 @@ pub fn apply_command(transaction: &mut dyn Transaction, command: &[u8]) -> Resul
         Command::ForgetRetiredReplicas { target, replicas } => {
             retirement::forget_replicas(transaction, target, &replicas)
         }
-        Command::PauseMigrations(request) => pause::pause_migrations(transaction, request),
         Command::ChangeRebalance(change) => rebalance::apply_change(transaction, change),
-        Command::SetCopyCount(request) => copies::set_copy_count(transaction, &request),
         Command::CancelMigration { id, now } => migration::abort::cancel_migration(transaction, id, now),
         Command::SetTier(command) => archive::tier::set_tier(transaction, *command),
         Command::ForgetMigrations(keys) => migration::queue::forget_migrations(transaction, &keys),

@@ -11,7 +11,7 @@ use stripefs_rpc::Lane;
 
 use crate::Controller;
 use crate::cluster::ClusterMap;
-use crate::command::Command;
+
 use crate::planning::failover::list_unfenced_write_sets;
 use crate::planning::placement::Candidates;
 use crate::scheduler::balance::{Quotas, plan_balance};
@@ -28,12 +28,11 @@ impl Controller {
         self.pacer.count_client_request();
     }
 
-    pub async fn pause_migrations(&self, request: PauseMigrations) -> Result<(), MetadataError> {
-        self.propose_command(&Command::PauseMigrations(request)).await?;
+    /// Call after [`crate::pause_migrations`] has committed.
+    pub fn notify_pause_changed(&self) {
         self.drain_obstacles.lock().clear();
         self.cluster.write().has_unannounced_change = true;
         self.announce_topology_change();
-        Ok(())
     }
 
     pub(super) fn find_wait_reason(
@@ -87,16 +86,9 @@ impl Controller {
         self.get_rebalance()
     }
 
-    pub async fn cancel_rebalance(&self) -> Result<RebalanceStatus, MetadataError> {
-        self.change_rebalance(RebalanceChange::Cancel { number: self.get_rebalance()?.number }).await?;
+    pub async fn cancel_rebalance(&self, number: u64) -> Result<RebalanceStatus, MetadataError> {
+        self.change_rebalance(RebalanceChange::Cancel { number }).await?;
         self.get_rebalance()
-    }
-
-    pub async fn set_copy_count(self: &Arc<Self>, request: SetCopyCount) -> Result<(), MetadataError> {
-        let file = request.file;
-        self.propose_command(&Command::SetCopyCount(request)).await?;
-        self.notify_file_changed(file);
-        Ok(())
     }
 
     /// Returns `None` if the replica is the primary, or no longer a member.

@@ -78,6 +78,7 @@ pub fn plan_balance(cluster: &ClusterMap, request: &PlanRebalance) -> Vec<Target
         if pool_plans.iter().all(|plan| {
             let tolerance = scale_bytes(plan.planned_bytes, request.threshold_percent.into(), 100);
             plan.stored_bytes.abs_diff(plan.planned_bytes) <= tolerance.max(MIN_DEVIATION_BYTES)
+                && request.threshold_percent > 0
         }) {
             pool_plans.iter_mut().for_each(|plan| plan.planned_bytes = plan.stored_bytes);
         }

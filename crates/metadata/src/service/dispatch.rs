@@ -163,7 +163,9 @@ impl Leader {
                 encode_response::<CancelMigration>(controller.cancel_migration(request.id).await?)
             }
             Request::PauseMigrations(request) => {
-                encode_response::<PauseMigrations>(controller.pause_migrations(request).await?)
+                self.commit_change::<()>(Change::PauseMigrations(request)).await?;
+                controller.notify_pause_changed();
+                encode_response::<PauseMigrations>(())
             }
             Request::PlanRebalance(request) => {
                 encode_response::<PlanRebalance>(controller.plan_rebalance(&request)?)
@@ -172,11 +174,14 @@ impl Leader {
                 encode_response::<StartRebalance>(controller.start_rebalance(&request.0).await?)
             }
             Request::GetRebalance(_) => encode_response::<GetRebalance>(controller.get_rebalance()?),
-            Request::CancelRebalance(_) => {
-                encode_response::<CancelRebalance>(controller.cancel_rebalance().await?)
+            Request::CancelRebalance(request) => {
+                encode_response::<CancelRebalance>(controller.cancel_rebalance(request.number).await?)
             }
             Request::SetCopyCount(request) => {
-                encode_response::<SetCopyCount>(controller.set_copy_count(request).await?)
+                let file = request.file;
+                self.commit_change::<()>(Change::SetCopyCount(request)).await?;
+                controller.notify_file_changed(file);
+                encode_response::<SetCopyCount>(())
             }
             Request::VerifyReplica(request) => {
                 encode_response::<VerifyReplica>(controller.verify_replica(request).await?)

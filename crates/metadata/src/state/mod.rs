@@ -14,8 +14,8 @@ use stripefs_controller::FIRST_COMMAND_TAG;
 use stripefs_layout::{ClientId, FileId, SessionId, Timestamp};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::{
-    Create, FileError, Link, MetadataError, OpenSession, Rename, RequestId, SetAttributes,
-    SetExtendedAttribute, SetFileLock, SetStriping, StartMigration, Unlink,
+    Create, FileError, Link, MetadataError, OpenSession, PauseMigrations, Rename, RequestId, SetAttributes,
+    SetCopyCount, SetExtendedAttribute, SetFileLock, SetStriping, StartMigration, Unlink,
 };
 use tables::{CAPABILITY_KEY, LEADER_TERM, SCHEMA, SCHEMA_VERSION};
 
@@ -50,6 +50,8 @@ pub(crate) enum Change {
     SetExtendedAttribute(SetExtendedAttribute),
     SetStriping(SetStriping),
     StartMigration(StartMigration),
+    PauseMigrations(PauseMigrations),
+    SetCopyCount(SetCopyCount),
     /// Returns a [`LockOutcome`]. A conflict becomes the request's result only if there is a `refusal`.
     SetFileLock {
         request: SetFileLock,
@@ -88,6 +90,8 @@ impl Change {
             | Self::SetExtendedAttribute(SetExtendedAttribute { id, .. })
             | Self::SetStriping(SetStriping { id, .. })
             | Self::StartMigration(StartMigration { id, .. })
+            | Self::PauseMigrations(PauseMigrations { id, .. })
+            | Self::SetCopyCount(SetCopyCount { id, .. })
             | Self::SetFileLock { request: SetFileLock { id, .. }, .. } => Some(*id),
             Self::BeginTerm { .. }
             | Self::OpenSession(_)
@@ -155,6 +159,13 @@ fn apply_change(
         Change::StartMigration(request) => {
             namespace::get_regular_file(transaction, request.file)?;
             encode_response(stripefs_controller::start_migration(transaction, &request))
+        }
+        Change::PauseMigrations(request) => {
+            encode_response(stripefs_controller::pause_migrations(transaction, request))
+        }
+        Change::SetCopyCount(request) => {
+            namespace::get_regular_file(transaction, request.file)?;
+            encode_response(stripefs_controller::set_copy_count(transaction, &request))
         }
         Change::SetFileLock { request, refusal } => {
             let is_granted = file_locks::set_file_lock(transaction, request.file, request.lock)?;

@@ -5,6 +5,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{FileId, MigrationId, ObjectId, ReplicaId, ServerId, TargetId};
 
+use super::RequestId;
+
 /// Why an unfinished migration is not copying.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum WaitReason {
@@ -27,6 +29,7 @@ pub enum WaitReason {
 /// Pauses or resumes migrations. One that has started to mirror finishes regardless.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PauseMigrations {
+    pub id: RequestId,
     /// `None` sets the cluster's own flag, which covers drains and later migrations too, but no repair or
     /// restore. A migration runs while neither flag is set.
     pub ids: Option<Vec<MigrationId>>,
@@ -39,6 +42,7 @@ pub struct PlanRebalance {
     /// Balances only this pool. Data never moves between pools.
     pub pool: Option<String>,
     /// A pool is balanced if no target deviates from its share by more than this percentage of it.
+    /// Above 0, a deviation of 1 MiB is tolerated too.
     pub threshold_percent: u8,
 }
 
@@ -59,9 +63,11 @@ pub struct StartRebalance(pub PlanRebalance);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetRebalance;
 
-/// Ends the running rebalance and aborts its migrations.
+/// Ends the rebalance with `number`, if it is running, and aborts its migrations.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CancelRebalance;
+pub struct CancelRebalance {
+    pub number: u64,
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RebalanceStatus {
@@ -82,8 +88,9 @@ pub struct RebalanceStatus {
 /// Adds or drops copies of each of a file's objects.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetCopyCount {
+    pub id: RequestId,
     pub file: FileId,
-    /// The request is refused unless the file has this count or `copy_count`.
+    /// The request is refused unless the file has this count.
     pub old_copy_count: u8,
     pub copy_count: u8,
 }

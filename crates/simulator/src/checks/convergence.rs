@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use stripefs_client::{Client, StripingReport};
 use stripefs_engine::Store;
 use stripefs_layout::{MAX_FILE_SIZE, ReplicaId};
-use stripefs_protocol::metadata::{ObjectReport, ReplicaRole, ServerState};
+use stripefs_protocol::metadata::{GetRebalance, ObjectReport, ReplicaRole, ServerState};
 
 use crate::administration::remove_replaced_servers;
 use crate::platform::Disk;
@@ -27,6 +27,11 @@ pub(crate) async fn check_convergence(workload: &Workload, client: &Client) -> R
     ];
     if counts != [0; 4] || !data.damaged_files.is_empty() {
         return Err(format!("the status is {data:?}"));
+    }
+    let rebalance =
+        client.get_administration().call(GetRebalance).await.map_err(|error| error.to_string())?;
+    if rebalance.is_running {
+        return Err(format!("the rebalance is {rebalance:?}"));
     }
     for server in &status.servers {
         let is_referenced = server.targets.iter().any(|target| target.referenced_replica_count > 0);
@@ -54,7 +59,7 @@ pub(crate) async fn check_convergence(workload: &Workload, client: &Client) -> R
     }
     for (file, objects) in layouts {
         for object in &objects {
-            check_object(object, file.copy_count, &mut stored)
+            check_object(object, file.copy_count.load(std::sync::atomic::Ordering::Relaxed), &mut stored)
                 .map_err(|reason| format!("file {}: {reason} in {object:?}", file.id))?;
         }
     }

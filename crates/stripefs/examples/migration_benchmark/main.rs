@@ -6,6 +6,8 @@
 mod bench;
 mod drain;
 mod hot_file;
+mod rebalance;
+mod small_files;
 mod swap;
 mod workload;
 
@@ -33,6 +35,8 @@ enum Scenario {
     SlowDestination(hot_file::SlowDestination),
     Drain(drain::Drain),
     SwapLatency(swap::SwapLatency),
+    Rebalance(rebalance::Rebalance),
+    SmallFiles(small_files::SmallFiles),
 }
 
 #[tokio::main]
@@ -41,6 +45,8 @@ async fn run_scenario(Arguments { directory, scenario }: Arguments) -> Result<se
         Scenario::HotFile(scenario) => scenario.run(&directory).await,
         Scenario::SlowDestination(scenario) => scenario.run(&directory).await,
         Scenario::Drain(scenario) => scenario.run(&directory).await,
+        Scenario::Rebalance(scenario) => scenario.run(&directory).await,
+        Scenario::SmallFiles(scenario) => scenario.run(&directory).await,
         Scenario::SwapLatency(scenario) => scenario.run(&directory).await,
     }
 }

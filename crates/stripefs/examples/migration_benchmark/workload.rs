@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 
 const FILL_CONCURRENCY: usize = 32;
 
-fn generate_block(seed: u64, size: u64) -> Bytes {
+pub fn generate_block(seed: u64, size: u64) -> Bytes {
     let mut data = vec![0; size as usize];
     for (word, index) in data.as_chunks_mut::<8>().0.iter_mut().zip(0..) {
         let value = seed.wrapping_add(index).wrapping_mul(0x9e37_79b9_7f4a_7c15);
@@ -140,8 +140,8 @@ impl Writers {
 }
 
 pub struct WriteLog {
-    calls: Vec<Range<Instant>>,
-    block_size: u64,
+    pub calls: Vec<Range<Instant>>,
+    pub block_size: u64,
 }
 
 impl WriteLog {

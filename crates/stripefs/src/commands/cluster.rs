@@ -82,6 +82,12 @@ pub struct LocalServerArguments {
     /// Targets (disks) of each new storage server
     #[arg(long, value_name = "COUNT", default_value = "1")]
     targets: NonZeroUsize,
+    /// The most space that each new target may use [default: its file system]
+    #[arg(long, value_name = "SIZE", value_parser = crate::size::parse_size)]
+    capacity: Option<u64>,
+    /// The failure domain of all new storage servers [default: one for each]
+    #[arg(long, value_name = "NAME")]
+    failure_domain: Option<String>,
     /// The pool of each new storage server
     #[arg(long, value_name = "NAME")]
     pool: Option<String>,
@@ -94,6 +100,8 @@ impl From<LocalServerArguments> for ServerOptions {
     fn from(arguments: LocalServerArguments) -> Self {
         Self {
             target_count: arguments.targets.get(),
+            capacity_bytes: arguments.capacity,
+            failure_domain: arguments.failure_domain,
             pool: arguments.pool,
             bandwidth_limit: arguments.bandwidth_limit,
         }

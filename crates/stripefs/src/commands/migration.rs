@@ -227,7 +227,9 @@ async fn set_pause(
     is_paused: bool,
 ) -> Result<()> {
     let (verb, ids) = (if is_paused { "paused" } else { "resumed" }, convert_ids(arguments.ids));
-    administration.call(PauseMigrations { ids: (!arguments.all).then(|| ids.clone()), is_paused }).await?;
+    administration
+        .call_with_id(|id| PauseMigrations { id, ids: (!arguments.all).then(|| ids.clone()), is_paused })
+        .await?;
     if arguments.all {
         return print_line(format_args!("{verb} the cluster's migrations"));
     }

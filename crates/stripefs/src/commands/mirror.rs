@@ -82,7 +82,10 @@ async fn change_copy_count(client: &Client, location: &Location, file: FileId, c
         copy_count >= DEFAULT_COPY_COUNT,
         "it has {old_copy_count} copies, and {DEFAULT_COPY_COUNT} must remain"
     );
-    client.get_administration().call(SetCopyCount { file, old_copy_count, copy_count }).await?;
+    client
+        .get_administration()
+        .call_with_id(|id| SetCopyCount { id, file, old_copy_count, copy_count })
+        .await?;
     for poll_count in 1_u32.. {
         let (current_count, objects) = fetch_objects(client, file).await?;
         ensure!(current_count == copy_count, "another command has set the copy count to {current_count}");

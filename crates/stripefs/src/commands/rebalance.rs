@@ -128,7 +128,7 @@ impl RebalanceArguments {
         let mut status = administration.call(GetRebalance).await?;
         if self.cancel {
             ensure!(status.is_running, "no rebalance is running");
-            status = administration.call(CancelRebalance).await?;
+            status = administration.call(CancelRebalance { number: status.number }).await?;
         } else if !self.status {
             if status.is_running {
                 ensure!(

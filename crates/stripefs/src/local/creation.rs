@@ -22,13 +22,22 @@ const METADATA_THREAD_LIMIT: usize = 4;
 #[derive(Clone, Debug)]
 pub struct ServerOptions {
     pub target_count: usize,
+    pub capacity_bytes: Option<u64>,
+    /// `None` makes each server a failure domain.
+    pub failure_domain: Option<String>,
     pub pool: Option<String>,
     pub bandwidth_limit: Option<Bandwidth>,
 }
 
 impl Default for ServerOptions {
     fn default() -> Self {
-        Self { target_count: 1, pool: None, bandwidth_limit: None }
+        Self {
+            target_count: 1,
+            capacity_bytes: None,
+            failure_domain: None,
+            pool: None,
+            bandwidth_limit: None,
+        }
     }
 }
 
@@ -156,7 +165,8 @@ impl LocalCluster {
         let configure = |node: NodeName, directory: &Path, configuration: &mut Configuration| {
             let server = &mut configuration.server;
             server.address = Some(allocate_address()?);
-            server.failure_domain = Some(node.to_string());
+            server.failure_domain = options.failure_domain.clone().or(Some(node.to_string()));
+            server.capacity_bytes = options.capacity_bytes;
             server.pool.clone_from(&options.pool);
             server.bandwidth_limit = options.bandwidth_limit;
             for target_index in 0..options.target_count {

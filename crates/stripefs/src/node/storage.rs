@@ -12,9 +12,9 @@ use super::{load_server_credential, resolve_own_address, run_node};
 use crate::configuration::Configuration;
 
 /// Recovers all targets in parallel.
-fn open_targets(directories: &[PathBuf]) -> Result<Vec<Arc<dyn Store>>> {
+fn open_targets(directories: &[PathBuf], capacity_bytes: Option<u64>) -> Result<Vec<Arc<dyn Store>>> {
     let open = |directory: &PathBuf| -> Result<Arc<dyn Store>> {
-        let store = DiskStore::open(directory, DiskOptions::default());
+        let store = DiskStore::open(directory, DiskOptions { capacity_bytes });
         Ok(store.with_context(|| format!("cannot open target {directory:?}"))?)
     };
     std::thread::scope(|scope| {
@@ -44,8 +44,8 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
     run_node(&configuration.process, async |context| {
         let runtime = context.runtime.clone();
         let start = async {
-            let directories = settings.targets.clone();
-            let stores = runtime.run_blocking(move || open_targets(&directories)).await?;
+            let (directories, capacity_bytes) = (settings.targets.clone(), settings.capacity_bytes);
+            let stores = runtime.run_blocking(move || open_targets(&directories, capacity_bytes)).await?;
             let listener = Listener::bind(address, &credential)
                 .with_context(|| format!("cannot listen on {address}"))?;
             let transport = TlsTransport::new(&credential);

@@ -1,0 +1,98 @@
+//! The administrator's commands that pause migrations, rebalance, and change and compare copies.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use stripefs_client::{Error, StripingReport};
+use stripefs_protocol::metadata::{
+    CancelRebalance, Discrepancy, MetadataError, PauseMigrations, PlanRebalance, SetCopyCount,
+    StartRebalance, VerifyReplica,
+};
+
+use crate::administration::Administrator;
+
+#[derive(Clone, Copy, Debug)]
+enum Command {
+    PauseOne,
+    PauseAll,
+    Rebalance,
+    RebalanceAndCancel,
+    ChangeCopyCount,
+    VerifyCopies,
+}
+
+impl Administrator<'_> {
+    pub async fn run_scheduling_command(&mut self) -> Result<(), Error> {
+        use Command::*;
+        let (cluster, administration) = (&self.workload.cluster, self.client.get_administration());
+        let command = *cluster.get_random().choose_item(&[
+            PauseOne,
+            PauseAll,
+            Rebalance,
+            RebalanceAndCancel,
+            ChangeCopyCount,
+            VerifyCopies,
+        ]);
+        tracing::info!("command {command:?}");
+        cluster.recorder.count_event("command", command);
+        let file = self.workload.choose_file();
+        match command {
+            PauseOne | PauseAll => {
+                let Some(migration) = self.start_migration(file.id).await? else { return Ok(()) };
+                for (is_paused, max_delay) in [(true, 300.0), (false, 5000.0)] {
+                    cluster.sleep_randomly(0.1..max_delay).await;
+                    let ids = matches!(command, PauseOne).then(|| vec![migration]);
+                    administration.call_with_id(|id| PauseMigrations { id, ids, is_paused }).await?;
+                }
+            }
+            Rebalance | RebalanceAndCancel => {
+                let status = administration
+                    .call(StartRebalance(PlanRebalance { pool: None, threshold_percent: 0 }))
+                    .await?;
+                if matches!(command, RebalanceAndCancel) {
+                    cluster.sleep_randomly(1.0..1000.0).await;
+                    administration.call(CancelRebalance { number: status.number }).await?;
+                }
+            }
+            // Drains and faults need spare servers, as for a file that is created with three copies.
+            ChangeCopyCount if cluster.storage_count > 4 => {
+                let old_copy_count = file.copy_count.load(Relaxed);
+                let copy_count = if old_copy_count == 2 { 3 } else { 2 };
+                match administration
+                    .call_with_id(|id| SetCopyCount { id, file: file.id, old_copy_count, copy_count })
+                    .await
+                {
+                    Ok(()) => file.copy_count.store(copy_count, Relaxed),
+                    Err(Error::Metadata(MetadataError::InvalidRequest(reason)))
+                        if reason.contains("failure domains") => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            ChangeCopyCount => {}
+            VerifyCopies => {
+                let StripingReport::File { objects, .. } = self.client.get_striping(file.id).await? else {
+                    return Ok(());
+                };
+                for object in &objects {
+                    for replica in &object.replicas {
+                        let request = VerifyReplica {
+                            file: file.id,
+                            object: object.object,
+                            replica: replica.location.replica,
+                            offset: 0,
+                        };
+                        let Some(comparison) = administration.call(request).await? else { continue };
+                        cluster.recorder.count_event(
+                            "comparison",
+                            format_args!("skipped={}", comparison.skipped_bytes > 0),
+                        );
+                        if let Some(Discrepancy::Different(range)) = comparison.discrepancy {
+                            let reason = format!("bytes {range:?} of {replica:?} differ from the primary's");
+                            return Err(Error::Metadata(MetadataError::InvalidRequest(reason)));
+                        }
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}
