@@ -59,7 +59,8 @@ Wrong results with 8 running writers:
 The first test of `sendfile` had its writers on the last pages, and passed without the rule. The likely reason is
 that those writers wait for the pages that the read has locked, so they cannot complete during it; failing the
 read-ahead then releases them into the repeated read. A read past the end that was just reported now fails, which
-made the third row 11 `EIO` errors of 150 and no silent success. A longer pause (100 ms for 20 ms) did not remove them.
+turned the third row's failures into `EIO`: 2 of 150 with no silent one, and 11 of 150 in another run. Raising
+the pause's settle time from 20 ms to 100 ms did not remove them.
 
 Rejected from the source, without a run:
 

@@ -36,7 +36,7 @@ const MAX_READ_ATTEMPT_COUNT: usize = 100;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileIdentity {
     pub file: FileId,
-    /// The metadata replicas with which the mount was started.
+    /// The metadata replicas that the mount knows.
     pub metadata_addresses: Vec<SocketAddr>,
 }
 

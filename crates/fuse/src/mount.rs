@@ -63,7 +63,7 @@ pub fn mount_file_system(
         return Err(to_mount_error(io::ErrorKind::NotADirectory.into()));
     }
     let config = options.build_session_config();
-    let file_system = Arc::new(FileSystem::new(client, options.metadata_addresses));
+    let file_system = Arc::new(FileSystem::new(client));
     let mut session =
         Session::new(Dispatcher::new(file_system.clone()), mount_point, &config).map_err(|error| {
             let has_device = std::fs::File::options().read(true).write(true).open(DEVICE_PATH).is_ok();

@@ -1,6 +1,5 @@
 //! Mount options, as `-o` gives them.
 
-use std::net::SocketAddr;
 use std::str::FromStr;
 
 use fuser::{Config, MountOption, SessionACL};
@@ -15,8 +14,6 @@ const MAX_SESSION_THREAD_COUNT: usize = 8;
 pub struct MountOptions {
     /// The first column of `/proc/mounts`.
     pub source_name: String,
-    /// Reported by [`crate::control::get_file_identity`].
-    pub metadata_addresses: Vec<SocketAddr>,
     /// Calls fail with `EAGAIN` while their data is unreachable. See [`Self::get_wait_policy`].
     pub is_soft: bool,
     pub is_read_only: bool,
@@ -38,7 +35,6 @@ impl Default for MountOptions {
     fn default() -> Self {
         Self {
             source_name: SUBTYPE.into(),
-            metadata_addresses: Vec::new(),
             is_soft: false,
             is_read_only: false,
             allows_other_users: rustix::process::geteuid().is_root(),

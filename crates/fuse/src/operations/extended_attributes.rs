@@ -20,7 +20,8 @@ impl FileSystem {
     ) -> Result<Bytes> {
         match VirtualAttribute::parse(name) {
             Some(VirtualAttribute::Identity { page_index }) => {
-                let identity = FileIdentity { file, metadata_addresses: self.metadata_addresses.clone() };
+                let identity =
+                    FileIdentity { file, metadata_addresses: self.client.get_metadata_addresses() };
                 control::encode_page(&identity, page_index)
             }
             // Like `stat`, this needs only the search permission that led to the file.

@@ -8,7 +8,6 @@ mod namespace;
 mod open;
 mod privileges;
 
-use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 
 use fuser::{Errno, FileAttr, Notifier};
@@ -27,7 +26,6 @@ type Result<T> = std::result::Result<T, Errno>;
 
 pub(crate) struct FileSystem {
     pub(crate) client: Client,
-    metadata_addresses: Vec<SocketAddr>,
     notifier: OnceLock<Notifier>,
     files: HandleTable<OpenFile>,
     directories: HandleTable<directory::OpenDirectory>,
@@ -35,10 +33,9 @@ pub(crate) struct FileSystem {
 }
 
 impl FileSystem {
-    pub(crate) fn new(client: Client, metadata_addresses: Vec<SocketAddr>) -> Self {
+    pub(crate) fn new(client: Client) -> Self {
         Self {
             client,
-            metadata_addresses,
             notifier: OnceLock::new(),
             files: HandleTable::default(),
             directories: HandleTable::default(),

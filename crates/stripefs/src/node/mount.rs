@@ -41,7 +41,6 @@ pub fn run_mount(configuration: &Configuration) -> Result<()> {
     options.source_name = format_source(configuration.load_credential()?.get_cluster_id());
     let client_options =
         ClientOptions { wait_policy: options.get_wait_policy(), ..configuration.get_client_options()? };
-    options.metadata_addresses.clone_from(&client_options.metadata_addresses);
     run_node(&configuration.process, async |context| {
         let mount_point = prepare_mount_point(path).with_context(|| format!("cannot mount on {path:?}"))?;
         let client = Client::connect(&client_options).await?;
