@@ -25,6 +25,7 @@
 //!   still be applied within a few seconds.
 
 mod administration;
+mod archive;
 mod client;
 mod clock;
 mod context;

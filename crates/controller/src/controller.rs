@@ -58,6 +58,8 @@ pub struct Controller {
     pub(crate) migration_end: Notify,
     /// A copy of the stored row, so that a heartbeat reads no disk.
     pub(crate) tier: Mutex<Option<TierRecord>>,
+    /// The last error of a request to the tier, and its time.
+    pub(crate) tier_outage: Mutex<Option<(String, BootTime)>>,
     stop_signal: SetOnce<()>,
 }
 
@@ -92,6 +94,7 @@ impl Controller {
             queue_change: Notify::new(),
             migration_end: Notify::new(),
             tier: Mutex::new(tier),
+            tier_outage: Mutex::default(),
             stop_signal: SetOnce::new(),
         });
         controller.load_view()?;
@@ -172,9 +175,19 @@ impl Controller {
         lane: Lane,
         call: C,
     ) -> impl Future<Output = Result<C::Response, CallError<StorageError>>> + Send + use<C> {
+        self.call_storage_with_timeout(address, lane, call, STORAGE_CALL_TIMEOUT)
+    }
+
+    pub(crate) fn call_storage_with_timeout<C: Call<Error = StorageError>>(
+        &self,
+        address: std::net::SocketAddr,
+        lane: Lane,
+        call: C,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<C::Response, CallError<StorageError>>> + Send + use<C> {
         let (runtime, reply) = (self.runtime.clone(), self.transport.call(address, lane, call));
         async move {
-            let result = runtime.run_with_timeout(STORAGE_CALL_TIMEOUT, reply).await;
+            let result = runtime.run_with_timeout(timeout, reply).await;
             result.map_err(|error| RpcError::ConnectionLost { address, reason: error.to_string() })?
         }
     }

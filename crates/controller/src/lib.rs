@@ -32,6 +32,7 @@ mod state;
 mod tests;
 
 pub use command::copies::set_copy_count;
+pub use archive::requests::start_archive_action;
 pub use command::namespace::*;
 pub use command::{FIRST_COMMAND_TAG, UpdateError, apply_command};
 pub use controller::{Controller, LayoutLocks};

@@ -90,6 +90,9 @@ pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
         Layout(LayoutRequest::GetLayout(request)) => {
             check_limit("route failure count", request.failures.len(), MAX_LIST_LENGTH)
         }
+        Layout(LayoutRequest::RestoreFile(request)) if request.bandwidth_limit == Some(0) => {
+            Err(MetadataError::InvalidRequest("bandwidth_limit must be above 0".into()))
+        }
         Layout(LayoutRequest::SetStriping(request)) => check_striping(request.striping.as_ref()),
         Server(ServerRequest::RegisterServer(request)) => {
             check_limit("server name length", request.name.len(), MAX_LABEL_LENGTH)?;

@@ -5,6 +5,7 @@ mod attempt;
 mod locks;
 mod mutate;
 mod read;
+mod restore;
 mod restripe;
 mod seek;
 mod size;
@@ -59,6 +60,7 @@ pub(crate) struct OpenFile {
     view_changed: Notify,
     refresh: Mutex<RefreshState>,
     allocations: Rounds<()>,
+    restores: Rounds<()>,
     snapshots: Rounds<Arc<Snapshot>>,
     locks: Mutex<LockTable>,
 }
@@ -77,6 +79,7 @@ impl OpenFile {
             view_changed: Notify::new(),
             refresh: Mutex::default(),
             allocations: Rounds::default(),
+            restores: Rounds::default(),
             snapshots: Rounds::default(),
             locks: Mutex::default(),
         })

@@ -70,6 +70,9 @@ impl OpenFile {
                 Some(object) => self.read_allocated(&view, object, &range).await?,
                 None => {
                     let (view, size) = Box::pin(self.query_layout_and_size()).await?;
+                    if self.restore_if_released(&view, range.start).await? {
+                        continue;
+                    }
                     let is_hole = view
                         .layout
                         .list_components(range.clone())

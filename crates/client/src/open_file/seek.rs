@@ -55,6 +55,9 @@ impl OpenFile {
     pub(crate) async fn seek(self: &Arc<Self>, offset: u64, target: SeekTarget) -> Result<Option<u64>> {
         loop {
             let (view, size) = self.query_layout_and_size().await?;
+            if self.restore_if_released(&view, offset).await? {
+                continue;
+            }
             if let Ok(found) = self.search_file(&view, offset..size, target).await? {
                 return Ok(found.or((target == SeekTarget::Hole && offset < size).then_some(size)));
             }

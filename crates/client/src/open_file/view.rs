@@ -37,6 +37,7 @@ pub(super) struct LayoutView {
     /// The objects that a restripe has replaced, sorted by object ID.
     pub(super) frozen_objects: Vec<ObjectView>,
     pub(super) is_sealed: bool,
+    pub(super) is_released: bool,
     pub(super) size: u64,
     pub(super) modification_time: Timestamp,
     pub(super) backed_bytes: u64,
@@ -71,6 +72,7 @@ impl LayoutView {
             frozen_objects,
             backed_bytes: grant.backed_bytes,
             is_sealed: grant.is_sealed,
+            is_released: grant.is_released,
             size: grant.size,
             modification_time: grant.modification_time,
             known_size: peer.map(|peer| peer.known_size.clone()).unwrap_or_default(),
@@ -144,6 +146,7 @@ mod tests {
             layout,
             routes: vec![Route { object: ObjectId(1), epoch: Epoch(epoch), primary, is_damaged: false }],
             is_sealed: false,
+            is_released: false,
             size: 10,
             modification_time: Timestamp::default(),
             backed_bytes: 0,

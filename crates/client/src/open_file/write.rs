@@ -51,7 +51,10 @@ impl OpenFile {
 
     pub(crate) async fn punch_hole(self: &Arc<Self>, range: Range<u64>, lock_epoch: LockEpoch) -> Result<()> {
         // The cached layout may lack components that another client has written to.
-        let snapshot = self.query_snapshot().await?;
+        let mut snapshot = self.query_snapshot().await?;
+        while self.restore_if_released(&snapshot.view, range.start).await? {
+            snapshot = self.query_snapshot().await?;
+        }
         let layout = &snapshot.view.layout;
         // Later stripe units may hold only uncopied overflow. The last one is punched past the size, because
         // a write can extend it meanwhile, and each call is atomic within a unit.

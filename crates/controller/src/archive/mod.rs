@@ -1,12 +1,31 @@
 //! The archive tier. `docs/archive.md` describes it.
+//!
+//! An archive or release job is a queued migration that runs as one task (`job`, `upload`). A restore is the
+//! fill of backed objects, which the file's reconciler starts.
 
+pub mod collection;
+pub mod command;
+pub mod job;
+pub mod requests;
+pub mod state;
 pub mod tier;
+mod upload;
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
+use stripefs_protocol::Call;
+use stripefs_protocol::archive::ArchiveError;
 use stripefs_protocol::metadata::ServerState;
+use stripefs_protocol::storage::StorageError;
+use stripefs_rpc::{CallError, Lane};
 
 use crate::Controller;
+
+/// Above the timeout of the tier's own requests. A server that dies ends its calls much earlier.
+const TIER_CALL_TIMEOUT: Duration = Duration::from_secs(600);
+/// Work that waits for the tier reports its outage again within this time.
+const OUTAGE_LIFETIME: Duration = Duration::from_secs(5);
 
 impl Controller {
     /// Returns the names and addresses of the storage servers that send heartbeats.
@@ -16,5 +35,42 @@ impl Controller {
             server.is_up && !cluster.is_suspect(server) && server.record.state != ServerState::Removed
         });
         servers.map(|server| (server.record.name.clone(), server.record.address)).collect()
+    }
+
+    /// Returns a random live server, which is `avoided` only if there is no other.
+    fn choose_server(&self, avoided: Option<SocketAddr>) -> Option<SocketAddr> {
+        let mut servers = self.list_live_servers();
+        servers.retain(|(_, address)| Some(*address) != avoided);
+        let index = (self.runtime.get_random() as usize).checked_rem(servers.len());
+        index.map(|index| servers[index].1).or(avoided)
+    }
+
+    /// Sends the call that `build_call` builds from the revision of the tier's configuration.
+    async fn call_tier<C: Call<Error = StorageError>>(
+        &self,
+        server: Option<SocketAddr>,
+        build_call: impl FnOnce(u64) -> C,
+    ) -> Result<C::Response, CallError<StorageError>> {
+        let Some((address, tier)) = server.zip(self.get_tier()) else {
+            return Err(CallError::Service(
+                ArchiveError::Unavailable("no storage server is up".into()).into(),
+            ));
+        };
+        let call = build_call(tier.revision);
+        let result = self.call_storage_with_timeout(address, Lane::Control, call, TIER_CALL_TIMEOUT).await;
+        if let Err(CallError::Service(StorageError::Archive(error @ ArchiveError::Unavailable(_)))) = &result
+        {
+            self.record_tier_outage(&error.to_string());
+        }
+        result
+    }
+
+    pub(crate) fn record_tier_outage(&self, reason: &str) {
+        *self.tier_outage.lock() = Some((reason.into(), self.runtime.get_boot_time()));
+    }
+
+    fn get_tier_outage(&self) -> Option<String> {
+        let (reason, time) = self.tier_outage.lock().clone()?;
+        (self.runtime.get_boot_time() - time < OUTAGE_LIFETIME).then_some(reason)
     }
 }

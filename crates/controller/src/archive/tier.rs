@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::Transaction;
 use stripefs_protocol::archive::{ArchiveId, ProbeTier, TierConfiguration, TierLocation};
-use stripefs_protocol::metadata::{ConfigureTier, MetadataError, TierStatus};
+use stripefs_protocol::metadata::{ConfigureTier, MetadataError};
 use stripefs_rpc::{CallError, Lane};
 
 use crate::command::{Command, check_condition};
@@ -73,10 +73,6 @@ fn check_location(location: &TierLocation) -> Result<(), MetadataError> {
 impl Controller {
     pub(crate) fn get_tier(&self) -> Option<TierConfiguration> {
         Some(self.tier.lock().as_ref()?.configuration.clone())
-    }
-
-    pub fn get_tier_status(&self) -> Option<TierStatus> {
-        self.get_tier().map(|tier| TierStatus { location: tier.location.to_string(), archive: tier.archive })
     }
 
     pub async fn configure_tier(&self, request: ConfigureTier) -> Result<(), MetadataError> {

@@ -27,10 +27,12 @@ pub fn start_tasks(controller: &Arc<Controller>) {
     controller.spawn_task(scan::expire_migration_records);
     controller.spawn_task(targets::supervise_targets);
     controller.spawn_task(crate::archive::tier::apply_default_tier);
+    controller.spawn_task(crate::archive::collection::delete_retired_copies);
+    controller.spawn_task(crate::archive::collection::collect_orphan_copies);
 }
 
 /// Background work is repeated, so its errors need no more than a record.
-fn log_failure<T>(task: &str, result: Result<T, MetadataError>) -> Option<T> {
+pub(crate) fn log_failure<T>(task: &str, result: Result<T, MetadataError>) -> Option<T> {
     match &result {
         Err(error @ MetadataError::StoreFailed(_)) => {
             tracing::error!(task, %error, "a background task failed")

@@ -100,6 +100,7 @@ fn prepare_write(
     components: Vec<(u16, Vec<Vec<TargetId>>)>,
     uses_draining_servers: bool,
 ) -> Result<(), UpdateError> {
+    check_condition(!update.record.is_released(), "the file is released")?;
     update.record.seal_state = SealState::Unsealed;
     update.record.start_barrier(None, false);
     allocate_components(update, components, uses_draining_servers)

@@ -9,8 +9,10 @@ mod retirement;
 
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{StoreError, Transaction, decode_value, encode_value};
-use stripefs_layout::{Epoch, FileId, MigrationId, ReplicaId, StripingError, TargetId, Timestamp};
 use stripefs_protocol::metadata::{FileError, MetadataError, SetServerState};
+use stripefs_layout::{
+    ArchiveCopyId, Epoch, FileId, MigrationId, ReplicaId, StripingError, TargetId, Timestamp,
+};
 
 use crate::scheduler::rebalance;
 use crate::{archive, migration};
@@ -64,6 +66,9 @@ pub(crate) enum Command {
     CancelMigration { id: MigrationId, now: Timestamp },
     ForgetMigrations(Vec<(u64, MigrationId)>),
     SetTier(Box<archive::tier::SetTier>),
+    AdvanceJob(archive::command::AdvanceJob),
+    RetireCopies(Vec<ArchiveCopyId>),
+    ForgetCopies(Vec<ArchiveCopyId>),
 }
 
 impl Command {
@@ -94,6 +99,9 @@ pub fn apply_command(transaction: &mut dyn Transaction, command: &[u8]) -> Resul
         }
         Command::ChangeRebalance(change) => rebalance::apply_change(transaction, change),
         Command::CancelMigration { id, now } => migration::abort::cancel_migration(transaction, id, now),
+        Command::AdvanceJob(command) => archive::command::advance_job(transaction, command),
+        Command::RetireCopies(copies) => archive::collection::retire_copies(transaction, &copies),
+        Command::ForgetCopies(copies) => archive::collection::forget_copies(transaction, &copies),
         Command::SetTier(command) => archive::tier::set_tier(transaction, *command),
         Command::ForgetMigrations(keys) => migration::queue::forget_migrations(transaction, &keys),
     };

@@ -4,18 +4,26 @@ use serde::{Deserialize, Serialize};
 use stripefs_layout::{MigrationId, ObjectId, Sequence, TargetId, Timestamp};
 use stripefs_protocol::metadata::MigrationPhase;
 use stripefs_protocol::object::GenerationChange;
+use stripefs_protocol::storage::CopyPriority;
 
+use super::queue::enqueue_migration;
 use super::restripe::{Restripe, swap_objects};
 use super::{dequeue_migration, end_migration, update_report};
 use crate::UpdateError;
 use crate::command::check_condition;
 use crate::command::file::allocate_components;
 use crate::state::tables::RUNNING_MIGRATIONS;
-use crate::state::{FileUpdate, Freeze, RunningMigration};
+use crate::state::{FileUpdate, Freeze, MigrationIntent, RunningMigration};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BackingChange {
     Restripe(Box<Restripe>),
+    /// Gives a released file objects, ahead of its queued migrations.
+    Restore {
+        components: Vec<(u16, Vec<Vec<TargetId>>)>,
+        bandwidth_limit: Option<u64>,
+    },
+    SetRestoreError(Option<String>),
     /// Every object of the layout has reported that it is filled.
     FinishFill,
     /// Nothing is backed by the frozen objects, and no client can have a mutation in flight to them.
@@ -29,6 +37,16 @@ pub fn apply_change(
 ) -> Result<(), UpdateError> {
     match change {
         BackingChange::Restripe(restripe) => swap_objects(update, *restripe),
+        BackingChange::Restore { components, bandwidth_limit } => {
+            check_condition(update.record.is_released(), "the file is not released")?;
+            let intent = MigrationIntent { bandwidth_limit, ..MigrationIntent::new(CopyPriority::Restore) };
+            let id = enqueue_migration(update, intent);
+            start_fill(update, id, components)
+        }
+        BackingChange::SetRestoreError(error) => {
+            update.record.archive.restore_error = error;
+            Ok(())
+        }
         BackingChange::FinishFill => {
             let fill =
                 update.record.get_fill().ok_or_else(|| UpdateError::from_conflict("no fill is running"))?;
@@ -47,7 +65,7 @@ pub fn apply_change(
 
 /// Takes all objects out of the layout of a sealed file, in a new generation. `sequences` has the last
 /// committed version of each.
-pub(super) fn freeze_objects(
+pub(crate) fn freeze_objects(
     update: &mut FileUpdate,
     sequences: &[(ObjectId, Sequence)],
 ) -> Result<(), UpdateError> {

@@ -30,14 +30,7 @@ pub struct MovePlan {
 }
 
 pub fn create_drain_intent() -> MigrationIntent {
-    MigrationIntent {
-        priority: CopyPriority::Drain,
-        restriping: None,
-        moves: Vec::new(),
-        is_paused: false,
-        placement: Placement::default(),
-        bandwidth_limit: None,
-    }
+    MigrationIntent::new(CopyPriority::Drain)
 }
 
 /// Returns whether one pass copies the file so quickly that it needs no copy phase.

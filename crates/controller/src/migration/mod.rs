@@ -77,7 +77,7 @@ fn load_report(update: &FileUpdate, id: MigrationId) -> Result<MigrationRecord, 
         .ok_or_else(|| StoreError(format!("migration {id} has no record")))
 }
 
-fn update_report(
+pub(crate) fn update_report(
     update: &mut FileUpdate,
     id: MigrationId,
     change: impl FnOnce(&mut MigrationRecord),
@@ -100,7 +100,7 @@ fn dequeue_migration(update: &mut FileUpdate, id: MigrationId) -> Result<bool, S
 }
 
 /// Ends the file's queued or running migration `id` with `phase`.
-fn end_migration(
+pub(crate) fn end_migration(
     update: &mut FileUpdate,
     id: MigrationId,
     phase: MigrationPhase,

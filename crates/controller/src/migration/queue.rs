@@ -1,7 +1,7 @@
 //! The durable queue of intents, and the records of migrations that have ended.
 
 use stripefs_consensus::Transaction;
-use stripefs_layout::MigrationId;
+use stripefs_layout::{FileId, MigrationId};
 use stripefs_protocol::metadata::{MetadataError, MigrationPhase, StartMigration};
 use stripefs_protocol::storage::CopyPriority;
 
@@ -18,25 +18,31 @@ pub fn start_migration(
     request: &StartMigration,
 ) -> Result<MigrationId, UpdateError> {
     check_placement(transaction, &request.placement)?;
-    if request.bandwidth_limit == Some(0) {
+    if let Some(changes) = &request.restriping {
+        FileUpdate::load(transaction, request.file)?.record.get_striping().change_components(changes)?;
+    }
+    let intent = MigrationIntent {
+        restriping: request.restriping.clone(),
+        placement: request.placement.clone(),
+        bandwidth_limit: request.bandwidth_limit,
+        ..MigrationIntent::new(CopyPriority::Rebalance)
+    };
+    queue_intent(transaction, request.file, intent)
+}
+
+pub(crate) fn queue_intent(
+    transaction: &mut dyn Transaction,
+    file: FileId,
+    intent: MigrationIntent,
+) -> Result<MigrationId, UpdateError> {
+    if intent.bandwidth_limit == Some(0) {
         return Err(MetadataError::InvalidRequest("bandwidth_limit must be above 0".into()).into());
     }
-    let mut update = FileUpdate::load(transaction, request.file)?;
+    let mut update = FileUpdate::load(transaction, file)?;
     if update.record.queued_migrations.len() >= MAX_QUEUED_MIGRATIONS_PER_FILE {
         let reason = format!("the file already has {MAX_QUEUED_MIGRATIONS_PER_FILE} queued migrations");
         return Err(MetadataError::InvalidRequest(reason).into());
     }
-    if let Some(changes) = &request.restriping {
-        update.record.get_striping().change_components(changes)?;
-    }
-    let intent = MigrationIntent {
-        restriping: request.restriping.clone(),
-        priority: CopyPriority::Rebalance,
-        moves: Vec::new(),
-        is_paused: false,
-        placement: request.placement.clone(),
-        bandwidth_limit: request.bandwidth_limit,
-    };
     let id = enqueue_migration(&mut update, intent);
     update.store_record()?;
     Ok(id)

@@ -100,7 +100,8 @@ pub(super) fn swap_objects(update: &mut FileUpdate, restripe: Restripe) -> Resul
         stored_bytes: record.stored_bytes,
         migration: None,
     });
-    if unseals {
+    // Its writers would change the file without another command, so an unseal invalidates a copy.
+    if unseals && record.get_clean_copy().is_none() {
         record.seal_state = SealState::Unsealed;
     }
     update_report(update, id, |report| report.old_generation = generation)?;

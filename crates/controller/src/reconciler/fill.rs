@@ -26,12 +26,21 @@ pub struct FillState {
     backoff: Backoff,
     /// An object is backed at most once, so it stays finished.
     status: FillStatus,
+    /// Why the source failed the last call.
+    pub source_error: Option<StorageError>,
+}
+
+impl FillState {
+    pub fn is_finished(&self) -> bool {
+        self.status.is_finished
+    }
 }
 
 /// Returns what `object` needs to read its unfilled bytes.
 pub(super) fn describe_backing(step: &Step, object: &ObjectRecord) -> Option<Box<Backing>> {
     let backing = step.record.backing.as_ref().filter(|_| object.freeze.is_none())?;
     let source = match &backing.source {
+        SourceRecord::Archive(copy) => BackingSource::Archive(*copy),
         SourceRecord::Objects { layout, overflow } => BackingSource::Objects(FrozenLayout {
             layout: layout.clone(),
             objects: step
@@ -72,11 +81,10 @@ impl Reconciler {
 
     pub(super) fn plan_backing_removal(&mut self, step: &mut Step) {
         let record = step.record;
-        if record.get_fill().is_some() {
-            if self.list_unfilled_objects(record).is_empty() {
-                step.changes.push(FileChange::Backing(BackingChange::FinishFill));
-            }
-        } else if let Some(generation) = record.get_freeze_generation() {
+        let are_frozen_objects_read = record.get_fill().is_some() && record.get_backing_copy().is_none();
+        if record.get_fill().is_some() && self.list_unfilled_objects(record).is_empty() {
+            step.changes.push(FileChange::Backing(BackingChange::FinishFill));
+        } else if let Some(generation) = record.get_freeze_generation().filter(|_| !are_frozen_objects_read) {
             // Once freed, the objects could no longer be made to refuse older generations.
             if step.has_frozen_lock || record.confirmed_generation < generation {
                 step.is_due(step.now + TICK_INTERVAL);
@@ -87,7 +95,7 @@ impl Reconciler {
     }
 
     pub(super) fn start_fill_calls(&mut self, step: &mut Step) {
-        let record = step.record;
+        let (record, is_admitted) = (step.record, self.admit_restore(step));
         let Some((fill, generation)) = record.get_fill().and_then(|fill| Some((fill, fill.swap_generation?)))
         else {
             return *self.mailbox.fill_progress.lock() = Default::default();
@@ -110,7 +118,10 @@ impl Reconciler {
             objects.into_iter().filter(|object| object.is_activated && object.get_primary().is_complete)
         {
             let state = &mut self.get_tracker(object).fill;
-            if state.is_in_flight || !step.is_due(state.backoff.next_attempt) {
+            if state.is_in_flight
+                || !(is_admitted || state.source_error.is_some())
+                || !step.is_due(state.backoff.next_attempt)
+            {
                 continue;
             }
             state.is_in_flight = true;
@@ -137,6 +148,12 @@ impl Reconciler {
         let file = self.file;
         let tracker = self.get_tracker(object);
         tracker.fill.is_in_flight = false;
+        tracker.fill.source_error = match &result {
+            Err(CallError::Service(
+                error @ (StorageError::BackingLost { .. } | StorageError::Archive(_)),
+            )) => Some(error.clone()),
+            _ => None,
+        };
         match result {
             Ok(status) => (tracker.fill.status, tracker.fill.backoff) = (status, Backoff::default()),
             Err(error) => {
@@ -146,6 +163,7 @@ impl Reconciler {
                     CallError::Service(StorageError::BackingLost { range, .. }) => {
                         tracker.damage.add_range(range)
                     }
+                    CallError::Service(StorageError::Archive(_)) => {}
                     // The answer to a `Configure` shows what the primary lacks.
                     _ => tracker.configure.is_requested = true,
                 }

@@ -79,15 +79,17 @@ impl Reconciler {
         }
     }
 
+    pub(super) fn fail_write_demands(&mut self, error: MetadataError) {
+        self.generation.write_ranges.clear();
+        self.progress.write_failure = Some((self.received_number, error));
+    }
+
     pub(super) fn plan_write_or_seal(&mut self, step: &mut Step) {
         if self.generation.has_write_demands() {
             match plan_write(step, &self.generation.write_ranges, hash_pair(self.seed, step.record.revision))
             {
                 Ok(change) => step.changes.push(change),
-                Err(error) => {
-                    self.generation.write_ranges.clear();
-                    self.progress.write_failure = Some((self.received_number, error));
-                }
+                Err(error) => self.fail_write_demands(error),
             }
         }
         let state = &mut self.generation;

@@ -22,6 +22,9 @@ pub enum Demand {
     RouteFailure(RouteFailure),
     Problem(ProblemReport),
     LastWriterLeft,
+    Restore {
+        bandwidth_limit: Option<u64>,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -53,6 +56,8 @@ pub struct Mailbox {
     /// Of the running fill.
     pub fill_progress: Mutex<ProgressMeter>,
     pub wait_reason: Mutex<Option<WaitReason>>,
+    pub job_wait_reason: Mutex<Option<WaitReason>>,
+    pub restore_wait_reason: Mutex<Option<WaitReason>>,
 }
 
 impl Mailbox {

@@ -90,9 +90,9 @@ impl Reconciler {
             }
         }
         let queued = step.first_queued_migration.clone();
-        let Some((id, intent)) =
-            queued.filter(|(_, intent)| intent.restriping.is_none() && !record.has_backing_work())
-        else {
+        let Some((id, intent)) = queued.filter(|(_, intent)| {
+            intent.restriping.is_none() && intent.archive_job.is_none() && !record.has_backing_work()
+        }) else {
             self.migration.admission = Admission::Unrequested;
             return None;
         };

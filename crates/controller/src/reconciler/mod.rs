@@ -5,6 +5,7 @@
 //! safety: a new leader starts from the record alone.
 
 mod admission;
+mod archive;
 mod catch_up;
 mod configure;
 mod damage;
@@ -55,6 +56,9 @@ enum Event {
     DamageProbe { object: ObjectId, range: Range<u64>, is_intact: bool },
     MigrationSlots(Result<Option<SlotPermit>, Aborted>),
     RestripeSlots(Result<Option<SlotPermit>, Aborted>),
+    JobSlots(Result<Option<SlotPermit>, Aborted>),
+    RestoreSlots(Result<Option<SlotPermit>, Aborted>),
+    Job(MigrationId, Result<Result<(), String>, Aborted>),
     Fill { object: ObjectId, result: CallResult<FillStatus> },
 }
 
@@ -135,6 +139,8 @@ pub struct Reconciler {
     migration: migration::MigrationState,
     avoided_server: Option<symptoms::AvoidedServer>,
     restripe: restripe::RestripeState,
+    job: archive::JobState,
+    restore: archive::RestoreState,
     progress: Progress,
     /// The number of the last submission that was taken from the inbox.
     received_number: u64,
@@ -161,6 +167,8 @@ impl Reconciler {
             migration: Default::default(),
             avoided_server: None,
             restripe: Default::default(),
+            job: Default::default(),
+            restore: Default::default(),
             progress: Progress::default(),
             received_number: 0,
             last_activity: controller.runtime.get_boot_time(),
@@ -262,6 +270,7 @@ impl Reconciler {
         self.start_catch_up_calls(&mut step);
         self.start_fill_calls(&mut step);
         self.start_damage_probes(&mut step);
+        self.start_archive_job(&mut step);
         let Step { changes, calls, wake_time, is_unsettled, .. } = step;
         drop(cluster);
 
@@ -278,7 +287,7 @@ impl Reconciler {
                 .push(controller.propose_command(&Command::UpdateFile(update)).map(Event::Proposal).boxed());
             self.is_proposing = true;
         }
-        if !is_unsettled && !self.generation.has_write_demands() {
+        if !is_unsettled && !self.generation.has_write_demands() && self.restore.demand.is_none() {
             self.progress.settled_number = self.received_number;
         }
         self.progress.record_version = (record.revision, record.generation);
@@ -287,6 +296,7 @@ impl Reconciler {
             || record.migration.is_some()
             || record.has_backing_work()
             || self.restripe.admission.is_admitted()
+            || self.job.is_pending()
             || self.generation.awaits_seal();
         Ok(wake_time.filter(|_| keeps_timers || !self.in_flight.is_empty()).map(|time| time - now))
     }
@@ -343,6 +353,9 @@ impl Reconciler {
                     self.handle_fill_result(object, result, now);
                 }
             }
+            Event::JobSlots(result) => self.job.admission.receive_slots(result),
+            Event::RestoreSlots(result) => self.restore.admission.receive_slots(result),
+            Event::Job(id, result) => self.job.record_result(id, result, now),
             Event::RestripeSlots(result) => self.restripe.admission.receive_slots(result),
             Event::MigrationSlots(result) => self.migration.admission.receive_slots(result),
         }
@@ -357,9 +370,11 @@ impl Reconciler {
             Demand::Scan => {
                 self.migration.admission.end_deferral();
                 self.restripe.admission.end_deferral();
+                self.job.admission.end_deferral();
                 self.objects.values_mut().for_each(|tracker| tracker.damage.needs_probe = true);
             }
             Demand::Write(range) => self.generation.add_write_demand(range, now),
+            Demand::Restore { bandwidth_limit } => self.restore.demand = Some(bandwidth_limit),
             Demand::LastWriterLeft => self.generation.restart_seal_delay(now),
             Demand::RouteFailure(failure) => self.handle_route_failure(record, failure, now),
             Demand::Problem(report) => self.handle_problem(record, report, now),
@@ -373,7 +388,7 @@ impl Reconciler {
         self.plan_damage_changes(step);
         let observation_count = step.changes.len();
         self.plan_reconfigurations(step);
-        if step.changes.len() == observation_count && !self.plan_restripe(step) {
+        if step.changes.len() == observation_count && !self.plan_restore(step) && !self.plan_restripe(step) {
             self.plan_write_or_seal(step);
         }
         if step.changes.is_empty() {

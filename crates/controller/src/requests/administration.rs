@@ -12,9 +12,10 @@ use stripefs_protocol::metadata::{
 };
 
 use crate::Controller;
+use crate::archive::state::ArchiveCounters;
 use crate::command::Command;
 use crate::state::tables::{
-    Counters, DAMAGED_FILES, MIGRATIONS, QUEUED_MIGRATIONS, RUNNING_MIGRATIONS, TargetCounts,
+    Counters, DAMAGED_FILES, FILES, MIGRATIONS, QUEUED_MIGRATIONS, RUNNING_MIGRATIONS, TargetCounts,
 };
 
 const MAX_DAMAGED_FILE_COUNT: usize = 100;
@@ -92,12 +93,14 @@ impl Controller {
                 }
             }
             let damaged_files = DAMAGED_FILES.scan_rows(view, &(), None, MAX_DAMAGED_FILE_COUNT)?;
+            // An upload stays in its file's queue.
+            let upload_count = ArchiveCounters::load(view)?.totals.archiving_file_count;
             Ok(DataStatus {
                 object_count: counters.object_count,
                 degraded_object_count: degraded_object_count.min(counters.object_count),
                 retired_replica_count: counters.retired_replica_count,
-                queued_migration_count: counters.queued_migration_count,
-                running_migration_count: counters.running_migration_count,
+                queued_migration_count: counters.queued_migration_count - upload_count,
+                running_migration_count: counters.running_migration_count + upload_count,
                 are_migrations_paused: counters.are_migrations_paused,
                 damaged_files: damaged_files.into_iter().map(|(file, ())| file).collect(),
             })
@@ -167,6 +170,10 @@ impl Controller {
         };
         let wait_reason = self.find_wait_reason(view, counters, id, &record)?;
         let (copied_bytes, total_bytes, time_left) = match record.phase {
+            MigrationPhase::Copying if record.intent.archive_job.is_some() => {
+                let total_bytes = FILES.get_row(view, &record.file)?.map_or(0, |file| file.stored_bytes);
+                (record.moved_bytes, total_bytes.max(record.moved_bytes), None)
+            }
             MigrationPhase::Copying | MigrationPhase::Mirroring | MigrationPhase::Filling => {
                 let meter = self.mailboxes.lock().get(&record.file).map(|mailbox| match record.phase {
                     MigrationPhase::Filling => *mailbox.fill_progress.lock(),
@@ -191,6 +198,7 @@ impl Controller {
             old_generation: record.old_generation,
             new_generation: record.new_generation,
             wait_reason,
+            archive_action: record.intent.archive_job.map(|job| job.get_action()),
             time_left,
         }))
     }

@@ -15,29 +15,35 @@ use crate::reconciler::{Demand, Mailbox, Progress};
 use crate::state::{FileRecord, ObjectRecord, SealState};
 
 /// After this long a request fails with `Unavailable`, and its sender repeats it.
-const MAX_WAIT: Duration = Duration::from_secs(1);
+pub(crate) const MAX_WAIT: Duration = Duration::from_secs(1);
 /// How long a layout that is in effect is held back while some of its routes are being repaired.
 const ROUTE_WAIT: Duration = Duration::from_millis(250);
 /// Keeps a request from spinning on work that the reconciler has found impossible.
-const RETRY_DELAY: Duration = Duration::from_millis(100);
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// A request's view of the file's reconciler.
-struct Subscription {
+pub(crate) struct Subscription {
     mailbox: Arc<Mailbox>,
     number: u64,
     progress: Progress,
 }
 
 impl Subscription {
-    fn new((mailbox, number): (Arc<Mailbox>, u64)) -> Self {
+    pub(crate) fn new((mailbox, number): (Arc<Mailbox>, u64)) -> Self {
         Self { mailbox, number, progress: Progress::default() }
     }
 
-    fn is_settled(&self) -> bool {
+    pub(crate) fn is_settled(&self) -> bool {
         self.progress.settled_number >= self.number
     }
 
-    async fn wait_for_progress(&mut self) {
+    /// Returns why the submission's write or restore cannot be prepared.
+    pub(crate) fn get_failure(&self) -> Option<MetadataError> {
+        let (failed_number, error) = self.progress.write_failure.as_ref()?;
+        (*failed_number >= self.number).then(|| error.clone())
+    }
+
+    pub(crate) async fn wait_for_progress(&mut self) {
         let signal = self.mailbox.progress_signal.notified();
         if *self.mailbox.progress.lock() == self.progress {
             signal.await;
@@ -71,13 +77,11 @@ impl Controller {
             };
             if is_grantable && has_good_routes {
                 return Ok(self.build_grant(request, &record));
-            } else if let Some(Subscription { number, progress, .. }) = &subscription
-                && let Some((failed_number, error)) = &progress.write_failure
+            } else if let Some(error) = subscription.as_ref().and_then(Subscription::get_failure)
                 && pending_write.is_some()
-                && failed_number >= number
             {
                 self.runtime.sleep(RETRY_DELAY).await;
-                return Err(error.clone());
+                return Err(error);
             } else if elapsed >= MAX_WAIT {
                 return Err(describe_obstacle(&record));
             } else if subscription.take_if(|current| current.progress.has_ended).is_some() {
@@ -125,6 +129,7 @@ impl Controller {
             layout: record.get_layout(),
             routes: record.objects.iter().map(build_route).collect(),
             is_sealed,
+            is_released: record.is_released(),
             size: record.size,
             modification_time: record.modification_time,
             backed_bytes: record.get_backed_bytes(),

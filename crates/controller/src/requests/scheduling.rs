@@ -8,6 +8,7 @@ use stripefs_layout::{MigrationId, Placement, ReplicaId, TargetId};
 use stripefs_protocol::metadata::*;
 use stripefs_protocol::storage::CompareReplicas;
 use stripefs_rpc::Lane;
+use stripefs_protocol::storage::CopyPriority;
 
 use crate::Controller;
 use crate::cluster::ClusterMap;
@@ -42,7 +43,16 @@ impl Controller {
         id: MigrationId,
         report: &MigrationRecord,
     ) -> Result<Option<WaitReason>, StoreError> {
-        let get_published = || self.mailboxes.lock().get(&report.file)?.wait_reason.lock().clone();
+        let get_published = || {
+            let mailbox = self.mailboxes.lock().get(&report.file)?.clone();
+            match &report.intent {
+                intent if intent.archive_job.is_some() => mailbox.job_wait_reason.lock().clone(),
+                intent if intent.priority == CopyPriority::Restore => {
+                    mailbox.restore_wait_reason.lock().clone()
+                }
+                _ => mailbox.wait_reason.lock().clone(),
+            }
+        };
         let pause = find_pause(&report.intent, counters.are_migrations_paused);
         Ok(match report.phase {
             MigrationPhase::Queued | MigrationPhase::Copying | MigrationPhase::Filling if pause.is_some() => {
@@ -53,6 +63,7 @@ impl Controller {
                     record
                         .get_fill()
                         .or(record.migration.as_ref())
+                        .filter(|_| report.intent.archive_job.is_none())
                         .map(|running| running.id)
                         .or(record.queued_migrations.first().copied())
                 });

@@ -3,14 +3,18 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{Generation, Layout, ObjectId, Sequence};
+use stripefs_layout::{ArchiveCopyId, Generation, Layout, ObjectId, Sequence};
 
 use super::{FileRecord, ObjectRecord, RunningMigration};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SourceRecord {
     /// The file's frozen objects. See [`stripefs_protocol::backing::FrozenLayout`].
-    Objects { layout: Layout, overflow: Option<(ObjectId, Range<u64>)> },
+    Objects {
+        layout: Layout,
+        overflow: Option<(ObjectId, Range<u64>)>,
+    },
+    Archive(ArchiveCopyId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ use stripefs_protocol::object::GenerationChange;
 use stripefs_protocol::storage::CopyPriority;
 
 use super::{BackingRecord, ObjectRecord};
+use crate::archive::state::{ArchiveJob, ArchiveRecord};
 use crate::scheduler::balance::PlannedMove;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,11 +31,26 @@ pub struct MigrationIntent {
     pub priority: CopyPriority,
     /// What a rebalance has planned.
     pub moves: Vec<PlannedMove>,
+    pub archive_job: Option<ArchiveJob>,
     pub is_paused: bool,
     pub placement: Placement,
     /// Makes the migration a restripe.
     pub restriping: Option<Vec<ComponentChange>>,
     pub bandwidth_limit: Option<u64>,
+}
+
+impl MigrationIntent {
+    pub fn new(priority: CopyPriority) -> Self {
+        Self {
+            priority,
+            restriping: None,
+            moves: Vec::new(),
+            archive_job: None,
+            is_paused: false,
+            placement: Placement::default(),
+            bandwidth_limit: None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +97,7 @@ pub struct FileRecord {
     pub backing: Option<BackingRecord>,
     pub migration: Option<RunningMigration>,
     pub queued_migrations: Vec<MigrationId>,
+    pub archive: ArchiveRecord,
 }
 
 impl FileRecord {
@@ -101,6 +118,7 @@ impl FileRecord {
             backing: None,
             migration: None,
             queued_migrations: Vec::new(),
+            archive: ArchiveRecord::default(),
         };
         record.set_striping(striping.clone());
         record

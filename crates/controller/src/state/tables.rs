@@ -5,9 +5,11 @@ use stripefs_consensus::{StoreError, Table, View};
 use stripefs_layout::{
     ArchiveCopyId, Epoch, FileId, Generation, MigrationId, ObjectId, ReplicaId, ServerId, TargetId,
 };
+use stripefs_protocol::archive::ChunkRun;
 use stripefs_protocol::metadata::RebalanceStatus;
 
 use super::{FileRecord, MigrationRecord, ServerRecord, TargetRecord};
+use crate::archive::state::ArchiveCounters;
 use crate::archive::tier::TierRecord;
 use crate::scheduler::balance::Quotas;
 
@@ -35,6 +37,11 @@ pub const REBALANCE_QUOTAS: Table<(), (u64, Quotas)> = Table::new(151);
 pub const TIER: Table<(), TierRecord> = Table::new(160);
 /// Every copy that a file record references.
 pub const ARCHIVE_COPIES: Table<ArchiveCopyId, FileId> = Table::new(161);
+pub const RETIRED_COPIES: Table<ArchiveCopyId, ()> = Table::new(162);
+pub const ARCHIVE_COUNTERS: Table<(), ArchiveCounters> = Table::new(163);
+/// The verified chunks of each unfinished upload, in pages by their first index.
+pub const UPLOADED_CHUNKS: Table<(ArchiveCopyId, u64), Vec<ChunkRun>> = Table::new(164);
+pub const FAILED_RESTORES: Table<FileId, String> = Table::new(165);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {

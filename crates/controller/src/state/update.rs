@@ -9,6 +9,7 @@ use stripefs_protocol::metadata::FileError;
 use super::tables::*;
 use super::{FileRecord, SealState};
 use crate::UpdateError;
+use crate::archive::state::ArchiveEntries;
 
 /// What the indexes hold about one file.
 #[derive(Default)]
@@ -20,6 +21,7 @@ struct IndexEntries {
     degraded_object_count: u64,
     is_pending: bool,
     is_damaged: bool,
+    archive: ArchiveEntries,
 }
 
 impl IndexEntries {
@@ -28,6 +30,7 @@ impl IndexEntries {
             object_count: record.objects.len() as u64,
             is_pending: record.has_outstanding_work(),
             is_damaged: record.is_damaged(),
+            archive: ArchiveEntries::new(record),
             ..Self::default()
         };
         for object in &record.objects {
@@ -71,6 +74,7 @@ impl<'a> FileUpdate<'a> {
                 record.seal_state = SealState::Sealed;
             }
         }
+        record.invalidate_copies();
         FILES.put_row(self.transaction, &self.file, record);
         let entries = IndexEntries::new(record);
         self.update_indexes(&entries, true)
@@ -84,6 +88,7 @@ impl<'a> FileUpdate<'a> {
     /// Queues each replica that the record no longer references for deletion.
     fn update_indexes(self, current: &IndexEntries, may_have_locks: bool) -> Result<(), StoreError> {
         let Self { transaction, file, record, mut counters, previous } = self;
+        current.archive.update_indexes(transaction, file, &previous.archive)?;
         let mut deltas = BTreeMap::<TargetId, (i64, i64)>::new();
         for &(target, replica) in current.replicas.keys().filter(|key| !previous.replicas.contains_key(key)) {
             TARGET_REPLICAS.put_row(transaction, &(target, (file, replica)), &());

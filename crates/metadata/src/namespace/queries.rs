@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use stripefs_consensus::View;
-use stripefs_layout::FileId;
+use stripefs_layout::{FileId, Timestamp};
+use stripefs_protocol::archive::FileDescription;
 use stripefs_protocol::metadata::{
     Attributes, CheckAccess, DirectoryEntry, DirectoryPage, FileError, Lookup, Open, ReadDirectory,
     StripingReport,
@@ -89,4 +90,11 @@ pub(crate) fn get_path(view: &dyn View, mut file: FileId) -> Result<Option<Bytes
     }
     names.reverse();
     Ok(Some([b"/".to_vec(), names.join(&b'/')].concat().into()))
+}
+
+/// Returns what an archive copy records about a regular file.
+pub(crate) fn describe_file(view: &dyn View, file: FileId, now: Timestamp) -> Result<FileDescription> {
+    let Inode { uid, gid, mode, .. } = get_regular_file(view, file)?;
+    let path = get_path(view, file)?.unwrap_or_default();
+    Ok(FileDescription { file, path, uid, gid, mode, archive_time: now, ..FileDescription::default() })
 }

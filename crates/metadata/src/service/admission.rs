@@ -39,7 +39,12 @@ fn get_user(request: &mut MetadataRequest) -> Option<&mut User> {
             Namespace::GetAttributes(_) | Namespace::ReadLink(_) | Namespace::GetCapacity(_) => None,
         },
         MetadataRequest::Layout(LayoutRequest::SetStriping(SetStriping { user, .. })) => Some(user),
-        MetadataRequest::Layout(LayoutRequest::GetLayout(_) | LayoutRequest::GetStriping(_))
+        MetadataRequest::Layout(
+            LayoutRequest::GetLayout(_)
+            | LayoutRequest::GetStriping(_)
+            | LayoutRequest::RestoreFile(_)
+            | LayoutRequest::GetArchiveState(_),
+        )
         | MetadataRequest::Session(_)
         | MetadataRequest::Server(_)
         | MetadataRequest::Administration(_) => None,

@@ -117,6 +117,18 @@ impl Leader {
                 };
                 encode_response::<GetStriping>(self.read_state(read).await?)
             }
+            LayoutRequest::RestoreFile(RestoreFile { file, bandwidth_limit }) => {
+                self.read_state(move |view| namespace::get_regular_file(view, file)).await?;
+                encode_response::<RestoreFile>(self.controller.start_restore(file, bandwidth_limit).await?)
+            }
+            LayoutRequest::GetArchiveState(GetArchiveState { file }) => {
+                let controller = self.controller.clone();
+                let read = move |view: &dyn View| {
+                    namespace::get_regular_file(view, file)?;
+                    Ok(controller.get_archive_state(file)?)
+                };
+                encode_response::<GetArchiveState>(self.read_state(read).await?)
+            }
             LayoutRequest::SetStriping(request) => {
                 let file = request.file;
                 self.commit_change::<()>(Change::SetStriping(request)).await?;
@@ -192,6 +204,13 @@ impl Leader {
             Request::SetServerState(request) => {
                 encode_response::<SetServerState>(controller.set_server_state(request).await?)
             }
+            Request::StartArchiveAction(request) => {
+                controller.check_default_tier()?;
+                let file = request.file;
+                let migration = self.commit_change(Change::StartArchiveAction(request)).await?;
+                controller.notify_file_changed(file);
+                encode_response::<StartArchiveAction>(migration)
+            }
             Request::ConfigureTier(request) => {
                 encode_response::<ConfigureTier>(controller.configure_tier(request).await?)
             }
@@ -241,7 +260,7 @@ impl Leader {
                 data: controller.get_data_status()?,
                 file_count: counters.file_count,
                 session_count: counters.session_count,
-                tier: controller.get_tier_status(),
+                tier: controller.get_tier_status(view)?,
             })
         };
         self.read_applied_state(read).await

@@ -16,6 +16,7 @@ use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::{
     Create, FileError, Link, MetadataError, OpenSession, PauseMigrations, Rename, RequestId, SetAttributes,
     SetCopyCount, SetExtendedAttribute, SetFileLock, SetStriping, StartMigration, Unlink,
+StartArchiveAction,
 };
 use tables::{CAPABILITY_KEY, LEADER_TERM, SCHEMA, SCHEMA_VERSION};
 
@@ -52,6 +53,7 @@ pub(crate) enum Change {
     StartMigration(StartMigration),
     PauseMigrations(PauseMigrations),
     SetCopyCount(SetCopyCount),
+    StartArchiveAction(StartArchiveAction),
     /// Returns a [`LockOutcome`]. A conflict becomes the request's result only if there is a `refusal`.
     SetFileLock {
         request: SetFileLock,
@@ -92,6 +94,7 @@ impl Change {
             | Self::StartMigration(StartMigration { id, .. })
             | Self::PauseMigrations(PauseMigrations { id, .. })
             | Self::SetCopyCount(SetCopyCount { id, .. })
+            | Self::StartArchiveAction(StartArchiveAction { id, .. })
             | Self::SetFileLock { request: SetFileLock { id, .. }, .. } => Some(*id),
             Self::BeginTerm { .. }
             | Self::OpenSession(_)
@@ -166,6 +169,10 @@ fn apply_change(
         Change::SetCopyCount(request) => {
             namespace::get_regular_file(transaction, request.file)?;
             encode_response(stripefs_controller::set_copy_count(transaction, &request))
+}
+        Change::StartArchiveAction(request) => {
+            let description = namespace::describe_file(transaction, request.file, now)?;
+            encode_response(stripefs_controller::start_archive_action(transaction, &request, description))
         }
         Change::SetFileLock { request, refusal } => {
             let is_granted = file_locks::set_file_lock(transaction, request.file, request.lock)?;

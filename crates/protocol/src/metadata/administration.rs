@@ -33,6 +33,7 @@ define_requests! {
         SetServerState => (),
         ChangeMetadataMembership => (),
         ConfigureTier => (),
+        StartArchiveAction => MigrationId,
     }
 }
 
@@ -158,6 +159,7 @@ pub struct MigrationReport {
     pub old_generation: Generation,
     pub new_generation: Option<Generation>,
     pub wait_reason: Option<WaitReason>,
+    pub archive_action: Option<ArchiveAction>,
     /// The remaining bytes at the recent copy rate.
     pub time_left: Option<Duration>,
 }

@@ -8,7 +8,7 @@ use stripefs_layout::{
     Timestamp,
 };
 
-use super::{MetadataError, MetadataRequest, RequestId, User};
+use super::{ArchiveState, GetArchiveState, MetadataError, MetadataRequest, RequestId, RestoreFile, User};
 use crate::object::ReplicaLocation;
 use crate::{AccessMode, Capability, define_requests};
 
@@ -17,6 +17,8 @@ define_requests! {
         GetLayout => LayoutGrant,
         GetStriping => StripingReport,
         SetStriping => (),
+        RestoreFile => (),
+        GetArchiveState => ArchiveState,
     }
 }
 
@@ -48,6 +50,8 @@ pub struct LayoutGrant {
     pub modification_time: Timestamp,
     /// The data that the file's backing holds, or zero. Its objects may store less until they are filled.
     pub backed_bytes: u64,
+    /// The layout has no objects, but the file has data in the archive tier. See [`RestoreFile`].
+    pub is_released: bool,
 }
 
 /// A primary that failed to serve a client.

@@ -24,6 +24,9 @@ pub enum WaitReason {
     NoDestination,
     #[error("server {0} is unavailable")]
     ServerUnavailable(ServerId),
+    /// The error of its last attempt.
+    #[error("{0}")]
+    Retry(String),
 }
 
 /// Pauses or resumes migrations. One that has started to mirror finishes regardless.

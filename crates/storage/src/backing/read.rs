@@ -69,11 +69,11 @@ impl BackedObject {
     async fn fault_chunks(self: &Arc<Self>, ranges: &[Range<u64>]) -> Result<Pieces, StorageError> {
         let mut ranges: Vec<_> = ranges.iter().flat_map(|range| self.list_chunks(range.clone())).collect();
         ranges.dedup();
+        let window = self.get_source().get_window();
         let is_backlogged = self.chunks.lock().is_backlogged();
         let chunks: Vec<_> =
             ranges.iter().map(|range| self.start_chunk(range.clone(), CopyPriority::Blocking)).collect();
         if !is_backlogged && !self.chunks.lock().is_full {
-            let window = self.get_source().get_window();
             let is_permitted =
                 |_: &Range<u64>| window.as_ref().is_none_or(|window| window.permits_read_ahead());
             for range in self.plan_read_ahead(&ranges).into_iter().take_while(is_permitted) {
@@ -82,6 +82,9 @@ impl BackedObject {
         }
         let mut pieces = Vec::new();
         for chunk in chunks {
+            if let Some(window) = &window {
+                window.wait_for_fetch(chunk.fetched.wait()).await?;
+            }
             pieces.extend(chunk.fetched.wait().await.clone()?);
             if is_backlogged {
                 chunk.stored.wait().await;

@@ -4,11 +4,15 @@
 //! fetches by their latency: it grows below a target latency and shrinks above it. A fetch that a reader waits
 //! for counts toward the window but never waits for it.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefs_layout::{BootTime, MIB};
+use stripefs_protocol::archive::ArchiveError;
+use stripefs_protocol::storage::StorageError;
+use stripefs_protocol::timing::SILENCE_TIMEOUT;
 use stripefs_runtime::Runtime;
 use tokio::sync::{MutexGuard, Notify};
 
@@ -84,6 +88,23 @@ impl FetchWindow {
         };
         _ = self.runtime.run_with_timeout(MAX_FILL_DELAY, wait).await;
         turn
+    }
+
+    /// Waits for `fetch`, which continues elsewhere. A reader of a silent source gets an error instead, so that
+    /// its client waits as for any unreachable data.
+    pub(super) async fn wait_for_fetch<T>(&self, fetch: impl Future<Output = T>) -> Result<T, StorageError> {
+        let mut fetch = pin!(fetch);
+        loop {
+            match self.runtime.run_with_timeout(SILENCE_TIMEOUT, &mut fetch).await {
+                Ok(output) => return Ok(output),
+                Err(_)
+                    if self.runtime.get_boot_time() - self.state.lock().last_end_time < SILENCE_TIMEOUT => {}
+                Err(_) => {
+                    let reason = format!("it has answered no request for {SILENCE_TIMEOUT:?}");
+                    return Err(ArchiveError::Unavailable(reason).into());
+                }
+            }
+        }
     }
 
     /// Read-ahead may use a second window, which puts it ahead of the fill.

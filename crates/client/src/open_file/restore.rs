@@ -1,0 +1,31 @@
+//! Starts the restore of a released file, whose empty layout must never be taken for a hole.
+
+use std::sync::Arc;
+
+use stripefs_protocol::metadata::RestoreFile;
+
+use super::OpenFile;
+use super::view::LayoutView;
+use crate::Result;
+
+impl OpenFile {
+    /// Returns whether `view` is released and has data at or after `offset`. The caller must then start again,
+    /// with the objects of the restore.
+    pub(super) async fn restore_if_released(
+        self: &Arc<Self>,
+        view: &LayoutView,
+        offset: u64,
+    ) -> Result<bool> {
+        if !view.is_released || offset >= view.size {
+            return Ok(false);
+        }
+        let restore = self.restores.run(async {
+            if self.get_view().is_released {
+                self.context.call_metadata(RestoreFile { file: self.id, bandwidth_limit: None }).await?;
+                self.fetch_view(None).await?;
+            }
+            Ok(())
+        });
+        Box::pin(restore).await.map(|()| true)
+    }
+}

@@ -1,0 +1,102 @@
+//! Deletes the copies that no file references.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use stripefs_consensus::Transaction;
+use stripefs_layout::ArchiveCopyId;
+use stripefs_protocol::archive::{AccessTier, ListCopies, TierAction};
+use stripefs_protocol::metadata::MetadataError;
+
+use super::state::ArchiveCounters;
+use crate::background::log_failure;
+use crate::command::Command;
+use crate::state::tables::{ARCHIVE_COPIES, RETIRED_COPIES};
+use crate::{Controller, UpdateError};
+
+/// A copy is deleted this long after it was seen retired, when the requests that were using it have ended.
+const DELETION_DELAY: Duration = Duration::from_secs(2);
+const SEARCH_RETRY_DELAY: Duration = Duration::from_secs(30);
+const PAGE_SIZE: usize = 4096;
+const CONCURRENT_DELETION_COUNT: usize = 32;
+
+/// A copy is referenced before its first object is written, and never again after its retirement, so this
+/// check cannot race with an upload.
+pub fn retire_copies(transaction: &mut dyn Transaction, copies: &[ArchiveCopyId]) -> Result<(), UpdateError> {
+    let last_copy = ArchiveCounters::load(transaction)?.last_copy;
+    for copy in copies {
+        if *copy <= last_copy && ARCHIVE_COPIES.get_row(transaction, copy)?.is_none() {
+            RETIRED_COPIES.put_row(transaction, copy, &());
+        }
+    }
+    Ok(())
+}
+
+pub fn forget_copies(transaction: &mut dyn Transaction, copies: &[ArchiveCopyId]) -> Result<(), UpdateError> {
+    copies.iter().for_each(|copy| RETIRED_COPIES.delete_row(transaction, copy));
+    Ok(())
+}
+
+pub async fn delete_retired_copies(controller: Arc<Controller>) {
+    let mut cursor = None;
+    loop {
+        let rows =
+            controller.read_state(|view, _| RETIRED_COPIES.scan_rows(view, &(), cursor.as_ref(), PAGE_SIZE));
+        let rows = log_failure("list retired archive copies", rows).unwrap_or_default();
+        cursor = rows.get(PAGE_SIZE - 1).map(|(copy, ())| *copy);
+        controller.runtime.sleep(DELETION_DELAY).await;
+        let deletions: Vec<_> = rows.into_iter().map(|(copy, ())| delete_copy(&controller, copy)).collect();
+        let results: Vec<_> = stream::iter(deletions).buffered(CONCURRENT_DELETION_COUNT).collect().await;
+        let copies: Vec<_> = results.into_iter().flatten().collect();
+        if !copies.is_empty() {
+            log_failure(
+                "forget archive copies",
+                controller.propose_command(&Command::ForgetCopies(copies)).await,
+            );
+        }
+    }
+}
+
+async fn delete_copy(controller: &Controller, copy: ArchiveCopyId) -> Option<ArchiveCopyId> {
+    let build_call = |tier_revision| AccessTier { tier_revision, action: TierAction::DeleteCopy(copy) };
+    let result = controller.call_tier(controller.choose_server(None), build_call).await;
+    result
+        .inspect_err(|error| tracing::debug!(%copy, %error, "cannot delete an archive copy"))
+        .ok()
+        .map(|()| copy)
+}
+
+/// Finds what a delayed upload has written after the deletion of its copy.
+pub async fn collect_orphan_copies(controller: Arc<Controller>) {
+    let interval = controller.options.orphan_scan_interval;
+    let mut delay = SEARCH_RETRY_DELAY;
+    loop {
+        controller.runtime.sleep(delay.min(interval)).await;
+        let result = log_failure("search for orphan archive copies", search_tier(&controller).await);
+        delay = if result.is_some() { interval } else { SEARCH_RETRY_DELAY };
+    }
+}
+
+async fn search_tier(controller: &Arc<Controller>) -> Result<(), MetadataError> {
+    let last_copy = controller.read_state(|view, _| ArchiveCounters::load(view))?.last_copy;
+    let mut start = ArchiveCopyId(1);
+    while start <= last_copy {
+        let page = controller
+            .call_tier(controller.choose_server(None), |tier_revision| ListCopies { tier_revision, start });
+        let page = page.await.map_err(|error| MetadataError::Unavailable(error.to_string()))?;
+        let Some(last) = page.last() else { break };
+        start = last.get_next();
+        let orphans = controller.read_state_in_background(|view, _| {
+            Ok(page
+                .into_iter()
+                .filter(|copy| matches!(ARCHIVE_COPIES.get_row(view, copy), Ok(None)))
+                .collect())
+        });
+        let orphans: Vec<_> = orphans.await?;
+        if !orphans.is_empty() {
+            controller.propose_command(&Command::RetireCopies(orphans)).await?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,124 @@
+//! Requests that archive, release and restore files, and that report their state.
+
+use std::sync::Arc;
+
+use stripefs_consensus::{StoreError, Transaction, View};
+use stripefs_layout::{FileId, MigrationId};
+use stripefs_protocol::archive::FileDescription;
+use stripefs_protocol::metadata::{
+    ArchiveAction, ArchiveState, CopyState, MetadataError, Residency, StartArchiveAction, TierStatus,
+    WaitReason,
+};
+use stripefs_protocol::storage::CopyPriority;
+
+use super::state::{ArchiveCounters, ArchiveJob};
+use crate::migration::queue::queue_intent;
+use crate::reconciler::Demand;
+use crate::requests::layout::{MAX_WAIT, RETRY_DELAY, Subscription};
+use crate::state::MigrationIntent;
+use crate::state::tables::{FAILED_RESTORES, TIER};
+use crate::{Controller, UpdateError};
+
+const MAX_FAILED_RESTORE_COUNT: usize = 100;
+
+/// Queues a job behind the file's earlier migrations. The caller makes a retried request take effect once.
+pub fn start_archive_action(
+    transaction: &mut dyn Transaction,
+    request: &StartArchiveAction,
+    description: FileDescription,
+) -> Result<MigrationId, UpdateError> {
+    if TIER.get_row(transaction, &())?.is_none() {
+        let reason = "the cluster has no archive tier; `stripefs tier configure` sets one";
+        return Err(MetadataError::InvalidRequest(reason.into()).into());
+    }
+    let job = match request.action {
+        ArchiveAction::Archive => ArchiveJob::Archive(Box::new(description)),
+        ArchiveAction::Release => ArchiveJob::Release,
+    };
+    let intent = MigrationIntent {
+        archive_job: Some(job),
+        bandwidth_limit: request.bandwidth_limit,
+        ..MigrationIntent::new(CopyPriority::Rebalance)
+    };
+    queue_intent(transaction, request.file, intent)
+}
+
+impl Controller {
+    pub fn get_tier_status(&self, view: &dyn View) -> Result<Option<TierStatus>, StoreError> {
+        let Some(tier) = self.get_tier() else { return Ok(None) };
+        Ok(Some(TierStatus {
+            location: tier.location.to_string(),
+            archive: tier.archive,
+            totals: ArchiveCounters::load(view)?.totals,
+            failed_restores: FAILED_RESTORES.scan_rows(view, &(), None, MAX_FAILED_RESTORE_COUNT)?,
+            outage: self.get_tier_outage(),
+        }))
+    }
+
+    /// Fails while a new cluster has not checked its default tier yet.
+    pub fn check_default_tier(&self) -> Result<(), MetadataError> {
+        match &self.options.default_tier {
+            Some(location) if self.get_tier().is_none() => {
+                Err(MetadataError::Unavailable(format!("the storage servers cannot use {location} yet")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn get_archive_state(&self, file: FileId) -> Result<ArchiveState, MetadataError> {
+        let record = self.load_file(file)?;
+        let residency = match record.get_fill().filter(|_| record.get_backing_copy().is_some()) {
+            Some(fill) => {
+                let mailbox = self.mailboxes.lock().get(&file).cloned().unwrap_or_default();
+                let restored_bytes = mailbox.fill_progress.lock().copied_bytes;
+                let wait_reason = mailbox.restore_wait_reason.lock().as_ref().map(WaitReason::to_string);
+                let error = record.archive.restore_error.clone();
+                Residency::Restoring { migration: fill.id, restored_bytes, wait_reason, error }
+            }
+            None if record.is_released() => Residency::Released,
+            None => Residency::Online,
+        };
+        Ok(ArchiveState {
+            residency,
+            copy: record
+                .archive
+                .stored
+                .map(|stored| CopyState { id: stored.copy.id, is_dirty: stored.is_dirty }),
+            upload: record.archive.upload.map(|upload| upload.migration),
+            stored_bytes: record.stored_bytes,
+        })
+    }
+
+    /// Returns once the file has been seen with objects. It waits neither for slots nor for the file's queue.
+    pub async fn start_restore(
+        self: &Arc<Self>,
+        file: FileId,
+        bandwidth_limit: Option<u64>,
+    ) -> Result<(), MetadataError> {
+        let wait = self.runtime.run_with_timeout(MAX_WAIT, self.wait_for_restore(file, bandwidth_limit));
+        let result = self.run_until_stopped(wait).await?;
+        result
+            .map_err(|_| MetadataError::Unavailable(format!("the restore of file {file} has not started")))?
+    }
+
+    async fn wait_for_restore(
+        self: &Arc<Self>,
+        file: FileId,
+        bandwidth_limit: Option<u64>,
+    ) -> Result<(), MetadataError> {
+        let mut subscription: Option<Subscription> = None;
+        while self.load_file(file)?.is_released() {
+            if let Some(error) = subscription.as_ref().and_then(Subscription::get_failure) {
+                self.runtime.sleep(RETRY_DELAY).await;
+                return Err(error);
+            } else if subscription.take_if(|current| current.is_settled()).is_some() {
+                // It was released again before this request looked.
+                continue;
+            }
+            let subscribe =
+                || Subscription::new(self.submit_demands(file, [Demand::Restore { bandwidth_limit }], None));
+            subscription.get_or_insert_with(subscribe).wait_for_progress().await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,186 @@
+//! Has the storage servers upload and verify a file's chunks, and records the progress.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
+use stripefs_protocol::archive::{
+    AccessTier, ArchiveCopy, ChunkRun, FileDescription, TierAction, UploadChunk, UploadOutcome,
+};
+
+use super::command::JobChange;
+use super::job::{CHANGED_DURING_UPLOAD, Job, JobError, JobResult, separate_damage};
+use super::state::Upload;
+use crate::state::tables::UPLOADED_CHUNKS;
+
+const MIN_RUNNING_CHUNK_COUNT: usize = 4;
+const MAX_RUNNING_CHUNK_COUNT: usize = 32;
+/// An interruption repeats about this much of the upload.
+const RECORD_INTERVAL: Duration = Duration::from_secs(1);
+/// How often one object may fail its verification.
+const MAX_REWRITE_COUNT: u32 = 4;
+/// Keeps a manifest within one message. It takes at least 4 TiB of file with holes in every chunk.
+const MAX_RUN_COUNT: usize = 1 << 18;
+
+/// A chunk if it has data, and the index of the next one that may have.
+type ChunkResult = (Option<ChunkRun>, u64);
+
+fn get_data_length(copy: ArchiveCopy, chunk: ChunkRun) -> u64 {
+    let chunk_size = u64::from(copy.chunk_size);
+    chunk.table.map_or(chunk_size.min(copy.size - chunk.first * chunk_size), |table| table.data_length.into())
+}
+
+impl Job {
+    fn load_upload(&self) -> JobResult<Upload> {
+        self.load_record()?.archive.upload.ok_or_else(|| JobError::Aborted(CHANGED_DURING_UPLOAD.into()))
+    }
+
+    /// Succeeds only if the file has not changed since the upload of `copy` began.
+    fn check_upload(&self, copy: ArchiveCopy) -> JobResult {
+        if self.load_upload()?.copy == copy {
+            Ok(())
+        } else {
+            Err(JobError::Transient("the upload was restarted".into()))
+        }
+    }
+
+    pub(super) async fn upload_file(&self, description: FileDescription) -> JobResult {
+        let Upload { copy, next_index, .. } = self.load_upload()?;
+        self.upload_chunks(copy, next_index).await?;
+        let description =
+            FileDescription { modification_time: self.load_record()?.modification_time, ..description };
+        let rows = self
+            .controller
+            .read_state(|view, _| UPLOADED_CHUNKS.scan_rows(view, &copy.id, None, usize::MAX))?;
+        let mut chunks = Vec::new();
+        rows.into_iter().flat_map(|(_, runs)| runs).for_each(|run| run.append_to(&mut chunks));
+        if chunks.len() > MAX_RUN_COUNT {
+            return Err(JobError::Aborted(format!(
+                "the file has more than {MAX_RUN_COUNT} chunks with holes"
+            )));
+        }
+        let rewrite_count = AtomicU32::new(0);
+        self.retry_step(|| async {
+            let action = TierAction::WriteManifest(copy, description.clone(), chunks.clone());
+            let server = self.controller.choose_server(None);
+            // The rows above are complete only if the upload still exists.
+            self.check_upload(copy)?;
+            self.controller.call_tier(server, |tier_revision| AccessTier { tier_revision, action }).await?;
+            self.verify_write(server, TierAction::CheckCopy(copy.id), &rewrite_count).await?;
+            self.apply_change(JobChange::FinishUpload(copy.id)).await
+        })
+        .await
+    }
+
+    async fn upload_chunks(&self, copy: ArchiveCopy, mut first_index: u64) -> JobResult {
+        let runtime = &self.controller.runtime;
+        let chunk_count = copy.size.div_ceil(copy.chunk_size.into());
+        let window =
+            (2 * self.load_record()?.objects.len()).clamp(MIN_RUNNING_CHUNK_COUNT, MAX_RUNNING_CHUNK_COUNT);
+        let window = if self.bandwidth_limit.is_some() { 1 } else { window };
+        let (mut running, mut unstarted_index, mut next_index) =
+            (FuturesOrdered::new(), first_index, first_index);
+        let (mut chunks, mut data_bytes) = (Vec::new(), 0);
+        let mut record_time = runtime.get_boot_time();
+        loop {
+            while running.len() < window && unstarted_index < chunk_count {
+                running.push_back(self.upload_chunk(copy, unstarted_index));
+                unstarted_index += 1;
+            }
+            let Some(result) = running.next().await else { return Ok(()) };
+            if let Ok((chunk, end_index)) = result {
+                if let Some(chunk) = chunk {
+                    chunk.append_to(&mut chunks);
+                    data_bytes += get_data_length(copy, chunk);
+                }
+                next_index = next_index.max(end_index);
+                unstarted_index = unstarted_index.max(next_index);
+            }
+            let is_last = result.is_err() || next_index >= chunk_count;
+            if next_index > first_index
+                && (is_last || runtime.get_boot_time() - record_time >= RECORD_INTERVAL)
+            {
+                let (chunks, data_bytes) = (std::mem::take(&mut chunks), std::mem::take(&mut data_bytes));
+                let change =
+                    JobChange::RecordChunks { copy: copy.id, first_index, next_index, chunks, data_bytes };
+                if let Err(error) = self.apply_change(change).await {
+                    return self.load_upload().and(Err(error));
+                }
+                (first_index, record_time) = (next_index, runtime.get_boot_time());
+            }
+            if is_last {
+                return result.map(drop);
+            }
+        }
+    }
+
+    async fn upload_chunk(&self, copy: ArchiveCopy, index: u64) -> JobResult<ChunkResult> {
+        let (runtime, rewrite_count, attempt_count) =
+            (&self.controller.runtime, AtomicU32::new(0), AtomicU32::new(0));
+        let start_time = runtime.get_boot_time();
+        let attempt = || {
+            self.try_chunk(copy, index, attempt_count.fetch_add(1, Ordering::Relaxed) == 0, &rewrite_count)
+        };
+        let result = self.retry_step(attempt).await?;
+        if let Some((limit, chunk)) = self.bandwidth_limit.zip(result.0) {
+            let duration = Duration::from_secs_f64(get_data_length(copy, chunk) as f64 / limit as f64);
+            runtime.sleep(start_time + duration - runtime.get_boot_time()).await;
+        }
+        Ok(result)
+    }
+
+    async fn try_chunk(
+        &self,
+        copy: ArchiveCopy,
+        index: u64,
+        is_first_attempt: bool,
+        rewrite_count: &AtomicU32,
+    ) -> JobResult<ChunkResult> {
+        let grant = self.fetch_grant(Vec::new()).await?;
+        // The upload has outlived the grant's creation, so the grant's generation has the copy's content.
+        self.check_upload(copy)?;
+        // A primary of the chunk saves part of the network transfer. Chunks start at the same stripes, so the
+        // choice varies within the chunk.
+        let chunk_size = u64::from(copy.chunk_size);
+        let offset = index * chunk_size + self.controller.runtime.get_random() % chunk_size;
+        let object = grant.layout.get_unit(offset).and_then(|unit| unit.object).filter(|_| is_first_attempt);
+        let primary =
+            grant.routes.iter().find(|route| Some(route.object) == object).map(|route| route.primary.address);
+        let server = primary.or_else(|| self.controller.choose_server(None));
+        let build_call = |tier_revision| UploadChunk { tier_revision, copy, index, grant: grant.clone() };
+        match self.controller.call_tier(server, build_call).await? {
+            UploadOutcome::Stored(chunk) => {
+                self.verify_write(server, TierAction::VerifyChunk(copy, chunk), rewrite_count).await?;
+                Ok((Some(chunk), index + 1))
+            }
+            UploadOutcome::Hole { end } if end >= copy.size => Ok((None, copy.size.div_ceil(chunk_size))),
+            UploadOutcome::Hole { end } => Ok((None, (end / chunk_size).max(index + 1))),
+            UploadOutcome::SourceFailed { object, error } => {
+                Err(self.handle_refusal(&grant, object, error).await)
+            }
+        }
+    }
+
+    /// Another server than `writer` verifies, so that no cache or private directory of the writer can pass.
+    async fn verify_write(
+        &self,
+        writer: Option<std::net::SocketAddr>,
+        action: TierAction,
+        rewrite_count: &AtomicU32,
+    ) -> JobResult {
+        let server = self.controller.choose_server(writer);
+        let result =
+            self.controller.call_tier(server, |tier_revision| AccessTier { tier_revision, action }).await;
+        match separate_damage(result)? {
+            None => Ok(()),
+            Some(error) if rewrite_count.fetch_add(1, Ordering::Relaxed) < MAX_REWRITE_COUNT => {
+                tracing::warn!(file = %self.file, %error, "writing an archive object again");
+                Err(JobError::Transient(error.to_string()))
+            }
+            Some(error) => {
+                Err(JobError::Aborted(format!("the tier does not return what was written: {error}")))
+            }
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! Runs a file's archive and release jobs, starts its restore, and admits the restore's fill.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{AbortHandle, Aborted, abortable};
+use stripefs_layout::{BootTime, MIB, MigrationId};
+use stripefs_protocol::archive::ArchiveError;
+use stripefs_protocol::metadata::{MetadataError, WaitReason};
+use stripefs_protocol::storage::StorageError;
+
+use super::admission::{Admission, build_request};
+use super::{Event, Reconciler, Step};
+use crate::archive::job::Job;
+use crate::archive::state::ArchiveJob;
+use crate::command::file::FileChange;
+use crate::migration::MigrationChange;
+use crate::migration::backing::BackingChange;
+use crate::planning::allocation::plan_component;
+use crate::planning::placement::hash_pair;
+use crate::scheduler::pause::find_pause;
+use crate::scheduler::slots::SlotRequest;
+use crate::state::{FileRecord, MigrationIntent};
+
+/// A job that cannot proceed holds no slots for this long.
+const JOB_RETRY_DELAY: Duration = Duration::from_secs(1);
+const SMALL_RESTORE_BYTES: u64 = 4 * MIB;
+
+struct RunningJob(AbortHandle);
+
+impl Drop for RunningJob {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+#[derive(Default)]
+pub struct JobState {
+    migration: Option<MigrationId>,
+    pub admission: Admission,
+    task: Option<RunningJob>,
+    /// Why the last run stopped, and when the next may start.
+    obstacle: Option<(String, BootTime)>,
+}
+
+impl JobState {
+    pub fn record_result(
+        &mut self,
+        id: MigrationId,
+        result: Result<Result<(), String>, Aborted>,
+        now: BootTime,
+    ) {
+        if let Ok(result) = result
+            && self.migration == Some(id)
+        {
+            let obstacle = result.err().map(|reason| (reason, now + JOB_RETRY_DELAY));
+            *self = Self { migration: self.migration, obstacle, ..Self::default() };
+        }
+    }
+
+    pub fn is_pending(&self) -> bool {
+        self.migration.is_some()
+    }
+}
+
+#[derive(Default)]
+pub struct RestoreState {
+    /// The bandwidth limit of a requested restore that has not started.
+    pub demand: Option<Option<u64>>,
+    pub admission: Admission,
+}
+
+impl Reconciler {
+    /// Starts the job at the head of the file's queue, and stops one that was paused or has ended.
+    pub(super) fn start_archive_job(&mut self, step: &mut Step) {
+        let queued = step.first_queued_migration.clone();
+        let queued = queued.and_then(|(id, intent)| Some((id, intent.archive_job.clone()?, intent)));
+        let id = queued.as_ref().map(|(id, ..)| *id);
+        if self.job.migration != id {
+            self.job = JobState { migration: id, ..JobState::default() };
+            step.controller.migration_end.notify_waiters();
+        }
+        let wait_reason = queued.and_then(|(id, job, intent)| self.admit_job(step, id, job, &intent));
+        *self.mailbox.job_wait_reason.lock() = wait_reason;
+    }
+
+    fn admit_job(
+        &mut self,
+        step: &mut Step,
+        id: MigrationId,
+        job: ArchiveJob,
+        intent: &MigrationIntent,
+    ) -> Option<WaitReason> {
+        let (record, state) = (step.record, &mut self.job);
+        if let Some((reason, retry_time)) = &state.obstacle
+            && (state.task.is_some() || !step.is_due(*retry_time))
+        {
+            // A run that lasts has got past the obstacle.
+            return Some(WaitReason::Retry(reason.clone()))
+                .filter(|_| step.now - *retry_time < 4 * JOB_RETRY_DELAY);
+        } else if state.task.is_some() {
+            return None;
+        }
+        if job == ArchiveJob::Release {
+            let restripe = record.get_fill().filter(|_| record.get_backing_copy().is_none());
+            if let Some(earlier) = record.migration.as_ref().or(restripe) {
+                return Some(WaitReason::EarlierMigration(earlier.id));
+            }
+        } else {
+            if state.admission.needs_request(intent.priority) {
+                let targets = record.list_current_objects().map(|object| object.get_primary().target);
+                let request = build_request(record, intent.priority, targets);
+                state.admission.request_slots(step, request, self.scan_permit.as_ref(), Event::JobSlots);
+            }
+            if let Some(reason) = state.admission.get_wait_reason() {
+                return Some(reason);
+            }
+        }
+        let (controller, bandwidth_limit) = (step.controller.clone(), intent.bandwidth_limit);
+        let (task, abort_handle) =
+            abortable(Job { controller, file: step.file, migration: id, bandwidth_limit }.run_job(job));
+        step.calls.push(task.map(move |result| Event::Job(id, result)).boxed());
+        state.task = Some(RunningJob(abort_handle));
+        None
+    }
+
+    /// Returns whether the file is released, and so cannot be unsealed or restriped.
+    pub(super) fn plan_restore(&mut self, step: &mut Step) -> bool {
+        if !step.record.is_released() {
+            self.restore.demand = None;
+            self.plan_restore_error(step);
+            return false;
+        }
+        if self.restore.demand.is_some() || self.generation.has_write_demands() {
+            match plan_objects(step, hash_pair(self.seed, step.record.revision)) {
+                Ok(components) => {
+                    let bandwidth_limit = self.restore.demand.flatten();
+                    step.changes
+                        .push(FileChange::Backing(BackingChange::Restore { components, bandwidth_limit }));
+                }
+                Err(error) => {
+                    self.restore.demand = None;
+                    self.fail_write_demands(error);
+                }
+            }
+        } else if let Some((id, intent)) = &step.first_queued_migration
+            && intent.restriping.is_some()
+        {
+            let reason =
+                "the file is released; `setstripe` changes the striping that its restore uses".into();
+            step.changes.push(FileChange::Migration(MigrationChange::Abort { id: *id, reason }));
+        }
+        true
+    }
+
+    /// Returns the last fill error of each object that is not filled. It is `None` before the first answer.
+    fn list_fill_errors<'a>(
+        &'a self,
+        record: &'a FileRecord,
+    ) -> impl Iterator<Item = Option<&'a StorageError>> {
+        let trackers = record.list_current_objects().filter_map(|object| self.objects.get(&object.id));
+        trackers
+            .filter(|tracker| !tracker.fill.is_finished())
+            .map(|tracker| tracker.fill.source_error.as_ref())
+    }
+
+    fn plan_restore_error(&mut self, step: &mut Step) {
+        let record = step.record;
+        if record.get_backing_copy().is_none() {
+            return;
+        }
+        let error = self.list_fill_errors(record).find_map(|error| match error? {
+            StorageError::BackingLost { reason, .. } => Some(reason.clone()),
+            _ => None,
+        });
+        if error != record.archive.restore_error {
+            error
+                .iter()
+                .for_each(|error| tracing::error!(file = %step.file, error, "cannot restore the file"));
+            step.changes.push(FileChange::Backing(BackingChange::SetRestoreError(error)));
+        }
+    }
+
+    /// Returns whether the fill may copy. An object that only retries a failure needs no slots, so that a
+    /// damaged copy or an outage of the tier delays no other migration.
+    pub(super) fn admit_restore(&mut self, step: &mut Step) -> bool {
+        let record = step.record;
+        let Some(fill) = record.get_fill().filter(|_| record.get_backing_copy().is_some()) else {
+            self.restore.admission = Admission::Unrequested;
+            return true;
+        };
+        let outage = self.list_fill_errors(record).find_map(|error| match error? {
+            StorageError::Archive(error @ ArchiveError::Unavailable(_)) => Some(error.to_string()),
+            _ => None,
+        });
+        let pause = find_pause(&fill.intent, step.are_migrations_paused);
+        let is_stuck = self.list_fill_errors(record).all(|error| error.is_some());
+        let admission = &mut self.restore.admission;
+        if pause.is_some() || is_stuck {
+            *admission = Admission::Unrequested;
+        } else if admission.needs_request(fill.intent.priority) {
+            let request = SlotRequest {
+                targets: record.list_current_objects().map(|object| object.get_primary().target).collect(),
+                priority: fill.intent.priority,
+                is_small: record.get_backed_bytes() <= SMALL_RESTORE_BYTES,
+            };
+            admission.request_slots(step, request, None, Event::RestoreSlots);
+        }
+        outage.iter().for_each(|reason| step.controller.record_tier_outage(reason));
+        let failure = outage.or(record.archive.restore_error.clone()).map(WaitReason::Retry);
+        *self.mailbox.restore_wait_reason.lock() = pause.or(failure).or(admission.get_wait_reason());
+        admission.is_admitted()
+    }
+}
+
+/// Places every component that the backing reaches.
+fn plan_objects(
+    step: &Step,
+    seed: u64,
+) -> Result<Vec<(u16, Vec<Vec<stripefs_layout::TargetId>>)>, MetadataError> {
+    let (record, min_copies) = (step.record, step.controller.options.min_copies);
+    let length = record.backing.as_ref().map_or(0, |backing| backing.length);
+    let plan =
+        |index: u16| plan_component(step.cluster, record, index, min_copies, hash_pair(seed, index.into()));
+    record
+        .list_unallocated_components(&(0..length))
+        .into_iter()
+        .map(|index| Ok((index, plan(index)?)))
+        .collect()
+}
