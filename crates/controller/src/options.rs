@@ -26,6 +26,8 @@ pub struct ControllerOptions {
     pub orphan_scan_interval: Duration,
     /// The archive tier, unless an administrator configures one.
     pub default_tier: Option<TierLocation>,
+    /// The interval between searches of the archive tier for copies that no file references.
+    pub tier_search_interval: Duration,
     /// The bytes of a file that each object of a new archive copy covers. At most 64 MiB.
     pub archive_chunk_size: u32,
     /// Swaps on a readiness report from any epoch, and frees the sources on the strength of it. This loses
@@ -46,6 +48,7 @@ impl Default for ControllerOptions {
             migration_retention: Duration::from_secs(3600),
             orphan_scan_interval: Duration::from_secs(6 * 3600),
             default_tier: None,
+            tier_search_interval: Duration::from_secs(24 * 3600),
             archive_chunk_size: 16 << 20,
             #[cfg(feature = "fault-injection")]
             skips_swap_epoch_check: false,

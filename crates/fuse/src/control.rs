@@ -1,4 +1,4 @@
-//! Queries and changes of a path's striping through its mount, so that a user needs no credential.
+//! Queries and changes of a path's striping and archive state through its mount, so that a user needs no credential.
 //!
 //! They are virtual extended attributes, which `listxattr` omits. The mount checks the caller's identity as
 //! for any other call.
@@ -7,6 +7,7 @@
 //! |---|---|---|
 //! | `system.stripefs.identity.N` | page `N` of a [`FileIdentity`] | |
 //! | `system.stripefs.striping.N` | page `N` of a [`StripingReport`] | an `Option<Striping>`, with `N` = 0 |
+//! | `system.stripefs.archive.N` | page `N` of an `Option<ArchiveState>` | starts a restore, with an `Option<u64>` as its bandwidth limit |
 //!
 //! Each value is a format version byte and then postcard data. A report can exceed the kernel's limit of
 //! 64 KiB, so it is read in pages that each carry the length and the checksum of the whole.
@@ -22,11 +23,13 @@ use serde::{Deserialize, Serialize};
 use stripefs_client::{Bytes, FileId, Striping, StripingReport};
 use stripefs_layout::StripingError;
 use stripefs_protocol::compute_checksum;
+use stripefs_protocol::metadata::ArchiveState;
 
 /// Changes with the encoding of any type in a value.
 const FORMAT_VERSION: u8 = 1;
 const IDENTITY_PREFIX: &str = "system.stripefs.identity.";
 const STRIPING_PREFIX: &str = "system.stripefs.striping.";
+const ARCHIVE_PREFIX: &str = "system.stripefs.archive.";
 /// The kernel's `XATTR_SIZE_MAX`.
 const MAX_VALUE_SIZE: usize = 65_536;
 const PAGE_DATA_SIZE: usize = MAX_VALUE_SIZE - 64;
@@ -70,11 +73,25 @@ pub fn get_striping(path: &Path) -> Result<StripingReport, ControlError> {
 /// restores the cluster's default.
 pub fn set_striping(path: &Path, striping: Option<&Striping>) -> Result<(), ControlError> {
     striping.map(Striping::validate).transpose()?;
+    write_value(path, STRIPING_PREFIX, &striping)
+}
+
+/// Returns `None` for a directory.
+pub fn get_archive_state(path: &Path) -> Result<Option<ArchiveState>, ControlError> {
+    read_value(path, |page_index| read_attribute(path, &format!("{ARCHIVE_PREFIX}{page_index}")))
+}
+
+/// Starts to restore a released file that the caller may read. `bandwidth_limit` is in bytes per second.
+pub fn start_restore(path: &Path, bandwidth_limit: Option<u64>) -> Result<(), ControlError> {
+    write_value(path, ARCHIVE_PREFIX, &bandwidth_limit)
+}
+
+fn write_value(path: &Path, prefix: &str, value: &impl Serialize) -> Result<(), ControlError> {
     // Some other file systems would store the attribute.
     get_file_identity(path)?;
     let to_error = |error| ControlError::Io { path: path.into(), error };
-    let value = encode_value(&striping).map_err(|error| to_error(io::Error::other(error)))?;
-    rustix::fs::setxattr(path, format!("{STRIPING_PREFIX}0"), &value, XattrFlags::empty())
+    let value = encode_value(value).map_err(|error| to_error(io::Error::other(error)))?;
+    rustix::fs::setxattr(path, format!("{prefix}0"), &value, XattrFlags::empty())
         .map_err(|errno| to_error(errno.into()))
 }
 
@@ -129,6 +146,7 @@ fn decode_value<'a, T: Deserialize<'a>>(value: &'a [u8]) -> Option<T> {
 pub(crate) enum VirtualAttribute {
     Identity { page_index: usize },
     Striping { page_index: usize },
+    Archive { page_index: usize },
 }
 
 impl VirtualAttribute {
@@ -138,6 +156,7 @@ impl VirtualAttribute {
         parse_index(IDENTITY_PREFIX)
             .map(|page_index| Self::Identity { page_index })
             .or_else(|| parse_index(STRIPING_PREFIX).map(|page_index| Self::Striping { page_index }))
+            .or_else(|| parse_index(ARCHIVE_PREFIX).map(|page_index| Self::Archive { page_index }))
     }
 }
 
@@ -153,6 +172,10 @@ pub(crate) fn encode_page(value: &impl Serialize, page_index: usize) -> Result<B
 }
 
 pub(crate) fn decode_striping(value: &[u8]) -> Result<Option<Striping>, Errno> {
+    decode_value(value).ok_or(Errno::EINVAL)
+}
+
+pub(crate) fn decode_bandwidth_limit(value: &[u8]) -> Result<Option<u64>, Errno> {
     decode_value(value).ok_or(Errno::EINVAL)
 }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use stripefs_client::{Client, Error, FileId, Placement};
 use stripefs_layout::{ComponentChange, KIB, MAX_FILE_SIZE, MigrationId, ServerId, StripeCount};
 use stripefs_protocol::metadata::{
-    CancelMigration, GetMigrations, MetadataError, MigrationPhase, ServerState, SetServerState,
+    ArchiveAction, CancelMigration, GetMigrations, MetadataError, MigrationPhase, ServerState, SetServerState,
 };
 
 use crate::Violation;
@@ -24,10 +24,18 @@ enum Command {
     ToggleDrain,
     ReplaceFile,
     Schedule,
+    Archive,
+    Release,
+    ArchiveAndRelease,
+    Restore,
 }
 
-const COMMAND_WEIGHTS: [(Command, u32); 7] = [
+const COMMAND_WEIGHTS: [(Command, u32); 11] = [
     (Command::Schedule, 12),
+    (Command::Archive, 2),
+    (Command::Release, 2),
+    (Command::ArchiveAndRelease, 14),
+    (Command::Restore, 2),
     (Command::Restripe, 8),
     (Command::RestripeAndCancel, 2),
     (Command::Migrate, 10),
@@ -89,6 +97,16 @@ impl Administrator<'_> {
                 }
             }
             Command::Schedule => self.run_scheduling_command().await,
+            Command::Archive => self
+                .queue_archive_action(self.workload.choose_file().id, ArchiveAction::Archive)
+                .await
+                .map(drop),
+            Command::Release => self
+                .queue_archive_action(self.workload.choose_file().id, ArchiveAction::Release)
+                .await
+                .map(drop),
+            Command::ArchiveAndRelease => self.archive_and_release().await,
+            Command::Restore => self.start_restore().await,
             Command::ReplaceFile => {
                 let file = self.workload.choose_file();
                 self.workload.create_file(self.client).await?;

@@ -6,13 +6,16 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use stripefs_archive::{MemoryTier, TierOpener};
 use stripefs_client::{Client, SessionOptions, WaitPolicy};
 use stripefs_consensus::MemoryCluster;
 use stripefs_engine::{MemoryStore, Store};
 use stripefs_metadata::{ControllerOptions, MetadataOptions, MetadataService, MetadataStateMachine};
+use stripefs_protocol::archive::TierLocation;
 use stripefs_rpc::MetadataClient;
 use stripefs_storage::{StorageOptions, StorageServer};
 
+use crate::archive::HEALTHY_TIER;
 use crate::platform::{Disk, DiskObserver, Executor, Host, Network, Process, Random};
 use crate::report::Recorder;
 use crate::{Defect, Violation};
@@ -34,6 +37,7 @@ pub(crate) struct Cluster {
     pub recorder: Arc<Recorder>,
     pub consensus: Arc<MemoryCluster>,
     pub observer: Arc<DiskObserver>,
+    pub tier: MemoryTier,
     pub metadata_count: usize,
     pub storage_count: usize,
     pub client_count: usize,
@@ -48,6 +52,8 @@ impl Cluster {
     pub fn start(executor: &Arc<Executor>, recorder: &Arc<Recorder>, defect: Option<Defect>) -> Arc<Self> {
         let random = &executor.random;
         let metadata_count = *random.choose_item(&[3, 3, 5]);
+        let tier = MemoryTier::new(executor.start_process("tier").get_runtime());
+        tier.set_faults(HEALTHY_TIER);
         let cluster = Arc::new(Self {
             executor: executor.clone(),
             network: Network::new(executor),
@@ -57,6 +63,7 @@ impl Cluster {
                 &list_metadata_addresses(metadata_count),
             ),
             observer: Arc::default(),
+            tier,
             metadata_count,
             storage_count: random.draw_number(MIN_STORAGE_COUNT..=6),
             client_count: random.draw_number(2..=4),
@@ -66,6 +73,12 @@ impl Cluster {
                 seal_delay: random.draw_duration(50.0..5000.0),
                 target_slot_count: random.draw_number(1..=4),
                 scan_concurrency: *random.choose_item(&[2, 256]),
+                default_tier: Some(TierLocation::Directory {
+                    path: "/tier".into(),
+                    link: Default::default(),
+                }),
+                tier_search_interval: Duration::from_secs(60),
+                archive_chunk_size: *random.choose_item(&[20_000, 1 << 16, 200_000, 16 << 20]),
                 skips_swap_epoch_check: defect == Some(Defect::SkipSwapEpochCheck),
                 ..ControllerOptions::default()
             },
@@ -150,6 +163,7 @@ impl Cluster {
                 }
                 Some(Defect::SkipSwapEpochCheck) | None => None,
             },
+            tier_opener: TierOpener::from_tier(Arc::new(self.tier.clone())),
             ..StorageOptions::new(name, host.get_address())
         };
         let cluster = self.clone();

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use stripefs_archive::TierFaults;
 use stripefs_client::Client;
 use stripefs_engine::Store;
 use stripefs_protocol::metadata::{DiskHealth, ServerState};
@@ -15,6 +16,7 @@ use stripefs_protocol::timing::{HEARTBEAT_INTERVAL, SESSION_TIMEOUT};
 
 use crate::Violation;
 use crate::administration::remove_replaced_servers;
+use crate::archive::HEALTHY_TIER;
 use crate::cluster::{Cluster, StorageMachine};
 use crate::history::CELL_SIZE;
 use crate::platform::{Disk, Host, PacketFaults, Time};
@@ -45,6 +47,8 @@ enum Fault {
     StaleRoute,
     LossyNetwork,
     ClusterPowerLoss,
+    /// The archive tier is slow, or fails some or all requests.
+    FailingTier,
 }
 
 /// Each of these is a single failure, which must cause no error and no stall over 5 s.
@@ -64,11 +68,12 @@ const SINGLE_FAULT_WEIGHTS: [(Fault, u32); 14] = [
     (Fault::CorruptData, 2),
     (Fault::RemovedServer, 2),
 ];
-const MULTIPLE_FAULT_WEIGHTS: [(Fault, u32); 4] = [
+const MULTIPLE_FAULT_WEIGHTS: [(Fault, u32); 5] = [
     (Fault::Partition, 15),
     (Fault::StaleRoute, 15),
     (Fault::LossyNetwork, 10),
     (Fault::ClusterPowerLoss, 2),
+    (Fault::FailingTier, 8),
 ];
 /// How long after a single fault the next may begin, once the cluster reports that it has recovered.
 const RECOVERY_MARGIN: Duration = Duration::from_secs(3);
@@ -127,7 +132,8 @@ impl<'a> FaultInjector<'a> {
                 | Fault::LeaderChange
                 | Fault::Partition
                 | Fault::StaleRoute
-                | Fault::LossyNetwork => Vec::new(),
+                | Fault::LossyNetwork
+                | Fault::FailingTier => Vec::new(),
                 _ => vec![host],
             };
             if hosts.iter().any(|host| self.reserved_hosts.lock().contains(host))
@@ -225,6 +231,17 @@ impl<'a> FaultInjector<'a> {
                 });
                 cluster.sleep_randomly(1000.0..10_000.0).await;
                 cluster.network.set_packet_faults(PacketFaults::default());
+            }
+            Fault::FailingTier => {
+                let (max_delay, error_percent) =
+                    (random.draw_duration(1.0..8000.0), *random.choose_item(&[0, 30, 100]));
+                cluster.tier.set_faults(TierFaults {
+                    max_delay,
+                    error_percent,
+                    write_corruption_percent: 30,
+                });
+                self.sleep_for_fault().await;
+                cluster.tier.set_faults(HEALTHY_TIER);
             }
             Fault::LeaderChange => {
                 cluster.depose_leader();

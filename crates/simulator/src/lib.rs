@@ -14,6 +14,7 @@
 //! | `history`, `checks` | What clients saw, and whether it is allowed |
 
 mod administration;
+mod archive;
 mod checks;
 mod cluster;
 mod election;

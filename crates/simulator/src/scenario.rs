@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use stripefs_client::{Client, Error, FileId, WaitPolicy};
-use stripefs_protocol::metadata::ServerState;
+use stripefs_protocol::metadata::{ArchiveAction, Attributes, ServerState};
 
 use crate::administration::Administrator;
 use crate::checks::{check_convergence, check_history};
@@ -66,6 +66,7 @@ impl Scenario {
         }
 
         self.check_idle_migration(&mut administrator).await?;
+        self.check_idle_release(&mut administrator).await?;
         self.check_histories()?;
         for file in self.workload.list_linked_files() {
             file.is_unlinked.store(true, Relaxed);
@@ -137,6 +138,28 @@ impl Scenario {
         let after = self.require_success("a stat", self.client.get_attributes(file)).await?;
         if before != after {
             return Err(Violation::AttributesChanged(format!("from {before:?} to {after:?}")));
+        }
+        self.require_success("reads and writes", self.access_files()).await
+    }
+
+    /// Checks that archive, release and restore change nothing that `stat` or `read` reports.
+    async fn check_idle_release(&self, administrator: &mut Administrator<'_>) -> Result<(), Violation> {
+        let file = self.workload.choose_file().id;
+        let before = self.require_success("a stat", self.client.get_attributes(file)).await?;
+        for action in [ArchiveAction::Archive, ArchiveAction::Release] {
+            self.require_success("a job to be queued", administrator.queue_archive_action(file, action))
+                .await?;
+        }
+        self.wait_for_migrations(administrator).await?;
+        self.require_success("a state query", administrator.record_residency(file)).await?;
+        let after = self.require_success("a stat", self.client.get_attributes(file)).await?;
+        // The stored bytes include the overflows of appends, which can exceed the size of a released file.
+        let clamp = |attributes: &Attributes| Attributes {
+            stored_bytes: attributes.stored_bytes.min(attributes.size),
+            ..attributes.clone()
+        };
+        if clamp(&before) != clamp(&after) {
+            return Err(Violation::AttributesChanged(format!("from {before:?} to {after:?} by a release")));
         }
         self.require_success("reads and writes", self.access_files()).await
     }

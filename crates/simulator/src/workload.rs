@@ -55,6 +55,8 @@ pub(crate) struct TestFile {
     pub events: Mutex<Vec<Event>>,
     /// Set before the unlink is sent.
     pub is_unlinked: AtomicBool,
+    /// While set, clients keep their handles but start no mutation.
+    pub is_quiet: AtomicBool,
     weights: Vec<(CallKind, u32)>,
     /// Half of the calls go here, so that they conflict.
     hot_offset: usize,
@@ -144,6 +146,7 @@ impl Workload {
             copy_count: copy_count.into(),
             events: Mutex::default(),
             is_unlinked: false.into(),
+            is_quiet: false.into(),
             weights: [READ_WEIGHTS.to_vec(), random.choose_subset(&MUTATION_WEIGHTS)].concat(),
             hot_offset: random.draw_number(0..CELL_COUNT - CELLS_PER_UNIT),
             recent_size: 0.into(),
@@ -192,7 +195,8 @@ impl Workload {
         };
         let max_delay_milliseconds = *random.choose_item(&[2.0, 300.0, 300.0, 1500.0]);
         for _ in 0..random.draw_number(1..max_call_count) {
-            let kind = random.choose_weighted(weights);
+            let kind =
+                random.choose_weighted(if file.is_quiet.load(Relaxed) { &READ_WEIGHTS } else { weights });
             let name = format!("{kind:?}");
             if let Err(error) =
                 self.limit_duration(&name, file, self.run_call(client, &handle, file, kind)).await

@@ -69,7 +69,7 @@ async fn delete_copy(controller: &Controller, copy: ArchiveCopyId) -> Option<Arc
 
 /// Finds what a delayed upload has written after the deletion of its copy.
 pub async fn collect_orphan_copies(controller: Arc<Controller>) {
-    let interval = controller.options.orphan_scan_interval;
+    let interval = controller.options.tier_search_interval;
     let mut delay = SEARCH_RETRY_DELAY;
     loop {
         controller.runtime.sleep(delay.min(interval)).await;

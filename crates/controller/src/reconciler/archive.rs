@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{AbortHandle, Aborted, abortable};
-use stripefs_layout::{BootTime, MIB, MigrationId};
+use stripefs_layout::{BootTime, MIB, MigrationId, TargetId};
 use stripefs_protocol::archive::ArchiveError;
 use stripefs_protocol::metadata::{MetadataError, WaitReason};
 use stripefs_protocol::storage::StorageError;
@@ -25,6 +25,9 @@ use crate::state::{FileRecord, MigrationIntent};
 /// A job that cannot proceed holds no slots for this long.
 const JOB_RETRY_DELAY: Duration = Duration::from_secs(1);
 const SMALL_RESTORE_BYTES: u64 = 4 * MIB;
+
+/// A component's index, and the write set of each of its objects.
+type ComponentPlan = (u16, Vec<Vec<TargetId>>);
 
 struct RunningJob(AbortHandle);
 
@@ -214,10 +217,7 @@ impl Reconciler {
 }
 
 /// Places every component that the backing reaches.
-fn plan_objects(
-    step: &Step,
-    seed: u64,
-) -> Result<Vec<(u16, Vec<Vec<stripefs_layout::TargetId>>)>, MetadataError> {
+fn plan_objects(step: &Step, seed: u64) -> Result<Vec<ComponentPlan>, MetadataError> {
     let (record, min_copies) = (step.record, step.controller.options.min_copies);
     let length = record.backing.as_ref().map_or(0, |backing| backing.length);
     let plan =

@@ -7,8 +7,8 @@ use stripefs_consensus::{StoreError, View};
 use stripefs_layout::{MigrationId, Placement, ReplicaId, TargetId};
 use stripefs_protocol::metadata::*;
 use stripefs_protocol::storage::CompareReplicas;
-use stripefs_rpc::Lane;
 use stripefs_protocol::storage::CopyPriority;
+use stripefs_rpc::Lane;
 
 use crate::Controller;
 use crate::cluster::ClusterMap;

@@ -1,7 +1,7 @@
 //! Stored extended attributes, and the virtual ones of [`crate::control`].
 
 use fuser::Errno;
-use stripefs_client::{AttributeChanges, Bytes, ExtendedAttributeChange, FileId, User};
+use stripefs_client::{AttributeChanges, Bytes, Error, ExtendedAttributeChange, FileError, FileId, User};
 
 use super::privileges::CAPABILITIES_ATTRIBUTE;
 use super::{FileSystem, Result};
@@ -28,6 +28,11 @@ impl FileSystem {
             Some(VirtualAttribute::Striping { page_index }) => {
                 control::encode_page(&self.client.get_striping(file).await.map_err(to_errno)?, page_index)
             }
+            Some(VirtualAttribute::Archive { page_index }) => match self.client.get_archive_state(file).await
+            {
+                Err(Error::File(FileError::IsDirectory)) => control::encode_page(&None::<()>, page_index),
+                result => control::encode_page(&Some(result.map_err(to_errno)?), page_index),
+            },
             None if name.starts_with(SYSTEM_PREFIX) => Err(Errno::EOPNOTSUPP),
             None => self.client.get_extended_attribute(user, file, name).await.map_err(to_errno),
         }
@@ -54,6 +59,11 @@ impl FileSystem {
             (_, ExtendedAttributeChange::Remove) if name == CAPABILITIES_ATTRIBUTE && user.uid != 0 => {
                 let changes = AttributeChanges { clears_privileges: true, ..Default::default() };
                 self.client.set_attributes(user, file, changes, true).await.map(drop)
+            }
+            // A read would start the restore too.
+            (Some(VirtualAttribute::Archive { page_index: 0 }), ExtendedAttributeChange::Set(value)) => {
+                self.client.check_access(user, file, libc::R_OK as u8).await.map_err(to_errno)?;
+                self.client.start_restore(file, control::decode_bandwidth_limit(&value)?).await
             }
             _ if name.starts_with(SYSTEM_PREFIX) => return Err(Errno::EOPNOTSUPP),
             (_, change) => self.client.set_extended_attribute(user, file, name, change).await,

@@ -8,6 +8,7 @@ use stripefs_layout::{MAX_FILE_SIZE, ReplicaId};
 use stripefs_protocol::metadata::{GetRebalance, ObjectReport, ReplicaRole, ServerState};
 
 use crate::administration::remove_replaced_servers;
+use crate::archive::find_leaked_object;
 use crate::platform::Disk;
 use crate::workload::Workload;
 
@@ -40,6 +41,10 @@ pub(crate) async fn check_convergence(workload: &Workload, client: &Client) -> R
         {
             return Err(format!("the status has {server:?}"));
         }
+    }
+
+    if let Some(key) = find_leaked_object(workload) {
+        return Err(format!("archive object {key} is leaked"));
     }
 
     let mut layouts = Vec::new();

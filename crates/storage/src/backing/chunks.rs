@@ -123,6 +123,8 @@ impl BackedObject {
                 }
                 result => result,
             };
+        // A fetch through a window is admitted before it starts, so a second one would be no faster.
+        let can_escalate = priority != CopyPriority::Blocking && self.get_source().get_window().is_none();
         let escalate = async {
             chunk.is_awaited.wait().await;
             self.target.node.runtime.sleep(ESCALATION_DELAY).await;
@@ -131,7 +133,7 @@ impl BackedObject {
         tokio::select! {
             biased;
             result = read_with(priority) => result,
-            result = escalate, if priority != CopyPriority::Blocking => result,
+            result = escalate, if can_escalate => result,
         }
     }
 

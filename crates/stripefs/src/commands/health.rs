@@ -98,6 +98,15 @@ pub fn list_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
         (!data.damaged_files.is_empty()).then(|| "some bytes of the files below have no intact copy".into()),
         "restart the servers that are down; otherwise restore the files from a backup",
     );
+    let failed_restores = status.tier.iter().flat_map(|tier| &tier.failed_restores);
+    add_check(
+        Severity::Error,
+        "ARCHIVE_COPY_DAMAGED",
+        summarize_subjects(
+            failed_restores.map(|(file, error)| format!("file {file}: {}", escape_text(error))),
+        ),
+        "put the object back in the tier, and the restore continues; otherwise delete the file",
+    );
     add_check(
         Severity::Error,
         "TOO_FEW_FAILURE_DOMAINS",
@@ -154,6 +163,12 @@ pub fn list_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
             format!("{} of {} objects lack a complete copy", data.degraded_object_count, data.object_count)
         }),
         "repair is automatic; stop no other server until it ends",
+    );
+    add_check(
+        Severity::Warning,
+        "ARCHIVE_TIER_UNAVAILABLE",
+        status.tier.as_ref().and_then(|tier| tier.outage.as_ref()).map(escape_text),
+        "check the tier; `tier configure` sets new keys or a new location",
     );
     checks
 }

@@ -9,10 +9,10 @@ use anyhow::{Context, Result, ensure};
 use stripefs_client::{Client, FileError, FileKind, NewFile, get_current_user};
 use stripefs_fuse::control;
 use stripefs_layout::{FileId, Striping};
-use stripefs_protocol::metadata::StripingReport;
+use stripefs_protocol::metadata::{ArchiveState, StripingReport};
 use tokio::sync::OnceCell;
 
-use super::connection::ClusterSelector;
+use super::connection::{ClusterSelector, retry_query};
 use crate::local::LocalCluster;
 use crate::mount_table::find_mount;
 use crate::output::{OutputClosed, escape_path, print_diagnostic};
@@ -130,6 +130,39 @@ impl FileAccess {
             }
         }
         Ok(())
+    }
+
+    /// Returns `None` for a directory. Outlasts an outage of the metadata service.
+    pub async fn get_archive_state(&self, location: &Location) -> Result<Option<ArchiveState>> {
+        let path = match location {
+            Location::Mounted(path) => {
+                let path = path.clone();
+                return Ok(tokio::task::spawn_blocking(move || control::get_archive_state(&path)).await??);
+            }
+            Location::InCluster(path) => path,
+        };
+        let client = self.get_client().await?;
+        retry_query(async || {
+            match client.get_archive_state(client.resolve_path(&get_current_user(), path).await?).await {
+                Err(stripefs_client::Error::File(FileError::IsDirectory)) => Ok(None),
+                result => result.map(Some),
+            }
+        })
+        .await
+    }
+
+    pub async fn start_restore(&self, location: &Location, bandwidth_limit: Option<u64>) -> Result<()> {
+        match location {
+            Location::Mounted(path) => {
+                let path = path.clone();
+                Ok(tokio::task::spawn_blocking(move || control::start_restore(&path, bandwidth_limit))
+                    .await??)
+            }
+            Location::InCluster(path) => {
+                let (client, file) = (self.get_client().await?, self.resolve_path(path).await?);
+                retry_query(async || client.start_restore(file, bandwidth_limit).await).await
+            }
+        }
     }
 
     /// Creates an empty file with `striping`. Returns false if the name exists.

@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
 use stripefs_client::Administration;
 use stripefs_layout::{ComponentChange, FileId, MIB, MigrationId};
-use stripefs_protocol::metadata::{CancelMigration, MigrationPhase, MigrationReport};
+use stripefs_protocol::metadata::{ArchiveAction, CancelMigration, MigrationPhase, MigrationReport};
 
 use super::components::ComponentArguments;
 use super::connection::ClusterSelector;
@@ -45,6 +45,12 @@ pub struct MigrateArguments {
     /// Limit each file's background copy, in MiB/s unless it has a suffix
     #[arg(short = 'W', long, value_name = "RATE", value_parser = parse_bandwidth)]
     bandwidth_limit: Option<u64>,
+    #[command(flatten)]
+    batch: BatchArguments,
+}
+
+#[derive(Args)]
+pub struct BatchArguments {
     /// Return once the files are queued, and print the IDs of their migrations
     #[arg(long)]
     detach: bool,
@@ -55,7 +61,14 @@ pub struct MigrateArguments {
     paths: PathArguments,
 }
 
-fn parse_bandwidth(text: &str) -> Result<u64> {
+/// The migration that a command queues for each file.
+pub enum Operation<'a> {
+    Migrate(&'a MigrateArguments, Option<Vec<ComponentChange>>),
+    /// With its bandwidth limit.
+    Archive(ArchiveAction, Option<u64>),
+}
+
+pub fn parse_bandwidth(text: &str) -> Result<u64> {
     let bandwidth = parse_size_with_unit(text, MIB)?;
     ensure!(bandwidth > 0, "the rate must be above 0");
     Ok(bandwidth)
@@ -63,8 +76,8 @@ fn parse_bandwidth(text: &str) -> Result<u64> {
 
 /// One run of the command.
 struct Batch<'a> {
-    arguments: &'a MigrateArguments,
-    changes: Option<Vec<ComponentChange>>,
+    arguments: &'a BatchArguments,
+    operation: &'a Operation<'a>,
     access: &'a FileAccess,
     unfinished: BTreeMap<MigrationId, (Location, Instant)>,
     ended_count: u64,
@@ -78,10 +91,15 @@ impl Batch<'_> {
     }
 
     async fn start_migration(&self, file: Result<FileId>) -> Result<MigrationId> {
-        let (file, arguments) = (file?, self.arguments);
-        let administration = self.get_administration().await?;
+        let (file, administration) = (file?, self.get_administration().await?);
+        let (arguments, changes) = match self.operation {
+            Operation::Migrate(arguments, changes) => (arguments, changes),
+            &Operation::Archive(action, limit) => {
+                return Ok(administration.start_archive_action(file, action, limit).await?);
+            }
+        };
         let (placement, limit) = (arguments.placement.get_placement(), arguments.bandwidth_limit);
-        Ok(match self.changes.clone() {
+        Ok(match changes.clone() {
             Some(changes) => administration.start_restripe(file, changes, placement, limit).await?,
             None => administration.start_migration(file, placement, limit).await?,
         })
@@ -110,6 +128,15 @@ impl Batch<'_> {
             }
             _ if self.arguments.json => Ok(()),
             _ if self.arguments.detach => print_line(format_args!("{id} {name}")),
+            _ if let Some(action) = report.archive_action => {
+                let verb = if action == ArchiveAction::Archive { "archived" } else { "released" };
+                print_line(match report.copied_bytes {
+                    0 => format!("{name}: {verb}"),
+                    bytes => {
+                        format!("{name}: {verb} {} in {:.1} s", format_size(bytes), duration.as_secs_f64())
+                    }
+                })
+            }
             _ => print_line(format_args!(
                 "{name}: copied {} in {:.1} s, generation {} -> {}",
                 format_size(report.copied_bytes),
@@ -198,16 +225,29 @@ impl Batch<'_> {
 
 impl MigrateArguments {
     pub async fn run(self, selector: &ClusterSelector, matches: &ArgMatches) -> Result<()> {
+        self.batch
+            .run_operation(selector, &Operation::Migrate(&self, self.components.list_changes(matches)?))
+            .await
+    }
+}
+
+impl BatchArguments {
+    pub async fn run_operation(&self, selector: &ClusterSelector, operation: &Operation<'_>) -> Result<()> {
+        let label = match operation {
+            Operation::Migrate(..) => "migrating",
+            Operation::Archive(ArchiveAction::Archive, _) => "archiving",
+            Operation::Archive(ArchiveAction::Release, _) => "releasing",
+        };
         let locations = self.paths.read_locations()?;
         let access = FileAccess::new(selector, &locations);
         let mut batch = Batch {
-            arguments: &self,
-            changes: self.components.list_changes(matches)?,
+            arguments: self,
+            operation,
             access: &access,
             unfinished: BTreeMap::new(),
             ended_count: 0,
             failures: FailureCounter::default(),
-            progress: create_progress_bar("migrating", ProgressUnit::Items, 0),
+            progress: create_progress_bar(label, ProgressUnit::Items, 0),
         };
         batch.migrate_files(locations, &mut StopSignals::install()?).await?;
         batch.failures.get_result()

@@ -79,7 +79,8 @@ pub fn get_phase_name(phase: &MigrationPhase) -> &'static str {
 }
 
 fn get_cause_name(report: &MigrationReport) -> String {
-    format!("{:?}", report.priority).to_lowercase()
+    let name = report.archive_action.map_or(format!("{:?}", report.priority), |action| format!("{action:?}"));
+    name.to_lowercase()
 }
 
 pub fn convert_to_json(report: &MigrationReport, path: Value) -> Value {

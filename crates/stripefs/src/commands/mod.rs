@@ -1,5 +1,6 @@
 //! The command line. Each subcommand has its own module.
 
+mod archive;
 mod cluster;
 mod components;
 mod connection;
@@ -15,6 +16,7 @@ mod mirror;
 mod mount;
 mod path_list;
 mod rebalance;
+mod restore;
 mod server;
 mod server_checks;
 mod server_list;
@@ -98,6 +100,10 @@ enum Command {
     /// List, pause, resume, cancel and wait for migrations
     #[command(subcommand)]
     Migration(migration::MigrationCommand),
+    Archive(archive::ArchiveArguments),
+    Release(archive::ReleaseArguments),
+    Restore(restore::RestoreArguments),
+    ArchiveState(restore::StateArguments),
     /// Configure the archive tier, or read it while no cluster runs
     #[command(subcommand)]
     Tier(tier::TierCommand),
@@ -130,6 +136,10 @@ fn run_command(matches: &ArgMatches) -> Result<()> {
         Command::Migrate(arguments) => {
             run_async(arguments.run(&selector, matches.subcommand_matches("migrate").unwrap_or(matches)))
         }
+        Command::Archive(arguments) => run_async(arguments.run(&selector)),
+        Command::Release(arguments) => run_async(arguments.run(&selector)),
+        Command::Restore(arguments) => run_async(arguments.run(&selector)),
+        Command::ArchiveState(arguments) => run_async(arguments.run(&selector)),
         Command::Tier(command) => run_async(command.run(&selector)),
 
         Command::Rebalance(arguments) => run_async(arguments.run(&selector)),

@@ -21,7 +21,7 @@ const CONCURRENT_LOOKUP_COUNT: usize = 32;
 #[derive(Args)]
 pub struct PathArguments {
     /// Also read paths from this file, one per line; - is standard input
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, alias = "filelist", value_name = "FILE")]
     files_from: Option<PathBuf>,
     /// Listed paths end with NUL, as from `find -print0`; without --files-from, read standard input
     #[arg(short = '0', long)]

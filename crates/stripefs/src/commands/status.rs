@@ -5,7 +5,7 @@ use clap::Args;
 use serde_json::{Value, json};
 use stripefs_client::Administration;
 use stripefs_layout::FileId;
-use stripefs_protocol::metadata::{ClusterStatus, GetPaths, MetadataReplicaStatus, ServerState};
+use stripefs_protocol::metadata::{ClusterStatus, GetPaths, MetadataReplicaStatus, ServerState, TierStatus};
 
 use super::connection::ClusterSelector;
 use super::health::{HealthCheck, describe_metadata_outage, get_overall_severity, list_health_checks};
@@ -83,6 +83,13 @@ fn convert_status(status: &ClusterStatus, checks: &[HealthCheck], damaged_files:
             "damaged_files": damaged_files.iter().map(convert_file).collect::<Vec<_>>(),
         },
         "migrations": {"running_count": data.running_migration_count, "queued_count": data.queued_migration_count, "is_paused": data.are_migrations_paused},
+        "tier": status.tier.as_ref().map(|tier| json!({
+            "location": tier.location,
+            "archive": tier.archive.to_string(),
+            "archived_file_count": tier.totals.archived_file_count,
+            "released_file_count": tier.totals.released_file_count,
+            "released_bytes": tier.totals.released_bytes,
+        })),
         "session_count": status.session_count,
     })
 }
@@ -137,6 +144,15 @@ fn print_status(status: &ClusterStatus, checks: &[HealthCheck], damaged_files: &
     damaged_files
         .iter()
         .try_for_each(|file| print_line(format_args!("  damaged: {}", file.format_path())))?;
+    if let Some(TierStatus { location, totals, .. }) = &status.tier {
+        print_line(format_args!(
+            "archive: {} files archived, {} released ({}), in {}",
+            totals.archived_file_count,
+            totals.released_file_count,
+            format_size(totals.released_bytes),
+            escape_text(location)
+        ))?;
+    }
     print_line(format_args!(
         "migrations: {} running, {} queued{}\nclients: {}",
         data.running_migration_count,
