@@ -31,8 +31,8 @@ mod state;
 #[cfg(test)]
 mod tests;
 
-pub use command::copies::set_copy_count;
 pub use archive::requests::start_archive_action;
+pub use command::copies::set_copy_count;
 pub use command::namespace::*;
 pub use command::{FIRST_COMMAND_TAG, UpdateError, apply_command};
 pub use controller::{Controller, LayoutLocks};

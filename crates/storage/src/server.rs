@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use stripefs_engine::Store;
 use stripefs_layout::{MAX_FILE_SIZE, MAX_STRIPE_SIZE, ServerId, TargetId};
+use stripefs_protocol::archive::UploadChunk;
 use stripefs_protocol::backing::{FillObject, MapReplica};
 use stripefs_protocol::history::Entry;
 use stripefs_protocol::metadata::{MetadataError, RegisterServer};
@@ -218,7 +219,10 @@ impl Service for StorageServer {
                 archive::spawn_call(&self.node, call, responder, archive::probe_tier)
             }
             StorageRequest::UploadChunk(call) => {
-                archive::spawn_call(&self.node, call, responder, archive::upload_chunk)
+                let target = self.targets[call.index as usize % self.targets.len()].id;
+                self.spawn_call::<UploadChunk, _>(target, responder, |target| {
+                    archive::upload_chunk(target, call)
+                });
             }
             StorageRequest::AccessTier(call) => {
                 archive::spawn_call(&self.node, call, responder, archive::access_tier)

@@ -9,10 +9,10 @@ mod retirement;
 
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{StoreError, Transaction, decode_value, encode_value};
-use stripefs_protocol::metadata::{FileError, MetadataError, SetServerState};
 use stripefs_layout::{
     ArchiveCopyId, Epoch, FileId, MigrationId, ReplicaId, StripingError, TargetId, Timestamp,
 };
+use stripefs_protocol::metadata::{FileError, MetadataError, SetServerState};
 
 use crate::scheduler::rebalance;
 use crate::{archive, migration};

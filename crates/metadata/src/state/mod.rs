@@ -15,8 +15,7 @@ use stripefs_layout::{ClientId, FileId, SessionId, Timestamp};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::{
     Create, FileError, Link, MetadataError, OpenSession, PauseMigrations, Rename, RequestId, SetAttributes,
-    SetCopyCount, SetExtendedAttribute, SetFileLock, SetStriping, StartMigration, Unlink,
-StartArchiveAction,
+    SetCopyCount, SetExtendedAttribute, SetFileLock, SetStriping, StartArchiveAction, StartMigration, Unlink,
 };
 use tables::{CAPABILITY_KEY, LEADER_TERM, SCHEMA, SCHEMA_VERSION};
 
@@ -169,7 +168,7 @@ fn apply_change(
         Change::SetCopyCount(request) => {
             namespace::get_regular_file(transaction, request.file)?;
             encode_response(stripefs_controller::set_copy_count(transaction, &request))
-}
+        }
         Change::StartArchiveAction(request) => {
             let description = namespace::describe_file(transaction, request.file, now)?;
             encode_response(stripefs_controller::start_archive_action(transaction, &request, description))

@@ -10,29 +10,34 @@ use stripefs_layout::{ObjectId, Piece};
 use stripefs_protocol::Call;
 use stripefs_protocol::archive::{UploadChunk, UploadOutcome};
 use stripefs_protocol::metadata::{LayoutGrant, Route};
-use stripefs_protocol::storage::{MapObject, MapResponse, ObjectAccess, Read, StorageError};
+use stripefs_protocol::storage::{CopyPriority, MapObject, MapResponse, ObjectAccess, Read, StorageError};
 use stripefs_rpc::{CallError, Lane};
 
-use crate::node::Node;
+use crate::io_class::IoClass;
+use crate::target::Target;
 
 const MAX_CONCURRENT_CALL_COUNT: usize = 8;
 
 struct SourceFailure(ObjectId, StorageError);
 
 struct SealedFile<'a> {
-    node: &'a Node,
+    /// Any local target, whose I/O classes pace the reads.
+    target: &'a Target,
     grant: &'a LayoutGrant,
 }
 
-pub(crate) async fn upload_chunk(node: Arc<Node>, call: UploadChunk) -> Result<UploadOutcome, StorageError> {
+pub(crate) async fn upload_chunk(
+    target: Arc<Target>,
+    call: UploadChunk,
+) -> Result<UploadOutcome, StorageError> {
     let UploadChunk { tier_revision, copy, index, grant } = call;
     if !grant.is_sealed || grant.size != copy.size || !(1..=MAX_CHUNK_SIZE).contains(&copy.chunk_size) {
         return Err(StorageError::InvalidRequest(format!(
             "the layout is not sealed, or does not fit {copy:?}"
         )));
     }
-    let archive = node.get_archive(tier_revision).await?;
-    let (file, range) = (SealedFile { node: &node, grant: &grant }, get_chunk_range(copy, index));
+    let archive = target.node.get_archive(tier_revision).await?;
+    let (file, range) = (SealedFile { target: &target, grant: &grant }, get_chunk_range(copy, index));
     let outcome = match file.read_data(range.clone()).await {
         Ok(parts) if parts.is_empty() => {
             file.find_data(range.end).await.map(|end| UploadOutcome::Hole { end })
@@ -59,7 +64,7 @@ impl SealedFile<'_> {
         };
         let capability = self.grant.capability;
         let access = ObjectAccess { target: primary.target, replica: primary.replica, epoch, capability };
-        match self.node.transport.call(primary.address, Lane::Background, build_call(access)).await {
+        match self.target.node.transport.call(primary.address, Lane::Background, build_call(access)).await {
             Ok(response) => Ok(response),
             Err(CallError::Service(error)) => Err(SourceFailure(object, error)),
             Err(CallError::Rpc(_)) => Err(SourceFailure(object, StorageError::MemberUnreachable(primary))),
@@ -92,6 +97,7 @@ impl SealedFile<'_> {
         }
         let Some((first, last)) = data_ranges.first().zip(data_ranges.last()) else { return Ok(Vec::new()) };
         let (start, end) = (first.start, last.end);
+        self.target.scheduler.admit_bytes(IoClass::Copy(CopyPriority::Rebalance), end - start).await;
         let payload = self.call_primary(object, |access| Read { access, range: start..end }).await?.data;
         if !payload.is_intact() {
             return Err(SourceFailure(object, StorageError::ChecksumMismatch));

@@ -13,6 +13,7 @@ use stripefs_protocol::storage::StorageError;
 
 use super::chunks::Chunk;
 use super::{BackedObject, FetchWindow, access_backing, read_replica};
+use crate::io_class::IoClass;
 use crate::target::Target;
 
 /// Half of a replica's tail, which leaves the other half to clients.
@@ -99,6 +100,10 @@ impl BackedObject {
                     Some((range, size)) => match cursor.take_credit(call, now, size) {
                         Ok(()) => {
                             let window = self.get_source().get_window();
+                            // A source without a window admits each fetch to its I/O class itself.
+                            if window.is_some() {
+                                self.target.scheduler.admit_bytes(IoClass::Copy(call.priority), size).await;
+                            }
                             let _turn =
                                 OptionFuture::from(window.as_deref().map(FetchWindow::wait_for_capacity))
                                     .await;

@@ -147,6 +147,16 @@ impl IoScheduler {
         }
     }
 
+    /// Waits until `class` may move `size` bytes, for a transfer that cannot be split.
+    pub async fn admit_bytes(self: &Arc<Self>, class: IoClass, mut size: u64) {
+        while size > 0 {
+            let grant = self.admit_chunk(class, size).await;
+            let admitted_size = grant.get_size();
+            grant.record_usage(admitted_size);
+            size -= admitted_size;
+        }
+    }
+
     /// Returns the size of the chunk, or when to try again.
     fn try_to_admit(&self, class: IoClass, max_bytes: u64) -> Result<u64, Duration> {
         let (now, state) = (self.runtime.get_boot_time(), &mut *self.state.lock());
