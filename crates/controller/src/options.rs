@@ -19,6 +19,8 @@ pub struct ControllerOptions {
     pub busy_migration_rate: u32,
     /// How many files each scan (of a target, of the migration queue, of unfinished work) handles at once.
     pub scan_concurrency: usize,
+    /// How long after its first back-off a migration that is still backed off aborts.
+    pub hot_file_timeout: Duration,
     /// How long the record of a finished or aborted migration is kept.
     pub migration_retention: Duration,
     /// The interval between searches of a target for replicas that no layout references. A target is also
@@ -34,6 +36,9 @@ pub struct ControllerOptions {
     /// acknowledged writes.
     #[cfg(feature = "fault-injection")]
     pub skips_swap_epoch_check: bool,
+    /// Backs off without cause, about once in this many steps of a mirroring migration.
+    #[cfg(feature = "fault-injection")]
+    pub random_back_off_interval: Option<u64>,
 }
 
 impl Default for ControllerOptions {
@@ -45,6 +50,7 @@ impl Default for ControllerOptions {
             target_slot_count: 4,
             busy_migration_rate: 500,
             scan_concurrency: 1024,
+            hot_file_timeout: Duration::from_secs(6 * 3600),
             migration_retention: Duration::from_secs(3600),
             orphan_scan_interval: Duration::from_secs(6 * 3600),
             default_tier: None,
@@ -52,6 +58,8 @@ impl Default for ControllerOptions {
             archive_chunk_size: 16 << 20,
             #[cfg(feature = "fault-injection")]
             skips_swap_epoch_check: false,
+            #[cfg(feature = "fault-injection")]
+            random_back_off_interval: None,
         }
     }
 }

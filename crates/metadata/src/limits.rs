@@ -119,6 +119,11 @@ pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
         Administration(AdministrationRequest::CheckServerStop(request)) => {
             check_limit("server count", request.servers.len(), MAX_LIST_LENGTH)
         }
+        Administration(AdministrationRequest::SetSlowdownBudget(request)) => check_limit(
+            "migration and server count",
+            request.migrations.len() + request.servers.len(),
+            MAX_LIST_LENGTH,
+        ),
         Administration(AdministrationRequest::SetServerState(request)) => {
             check_limit("server count", request.servers.len(), MAX_LIST_LENGTH)
         }

@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use stripefs_client::{Client, Error, FileId, Placement};
 use stripefs_layout::{ComponentChange, KIB, MAX_FILE_SIZE, MigrationId, ServerId, StripeCount};
 use stripefs_protocol::metadata::{
-    ArchiveAction, CancelMigration, GetMigrations, MetadataError, MigrationPhase, ServerState, SetServerState,
+    ArchiveAction, CancelMigration, GetMigrations, MetadataError, MigrationPhase, ServerState,
+    SetServerState, SetSlowdownBudget, SlowdownBudget,
 };
 
 use crate::Violation;
@@ -24,13 +25,15 @@ enum Command {
     ToggleDrain,
     ReplaceFile,
     Schedule,
+    /// Sets the budget of the last migration and of the current drain.
+    SetSlowdownBudget,
     Archive,
     Release,
     ArchiveAndRelease,
     Restore,
 }
 
-const COMMAND_WEIGHTS: [(Command, u32); 11] = [
+const COMMAND_WEIGHTS: [(Command, u32); 12] = [
     (Command::Schedule, 12),
     (Command::Archive, 2),
     (Command::Release, 2),
@@ -42,6 +45,7 @@ const COMMAND_WEIGHTS: [(Command, u32); 11] = [
     (Command::MigrateAndCancel, 4),
     (Command::ToggleDrain, 3),
     (Command::ReplaceFile, 1),
+    (Command::SetSlowdownBudget, 3),
 ];
 
 pub(crate) struct Administrator<'a> {
@@ -107,6 +111,13 @@ impl Administrator<'_> {
                 .map(drop),
             Command::ArchiveAndRelease => self.archive_and_release().await,
             Command::Restore => self.start_restore().await,
+            Command::SetSlowdownBudget => {
+                let migrations = self.migrations.last().copied().into_iter().collect();
+                let servers = self.list_servers(ServerState::Draining).await?;
+                let percent = *cluster.get_random().choose_item(&[0, 50, 100]);
+                let budget = SlowdownBudget::try_from(percent).unwrap_or_default();
+                administration.call(SetSlowdownBudget { migrations, servers, budget }).await
+            }
             Command::ReplaceFile => {
                 let file = self.workload.choose_file();
                 self.workload.create_file(self.client).await?;

@@ -1,6 +1,7 @@
 //! The simulated machines, and how their processes start and crash.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use stripefs_archive::{MemoryTier, TierOpener};
 use stripefs_client::{Client, SessionOptions, WaitPolicy};
 use stripefs_consensus::MemoryCluster;
 use stripefs_engine::{MemoryStore, Store};
+use stripefs_layout::MIB;
 use stripefs_metadata::{ControllerOptions, MetadataOptions, MetadataService, MetadataStateMachine};
 use stripefs_protocol::archive::TierLocation;
 use stripefs_rpc::MetadataClient;
@@ -79,6 +81,8 @@ impl Cluster {
                 }),
                 tier_search_interval: Duration::from_secs(60),
                 archive_chunk_size: *random.choose_item(&[20_000, 1 << 16, 200_000, 16 << 20]),
+                hot_file_timeout: random.draw_duration(500.0..60_000.0),
+                random_back_off_interval: random.draw_bool(0.4).then(|| random.draw_number(1..=8)),
                 skips_swap_epoch_check: defect == Some(Defect::SkipSwapEpochCheck),
                 ..ControllerOptions::default()
             },
@@ -153,6 +157,8 @@ impl Cluster {
             (self.start_process(host), self.machines.lock()[index].clone());
         disks.iter().for_each(|disk| process.spawn_task(disk.clone().flush_continuously(process.clone())));
         let options = StorageOptions {
+            bandwidth_limit: NonZeroU64::new(self.get_random().draw_number(1..=16) * MIB)
+                .filter(|_| self.get_random().draw_bool(0.3)),
             idle_timeout: self.get_random().draw_duration(300.0..20_000.0),
             scrub_interval: self.get_random().draw_duration(3000.0..30_000.0),
             defect: match self.defect {

@@ -99,6 +99,9 @@ define_settings!(MetadataSettings {
     /// Treat root on client nodes as `nobody`; set it on all replicas [default: false]
     #[arg(long, value_name = "BOOL")]
     squash_root: Option<bool>,
+    /// How long a migration backs off from its file's writes before it aborts [default: 21600]
+    #[arg(long, value_name = "SECONDS")]
+    hot_file_timeout: Option<u32>,
     /// A directory that is the archive tier until `tier configure` sets one; set it on all replicas
     #[arg(long, value_name = "DIR")]
     default_tier: Option<PathBuf>,

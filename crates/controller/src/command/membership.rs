@@ -33,7 +33,7 @@ fn refuse_request<T>(reason: String) -> Result<T, UpdateError> {
     Err(MetadataError::InvalidRequest(reason).into())
 }
 
-fn store_membership_change(transaction: &mut dyn Transaction, mut counters: Counters) {
+pub(super) fn store_membership_change(transaction: &mut dyn Transaction, mut counters: Counters) {
     counters.membership_revision += 1;
     COUNTERS.put_row(transaction, &(), &counters);
 }
@@ -96,7 +96,9 @@ pub fn register_server(transaction: &mut dyn Transaction, register: Register) ->
     for (id, target) in targets.iter().filter(|(_, target)| target.server == server) {
         TARGETS.put_row(transaction, id, target);
     }
-    let record = ServerRecord { name, address, failure_domain, pool, state, registration, incarnations };
+    let drain_budget = servers.iter().find(|(id, _)| *id == server).and_then(|(_, old)| old.drain_budget);
+    let record =
+        ServerRecord { name, address, failure_domain, pool, state, drain_budget, registration, incarnations };
     SERVERS.put_row(transaction, &server, &record);
     store_membership_change(transaction, counters);
     Ok(())
@@ -118,6 +120,7 @@ pub fn set_server_state(
             _ => {}
         }
         server.state = request.state;
+        server.drain_budget.take_if(|_| request.state != ServerState::Draining);
         SERVERS.put_row(transaction, id, &server);
     }
     store_membership_change(transaction, counters);

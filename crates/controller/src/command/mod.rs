@@ -1,5 +1,6 @@
 //! Deterministic changes of the replicated state.
 
+mod budget;
 pub mod copies;
 pub mod file;
 pub mod membership;
@@ -12,7 +13,7 @@ use stripefs_consensus::{StoreError, Transaction, decode_value, encode_value};
 use stripefs_layout::{
     ArchiveCopyId, Epoch, FileId, MigrationId, ReplicaId, StripingError, TargetId, Timestamp,
 };
-use stripefs_protocol::metadata::{FileError, MetadataError, SetServerState};
+use stripefs_protocol::metadata::{FileError, MetadataError, SetServerState, SetSlowdownBudget};
 
 use crate::scheduler::rebalance;
 use crate::{archive, migration};
@@ -63,6 +64,7 @@ pub(crate) enum Command {
     RetireOrphans { target: TargetId, replicas: Vec<(FileId, ReplicaId)> },
     ForgetRetiredReplicas { target: TargetId, replicas: Vec<ReplicaId> },
     ChangeRebalance(rebalance::RebalanceChange),
+    SetSlowdownBudget(SetSlowdownBudget),
     CancelMigration { id: MigrationId, now: Timestamp },
     ForgetMigrations(Vec<(u64, MigrationId)>),
     SetTier(Box<archive::tier::SetTier>),
@@ -98,6 +100,7 @@ pub fn apply_command(transaction: &mut dyn Transaction, command: &[u8]) -> Resul
             retirement::forget_replicas(transaction, target, &replicas)
         }
         Command::ChangeRebalance(change) => rebalance::apply_change(transaction, change),
+        Command::SetSlowdownBudget(request) => budget::set_slowdown_budget(transaction, &request),
         Command::CancelMigration { id, now } => migration::abort::cancel_migration(transaction, id, now),
         Command::AdvanceJob(command) => archive::command::advance_job(transaction, command),
         Command::RetireCopies(copies) => archive::collection::retire_copies(transaction, &copies),

@@ -37,3 +37,15 @@ pub(super) fn extend_write_sets(update: &mut FileUpdate) -> Result<(), UpdateErr
     }
     Ok(())
 }
+
+pub(super) fn leave_mirror(update: &mut FileUpdate) -> Result<(), UpdateError> {
+    get_unswapped_migration(&mut update.record)?;
+    let epoch = update.counters.allocate_epoch();
+    for object in &mut update.record.objects {
+        let members: Vec<_> = object.list_copies().map(|copy| copy.id).collect();
+        if members != object.write_set.members {
+            start_epoch(update.transaction, object, WriteSet { epoch, members, is_read_only: false })?;
+        }
+    }
+    Ok(())
+}

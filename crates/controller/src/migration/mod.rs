@@ -10,20 +10,21 @@ pub mod activate;
 pub mod backing;
 pub mod begin;
 pub mod copy;
+pub mod hot_file;
 pub mod mirror;
 pub mod queue;
 pub mod restripe;
 pub mod swap;
 
 use serde::{Deserialize, Serialize};
-use stripefs_consensus::StoreError;
+use stripefs_consensus::{StoreError, Transaction};
 use stripefs_layout::{MigrationId, ReplicaId, Timestamp};
-use stripefs_protocol::metadata::MigrationPhase;
+use stripefs_protocol::metadata::{MetadataError, MigrationPhase};
 
 use crate::UpdateError;
 use crate::scheduler::rebalance::count_ended_migration;
 use crate::state::tables::{ENDED_MIGRATIONS, MIGRATIONS, QUEUED_MIGRATIONS, RUNNING_MIGRATIONS};
-use crate::state::{FileRecord, FileUpdate, MigrationRecord, RunningMigration};
+use crate::state::{FileRecord, FileUpdate, MigrationIntent, MigrationRecord, RunningMigration};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MigrationChange {
@@ -36,6 +37,8 @@ pub enum MigrationChange {
     ReplaceDestinations(Vec<begin::Move>),
     /// Adds these destinations, which have been seen to exist, to their write sets.
     Mirror(Vec<ReplicaId>),
+    /// Returns to the copy phase. The destinations keep their data.
+    LeaveMirror,
     Swap {
         objects: Vec<swap::ObjectSwap>,
         moved_bytes: u64,
@@ -59,6 +62,7 @@ pub fn apply_change(
         }
         MigrationChange::ReplaceDestinations(moves) => begin::replace_destinations(update, &moves),
         MigrationChange::Mirror(destinations) => mirror::mirror_destinations(update, &destinations),
+        MigrationChange::LeaveMirror => mirror::leave_mirror(update),
         MigrationChange::Swap { objects, moved_bytes } => swap::swap_replicas(update, objects, moved_bytes),
         MigrationChange::Abort { id, reason } => abort::abort_migration(update, id, reason, now),
         #[cfg(feature = "fault-injection")]
@@ -86,6 +90,29 @@ pub(crate) fn update_report(
     change(&mut report);
     MIGRATIONS.put_row(update.transaction, &id, &report);
     Ok(report)
+}
+
+/// Changes a queued or running migration, and ignores one that has ended.
+pub fn update_intent(
+    transaction: &mut dyn Transaction,
+    id: MigrationId,
+    change: impl Fn(&mut MigrationIntent),
+) -> Result<(), UpdateError> {
+    let mut report = MIGRATIONS.get_row(transaction, &id)?.ok_or(MetadataError::UnknownMigration(id))?;
+    if report.phase.has_ended() {
+        return Ok(());
+    }
+    change(&mut report.intent);
+    MIGRATIONS.put_row(transaction, &id, &report);
+    let mut update = FileUpdate::load(transaction, report.file)?;
+    update.record.revision += 1;
+    let fill = update.record.backing.as_mut().and_then(|backing| backing.migration.as_mut());
+    if let Some(migration) =
+        update.record.migration.iter_mut().chain(fill).find(|migration| migration.id == id)
+    {
+        change(&mut migration.intent);
+    }
+    Ok(update.store_record()?)
 }
 
 /// Returns whether migration `id` was queued.

@@ -89,12 +89,22 @@ fn choose_priority(
 impl Reconciler {
     pub(super) fn start_catch_up_calls(&mut self, step: &mut Step) {
         let (cluster, record) = (step.cluster, step.record);
+        let copy_mode = self.migration.hot_file.copy_mode;
         let bandwidth_limit =
             record.migration.as_ref().and_then(|migration| migration.intent.bandwidth_limit);
         let bandwidth_share = bandwidth_limit.map(|limit| {
             let copies = self.objects.values().flat_map(|tracker| tracker.copies.values());
             let ready_count = copies.filter(|copy| copy.progress.is_ready).count();
-            let copying_count = list_unmirrored_destinations(record).count().saturating_sub(ready_count);
+            let copying_count = if copy_mode.keeps_limit {
+                record
+                    .objects
+                    .iter()
+                    .flat_map(ObjectRecord::list_destinations)
+                    .filter(|replica| !replica.is_complete)
+                    .count()
+            } else {
+                list_unmirrored_destinations(record).count().saturating_sub(ready_count)
+            };
             (limit / copying_count.max(1) as u64).max(1)
         });
         for object in &record.objects {
@@ -110,6 +120,9 @@ impl Reconciler {
                 else {
                     continue;
                 };
+                if replica.is_destination() && copy_mode.is_stopped {
+                    continue;
+                }
                 let copy = tracker.copies.entry(replica.id).or_default();
                 if copy.is_in_flight
                     || copy.is_complete_in(object.get_epoch())
@@ -143,8 +156,9 @@ impl Reconciler {
                     create: replica.is_new.then(|| (object.get_identity(step.file), step.last_epoch)),
                     sources,
                     subscribes,
-                    priority,
-                    bandwidth_limit: bandwidth_share.filter(|_| subscribes),
+                    priority: copy_mode.priority.filter(|_| replica.is_destination()).unwrap_or(priority),
+                    bandwidth_limit: bandwidth_share
+                        .filter(|_| subscribes || (copy_mode.keeps_limit && replica.is_destination())),
                     duration: CALL_DURATION,
                 };
                 let (controller, object, replica) = (step.controller.clone(), object.id, replica.id);
@@ -196,6 +210,7 @@ impl Reconciler {
         (copy.complete_epoch, copy.unreachable_count) = (status.complete_epoch, 0);
         if replica.is_destination() {
             copy.progress.record_status(&status);
+            self.migration.hot_file.record_copy_progress(id);
         }
         let is_fruitless =
             status.has_finished_pass && status.copied_bytes == 0 && !copy.is_complete_in(object.get_epoch());

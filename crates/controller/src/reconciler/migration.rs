@@ -1,11 +1,13 @@
 //! Admits a file's next migration, and moves it from phase to phase.
 
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use stripefs_layout::{BootTime, MigrationId, Placement, TargetId};
 use stripefs_protocol::metadata::WaitReason;
 
 use super::admission::Admission;
+use super::hot_file::HotFileState;
 use super::{Reconciler, Step};
 use crate::command::file::FileChange;
 use crate::migration::MigrationChange;
@@ -31,6 +33,7 @@ pub struct MigrationState {
     /// The running migration at the previous step, and whether it had swapped.
     running: Option<(MigrationId, bool)>,
     pub admission: Admission,
+    pub hot_file: HotFileState,
     pub wait_reason: Option<WaitReason>,
     blocked_since: Option<BootTime>,
     next_drain_time: BootTime,
@@ -52,6 +55,7 @@ impl Reconciler {
             && running.is_none_or(|running| running.0 != id)
         {
             (state.admission, state.ended_count) = (Admission::Unrequested, state.ended_count + 1);
+            state.hot_file = HotFileState::default();
             state.next_drain_time = step.now + if has_swapped { Duration::ZERO } else { DRAIN_RETRY_DELAY };
             *self.mailbox.migration_progress.lock() = Default::default();
             let copies = self.objects.values_mut().flat_map(|tracker| tracker.copies.values_mut());
@@ -109,6 +113,9 @@ impl Reconciler {
     fn plan_next_phase(&mut self, step: &mut Step, migration: &RunningMigration) -> Option<MigrationChange> {
         let (cluster, record) = (step.cluster, step.record);
         let total_bytes = self.publish_migration_bytes(step.now);
+        if let ControlFlow::Break(change) = self.apply_hot_file_policy(step, migration) {
+            return change;
+        }
         if self.apply_pause(step, migration) {
             return None;
         }

@@ -11,6 +11,7 @@ mod configure;
 mod damage;
 mod fill;
 mod generation;
+mod hot_file;
 mod mailbox;
 mod migration;
 mod restripe;
@@ -54,6 +55,7 @@ enum Event {
     Configure { object: ObjectId, epoch: Epoch, generation: Generation, result: CallResult<ObjectStatus> },
     CatchUp { object: ObjectId, replica: ReplicaId, result: CallResult<CatchUpStatus> },
     DamageProbe { object: ObjectId, range: Range<u64>, is_intact: bool },
+    Load(hot_file::Measurement),
     MigrationSlots(Result<Option<SlotPermit>, Aborted>),
     RestripeSlots(Result<Option<SlotPermit>, Aborted>),
     JobSlots(Result<Option<SlotPermit>, Aborted>),
@@ -357,6 +359,7 @@ impl Reconciler {
             Event::RestoreSlots(result) => self.restore.admission.receive_slots(result),
             Event::Job(id, result) => self.job.record_result(id, result, now),
             Event::RestripeSlots(result) => self.restripe.admission.receive_slots(result),
+            Event::Load(measurement) => self.migration.hot_file.receive_measurement(measurement),
             Event::MigrationSlots(result) => self.migration.admission.receive_slots(result),
         }
     }

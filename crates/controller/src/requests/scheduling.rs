@@ -36,6 +36,11 @@ impl Controller {
         self.announce_topology_change();
     }
 
+    /// Running migrations find the budget in their next round of measurements.
+    pub async fn set_slowdown_budget(&self, request: SetSlowdownBudget) -> Result<(), MetadataError> {
+        self.propose_command(&Command::SetSlowdownBudget(request)).await
+    }
+
     pub(super) fn find_wait_reason(
         &self,
         view: &dyn View,

@@ -8,7 +8,7 @@ use stripefs_layout::{
     ComponentChange, DEFAULT_COPY_COUNT, FileId, Generation, Layout, MigrationId, ObjectId, Placement,
     Striping, Timestamp,
 };
-use stripefs_protocol::metadata::MigrationPhase;
+use stripefs_protocol::metadata::{MigrationPhase, SlowdownBudget};
 use stripefs_protocol::object::GenerationChange;
 use stripefs_protocol::storage::CopyPriority;
 
@@ -37,6 +37,7 @@ pub struct MigrationIntent {
     /// Makes the migration a restripe.
     pub restriping: Option<Vec<ComponentChange>>,
     pub bandwidth_limit: Option<u64>,
+    pub slowdown_budget: Option<SlowdownBudget>,
 }
 
 impl MigrationIntent {
@@ -49,6 +50,7 @@ impl MigrationIntent {
             is_paused: false,
             placement: Placement::default(),
             bandwidth_limit: None,
+            slowdown_budget: None,
         }
     }
 }

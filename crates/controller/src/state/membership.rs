@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{StoreError, View};
 use stripefs_layout::{Epoch, ServerId, TargetId};
-use stripefs_protocol::metadata::{ServerState, TargetUsage};
+use stripefs_protocol::metadata::{ServerState, SlowdownBudget, TargetUsage};
 
 use super::tables::{SERVERS, TARGETS};
 
@@ -16,6 +16,8 @@ pub struct ServerRecord {
     pub failure_domain: String,
     pub pool: Option<String>,
     pub state: ServerState,
+    /// Replaces the default while the server drains.
+    pub drain_budget: Option<SlowdownBudget>,
     /// The server takes part in no lower epoch.
     pub registration: Epoch,
     /// The most recent processes that registered, the current one last.

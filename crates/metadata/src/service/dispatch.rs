@@ -201,6 +201,9 @@ impl Leader {
             Request::CheckServerStop(request) => {
                 encode_response::<CheckServerStop>(controller.check_server_stop(request).await?)
             }
+            Request::SetSlowdownBudget(request) => {
+                encode_response::<SetSlowdownBudget>(controller.set_slowdown_budget(request).await?)
+            }
             Request::SetServerState(request) => {
                 encode_response::<SetServerState>(controller.set_server_state(request).await?)
             }

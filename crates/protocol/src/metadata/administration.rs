@@ -10,7 +10,7 @@ use stripefs_layout::{
 };
 
 use super::scheduling::*;
-use super::{DiskHealth, MetadataError, MetadataRequest, RequestId, TargetUsage};
+use super::{DiskHealth, MetadataError, MetadataRequest, RequestId, SetSlowdownBudget, TargetUsage};
 use crate::define_requests;
 use crate::metadata::archive::*;
 use crate::storage::CopyPriority;
@@ -31,6 +31,7 @@ define_requests! {
         VerifyReplica => Option<Comparison>,
         CheckServerStop => StopCheck,
         SetServerState => (),
+        SetSlowdownBudget => (),
         ChangeMetadataMembership => (),
         ConfigureTier => (),
         StartArchiveAction => MigrationId,

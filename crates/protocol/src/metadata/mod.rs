@@ -8,6 +8,7 @@ mod namespace;
 mod scheduling;
 mod server;
 mod session;
+mod slowdown;
 
 pub use administration::*;
 pub use archive::*;
@@ -18,6 +19,7 @@ pub use scheduling::*;
 use serde::{Deserialize, Serialize};
 pub use server::*;
 pub use session::*;
+pub use slowdown::*;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MetadataRequest {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{FileId, MigrationId, ObjectId, ReplicaId, ServerId, TargetId};
 
-use super::RequestId;
+use super::{RequestId, SlowdownBudget};
 
 /// Why an unfinished migration is not copying.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -27,6 +27,11 @@ pub enum WaitReason {
     /// The error of its last attempt.
     #[error("{0}")]
     Retry(String),
+    #[error(
+        "server {server} is too slow for the file's writes: they would lose {slowdown_percent}% of their rate, \
+         and the slowdown budget is {budget}"
+    )]
+    HotFile { server: ServerId, slowdown_percent: u8, budget: SlowdownBudget },
 }
 
 /// Pauses or resumes migrations. One that has started to mirror finishes regardless.

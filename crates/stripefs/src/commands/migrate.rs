@@ -4,24 +4,26 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail};
 use clap::{ArgMatches, Args};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
 use stripefs_client::Administration;
-use stripefs_layout::{ComponentChange, FileId, MIB, MigrationId};
+use stripefs_layout::{ComponentChange, FileId, MigrationId};
 use stripefs_protocol::metadata::{ArchiveAction, CancelMigration, MigrationPhase, MigrationReport};
 
+use super::budget::BudgetArguments;
 use super::components::ComponentArguments;
 use super::connection::ClusterSelector;
 use super::location::{FailureCounter, FileAccess, Location};
 use super::migration::{convert_to_json, fetch_reports, show_progress};
 use super::path_list::{PathArguments, walk_files};
 use super::setstripe::PlacementArguments;
+use crate::bandwidth::Bandwidth;
 use crate::output::{ProgressUnit, create_progress_bar, escape_text, print_json, print_line};
 use crate::signals::{Interrupted, StopSignals};
-use crate::size::{format_size, parse_size_with_unit};
+use crate::size::format_size;
 
 /// Requests that are sent together share a log entry.
 const BATCH_SIZE: usize = 128;
@@ -46,6 +48,8 @@ pub struct MigrateArguments {
     #[arg(short = 'W', long, value_name = "RATE", value_parser = parse_bandwidth)]
     bandwidth_limit: Option<u64>,
     #[command(flatten)]
+    budget: BudgetArguments,
+    #[command(flatten)]
     batch: BatchArguments,
 }
 
@@ -69,9 +73,7 @@ pub enum Operation<'a> {
 }
 
 pub fn parse_bandwidth(text: &str) -> Result<u64> {
-    let bandwidth = parse_size_with_unit(text, MIB)?;
-    ensure!(bandwidth > 0, "the rate must be above 0");
-    Ok(bandwidth)
+    Ok(text.parse::<Bandwidth>()?.0.get())
 }
 
 /// One run of the command.
@@ -108,11 +110,18 @@ impl Batch<'_> {
     async fn submit_files(&mut self, files: Vec<(Location, Result<FileId>)>) -> Result<()> {
         let submissions =
             files.into_iter().map(async |(location, file)| (location, self.start_migration(file).await));
-        for (location, result) in join_all(submissions).await {
+        let results = join_all(submissions).await;
+        let ids: Vec<_> = results.iter().filter_map(|(_, result)| result.as_ref().ok().copied()).collect();
+        for (location, result) in results {
             match result {
                 Ok(id) => drop(self.unfinished.insert(id, (location, Instant::now()))),
                 Err(error) => self.progress.suspend(|| self.failures.record_result(&location, Err(error)))?,
             }
+        }
+        if let Operation::Migrate(arguments, _) = self.operation
+            && !ids.is_empty()
+        {
+            arguments.budget.apply_budget(&self.get_administration().await?, ids, Vec::new()).await?;
         }
         Ok(())
     }

@@ -12,6 +12,7 @@ use stripefs_protocol::metadata::{
     CancelMigration, GetMigrations, MigrationPhase, MigrationReport, PauseMigrations,
 };
 
+use super::budget::BudgetArguments;
 use super::connection::{ClusterSelector, retry_query};
 use super::status::NamedFile;
 use crate::output::{
@@ -53,6 +54,17 @@ pub enum MigrationCommand {
     Pause(PauseArguments),
     /// Undo a pause of the same IDs, or of --all
     Resume(PauseArguments),
+    /// Change how much migrations may slow down their files' writers
+    #[command(
+        after_help = "Examples:\n  stripefs migration set --force 12\n  stripefs migration set --slowdown-budget 50 12 13",
+        mut_group("BudgetArguments", |group| group.required(true))
+    )]
+    Set {
+        #[command(flatten)]
+        budget: BudgetArguments,
+        #[arg(required = true, value_name = "ID")]
+        ids: Vec<u64>,
+    },
     /// Abort migrations; their files keep the old layout
     #[command(after_help = "Example:\n  stripefs migration cancel 12")]
     Cancel {
@@ -254,6 +266,9 @@ impl MigrationCommand {
             Self::Show { id, json } => print_migration(&administration, id, json).await,
             Self::Pause(arguments) => set_pause(&administration, arguments, true).await,
             Self::Resume(arguments) => set_pause(&administration, arguments, false).await,
+            Self::Set { budget, ids } => {
+                budget.apply_budget(&administration, convert_ids(ids), Vec::new()).await
+            }
             Self::Wait { ids } => wait_for_migrations(&administration, convert_ids(ids)).await,
             Self::Cancel { ids } => {
                 let mut swapped_ids = Vec::new();

@@ -1,6 +1,7 @@
 //! The command line. Each subcommand has its own module.
 
 mod archive;
+mod budget;
 mod cluster;
 mod components;
 mod connection;

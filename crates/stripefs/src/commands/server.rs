@@ -10,6 +10,7 @@ use stripefs_client::Administration;
 use stripefs_layout::ServerId;
 use stripefs_protocol::metadata::{ServerState, ServerStatus, SetServerState};
 
+use super::budget::BudgetArguments;
 use super::cluster::LocalServerArguments;
 use super::connection::{ClusterSelector, retry_query};
 use super::run_async;
@@ -71,8 +72,10 @@ pub struct DrainArguments {
     #[arg(short, long)]
     wait: bool,
     /// Return the servers to service
-    #[arg(long, conflicts_with = "wait")]
+    #[arg(long, conflicts_with_all = ["wait", "force", "slowdown_budget"])]
     cancel: bool,
+    #[command(flatten)]
+    budget: BudgetArguments,
     /// A name, or IDs such as 1,4-7
     #[arg(required = true, value_name = "SERVER")]
     servers: Vec<String>,
@@ -145,12 +148,13 @@ impl DrainArguments {
             return print_line(format_args!("returned to service: {names}"));
         }
         set_state(&administration, &servers, ServerState::Draining).await?;
+        let ids: Vec<_> = servers.iter().map(|server| server.id).collect();
+        self.budget.apply_budget(&administration, Vec::new(), ids.clone()).await?;
         let total_count = servers.iter().copied().map(count_replicas).sum();
         if !self.wait {
             return print_line(format_args!("draining {total_count} replicas from {names}"));
         }
         let progress = create_progress_bar("draining replicas", ProgressUnit::Items, total_count);
-        let ids: Vec<_> = servers.iter().map(|server| server.id).collect();
         let report_remainder = |count| progress.set_position(u64::saturating_sub(total_count, count));
         wait_for_drain(&administration, &ids, report_remainder).await?;
         progress.finish_and_clear();

@@ -1,0 +1,201 @@
+//! Decides what happens to a migration whose destinations cannot absorb the file's writes.
+//!
+//! `journal/hot-files.md` has the reasons for these rules.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stripefs_layout::{BootTime, KIB, TargetId};
+use stripefs_protocol::metadata::SlowdownBudget;
+
+/// A verdict needs this many consecutive rounds, so that a burst of writes decides nothing.
+const VERDICT_ROUND_COUNT: u32 = 3;
+/// A destination lags if it stores less than this part of what is written.
+const LAG_THRESHOLD: f64 = 0.9;
+/// Lower write rates are a few requests per round, which say nothing about a destination.
+const MIN_WRITE_RATE: f64 = 32.0 * KIB as f64;
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(15);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(300);
+
+/// Bytes per second at one destination target.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TargetRates {
+    /// What is written to the objects that move there.
+    pub written: f64,
+    /// What their destinations store, by copying, forwarding or mirroring.
+    pub absorbed: f64,
+    /// What the target stores for all files. While it lags, this is its capacity.
+    pub total: f64,
+}
+
+pub type Round = BTreeMap<TargetId, TargetRates>;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct BackOff {
+    /// The destination that is furthest from absorbing the writes.
+    pub target: TargetId,
+    /// The part of their rate that writers would lose, or have lost.
+    pub slowdown: f64,
+    /// The write rate that the target can take.
+    capacity: f64,
+    retry_time: BootTime,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Verdict {
+    /// Copy until the lag is small, and then mirror.
+    #[default]
+    Converge,
+    /// Mirror now. The lag will not shrink otherwise, and the slowdown is within the budget.
+    Mirror,
+    BackOff(BackOff),
+}
+
+#[derive(Debug, Default)]
+pub struct HotFilePolicy {
+    pub verdict: Verdict,
+    pub first_back_off_time: Option<BootTime>,
+    /// With `Verdict::Mirror`: the destination lagged by itself, not because other files use it.
+    pub is_destination_slow: bool,
+    back_off_count: u32,
+    bad_round_count: u32,
+    /// The write rates that no mirror has slowed down.
+    baseline: BTreeMap<TargetId, f64>,
+}
+
+impl HotFilePolicy {
+    /// `round` is empty if a server did not answer, or a destination was not copying.
+    pub fn record_round(&mut self, round: &Round, is_mirroring: bool, budget: SlowdownBudget, now: BootTime) {
+        let kept_share = 1.0 - budget.get_fraction();
+        if let Verdict::BackOff(back_off) = self.verdict {
+            let rates = round.get(&back_off.target).copied().unwrap_or_default();
+            let is_within_budget = rates.written * kept_share <= back_off.capacity;
+            if !is_mirroring && is_within_budget || budget.is_unlimited() || now >= back_off.retry_time {
+                self.verdict = if budget.is_unlimited() { Verdict::Mirror } else { Verdict::Converge };
+            }
+            return;
+        }
+        for (&target, rates) in round {
+            let baseline = self.baseline.entry(target).or_insert(rates.written);
+            if !is_mirroring || rates.written > *baseline {
+                *baseline = baseline.midpoint(rates.written);
+            }
+        }
+        // A target that could carry these writes alone is not slow but shared. Waiting would not change
+        // that, so its total counts as available to them.
+        let find_shortfall = |(&target, rates): (&TargetId, &TargetRates)| {
+            let (demand, achieved, capacity) = match is_mirroring {
+                true => (self.baseline[&target], rates.written, rates.written),
+                false => (rates.written, rates.absorbed, rates.total),
+            };
+            let is_short = rates.written >= MIN_WRITE_RATE
+                && achieved < LAG_THRESHOLD * demand
+                && (!is_mirroring || rates.total < LAG_THRESHOLD * demand);
+            is_short.then_some((target, 1.0 - capacity / demand, rates.total))
+        };
+        let worst = round.iter().filter_map(find_shortfall).max_by(|left, right| left.1.total_cmp(&right.1));
+        let exceeds_budget = |slowdown: f64| slowdown > budget.get_fraction();
+        let Some((target, slowdown, capacity)) =
+            worst.filter(|worst| !is_mirroring || exceeds_budget(worst.1))
+        else {
+            return self.bad_round_count = 0;
+        };
+        self.bad_round_count += 1;
+        if self.bad_round_count >= VERDICT_ROUND_COUNT && exceeds_budget(slowdown) {
+            self.back_off(target, slowdown, capacity, now);
+        } else if !is_mirroring && (self.bad_round_count >= VERDICT_ROUND_COUNT || budget.is_unlimited()) {
+            (self.verdict, self.bad_round_count) = (Verdict::Mirror, 0);
+            self.is_destination_slow = slowdown > 1.0 - LAG_THRESHOLD;
+        }
+    }
+
+    pub fn back_off(&mut self, target: TargetId, slowdown: f64, capacity: f64, now: BootTime) {
+        let delay = (MIN_RETRY_DELAY * (1 << self.back_off_count.min(8))).min(MAX_RETRY_DELAY);
+        self.verdict = Verdict::BackOff(BackOff { target, slowdown, capacity, retry_time: now + delay });
+        self.first_back_off_time.get_or_insert(now);
+        (self.back_off_count, self.bad_round_count) = (self.back_off_count.saturating_add(1), 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MB: f64 = 1e6;
+
+    #[derive(Default)]
+    struct Fixture {
+        policy: HotFilePolicy,
+        budget: SlowdownBudget,
+        is_mirroring: bool,
+        now: BootTime,
+    }
+
+    impl Fixture {
+        /// Records `count` rounds of one second, and returns the verdict.
+        fn run_rounds(&mut self, count: u32, [written, absorbed, total]: [f64; 3]) -> Verdict {
+            let rates = TargetRates { written: written * MB, absorbed: absorbed * MB, total: total * MB };
+            for _ in 0..count {
+                self.now = self.now + Duration::from_secs(1);
+                let round = [(TargetId(1), rates)].into();
+                self.policy.record_round(&round, self.is_mirroring, self.budget, self.now);
+            }
+            self.policy.verdict
+        }
+    }
+
+    fn get_slowdown(verdict: Verdict) -> Option<f64> {
+        if let Verdict::BackOff(back_off) = verdict { Some(back_off.slowdown) } else { None }
+    }
+
+    #[test]
+    fn slow_destination_backs_off_until_the_writes_pause() {
+        let mut fixture = Fixture::default();
+        assert_eq!(fixture.run_rounds(2, [100.0, 50.0, 50.0]), Verdict::Converge);
+        assert_eq!(fixture.run_rounds(1, [10.0, 50.0, 50.0]), Verdict::Converge);
+        assert_eq!(fixture.run_rounds(2, [100.0, 50.0, 50.0]), Verdict::Converge);
+        assert_eq!(get_slowdown(fixture.run_rounds(1, [100.0, 50.0, 50.0])), Some(0.5));
+        assert_eq!(get_slowdown(fixture.run_rounds(10, [100.0, 0.0, 0.0])), Some(0.5));
+        assert_eq!(fixture.run_rounds(1, [0.0; 3]), Verdict::Converge);
+    }
+
+    #[test]
+    fn retries_come_at_growing_intervals() {
+        let mut fixture = Fixture::default();
+        for delay in [15, 30, 60, 120, 240, 300, 300] {
+            assert!(get_slowdown(fixture.run_rounds(3, [100.0, 50.0, 50.0])).is_some());
+            assert!(get_slowdown(fixture.run_rounds(delay - 1, [100.0, 0.0, 0.0])).is_some());
+            assert_eq!(fixture.run_rounds(1, [100.0, 0.0, 0.0]), Verdict::Converge);
+        }
+        assert_eq!(fixture.policy.first_back_off_time, Some(BootTime::default() + Duration::from_secs(3)));
+    }
+
+    #[test]
+    fn slowdown_within_the_budget_mirrors() {
+        assert_eq!(Fixture::default().run_rounds(3, [100.0, 85.0, 85.0]), Verdict::Mirror);
+        let mut fixture = Fixture { budget: SlowdownBudget::UNLIMITED, ..Fixture::default() };
+        assert_eq!(fixture.run_rounds(1, [100.0, 10.0, 10.0]), Verdict::Mirror);
+        fixture.is_mirroring = true;
+        assert_eq!(fixture.run_rounds(10, [1.0, 10.0, 10.0]), Verdict::Mirror);
+    }
+
+    #[test]
+    fn saturated_destination_as_fast_as_the_source_never_backs_off() {
+        let mut fixture = Fixture::default();
+        assert_eq!(fixture.run_rounds(3, [100.0, 30.0, 100.0]), Verdict::Mirror);
+        fixture.is_mirroring = true;
+        assert_eq!(fixture.run_rounds(100, [25.0, 30.0, 100.0]), Verdict::Mirror);
+    }
+
+    #[test]
+    fn mirror_that_slows_writers_is_left_but_their_pause_is_no_slowdown() {
+        let mut fixture = Fixture::default();
+        fixture.run_rounds(3, [100.0, 120.0, 120.0]);
+        fixture.is_mirroring = true;
+        assert_eq!(fixture.run_rounds(10, [0.0, 20.0, 20.0]), Verdict::Converge);
+        assert_eq!(fixture.run_rounds(10, [85.0, 86.0, 86.0]), Verdict::Converge);
+        assert_eq!(get_slowdown(fixture.run_rounds(3, [50.0, 55.0, 55.0])), Some(0.5));
+        fixture.budget = SlowdownBudget::UNLIMITED;
+        assert_eq!(fixture.run_rounds(1, [100.0, 0.0, 0.0]), Verdict::Mirror);
+    }
+}

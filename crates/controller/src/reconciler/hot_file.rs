@@ -1,0 +1,223 @@
+//! Measures the writes to a migrating file, and applies the verdict of the hot-file policy.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use stripefs_layout::{BootTime, ReplicaId};
+use stripefs_protocol::metadata::{SlowdownBudget, WaitReason};
+use stripefs_protocol::storage::{CopyPriority, LoadCounters, MeasureLoad};
+use stripefs_rpc::Lane;
+
+use super::admission::Admission;
+use super::migration::report_drain_obstacle;
+use super::{Event, Reconciler, Step};
+use crate::migration::MigrationChange;
+use crate::migration::hot_file::{BackOff, HotFilePolicy, Round, Verdict};
+use crate::state::{FileRecord, ObjectRecord, Replica, RunningMigration};
+
+const ROUND_INTERVAL: Duration = Duration::from_secs(1);
+/// Most migrations end before this, and need no measurement.
+const FIRST_ROUND_DELAY: Duration = Duration::from_millis(250);
+
+pub type Measurement = BTreeMap<ReplicaId, LoadCounters>;
+
+/// What the verdict means for the destinations' copies.
+#[derive(Clone, Copy, Default)]
+pub struct CopyMode {
+    pub is_stopped: bool,
+    /// Replaces the migration's own priority.
+    pub priority: Option<CopyPriority>,
+    /// The mirror phase starts with a large lag, so the bandwidth limit covers it too.
+    pub keeps_limit: bool,
+}
+
+#[derive(Default)]
+pub struct HotFileState {
+    policy: HotFilePolicy,
+    next_round_time: Option<BootTime>,
+    is_measuring: bool,
+    previous: Measurement,
+    /// A measurement that the policy has not seen.
+    current: Option<Measurement>,
+    /// The destinations whose copy has reported progress during this round.
+    copying: BTreeSet<ReplicaId>,
+    pub copy_mode: CopyMode,
+}
+
+impl HotFileState {
+    pub fn receive_measurement(&mut self, measurement: Measurement) {
+        (self.is_measuring, self.current) = (false, Some(measurement));
+    }
+
+    pub fn record_copy_progress(&mut self, destination: ReplicaId) {
+        self.copying.insert(destination);
+    }
+
+    fn is_backed_off(&self) -> bool {
+        matches!(self.policy.verdict, Verdict::BackOff(_))
+    }
+
+    /// Returns `None` unless both measurements cover every source and destination.
+    fn compute_round(&self, record: &FileRecord, current: &Measurement) -> Option<Round> {
+        let compute_rates = |replica: &Replica| {
+            let (old, new) = (self.previous.get(&replica.id)?, current.get(&replica.id)?);
+            let seconds = (new.time > old.time).then(|| (new.time - old.time).as_secs_f64())?;
+            let compute_rate = |old: u64, new: u64| new.saturating_sub(old) as f64 / seconds;
+            Some((
+                compute_rate(old.replica_bytes, new.replica_bytes),
+                compute_rate(old.target_bytes, new.target_bytes),
+            ))
+        };
+        let mut round = Round::new();
+        for (object, destination) in list_moves(record) {
+            // A copy that waits for something else lags too, but says nothing about its destination.
+            if !(self.is_backed_off()
+                || object.is_member(destination.id)
+                || self.copying.contains(&destination.id))
+            {
+                continue;
+            }
+            let ((written, _), (absorbed, total)) =
+                (compute_rates(object.get_primary())?, compute_rates(destination)?);
+            let rates = round.entry(destination.target).or_default();
+            (rates.written, rates.absorbed, rates.total) =
+                (rates.written + written, rates.absorbed + absorbed, total);
+        }
+        Some(round)
+    }
+}
+
+fn list_moves(record: &FileRecord) -> impl Iterator<Item = (&ObjectRecord, &Replica)> {
+    record.objects.iter().flat_map(|object| object.list_destinations().map(move |replica| (object, replica)))
+}
+
+/// Returns the highest budget that was set for the migration, or for a drain that it serves.
+fn find_budget(step: &Step, migration: &RunningMigration) -> SlowdownBudget {
+    let sources =
+        step.record.objects.iter().flat_map(ObjectRecord::list_copies).filter(|copy| copy.is_leaving);
+    let drain_budgets =
+        sources.filter_map(|source| step.cluster.get_server(source.target).record.drain_budget);
+    drain_budgets.chain(migration.intent.slowdown_budget).max().unwrap_or_default()
+}
+
+fn start_measurement(step: &mut Step) {
+    let replicas =
+        list_moves(step.record).flat_map(|(object, destination)| [object.get_primary(), destination]);
+    let locations: BTreeMap<_, _> =
+        replicas.map(|replica| (replica.id, step.cluster.get_location(replica))).collect();
+    let controller = step.controller.clone();
+    let measurement = async move {
+        let calls = locations.into_iter().map(async |(id, replica)| {
+            let call = controller.call_storage(replica.address, Lane::Control, MeasureLoad { replica });
+            Some((id, controller.runtime.run_with_timeout(ROUND_INTERVAL, call).await.ok()?.ok()?))
+        });
+        join_all(calls).await.into_iter().flatten().collect()
+    };
+    step.calls.push(measurement.map(Event::Load).boxed());
+}
+
+impl Reconciler {
+    /// Breaks, with the change to propose, if the migration backs off.
+    pub(super) fn apply_hot_file_policy(
+        &mut self,
+        step: &mut Step,
+        migration: &RunningMigration,
+    ) -> ControlFlow<Option<MigrationChange>> {
+        let (record, state) = (step.record, &mut self.migration.hot_file);
+        if step.find_running_pause().is_some() {
+            *state = HotFileState::default();
+            return ControlFlow::Continue(());
+        }
+        let budget = find_budget(step, migration);
+        let is_mirroring = list_moves(record).any(|(object, destination)| object.is_member(destination.id));
+        let old_verdict = state.policy.verdict;
+        if let Some(current) = state.current.take() {
+            let round = state.compute_round(record, &current).unwrap_or_default();
+            state.policy.record_round(&round, is_mirroring, budget, step.now);
+            (state.previous, state.copying) = (current, BTreeSet::new());
+        }
+        #[cfg(feature = "fault-injection")]
+        if let Some((_, destination)) = list_moves(record).next()
+            && state.policy.first_back_off_time.is_none()
+            && step.controller.options.random_back_off_interval.is_some_and(|interval| {
+                step.controller.runtime.get_random().is_multiple_of(if is_mirroring {
+                    interval
+                } else {
+                    4 * interval
+                })
+            })
+        {
+            state.policy.back_off(destination.target, 1.0, f64::INFINITY, step.now);
+        }
+        let next_round_time = *state.next_round_time.get_or_insert(step.now + FIRST_ROUND_DELAY);
+        if (!record.is_immutable() || state.is_backed_off())
+            && !state.is_measuring
+            && step.is_due(next_round_time)
+        {
+            (state.is_measuring, state.next_round_time) = (true, Some(step.now + ROUND_INTERVAL));
+            start_measurement(step);
+        }
+        let verdict = state.policy.verdict;
+        if verdict != old_verdict {
+            tracing::info!(file = %step.file, migration = %migration.id, ?verdict, "the hot-file policy has decided");
+        }
+        state.copy_mode = match verdict {
+            Verdict::Converge => CopyMode::default(),
+            Verdict::BackOff(_) => CopyMode { is_stopped: true, ..CopyMode::default() },
+            Verdict::Mirror if budget.is_unlimited() => {
+                CopyMode { priority: Some(CopyPriority::Forced), ..CopyMode::default() }
+            }
+            // The writers to a slow destination have little of their budget left for the copy.
+            Verdict::Mirror => CopyMode {
+                priority: state.policy.is_destination_slow.then_some(CopyPriority::Rebalance),
+                keeps_limit: true,
+                ..CopyMode::default()
+            },
+        };
+        for (object, destination) in list_moves(record) {
+            let Some(copy) = self.get_tracker(object).copies.get_mut(&destination.id) else { continue };
+            match verdict {
+                Verdict::Converge => {}
+                Verdict::Mirror => copy.progress.end_passes(),
+                Verdict::BackOff(_) => copy.progress.restart_passes(),
+            }
+        }
+        let Verdict::BackOff(back_off) = verdict else { return ControlFlow::Continue(()) };
+        ControlFlow::Break(self.plan_back_off(step, migration, back_off, budget, is_mirroring))
+    }
+
+    fn plan_back_off(
+        &mut self,
+        step: &mut Step,
+        migration: &RunningMigration,
+        back_off: BackOff,
+        budget: SlowdownBudget,
+        is_mirroring: bool,
+    ) -> Option<MigrationChange> {
+        let record = step.record;
+        let server = step.cluster.get_server_id(back_off.target);
+        let reason =
+            WaitReason::HotFile { server, slowdown_percent: (back_off.slowdown * 100.0) as u8, budget };
+        let sources =
+            record.objects.iter().flat_map(ObjectRecord::list_copies).filter(|copy| copy.is_leaving);
+        let obstacle = format!("migration {} waits because {reason}", migration.id);
+        report_drain_obstacle(step, &sources.map(|source| source.target).collect::<Vec<_>>(), &obstacle);
+        (self.migration.admission, self.migration.last_progress) = (Admission::Unrequested, step.now);
+        let (policy, timeout) = (&self.migration.hot_file.policy, step.controller.options.hot_file_timeout);
+        if policy.first_back_off_time.is_some_and(|time| step.now - time >= timeout) {
+            return Some(MigrationChange::Abort {
+                id: migration.id,
+                reason: format!("after {timeout:?}, {reason}"),
+            });
+        }
+        self.set_wait_reason(reason);
+        // A destination may hold the only complete copy of a degraded object.
+        let is_redundant =
+            |object: &ObjectRecord| object.is_activated && !object.is_degraded(record.get_copy_count());
+        (is_mirroring && list_moves(record).all(|(object, _)| is_redundant(object)))
+            .then_some(MigrationChange::LeaveMirror)
+    }
+}
