@@ -169,6 +169,11 @@ pub struct Cluster {
 
 impl Cluster {
     pub async fn start() -> Self {
+        Self::start_with(MetadataOptions::default(), |_, _| {}).await
+    }
+
+    /// `configure` gets each storage server's host number, which starts at 1.
+    pub async fn start_with(options: MetadataOptions, configure: impl Fn(u8, &mut StorageOptions)) -> Self {
         let environment = VirtualEnvironment { start: Instant::now(), random_state: AtomicU64::new(1) };
         let runtime = Runtime::new(Arc::new(environment));
         let disks = (1..=SERVER_COUNT).map(start_disk).collect();
@@ -176,7 +181,7 @@ impl Cluster {
             Self { runtime: runtime.clone(), services: Services::default(), server_links: Vec::new(), disks };
         let store = stripefs_consensus::MemoryStore::new(runtime.clone(), Arc::new(MetadataStateMachine));
         let link = cluster.create_link(Role::Server, METADATA_HOST);
-        let metadata = MetadataService::start(runtime.clone(), link, store, MetadataOptions::default());
+        let metadata = MetadataService::start(runtime.clone(), link, store, options);
         cluster.services.lock().insert(get_address(METADATA_HOST), metadata.clone());
         for host in 1..=SERVER_COUNT {
             // The link of a server works only while its address is taken.
@@ -184,7 +189,8 @@ impl Cluster {
             let link = cluster.create_link(Role::Server, host);
             let metadata =
                 MetadataClient::new(runtime.clone(), link.clone(), vec![get_address(METADATA_HOST)]);
-            let options = StorageOptions::new(format!("server-{host}"), get_address(host));
+            let mut options = StorageOptions::new(format!("server-{host}"), get_address(host));
+            configure(host, &mut options);
             cluster.server_links.push(link.clone());
             let disk = cluster.disks[usize::from(host) - 1].clone();
             let server = StorageServer::start(runtime.clone(), link, metadata, options, vec![disk]);

@@ -5,6 +5,7 @@ mod append;
 mod failures;
 mod files;
 mod fixture;
+mod hot_files;
 mod paths;
 mod restripe;
 mod sessions;
