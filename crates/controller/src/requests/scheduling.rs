@@ -12,6 +12,7 @@ use stripefs_rpc::Lane;
 
 use crate::Controller;
 use crate::cluster::ClusterMap;
+use crate::command::Command;
 
 use crate::planning::failover::list_unfenced_write_sets;
 use crate::planning::placement::Candidates;
