@@ -4,24 +4,35 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use stripefs_engine::{DiskOptions, DiskStore, Store};
+use stripefs_engine::{DiskOptions, DiskStore, OpenError, Store};
 use stripefs_rpc::{Listener, MetadataClient, TlsTransport};
 use stripefs_storage::{StorageOptions, StorageServer};
 
 use super::{load_server_credential, resolve_own_address, run_node};
 use crate::configuration::Configuration;
 
-/// Recovers all targets in parallel.
+/// Recovers all targets in parallel, and leaves out those whose disk is damaged, unless all are.
+///
+/// The controller repairs the replicas of a target that is left out, and `status` reports it. Any other
+/// error is a mistake of the operator, which must not cost a repair.
 fn open_targets(directories: &[PathBuf], capacity_bytes: Option<u64>) -> Result<Vec<Arc<dyn Store>>> {
-    let open = |directory: &PathBuf| -> Result<Arc<dyn Store>> {
-        let store = DiskStore::open(directory, DiskOptions { capacity_bytes });
-        Ok(store.with_context(|| format!("cannot open target {directory:?}"))?)
-    };
-    std::thread::scope(|scope| {
-        let threads: Vec<_> =
-            directories.iter().map(|directory| scope.spawn(move || open(directory))).collect();
+    let results: Vec<_> = std::thread::scope(|scope| {
+        let open =
+            |directory| scope.spawn(move || DiskStore::open(directory, DiskOptions { capacity_bytes }));
+        let threads: Vec<_> = directories.iter().map(PathBuf::as_path).map(open).collect();
         threads.into_iter().map(|thread| thread.join().expect("a panic aborts the process")).collect()
-    })
+    });
+    let has_intact_target = results.iter().any(Result::is_ok);
+    let mut stores: Vec<Arc<dyn Store>> = Vec::new();
+    for (directory, result) in directories.iter().zip(results) {
+        match result {
+            Err(error @ (OpenError::Corrupt(_) | OpenError::Io(_))) if has_intact_target => {
+                tracing::error!(?directory, %error, "cannot open a target; starting without it");
+            }
+            result => stores.push(result.with_context(|| format!("cannot open target {directory:?}"))?),
+        }
+    }
+    Ok(stores)
 }
 
 pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
