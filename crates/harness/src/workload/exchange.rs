@@ -9,9 +9,10 @@ use std::path::Path;
 
 use rand::RngExt;
 use stripefs_fuse::control;
+use stripefs_layout::MIB;
 
-use super::ROOT_DIRECTORY_NAME;
 use super::worker::{CallResult, TestFile, Worker};
+use super::{LiveFile, ROOT_DIRECTORY_NAME};
 use crate::cell::{Content, Run, decode_runs, fill_cells};
 
 pub const MAX_WORKLOAD_COUNT: u32 = 16;
@@ -37,11 +38,7 @@ pub fn exchange_records(worker: &mut Worker) {
             })
         });
         let number = worker.workload.allocate_number();
-        worker
-            .workload
-            .live_files
-            .lock()
-            .insert(number, (identity.file, stripefs_layout::STRIPE_SIZE_ALIGNMENT));
+        worker.workload.live_files.lock().insert(number, LiveFile { id: identity.file, stripe_size: MIB });
         TestFile { number, path, stripe_size: 0 }
     });
     let mut pass_number = 0;

@@ -49,6 +49,7 @@ const SCENARIOS: &[Scenario] = &[
     ("exchange", exchange::exchange_records),
     ("migrate", movement::migrate_file),
     ("migrate", movement::migrate_file),
+    ("restripe", movement::restripe_file),
     ("drain", movement::drain_server),
 ];
 
@@ -94,6 +95,14 @@ pub struct Mount {
     generation: AtomicU32,
 }
 
+/// A file that may be migrated.
+#[derive(Clone, Copy)]
+struct LiveFile {
+    id: FileId,
+    /// The checker expects atomic calls within units of this size.
+    stripe_size: u64,
+}
+
 pub struct Workload {
     index: u32,
     mounts: Vec<Mount>,
@@ -104,8 +113,7 @@ pub struct Workload {
     /// Bytes per second.
     thread_rate: Option<f64>,
     last_number: AtomicU32,
-    /// Each with the size of the units within which the checker expects atomic calls.
-    live_files: Mutex<BTreeMap<FileNumber, (FileId, u64)>>,
+    live_files: Mutex<BTreeMap<FileNumber, LiveFile>>,
     administrator: Option<Administrator>,
 }
 

@@ -5,12 +5,13 @@ use std::time::{Duration, Instant};
 
 use rand::RngExt;
 use rand::seq::IteratorRandom;
-use stripefs_client::Error;
-use stripefs_layout::{ComponentChange, MAX_FILE_SIZE, MIB, Placement, StripeCount};
+use stripefs_client::{Administration, Error};
+use stripefs_layout::{ComponentChange, MAX_FILE_SIZE, MIB, MigrationId, Placement, StripeCount};
 use stripefs_protocol::metadata::{
     CancelMigration, GetMigrations, MigrationPhase, ServerState, SetServerState,
 };
 
+use super::LiveFile;
 use super::worker::Worker;
 use crate::administrator::Administrator;
 
@@ -20,18 +21,26 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
 const DRAIN_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Counts how a round ended. A request may be refused, for example if its file has just been unlinked.
-fn run_round(worker: &mut Worker, round: fn(&mut Worker, &Administrator) -> Result<&'static str, Error>) {
+fn run_round(
+    worker: &mut Worker,
+    subject: &str,
+    round: impl FnOnce(&mut Worker, &Administrator) -> Result<&'static str, Error>,
+) {
     thread::sleep(ROUND_DELAY);
     if let Some(administrator) = &worker.workload.administrator {
-        let outcome = round(worker, administrator);
-        worker.report_progress(outcome.unwrap_or("administrator requests that failed"));
+        let outcome = round(worker, administrator).unwrap_or("refused or unanswered");
+        worker.report_progress(&format!("{subject} {outcome}"));
     }
 }
 
-/// Migrates a random file. Half of the migrations have a bandwidth limit, a third restripe the file, and a
-/// quarter are cancelled.
-pub fn migrate_file(worker: &mut Worker) {
-    run_round(worker, |worker, administrator| {
+/// Starts a migration of a random file with `start`, and waits for its end. Half of the migrations get a
+/// bandwidth limit, and a quarter are cancelled.
+fn run_migration(
+    worker: &mut Worker,
+    subject: &str,
+    start: impl AsyncFnOnce(&Administration, LiveFile, Option<u64>) -> Result<MigrationId, Error>,
+) {
+    run_round(worker, subject, |worker, administrator| {
         // Most files are cold ones, which are the oldest.
         let candidate_count = if worker.random.random() { 8 } else { usize::MAX };
         let file = worker
@@ -43,24 +52,9 @@ pub fn migrate_file(worker: &mut Worker) {
             .take(candidate_count)
             .copied()
             .choose(&mut worker.random);
-        let Some((file, unit_size)) = file else { return Ok("migrations skipped") };
+        let Some(file) = file else { return Ok("skipped") };
         let bandwidth_limit = worker.random.random_bool(0.5).then_some(16 * MIB);
-        let (requests, is_restripe) = (&administrator.requests, worker.random.random_ratio(1, 3));
-        let id = if is_restripe {
-            let change = ComponentChange {
-                end: MAX_FILE_SIZE,
-                stripe_size: Some(unit_size * worker.random.random_range(1..=3)),
-                stripe_count: Some(StripeCount::AtMost(worker.random.random_range(1..=4))),
-            };
-            administrator.block_on(requests.start_restripe(
-                file,
-                vec![change],
-                Placement::default(),
-                bandwidth_limit,
-            ))?
-        } else {
-            administrator.block_on(requests.start_migration(file, Placement::default(), bandwidth_limit))?
-        };
+        let id = administrator.block_on(start(&administrator.requests, file, bandwidth_limit))?;
         if worker.random.random_bool(0.25) {
             thread::sleep(Duration::from_micros(1 << worker.random.random_range(8..20)));
             administrator.call(CancelMigration { id })?;
@@ -72,9 +66,8 @@ pub fn migrate_file(worker: &mut Worker) {
                 .pop()
                 .map(|report| report.phase)
             {
-                Some(MigrationPhase::Finished) if is_restripe => return Ok("restripes finished"),
-                Some(MigrationPhase::Finished) => return Ok("migrations finished"),
-                Some(MigrationPhase::Aborted { .. }) => return Ok("migrations aborted"),
+                Some(MigrationPhase::Finished) => return Ok("finished"),
+                Some(MigrationPhase::Aborted { .. }) => return Ok("aborted"),
                 phase if Instant::now() > deadline => {
                     worker.report_mismatch(format!(
                         "migration {id} is in phase {phase:?} after {MIGRATION_TIMEOUT:?}"
@@ -84,20 +77,39 @@ pub fn migrate_file(worker: &mut Worker) {
                 _ => {}
             }
         }
-        Ok("migrations left running")
+        Ok("left running")
+    });
+}
+
+pub fn migrate_file(worker: &mut Worker) {
+    run_migration(worker, "migrations", async |requests, file, bandwidth_limit| {
+        requests.start_migration(file.id, Placement::default(), bandwidth_limit).await
+    });
+}
+
+/// The new stripe size is a multiple of the first one, so the units that the checker knows stay atomic.
+pub fn restripe_file(worker: &mut Worker) {
+    let (factor, stripe_count) = (worker.random.random_range(1..=3), worker.random.random_range(1..=4));
+    run_migration(worker, "restripes", async |requests, file, bandwidth_limit| {
+        let change = ComponentChange {
+            end: MAX_FILE_SIZE,
+            stripe_size: Some(file.stripe_size * factor),
+            stripe_count: Some(StripeCount::AtMost(stripe_count)),
+        };
+        requests.start_restripe(file.id, vec![change], Placement::default(), bandwidth_limit).await
     });
 }
 
 /// Drains a random server, and returns it to service when it is empty or the drain times out.
 pub fn drain_server(worker: &mut Worker) {
-    run_round(worker, |worker, administrator| {
+    run_round(worker, "drains", |worker, administrator| {
         let servers = administrator
             .get_status()?
             .servers
             .into_iter()
             .filter(|server| server.state == ServerState::Active);
         let Some(id) = servers.map(|server| server.id).choose(&mut worker.random) else {
-            return Ok("drains skipped");
+            return Ok("skipped");
         };
         let set_state = |state| loop {
             match administrator.call(SetServerState { servers: vec![id], state }) {
@@ -115,6 +127,6 @@ pub fn drain_server(worker: &mut Worker) {
         });
         set_state(ServerState::Active)?;
         worker.workload.wait_until(DRAIN_INTERVAL, || false);
-        Ok(if is_drained { "drains finished" } else { "drains cancelled" })
+        Ok(if is_drained { "finished" } else { "cancelled" })
     });
 }

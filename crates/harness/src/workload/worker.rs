@@ -14,7 +14,7 @@ use rustix::fs::FallocateFlags;
 use stripefs_fuse::control;
 use stripefs_layout::{KIB, MIB, StripeCount, Striping};
 
-use super::Workload;
+use super::{LiveFile, Workload};
 use crate::cell::{CELL_SIZE, FileNumber, Run, decode_runs, fill_cells};
 use crate::history::{Call, Event, Operation, get_unix_time};
 
@@ -108,7 +108,8 @@ impl<'a> Worker<'a> {
     }
 
     pub fn wait_for_rate_limit(&mut self, byte_count: u64) {
-        if let Some(rate) = self.workload.thread_rate {
+        // The final verification runs at full speed.
+        if let Some(rate) = self.workload.thread_rate.filter(|_| self.workload.is_running()) {
             let cost = Duration::from_secs_f64(byte_count.max(MIN_CALL_COST) as f64 / rate);
             thread::sleep(self.next_call_time.saturating_duration_since(Instant::now()));
             self.next_call_time = Instant::now() + cost;
@@ -203,7 +204,7 @@ impl<'a> Worker<'a> {
                 control::set_striping(&root.join(&path), Some(&striping)).map_err(io::Error::other)?;
                 control::get_file_identity(&root.join(&path)).map_err(io::Error::other)
             })?;
-            worker.workload.live_files.lock().insert(number, (identity.file, stripe_size));
+            worker.workload.live_files.lock().insert(number, LiveFile { id: identity.file, stripe_size });
             Ok(TestFile { number, path, stripe_size })
         })
     }
