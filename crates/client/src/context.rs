@@ -14,9 +14,9 @@ use stripefs_protocol::timing::{SILENCE_TIMEOUT, UNREACHABLE_TIMEOUT};
 use stripefs_rpc::{MetadataClient, Transport};
 use stripefs_runtime::Runtime;
 
-use crate::clock::ClockEstimate;
 use crate::numbers::{InFlightNumber, InFlightNumbers};
 use crate::retry::Retry;
+use crate::server::ServerView;
 use crate::session::Sessions;
 use crate::{Error, Result, SessionOptions, WaitPolicy};
 
@@ -46,7 +46,7 @@ pub(crate) struct Context {
     pub(crate) write_counter: AtomicU64,
     pub(crate) is_closed: AtomicBool,
     requests: Mutex<RequestSeries>,
-    clocks: Mutex<FxHashMap<SocketAddr, Arc<ClockEstimate>>>,
+    servers: Mutex<FxHashMap<SocketAddr, Arc<ServerView>>>,
     /// The [`BootTime`] of the metadata service's last successful reply.
     last_reply_time: AtomicU64,
     next_warning_time: Mutex<BootTime>,
@@ -70,7 +70,7 @@ impl Context {
             write_counter: AtomicU64::new(0),
             is_closed: AtomicBool::new(false),
             requests: Mutex::new(RequestSeries::new(id)),
-            clocks: Mutex::default(),
+            servers: Mutex::default(),
             last_reply_time: AtomicU64::new(0),
             next_warning_time: Mutex::default(),
         }
@@ -80,8 +80,8 @@ impl Context {
         if self.is_closed.load(Ordering::SeqCst) { Err(Error::Closed) } else { Ok(()) }
     }
 
-    pub(crate) fn get_clock(&self, address: SocketAddr) -> Arc<ClockEstimate> {
-        self.clocks.lock().entry(address).or_default().clone()
+    pub(crate) fn get_server(&self, address: SocketAddr) -> Arc<ServerView> {
+        self.servers.lock().entry(address).or_default().clone()
     }
 
     pub(crate) fn start_retry(&self) -> Retry {

@@ -38,6 +38,7 @@ mod options;
 mod path;
 mod retry;
 mod rounds;
+mod server;
 mod session;
 
 pub use administration::Administration;

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stripefs_layout::ObjectId;
+use stripefs_layout::{BootTime, Epoch, ObjectId};
 use stripefs_protocol::Call;
 use stripefs_protocol::archive::ArchiveError;
 use stripefs_protocol::metadata::{FileError, Route, RouteFailure};
@@ -13,45 +13,81 @@ use stripefs_protocol::timing::SILENCE_TIMEOUT;
 use stripefs_rpc::{CallError, Lane, RpcError};
 
 use super::OpenFile;
-use super::view::LayoutView;
+use super::view::{LayoutView, ObjectView};
 use crate::retry::{Retry, create_unreachable_error};
 use crate::{Error, Result};
 
 /// How long the controller gets to move an object off a full target before a write fails.
 const NO_SPACE_TIMEOUT: Duration = Duration::from_millis(2500);
+/// How long a server that has just been silent gets to answer, before it is reported again.
+const SUSPECT_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub(super) type AttemptError = CallError<StorageError>;
 
+fn create_route_failure(route: &Route, is_unreachable: bool) -> RouteFailure {
+    RouteFailure { object: route.object, epoch: route.epoch, target: route.primary.target, is_unreachable }
+}
+
 impl OpenFile {
-    /// Sends `call` along `route`, and waits until the primary answers or is replaced.
+    /// Sends `call` to the primary of `target`, and waits until that answers or is replaced.
     pub(super) async fn send_attempt<C: Call<Error = StorageError>>(
         self: &Arc<Self>,
-        route: &Route,
+        target: &ObjectView,
         lane: Lane,
         call: C,
     ) -> Result<C::Response, AttemptError> {
-        let reply = self.context.transport.call(route.primary.address, lane, call);
-        // A live server with a stalled disk keeps its connection, and a failover revokes no layout.
-        let replacement = async {
-            loop {
-                self.context.runtime.sleep(SILENCE_TIMEOUT / 2).await;
-                let view = self.get_view();
-                match view.get_object(route.object) {
-                    Ok(object) if object.route.primary != route.primary => return object.route.epoch,
-                    Err(_) => return route.epoch,
-                    _ => {}
-                }
-                if self.context.runtime.get_boot_time() - self.refresh.lock().start_time
-                    >= SILENCE_TIMEOUT / 2
-                {
-                    self.request_refresh(None);
-                }
-            }
-        };
-        tokio::select! {
+        let reply = self.context.transport.call(target.route.primary.address, lane, call);
+        self.wait_for_primary(target, reply).await.inspect(|_| target.server.record_reply())
+    }
+
+    /// Waits until `reply` arrives from the primary of `target`, or that primary is replaced.
+    pub(super) async fn wait_for_primary<T>(
+        self: &Arc<Self>,
+        target: &ObjectView,
+        reply: impl Future<Output = Result<T, AttemptError>>,
+    ) -> Result<T, AttemptError> {
+        let runtime = &self.context.runtime;
+        let start_time = runtime.get_boot_time();
+        let result = tokio::select! {
             biased;
             result = reply => result,
-            epoch = replacement => Err(CallError::Service(StorageError::NotPrimary { epoch })),
+            epoch = self.wait_for_replacement(target, start_time) => {
+                return Err(CallError::Service(StorageError::NotPrimary { epoch }));
+            }
+        };
+        if let Err(CallError::Rpc(RpcError::ConnectFailed { .. } | RpcError::ConnectionLost { .. })) = result
+            && runtime.get_boot_time() - start_time >= SILENCE_TIMEOUT / 2
+        {
+            target.server.record_silence(runtime.get_boot_time());
+        }
+        result
+    }
+
+    /// A live server with a stalled disk keeps its connection, and a failover revokes no layout, so this polls.
+    ///
+    /// A server that has just been silent is reported without another timeout. Otherwise one program call would
+    /// wait once for each file, component or migration that gives it a primary on that server.
+    async fn wait_for_replacement(self: &Arc<Self>, target: &ObjectView, start_time: BootTime) -> Epoch {
+        let (runtime, route) = (&self.context.runtime, &target.route);
+        let find_new_epoch = |view: &LayoutView| match view.get_object(route.object) {
+            Ok(object) => (object.route.primary != route.primary).then_some(object.route.epoch),
+            Err(_) => Some(route.epoch),
+        };
+        let get_interval =
+            |now| if target.server.is_suspect(now) { SUSPECT_REPLY_TIMEOUT } else { SILENCE_TIMEOUT / 2 };
+        runtime.sleep(get_interval(start_time)).await;
+        loop {
+            if let Some(epoch) = find_new_epoch(&self.get_view()) {
+                return epoch;
+            }
+            let now = runtime.get_boot_time();
+            if target.server.is_suspect(now) {
+                self.request_refresh(Some(create_route_failure(route, true)));
+            } else if now - self.refresh.lock().start_time >= SILENCE_TIMEOUT / 2 {
+                self.request_refresh(None);
+            }
+            let replacement = Box::pin(self.wait_for_view(|view| find_new_epoch(view).is_some()));
+            let _ = runtime.run_with_timeout(get_interval(now), replacement).await;
         }
     }
 
@@ -72,7 +108,7 @@ impl OpenFile {
             }
             let target = current.get_object(object)?;
             let call = build_call(target.create_access(current.capability));
-            let error = match self.send_attempt(&target.route, lane, call).await {
+            let error = match self.send_attempt(target, lane, call).await {
                 Ok(response) if is_intact(&response) => return Ok(Some(response)),
                 Ok(_) => CallError::Service(StorageError::ChecksumMismatch),
                 Err(error) => error,
@@ -134,13 +170,8 @@ impl OpenFile {
                 }
             },
         };
-        let Route { epoch, primary, .. } = view.get_object(object)?.route;
-        let failure = report.map(|is_unreachable| RouteFailure {
-            object,
-            epoch,
-            target: primary.target,
-            is_unreachable,
-        });
+        let route = &view.get_object(object)?.route;
+        let failure = report.map(|is_unreachable| create_route_failure(route, is_unreachable));
         let is_stale = matches!(error, CallError::Service(StorageError::StaleGeneration { .. }));
         loop {
             if is_stale && self.get_generation() > view.get_generation() {

@@ -75,7 +75,7 @@ impl OpenFile {
             id: grant.capability.file,
             context: context.clone(),
             layout_lock,
-            view: RwLock::new(Arc::new(LayoutView::new(grant, None, |address| context.get_clock(address)))),
+            view: RwLock::new(Arc::new(LayoutView::new(grant, None, |address| context.get_server(address)))),
             view_changed: Notify::new(),
             refresh: Mutex::default(),
             allocations: Rounds::default(),
@@ -120,7 +120,7 @@ impl OpenFile {
         let mut current = self.view.write();
         if grant.capability.generation >= current.get_generation() {
             *current =
-                Arc::new(LayoutView::new(grant, Some(&current), |address| self.context.get_clock(address)));
+                Arc::new(LayoutView::new(grant, Some(&current), |address| self.context.get_server(address)));
         }
         let view = current.clone();
         drop(current);

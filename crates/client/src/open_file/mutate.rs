@@ -96,7 +96,8 @@ impl OpenFile {
                 (true, capability) => capability,
             };
             let target = view.get_object(object)?;
-            let sample = match target.clock.fetch_sample(context, target.route.primary.address).await {
+            let sample = target.server.clock.fetch_sample(context, target.route.primary.address);
+            let sample = match self.wait_for_primary(target, sample).await {
                 Ok(sample) => sample,
                 Err(error) => {
                     Box::pin(self.prepare_retry(&mut retry, &view, object, error)).await?;
@@ -118,9 +119,9 @@ impl OpenFile {
                 modification_time: context.runtime.get_wall_time(),
                 operation: mutation.operation.clone(),
             };
-            let error = match self.send_attempt(&target.route, Lane::Data(object.0), call).await {
+            let error = match self.send_attempt(target, Lane::Data(object.0), call).await {
                 Ok(response) => {
-                    target.clock.record_sample(response.clock, context.runtime.get_boot_time());
+                    target.server.clock.record_sample(response.clock, context.runtime.get_boot_time());
                     return Ok(Outcome::Applied { offset: response.offset });
                 }
                 Err(error) => error,
@@ -141,7 +142,7 @@ impl OpenFile {
                 }
                 CallError::Service(StorageError::DeadlineExpired(clock)) => {
                     let now = context.runtime.get_boot_time();
-                    target.clock.record_sample(clock, now);
+                    target.server.clock.record_sample(clock, now);
                     // The attempt queued for its whole lifetime, so an equal one might never arrive in time.
                     if expiry - now < WRITE_ATTEMPT_LIFETIME / 4 {
                         lifetime_extension =

@@ -10,14 +10,14 @@ use stripefs_protocol::metadata::{LayoutGrant, Route};
 use stripefs_protocol::storage::ObjectAccess;
 use stripefs_protocol::{AccessMode, Capability};
 
-use crate::clock::ClockEstimate;
 use crate::numbers::InFlightNumbers;
+use crate::server::ServerView;
 use crate::{Error, Result};
 
 pub(super) struct ObjectView {
     pub(super) route: Route,
-    /// The clock of the primary's server.
-    pub(super) clock: Arc<ClockEstimate>,
+    /// The primary's server.
+    pub(super) server: Arc<ServerView>,
     pub(super) write_numbers: Arc<InFlightNumbers>,
 }
 
@@ -50,13 +50,13 @@ impl LayoutView {
     pub(super) fn new(
         grant: LayoutGrant,
         previous: Option<&Self>,
-        get_clock: impl Fn(SocketAddr) -> Arc<ClockEstimate>,
+        get_server: impl Fn(SocketAddr) -> Arc<ServerView>,
     ) -> Self {
         let objects = grant.routes.into_iter().map(|route| {
             let old = previous.and_then(|previous| previous.get_object(route.object).ok());
             let route = old.map(|old| old.route).filter(|old| old.epoch > route.epoch).unwrap_or(route);
             let write_numbers = old.map(|old| old.write_numbers.clone()).unwrap_or_default();
-            ObjectView { route, clock: get_clock(route.primary.address), write_numbers }
+            ObjectView { route, server: get_server(route.primary.address), write_numbers }
         });
         // IDs ascend, so the layout's objects are newer than those that they replaced.
         let first_current = grant.layout.list_objects().min().unwrap_or(ObjectId(u64::MAX));

@@ -124,6 +124,32 @@ async fn the_loss_of_a_primary_delays_calls_without_an_error() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_failed_link_costs_one_timeout_for_all_files() {
+    let cluster = Cluster::start().await;
+    let (client, link) = cluster.start_client(WaitPolicy::Timeout);
+    let options = OpenOptions {
+        striping: Some(Striping::new(UNIT, StripeCount::All)),
+        ..OpenOptions::for_creating(0o644)
+    };
+    let mut files = Vec::new();
+    for index in 0..4 {
+        let file = client.open_path(ROOT, format!("/{index}"), &options).await.unwrap();
+        file.write_at(0, create_data(1, 8 * UNIT)).await.unwrap();
+        files.push(file);
+    }
+    let Ok(StripingReport::File { objects, .. }) = client.get_striping(files[0].get_id()).await else {
+        panic!("no file layout")
+    };
+    *link.silent_address.lock() = Some(objects[0].replicas[0].location.address);
+    let start = Instant::now();
+    for file in &files {
+        file.write_at(0, create_data(2, 8 * UNIT)).await.unwrap();
+        assert_eq!(read_runs(file).await, [(2, 8 * UNIT)]);
+    }
+    assert!(start.elapsed() < Duration::from_secs(3), "the stall was {:?}", start.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_metadata_change_with_a_lost_reply_takes_effect_once() {
     let cluster = Cluster::start().await;
     let (client, link) = cluster.start_client(WaitPolicy::Timeout);

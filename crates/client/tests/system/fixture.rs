@@ -92,6 +92,8 @@ pub struct Link {
     services: Services,
     peer: Peer,
     interceptor: Mutex<Option<Interceptor>>,
+    /// Calls to this address time out.
+    pub silent_address: Mutex<Option<SocketAddr>>,
 }
 
 impl Link {
@@ -129,6 +131,12 @@ impl Transport for Link {
         request: Frame,
     ) -> BoxFuture<'static, Result<Frame, RpcError>> {
         let reason = "injected fault".to_owned();
+        if *self.silent_address.lock() == Some(address) {
+            return Box::pin(async move {
+                sleep(SILENCE_TIMEOUT).await;
+                Err(RpcError::ConnectFailed { address, reason })
+            });
+        }
         let (delay, loses_reply, service) =
             match (self.choose_fault(address, &request), self.find_service(address)) {
                 (Fault::Refuse, _) | (_, None) => {
@@ -203,7 +211,12 @@ impl Cluster {
 
     fn create_link(&self, role: Role, host: u8) -> Arc<Link> {
         let peer = Peer { role, name: "test".into(), address: get_address(host) };
-        Arc::new(Link { services: self.services.clone(), peer, interceptor: Mutex::default() })
+        Arc::new(Link {
+            services: self.services.clone(),
+            peer,
+            interceptor: Mutex::default(),
+            silent_address: Mutex::default(),
+        })
     }
 
     pub fn start_client(&self, wait_policy: WaitPolicy) -> (Client, Arc<Link>) {
