@@ -6,13 +6,12 @@
 use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
 
-use super::{BoundedCall, Violation, ViolationKind, sort_endpoints};
+use super::{BoundedCall, Violation, ViolationKind, describe_context, sort_endpoints};
 use crate::cell::WriteId;
 
 /// The value of bytes that were never written, or were erased.
 pub const ZEROS: WriteId = 0;
 const MAX_STATE_COUNT: usize = 200_000;
-const MAX_DESCRIBED_ACCESS_COUNT: usize = 10;
 
 #[derive(Debug)]
 pub enum Effect {
@@ -187,23 +186,14 @@ fn explain_load(accesses: &[Access], load: &Access) -> Violation {
         Some((range, _)) => (ViolationKind::Stale, range),
         None => (ViolationKind::NotLinearizable, load.range.clone()),
     };
-    let time = load.bounded.call.start;
-    let is_related = |access: &&Access| {
-        is_overlapping(&access.range, &range) && access.bounded.call.start <= load.bounded.call.end
-    };
-    let mut related: Vec<_> = accesses.iter().filter(is_related).collect();
-    related.sort_by_key(|access| access.bounded.deadline);
-    let mut description =
-        format!("wrong bytes in {range:?}; the last accesses, in microseconds from the read:");
-    for access in &related[related.len().saturating_sub(MAX_DESCRIBED_ACCESS_COUNT)..] {
-        let Access { bounded: BoundedCall { call, deadline }, range, effect } = access;
-        let [start, end] = [call.start, *deadline].map(|instant| (instant as i64 - time as i64) / 1000);
-        let marker = if std::ptr::eq(*access, load) { '*' } else { ' ' };
-        description += &format!(
-            "\n   {marker}{start}..{end} mount {} {range:?} {:.200}",
-            call.mount_index,
-            format!("{effect:?}")
-        );
+    let related = accesses.iter().filter(|access| is_overlapping(&access.range, &range));
+    let context = describe_context(
+        load.bounded.call,
+        related.map(|access| (access.bounded, (&access.range, &access.effect))),
+    );
+    Violation {
+        kind,
+        time: load.bounded.call.start,
+        description: format!("wrong bytes in {range:?}; {context}"),
     }
-    Violation { kind, time, description }
 }

@@ -17,6 +17,7 @@ use crate::history::{Call, Event, History, NANOSECONDS_PER_SECOND, Operation, Ti
 
 /// A write whose mount was killed may take effect until its last attempt has timed out.
 const FAILED_MUTATION_LIFETIME_SECONDS: f64 = 7.0;
+const MAX_DESCRIBED_CALL_COUNT: usize = 12;
 const MAX_PRINTED_VIOLATION_COUNT: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -85,6 +86,25 @@ fn sort_endpoints(intervals: impl Iterator<Item = (Time, Time)>) -> Vec<(Time, b
     let mut endpoints: Vec<_> = intervals.enumerate().flat_map(list_endpoints).collect();
     endpoints.sort_unstable();
     endpoints
+}
+
+/// Lists the last of the `related` calls that started before `wrong_call` ended, each with its effect.
+fn describe_context<'a>(
+    wrong_call: &Call,
+    related: impl Iterator<Item = (BoundedCall<'a>, impl fmt::Debug)>,
+) -> String {
+    let mut related: Vec<_> = related.filter(|(bounded, _)| bounded.call.start <= wrong_call.end).collect();
+    related.sort_by_key(|(bounded, _)| bounded.deadline);
+    let mut text = String::from("the last calls, in microseconds from the start of the marked one:");
+    for (BoundedCall { call, deadline }, effect) in
+        &related[related.len().saturating_sub(MAX_DESCRIBED_CALL_COUNT)..]
+    {
+        let [start, end] = [call.start, *deadline].map(|time| (time as i64 - wrong_call.start as i64) / 1000);
+        let marker = if std::ptr::eq(*call, wrong_call) { '*' } else { ' ' };
+        text +=
+            &format!("\n   {marker}{start}..{end} mount {} {:.200}", call.mount_index, format!("{effect:?}"));
+    }
+    text
 }
 
 fn count_events(history: &History) -> BTreeMap<String, u64> {

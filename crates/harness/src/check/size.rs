@@ -4,8 +4,9 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use super::{BoundedCall, Violation, ViolationKind, sort_endpoints};
+use super::{BoundedCall, Violation, ViolationKind, describe_context, sort_endpoints};
 
+#[derive(Debug)]
 pub enum SizeEffect {
     Extend(u64),
     Truncate(u64),
@@ -61,7 +62,11 @@ pub fn check_size(accesses: &[SizeAccess]) -> Option<Violation> {
                 let possible =
                     initial.minimum.min(concurrent.minimum)..=initial.maximum.max(concurrent.maximum);
                 if sizes.end() < possible.start() || sizes.start() > possible.end() {
-                    let description = format!("the size was in {possible:?}, but {call:?} implies {sizes:?}");
+                    let related = accesses.iter().map(|access| (access.bounded, &access.effect));
+                    let description = format!(
+                        "the size was in {possible:?}, not in {sizes:?}; {}",
+                        describe_context(call, related)
+                    );
                     return Some(Violation { kind: ViolationKind::WrongSize, time: call.start, description });
                 }
                 *sizes.start()
