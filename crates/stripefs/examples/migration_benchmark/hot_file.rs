@@ -26,6 +26,9 @@ pub struct HotFile {
     /// Both copies of each stripe move, and the limit covers both
     #[arg(long, default_value_t = 4)]
     stripe_count: u32,
+    /// Restripe to this many stripes. The limit then counts each byte once
+    #[arg(long)]
+    restripe: Option<u32>,
 }
 
 impl HotFile {
@@ -36,7 +39,8 @@ impl HotFile {
         let writers = file.start_writers(self.pattern, WRITER_COUNT, Some(2 * self.copy_rate));
         let baseline = wait_for_baseline().await;
         let size = file.get_size();
-        let command = format!("migrate -p new -W {} stripefs:/file", self.copy_rate);
+        let flags = self.restripe.map(|count| format!("-c {count}")).unwrap_or_default();
+        let command = format!("migrate -p new -W {} {flags} stripefs:/file", self.copy_rate);
         let migration = tokio::time::timeout(MIGRATION_TIMEOUT, bench.time_command(&command));
         let (seconds, period) = measure_period(migration).await;
         let seconds = seconds.context("the migration did not end")??;

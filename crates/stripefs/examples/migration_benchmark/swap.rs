@@ -20,6 +20,9 @@ pub struct SwapLatency {
     swap_count: usize,
     #[arg(long, default_value_t = 4)]
     stripe_count: u32,
+    /// Replace the objects, rather than move their replicas
+    #[arg(long)]
+    restripe: bool,
 }
 
 impl SwapLatency {
@@ -30,9 +33,11 @@ impl SwapLatency {
         let writers = file.start_writers(Pattern::Overwrite, 4, Some(16));
         wait_for_baseline().await;
         let (mut swap_periods, mut quiet_periods) = (Vec::new(), Vec::new());
+        let flags = if self.restripe { format!("-c {}", self.stripe_count) } else { String::new() };
         for pool in ["new", "old"].into_iter().cycle().take(self.swap_count) {
             let (result, period) =
-                measure_period(bench.time_command(&format!("migrate -p {pool} stripefs:/file"))).await;
+                measure_period(bench.time_command(&format!("migrate -p {pool} {flags} stripefs:/file")))
+                    .await;
             result?;
             tokio::time::sleep(SETTLE_TIME).await;
             quiet_periods.push(measure_period(tokio::time::sleep(period.start.elapsed())).await.1);
