@@ -18,11 +18,16 @@ const EXTENT_OVERHEAD_BYTES: u64 = 32;
 /// Spare capacity that lets `append_data` read whole checksum blocks without a reallocation.
 const BUFFER_SLACK_BYTES: usize = 4096;
 
-pub(crate) fn build_replica_info<D>(state: &ReplicaState<D>, stored_bytes: u64) -> ReplicaInfo {
+pub(crate) fn build_replica_info<D>(
+    state: &ReplicaState<D>,
+    stored_bytes: u64,
+    owned_bytes: u64,
+) -> ReplicaInfo {
     ReplicaInfo {
         committed: state.get_committed_prefix(),
         attributes: state.committed.attributes.clone(),
         covered: state.covered.clone(),
+        owned_bytes,
         stored_bytes,
     }
 }

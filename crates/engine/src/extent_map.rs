@@ -5,7 +5,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{Sequence, intersect_ranges};
+use stripefs_layout::{Sequence, Stripe, intersect_ranges};
 use stripefs_protocol::history::{Data, Extent};
 
 /// A contiguous part of an extent. All offsets are file offsets.
@@ -34,6 +34,10 @@ impl<D: Data + Clone> Run<D> {
 
     pub fn get_data_length(&self) -> u64 {
         self.data.as_ref().map_or(0, |_| self.range.end.saturating_sub(self.range.start))
+    }
+
+    pub fn count_owned_bytes(&self, stripe: &Stripe) -> u64 {
+        self.data.as_ref().map_or(0, |_| stripe.count_owned_bytes(self.range.clone()))
     }
 
     /// Returns the parts of this run before and after `range`.

@@ -51,6 +51,7 @@ struct Replica {
     state: ReplicaState<StoredBytes>,
     extents: ExtentMap<StoredBytes>,
     stored_bytes: u64,
+    owned_bytes: u64,
 }
 
 impl Replica {
@@ -58,13 +59,17 @@ impl Replica {
         let Ok(record) = record.map_data(|payload: Payload| {
             Ok::<_, Infallible>(StoredBytes { bytes: payload.data, is_corrupt: false })
         });
+        let stripe = self.state.identity.stripe;
         self.state.apply_record(record, |extent| {
             let run = Run::from_extent(extent);
             let existing = self.extents.iterate_runs(run.range.clone()).map(Ok::<_, Infallible>);
-            let Ok(parts) =
-                run.select_visible_parts(existing, |old| self.stored_bytes -= old.get_data_length());
+            let Ok(parts) = run.select_visible_parts(existing, |old| {
+                self.stored_bytes -= old.get_data_length();
+                self.owned_bytes -= old.count_owned_bytes(&stripe);
+            });
             for part in parts {
                 self.stored_bytes += part.get_data_length();
+                self.owned_bytes += part.count_owned_bytes(&stripe);
                 self.extents.overwrite_run(part);
             }
         });
@@ -103,6 +108,7 @@ impl Replicas {
                     state: ReplicaState::new(identity),
                     extents: ExtentMap::default(),
                     stored_bytes: 0,
+                    owned_bytes: 0,
                 });
             }
             Change::Apply(record) => {
@@ -285,7 +291,7 @@ impl Store for MemoryStore {
     fn get_replica_info(&self, replica: ReplicaId) -> Result<ReplicaInfo, StoreError> {
         let state = self.0.lock();
         let replica = state.get_replica(replica)?;
-        Ok(build_replica_info(&replica.state, replica.stored_bytes))
+        Ok(build_replica_info(&replica.state, replica.stored_bytes, replica.owned_bytes))
     }
 
     fn read_range(&self, replica: ReplicaId, range: Range<u64>) -> Result<ReadOutput, StoreError> {

@@ -41,6 +41,8 @@ pub struct ReplicaInfo {
     pub attributes: ObjectAttributes,
     pub covered: VersionSet,
     pub stored_bytes: u64,
+    /// The part of `stored_bytes` within the object's stripe. The rest is the overflow of appends.
+    pub owned_bytes: u64,
 }
 
 /// One atomic snapshot of a range.

@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 use crate::{Component, Layout, ObjectId, intersect_ranges};
 
 /// One object's share of a component.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stripe {
-    range: Range<u64>,
+    start: u64,
+    end: u64,
     stripe_size: u64,
     index: u16,
     count: u16,
@@ -18,8 +19,7 @@ pub struct Stripe {
 impl Component {
     /// Returns the share of `self.objects[index]`.
     pub fn get_stripe(&self, index: usize) -> Stripe {
-        let (index, count) = (index as u16, self.objects.len() as u16);
-        Stripe { range: self.range.clone(), stripe_size: self.stripe_size, index, count }
+        Stripe::new(self, index as u16, self.objects.len() as u16)
     }
 }
 
@@ -32,12 +32,22 @@ impl Layout {
 }
 
 impl Stripe {
+    /// Returns the share of object `index`, once `component` has `count` objects.
+    pub fn new(component: &Component, index: u16, count: u16) -> Self {
+        let Range { start, end } = component.range;
+        Self { start, end, stripe_size: component.stripe_size, index, count }
+    }
+
+    pub fn count_owned_bytes(&self, range: Range<u64>) -> u64 {
+        self.list_owned_ranges(range).map(|part| part.end - part.start).sum()
+    }
+
     /// Returns the first contiguous part of `range` that belongs to this stripe.
     pub fn find_owned_range(&self, range: Range<u64>) -> Option<Range<u64>> {
-        let mut range = intersect_ranges(&range, &self.range);
+        let mut range = intersect_ranges(&range, &(self.start..self.end));
         if self.count != 1 {
             let (unit_index, count) = (range.start.checked_div(self.stripe_size)?, u64::from(self.count));
-            let stripe_index = (unit_index - self.range.start / self.stripe_size).checked_rem(count)?;
+            let stripe_index = (unit_index - self.start / self.stripe_size).checked_rem(count)?;
             let distance = (u64::from(self.index) + count - stripe_index) % count;
             let start = unit_index.checked_add(distance)?.checked_mul(self.stripe_size)?;
             range = intersect_ranges(&range, &(start..start.saturating_add(self.stripe_size)));

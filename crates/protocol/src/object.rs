@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{Epoch, FileId, Generation, ObjectId, ReplicaId, TargetId};
+use stripefs_layout::{Epoch, FileId, Generation, ObjectId, ReplicaId, Stripe, TargetId};
 
 /// Where a replica is. A server that changes its address registers again, which forces a new epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -20,6 +20,7 @@ pub struct ObjectIdentity {
     pub file: FileId,
     pub component_index: u16,
     pub stripe_index: u16,
+    pub stripe: Stripe,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -127,7 +127,15 @@ impl Scenario {
 
     /// Checks that a migration changes nothing that `stat` or `read` reports.
     async fn check_idle_migration(&self, administrator: &mut Administrator<'_>) -> Result<(), Violation> {
-        let file = self.workload.choose_file().id;
+        let file = self.workload.choose_file();
+        // A restripe would complete the overflow of a crashed client's append, as this append does.
+        self.require_success("an append", async {
+            let handle = self.client.open(&ROOT_USER, file.id, READ_WRITE_MASK).await?;
+            self.workload.run_call(&self.client, &handle, &file, CallKind::Append).await?;
+            handle.close().await
+        })
+        .await?;
+        let file = file.id;
         let before = self.require_success("a stat", self.client.get_attributes(file)).await?;
         if self.cluster.get_random().draw_bool(0.5) {
             self.require_success("a migration to be queued", administrator.start_migration(file)).await?;

@@ -105,7 +105,7 @@ impl Token {
             let get_stored_bytes = || {
                 store
                     .get_replica_info(replica)
-                    .map(|info| info.stored_bytes)
+                    .map(|info| info.owned_bytes)
                     .map_err(|error| target.convert_error(error))
             };
             match (continuation, reply) {

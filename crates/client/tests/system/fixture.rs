@@ -232,7 +232,13 @@ impl Cluster {
     }
 
     pub fn stop_server(&self, address: SocketAddr) {
-        self.services.lock().remove(&address);
+        drop(self.disconnect_server(address));
+    }
+
+    /// Returns a function that connects the server again.
+    pub fn disconnect_server(&self, address: SocketAddr) -> Box<dyn FnOnce()> {
+        let (services, service) = (self.services.clone(), self.services.lock().remove(&address));
+        Box::new(move || services.lock().extend(service.map(|service| (address, service))))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::Transaction;
-use stripefs_layout::{Epoch, FileId, Generation, ObjectId, TargetId, Timestamp};
+use stripefs_layout::{Epoch, FileId, Generation, ObjectId, Stripe, TargetId, Timestamp};
 
 use super::object::{self, ObjectChange};
 use super::{UpdateError, check_condition};
@@ -112,7 +112,11 @@ pub fn allocate_components(
     components: Vec<(u16, Vec<Vec<TargetId>>)>,
     uses_draining_servers: bool,
 ) -> Result<(), UpdateError> {
+    let layout = update.record.get_layout();
     for (component_index, write_sets) in components {
+        let component = layout.components.get(usize::from(component_index));
+        let component = component.ok_or_else(|| UpdateError::from_conflict("the striping has changed"))?;
+        let stripe_count = write_sets.len() as u16;
         let epoch = update.counters.allocate_epoch();
         for (stripe_index, targets) in (0..).zip(write_sets) {
             check_condition(!targets.is_empty(), "a write set is empty")?;
@@ -129,6 +133,7 @@ pub fn allocate_components(
                 id: update.counters.allocate_object(),
                 component_index,
                 stripe_index,
+                stripe: Stripe::new(component, stripe_index, stripe_count),
                 replicas,
                 write_set: WriteSet { epoch, members, is_read_only: false },
                 is_activated: false,

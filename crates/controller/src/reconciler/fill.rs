@@ -52,8 +52,8 @@ pub(super) fn describe_backing(step: &Step, object: &ObjectRecord) -> Option<Box
             overflow: overflow.clone(),
         }),
     };
-    let stripe = step.record.get_layout().find_stripe(object.id)?;
-    Some(Box::new(Backing { stripe, source }))
+
+    Some(Box::new(Backing { stripe: object.stripe, source }))
 }
 
 /// A standby may hold the only intact copy of some bytes, so it is listed too.

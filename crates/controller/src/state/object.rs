@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{Epoch, FileId, ObjectId, ReplicaId, TargetId, Timestamp};
+use stripefs_layout::{Epoch, FileId, ObjectId, ReplicaId, Stripe, TargetId, Timestamp};
 use stripefs_protocol::object::ObjectIdentity;
 
 use super::Freeze;
@@ -60,6 +60,7 @@ pub struct ObjectRecord {
     pub id: ObjectId,
     pub component_index: u16,
     pub stripe_index: u16,
+    pub stripe: Stripe,
     /// Members, migration destinations and standby replicas.
     pub replicas: Vec<Replica>,
     pub write_set: WriteSet,
@@ -84,6 +85,7 @@ impl ObjectRecord {
             file,
             component_index: self.component_index,
             stripe_index: self.stripe_index,
+            stripe: self.stripe,
         }
     }
 

@@ -170,7 +170,7 @@ impl Store for DiskStore {
 
     fn get_replica_info(&self, replica: ReplicaId) -> Result<ReplicaInfo, StoreError> {
         self.engine.inspect_replica(replica, |replica| {
-            build_replica_info(&replica.row.state, replica.row.stored_bytes)
+            build_replica_info(&replica.row.state, replica.row.stored_bytes, replica.row.owned_bytes)
         })
     }
 

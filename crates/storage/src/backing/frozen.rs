@@ -2,26 +2,19 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::{BoxFuture, try_join_all};
-use futures::stream::{self, FuturesUnordered};
-use futures::{FutureExt, StreamExt, TryStreamExt};
-use stripefs_layout::{MIB, ObjectId, Stripe, intersect_ranges, merge_ranges};
-use stripefs_protocol::backing::{FrozenLayout, FrozenObject, MapReplica};
-use stripefs_protocol::history::CommittedPrefix;
-use stripefs_protocol::object::ReplicaLocation;
-use stripefs_protocol::storage::{CopyPriority, Fetch, MapResponse, StorageError};
-use stripefs_protocol::{Payload, VersionSet};
-use stripefs_rpc::{CallError, Lane};
+use futures::{StreamExt, TryStreamExt, stream};
+use stripefs_layout::{ObjectId, Stripe, intersect_ranges, merge_ranges};
+use stripefs_protocol::Payload;
+use stripefs_protocol::backing::{FrozenLayout, MapReplica};
+use stripefs_protocol::storage::{CopyPriority, MapResponse, StorageError};
 
+use super::frozen_replicas::FrozenReplicas;
 use super::read_replica;
 use super::source::{Pieces, Source};
-use crate::copy::fetch_extents;
 use crate::target::Target;
 
-/// A replica that has not answered after this long may have a stalled disk, so the next one is asked too.
-const HEDGE_DELAY: Duration = Duration::from_millis(500);
 const MAX_CONCURRENT_MAP_COUNT: usize = 32;
 /// A map skips the units of other stripes between its pages.
 const RUNS_PER_PAGE: usize = 128;
@@ -37,35 +30,11 @@ impl FrozenSource {
         Self { target, frozen }
     }
 
-    fn find_object(&self, id: ObjectId) -> Result<&FrozenObject, StorageError> {
-        let objects = &self.frozen.objects;
-        let index = objects.binary_search_by_key(&id, |object| object.object);
-        Ok(&objects
-            [index.map_err(|_| StorageError::InvalidRequest(format!("the backing lacks object {id}")))?])
-    }
-
-    /// Returns the first successful answer of the object's replicas.
-    async fn call_any_replica<T, F: Future<Output = Result<T, StorageError>>>(
-        &self,
-        object: &FrozenObject,
-        call: impl Fn(ReplicaLocation) -> F,
-    ) -> Result<T, StorageError> {
-        let (mut locations, mut calls) = (object.replicas.iter(), FuturesUnordered::new());
-        let (mut corrupt_range, mut may_recover) = (None, false);
-        loop {
-            calls.extend(locations.next().map(|location| call(*location)));
-            match self.target.node.runtime.run_with_timeout(HEDGE_DELAY, calls.next()).await {
-                Ok(Some(Ok(response))) => return Ok(response),
-                Ok(Some(Err(StorageError::DataLost(range)))) => corrupt_range = Some(range),
-                Ok(Some(Err(_))) => may_recover = true,
-                Ok(None) => break,
-                Err(_) => {}
-            }
-        }
-        Err(corrupt_range.filter(|_| !may_recover).map_or(StorageError::NotReady, |range| {
-            let reason = format!("no replica of object {} has an intact copy", object.object);
-            StorageError::BackingLost { range, reason }
-        }))
+    fn find_object(&self, id: ObjectId) -> Result<FrozenReplicas<'_>, StorageError> {
+        let index = self.frozen.objects.binary_search_by_key(&id, |object| object.object);
+        let index =
+            index.map_err(|_| StorageError::InvalidRequest(format!("the backing lacks object {id}")))?;
+        Ok(FrozenReplicas { target: &self.target, object: &self.frozen.objects[index] })
     }
 
     async fn read_object(
@@ -77,32 +46,9 @@ impl FrozenSource {
         let object = self.find_object(id)?;
         let mut pieces = Vec::new();
         while !range.is_empty() {
-            let fetch_from = |source| {
-                let fetch = Fetch {
-                    source,
-                    versions: VersionSet::from_prefix(object.sequence),
-                    range: range.clone(),
-                    committed: CommittedPrefix::default(),
-                    subscriber: None,
-                    priority,
-                    max_bytes: 4 * MIB,
-                };
-                fetch_extents(&self.target, fetch).map(|result| {
-                    let response = result?;
-                    match response.corrupt {
-                        _ if !response.covered.contains_prefix(object.sequence) => {
-                            Err(StorageError::NotReady)
-                        }
-                        Some((_, range)) => Err(StorageError::DataLost(range)),
-                        None => Ok(response),
-                    }
-                })
-            };
-            let response = self.call_any_replica(object, fetch_from).await?;
-            range.start = response.end;
-            pieces.extend(
-                response.extents.into_iter().filter_map(|extent| Some((extent.range.start, extent.data?))),
-            );
+            let page = object.read_page(range.clone(), priority).await?;
+            range.start = page.end;
+            pieces.extend(page.pieces);
         }
         Ok(pieces)
     }
@@ -114,21 +60,7 @@ impl FrozenSource {
         range: &Range<u64>,
     ) -> Result<MapResponse, StorageError> {
         let object = self.find_object(id)?;
-        let map_replica = |source: ReplicaLocation| {
-            let call = MapReplica {
-                source,
-                sequence: object.sequence,
-                stripe: stripe.clone(),
-                range: range.clone(),
-            };
-            self.target.node.transport.call(source.address, Lane::Control, call).map(|result| {
-                result.map_err(|error| match error {
-                    CallError::Rpc(_) => StorageError::NotReady,
-                    CallError::Service(error) => error,
-                })
-            })
-        };
-        let MapResponse { data_ranges, end } = self.call_any_replica(object, map_replica).await?;
+        let MapResponse { data_ranges, end } = object.map_page(*stripe, range.clone()).await?;
         // An object also stores overflows, of which the file has another copy or none.
         let data_ranges = data_ranges.into_iter().flat_map(|range| owned.list_owned_ranges(range)).collect();
         Ok(MapResponse { data_ranges, end })

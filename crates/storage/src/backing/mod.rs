@@ -7,6 +7,7 @@ mod archived;
 mod chunks;
 mod fill;
 mod frozen;
+mod frozen_replicas;
 mod read;
 mod source;
 mod window;

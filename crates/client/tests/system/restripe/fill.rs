@@ -32,6 +32,9 @@ fn sum_stored_bytes(cluster: &Cluster) -> u64 {
 async fn a_restripe_changes_nothing_that_stat_seek_or_read_reports() {
     let setup = Setup::start(8).await;
     let file = &setup.file;
+    file.set_size(7 * UNIT - 5).await.unwrap();
+    // The overflow is stored twice, and counts once.
+    file.append(create_data(1, UNIT + 5)).await.unwrap();
     file.punch_hole(UNIT + 7..3 * UNIT + 9).await.unwrap();
     file.write_at(20 * UNIT + 1, create_data(2, 5)).await.unwrap();
     file.set_size(30 * UNIT).await.unwrap();
@@ -46,8 +49,10 @@ async fn a_restripe_changes_nothing_that_stat_seek_or_read_reports() {
     assert_eq!(file.read_at(UNIT, 8).await.unwrap(), [1, 1, 1, 1, 1, 1, 1, 0][..]);
     setup.wait_for_end(id).await;
     assert_eq!((observe().await, read_runs(file).await), (expected, expected_runs));
-    wait_until("the old replicas are deleted", async || sum_stored_bytes(&setup.cluster) == stored_bytes)
-        .await;
+    wait_until("the old replicas are deleted", async || {
+        sum_stored_bytes(&setup.cluster) == 2 * (6 * UNIT + 3)
+    })
+    .await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -192,6 +197,34 @@ async fn bytes_without_an_intact_source_give_an_error_until_they_are_overwritten
     setup.file.write_at(UNIT, create_data(2, 10)).await.unwrap();
     setup.wait_for_end(id).await;
     assert_eq!(read_runs(&setup.file).await, [(1, UNIT), (2, 10), (1, UNIT - 10)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn incomplete_replicas_of_an_old_object_are_read_only_together() {
+    let setup = Setup::start(1).await;
+    let [primary, backup] = [0, 1].map(async |index| setup.list_objects().await[0].replicas[index].location);
+    let (primary, backup) = (primary.await, backup.await);
+    let reconnect_backup = setup.cluster.disconnect_server(backup.address);
+    setup.file.write_at(5, create_data(2, 10)).await.unwrap();
+    setup.file.punch_hole(20..30).await.unwrap();
+    setup.swap_objects(STOPPED).await;
+    for link in &setup.cluster.server_links {
+        // No reader reaches the only complete replica, and no other replica catches up.
+        link.set_interceptor(move |request| match request {
+            Request::Storage(StorageRequest::Fetch(fetch))
+                if fetch.source == primary || fetch.range.end == u64::MAX =>
+            {
+                Fault::Refuse
+            }
+            Request::Storage(StorageRequest::MapReplica(map)) if map.source == primary => Fault::Refuse,
+            _ => Fault::None,
+        });
+    }
+    assert!(setup.file.read_at(0, 100).await.is_err_and(|error| error.is_retryable()));
+    assert!(setup.file.seek_data(0).await.is_err_and(|error| error.is_retryable()));
+    reconnect_backup();
+    assert_eq!(list_boundaries(&setup.file).await, [0, 20, 30, UNIT]);
+    assert_eq!(read_runs(&setup.file).await, [(1, 5), (2, 10), (1, 5), (0, 10), (1, UNIT - 30)]);
 }
 
 #[tokio::test(start_paused = true)]

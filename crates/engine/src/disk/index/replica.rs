@@ -22,6 +22,7 @@ pub struct ReplicaRow {
     /// No run ends after this offset.
     pub mapped_end: u64,
     pub stored_bytes: u64,
+    pub owned_bytes: u64,
     pub state: ReplicaState<Blob>,
 }
 
@@ -80,6 +81,7 @@ impl Replica {
             map_id,
             mapped_end: 0,
             stored_bytes: 0,
+            owned_bytes: 0,
             state: ReplicaState::new(identity),
         })
     }
@@ -161,10 +163,12 @@ impl Replica {
         let row = Arc::make_mut(&mut self.row);
         let parts = run.select_visible_parts(existing, |old| {
             row.stored_bytes -= old.get_data_length();
+            row.owned_bytes -= old.count_owned_bytes(&row.state.identity.stripe);
             old.data.iter().for_each(|blob| usage.release_bytes(blob, old.get_data_length()));
         })?;
         for part in parts {
             row.stored_bytes += part.get_data_length();
+            row.owned_bytes += part.count_owned_bytes(&row.state.identity.stripe);
             row.mapped_end = row.mapped_end.max(part.range.end);
             part.data.iter().for_each(|blob| usage.retain_bytes(blob, part.get_data_length()));
             self.active.overwrite_run(part);

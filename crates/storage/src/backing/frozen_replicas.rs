@@ -1,0 +1,176 @@
+//! Reads one frozen object from whichever of its replicas can be reached. That needs no epoch, because its
+//! bytes never change.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use stripefs_layout::{MIB, Stripe, merge_ranges, subtract_ranges};
+use stripefs_protocol::backing::{FrozenObject, MapReplica};
+use stripefs_protocol::history::{CommittedPrefix, Extent};
+use stripefs_protocol::object::ReplicaLocation;
+use stripefs_protocol::storage::{CopyPriority, Fetch, FetchResponse, MapResponse, StorageError};
+use stripefs_protocol::{Payload, VersionSet};
+use stripefs_rpc::Lane;
+
+use super::source::Pieces;
+use crate::copy::fetch_extents;
+use crate::target::Target;
+
+/// A replica that has not answered a reader after this long may have a stalled disk, so the next is asked too.
+const HEDGE_DELAY: Duration = Duration::from_millis(400);
+/// The same for the background fill, whose requests wait behind those of applications.
+const BACKGROUND_HEDGE_DELAY: Duration = Duration::from_secs(5);
+
+pub(super) struct FrozenReplicas<'a> {
+    pub target: &'a Target,
+    pub object: &'a FrozenObject,
+}
+
+/// The object's data from the start of a range up to `end`.
+pub(super) struct Page {
+    pub pieces: Pieces,
+    pub end: u64,
+}
+
+impl FrozenReplicas<'_> {
+    pub async fn read_page(&self, range: Range<u64>, priority: CopyPriority) -> Result<Page, StorageError> {
+        let read_replica = async |source| {
+            let response =
+                self.fetch_extents(source, range.clone(), CommittedPrefix::default(), priority).await?;
+            if !response.covered.contains_prefix(self.object.sequence) {
+                return Err(StorageError::NotReady);
+            } else if let Some((_, range)) = response.corrupt {
+                return Err(StorageError::DataLost(range));
+            }
+            let pieces =
+                response.extents.into_iter().filter_map(|extent| Some((extent.range.start, extent.data?)));
+            Ok(Page { pieces: pieces.collect(), end: response.end })
+        };
+        let delay = if priority == CopyPriority::Blocking { HEDGE_DELAY } else { BACKGROUND_HEDGE_DELAY };
+        let calls = self.object.replicas.iter().map(|source| read_replica(*source));
+        self.call_any_replica(calls, self.merge_replicas(range.clone(), priority), delay).await
+    }
+
+    /// Lists the first ranges within `range` that hold data and belong to `stripe`.
+    pub async fn map_page(&self, stripe: Stripe, range: Range<u64>) -> Result<MapResponse, StorageError> {
+        let map_replica = async |source: ReplicaLocation| {
+            let call = MapReplica { source, sequence: self.object.sequence, stripe, range: range.clone() };
+            let reply = self.target.node.transport.call(source.address, Lane::Control, call);
+            reply.await.map_err(|_| StorageError::NotReady)
+        };
+        let map_merged = async {
+            let Page { pieces, end } = self.merge_replicas(range.clone(), CopyPriority::Blocking).await?;
+            let ranges = pieces.iter().map(|(offset, payload)| *offset..offset + payload.data.len() as u64);
+            let data_ranges =
+                merge_ranges(ranges.flat_map(|range| stripe.list_owned_ranges(range)).collect());
+            Some(MapResponse { data_ranges, end })
+        };
+        let calls = self.object.replicas.iter().map(|source| map_replica(*source));
+        self.call_any_replica(calls, map_merged, HEDGE_DELAY).await
+    }
+
+    /// Starts each of `calls`, and then `merge`, when the previous one has failed or has taken `delay`. Returns
+    /// the first success.
+    async fn call_any_replica<T>(
+        &self,
+        mut calls: impl Iterator<Item = impl Future<Output = Result<T, StorageError>>>,
+        merge: impl Future<Output = Option<T>>,
+        delay: Duration,
+    ) -> Result<T, StorageError> {
+        let (mut running, mut merge) = (FuturesUnordered::new(), pin!(merge));
+        let (mut corrupt_range, mut may_recover, mut has_merged) = (None, false, false);
+        loop {
+            let is_merging = calls.next().map(|call| running.push(call)).is_none() && !has_merged;
+            if running.is_empty() && !is_merging {
+                break;
+            }
+            tokio::select! {
+                biased;
+                Some(result) = running.next() => match result {
+                    Ok(response) => return Ok(response),
+                    Err(StorageError::DataLost(range)) => corrupt_range = Some(range),
+                    Err(_) => may_recover = true,
+                },
+                merged = &mut merge, if is_merging => match merged {
+                    Some(response) => return Ok(response),
+                    None => has_merged = true,
+                },
+                () = self.target.node.runtime.sleep(delay) => {}
+            }
+        }
+        Err(corrupt_range.filter(|_| !may_recover).map_or(StorageError::NotReady, |range| {
+            let reason = format!("no replica of object {} has an intact copy", self.object.object);
+            StorageError::BackingLost { range, reason }
+        }))
+    }
+
+    async fn fetch_extents(
+        &self,
+        source: ReplicaLocation,
+        range: Range<u64>,
+        committed: CommittedPrefix,
+        priority: CopyPriority,
+    ) -> Result<FetchResponse, StorageError> {
+        let versions = VersionSet::from_prefix(self.object.sequence);
+        let fetch =
+            Fetch { source, versions, range, committed, subscriber: None, priority, max_bytes: 4 * MIB };
+        fetch_extents(self.target, fetch).await
+    }
+
+    /// Combines replicas of which none is complete. After a failover, the standby and its replacement together
+    /// hold every version, and the only complete replica may be behind a failed link.
+    async fn merge_replicas(&self, range: Range<u64>, priority: CopyPriority) -> Option<Page> {
+        let inquire = async |source| {
+            let inquiry =
+                self.fetch_extents(source, 0..0, CommittedPrefix::default(), CopyPriority::Blocking);
+            Some((source, self.target.node.runtime.run_with_timeout(HEDGE_DELAY, inquiry).await.ok()?.ok()?))
+        };
+        let answers = join_all(self.object.replicas.iter().map(|source| inquire(*source))).await;
+        let answers: Vec<_> = answers.into_iter().flatten().collect();
+        if answers.iter().any(|(_, answer)| answer.covered.contains_prefix(self.object.sequence)) {
+            return None;
+        }
+        // This lets a standby commit the valid part of its tail.
+        let committed =
+            answers.iter().map(|(_, answer)| &answer.committed).max_by_key(|prefix| prefix.last)?;
+        let fetches = answers
+            .iter()
+            .map(|(source, _)| self.fetch_extents(*source, range.clone(), committed.clone(), priority));
+        let (mut covered, mut extents, mut end) = (VersionSet::default(), Vec::new(), range.end);
+        for response in
+            join_all(fetches).await.into_iter().flatten().filter(|response| response.corrupt.is_none())
+        {
+            covered.insert_set(&response.covered);
+            extents.extend(response.extents);
+            end = end.min(response.end);
+        }
+        covered
+            .contains_prefix(self.object.sequence)
+            .then(|| Page { pieces: select_visible_data(extents, end), end })
+    }
+}
+
+/// Returns the data before `end` of the extent with the highest precedence at each offset.
+fn select_visible_data(mut extents: Vec<Extent>, end: u64) -> Pieces {
+    extents.sort_by_key(|extent| (extent.is_fill, Reverse(extent.sequence)));
+    // Disjoint, by their end offsets.
+    let mut visible = BTreeMap::<u64, (u64, Option<Payload>)>::new();
+    for Extent { range, data, .. } in extents {
+        let later = visible.range(range.start..).map(|(end, (start, _))| *start..*end);
+        let hidden_ranges = later.take_while(|hidden| hidden.start < range.end).collect();
+        for part in subtract_ranges(range.start..range.end.min(end), hidden_ranges) {
+            let indexes = (part.start - range.start) as usize..(part.end - range.start) as usize;
+            visible.insert(
+                part.end,
+                (part.start, data.as_ref().map(|payload| Payload::new(payload.data.slice(indexes)))),
+            );
+        }
+    }
+    visible.into_values().filter_map(|(offset, payload)| Some((offset, payload?))).collect()
+}
