@@ -13,6 +13,7 @@ use crate::convert::*;
 use crate::operations::{FileSystem, WriteRequest, to_lock_range};
 use crate::reply::{ExtendedAttributeReply, Respond};
 use crate::request::{Effect, RequestRunner};
+use crate::size_changes::SizeChangeGuard;
 
 /// The kernel lowers this to `fs.fuse.max_pages_limit`, which is 1 MiB unless an administrator raises it.
 const MAX_REQUEST_SIZE: u32 = 8 << 20;
@@ -49,6 +50,11 @@ fn copy_name(name: impl AsRef<OsStr>) -> Bytes {
 }
 
 impl Dispatcher {
+    /// Precedes the request's task, because the kernel has already begun the change.
+    fn begin_size_change(&self, request: &Request, node: INodeNo) -> SizeChangeGuard {
+        self.file_system.size_changes.begin_change(to_file_id(node), request.pid())
+    }
+
     fn create_entry(
         &self,
         request: &Request,
@@ -113,15 +119,11 @@ impl Filesystem for Dispatcher {
     }
 
     fn getattr(&self, request: &Request, node: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        run!(self, request, reply, |file_system, _| {
-            file_system.report_attributes(file_system.client.get_attributes(to_file_id(node)).await)
-        });
+        run!(self, request, reply, |file_system, caller| file_system.get_attributes(caller, to_file_id(node)).await);
     }
 
     fn statx(&self, request: &Request, node: INodeNo, _: Option<FileHandle>, _: StatxMask, reply: ReplyStatx) {
-        run!(self, request, reply, |file_system, _| {
-            file_system.report_attributes(file_system.client.get_attributes(to_file_id(node)).await)
-        });
+        run!(self, request, reply, |file_system, caller| file_system.get_attributes(caller, to_file_id(node)).await);
     }
 
     fn setattr(
@@ -129,7 +131,9 @@ impl Filesystem for Dispatcher {
         clears_privileges: bool, reply: ReplyAttr,
     ) {
         let changes = to_attribute_changes(changes, clears_privileges);
+        let size_change = changes.size.map(|_| self.begin_size_change(request, node));
         run!(self, request, reply, |file_system, caller| {
+            let _size_change = size_change;
             file_system.set_attributes(caller, to_file_id(node), changes, handle).await
         });
     }
@@ -338,10 +342,12 @@ impl Filesystem for Dispatcher {
     }
 
     fn fallocate(
-        &self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, length: u64,
+        &self, request: &Request, node: INodeNo, handle: FileHandle, offset: u64, length: u64,
         mode: FallocateFlags, reply: ReplyEmpty,
     ) {
+        let size_change = self.begin_size_change(request, node);
         run!(self, request, reply, Effect::WritesData, |file_system, caller| {
+            let _size_change = size_change;
             file_system.allocate(caller, handle, offset..offset.saturating_add(length), mode).await
         });
     }
@@ -353,11 +359,13 @@ impl Filesystem for Dispatcher {
     }
 
     fn copy_file_range(
-        &self, request: &Request, _: INodeNo, source: FileHandle, source_offset: u64, _: INodeNo,
+        &self, request: &Request, _: INodeNo, source: FileHandle, source_offset: u64, node: INodeNo,
         destination: FileHandle, destination_offset: u64, length: u64, _: CopyFileRangeFlags,
         reply: ReplyCopyFileRange,
     ) {
+        let size_change = self.begin_size_change(request, node);
         run!(self, request, reply, Effect::WritesData, |file_system, caller| {
+            let _size_change = size_change;
             file_system.copy_range(caller, (source, source_offset), (destination, destination_offset), length).await
         });
     }

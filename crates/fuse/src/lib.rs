@@ -19,6 +19,7 @@ mod options;
 mod process;
 mod reply;
 mod request;
+mod size_changes;
 
 pub use mount::{Mount, MountError, mount_file_system};
 pub use options::{MountOptions, UnknownMountOption};

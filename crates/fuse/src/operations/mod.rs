@@ -21,11 +21,14 @@ use crate::convert::{to_errno, to_fuse_attributes};
 use crate::handles::{HandleTable, OpenFile};
 use crate::inode_table::InodeTable;
 use crate::kernel_inode::KernelInode;
+use crate::request::Caller;
+use crate::size_changes::SizeChanges;
 
 type Result<T> = std::result::Result<T, Errno>;
 
 pub(crate) struct FileSystem {
     pub(crate) client: Client,
+    pub(crate) size_changes: SizeChanges,
     notifier: OnceLock<Notifier>,
     files: HandleTable<OpenFile>,
     directories: HandleTable<directory::OpenDirectory>,
@@ -36,6 +39,7 @@ impl FileSystem {
     pub(crate) fn new(client: Client) -> Self {
         Self {
             client,
+            size_changes: SizeChanges::default(),
             notifier: OnceLock::new(),
             files: HandleTable::default(),
             directories: HandleTable::default(),
@@ -50,6 +54,12 @@ impl FileSystem {
 
     fn acquire_inode(&self, file: FileId) -> Arc<KernelInode> {
         self.inodes.lock().acquire_inode(file, self.notifier.wait())
+    }
+
+    pub(crate) async fn get_attributes(&self, caller: &Caller, file: FileId) -> Result<FileAttr> {
+        let result = self.report_attributes(self.client.get_attributes(file).await);
+        self.size_changes.wait_until_settled(file, caller.thread_id).await;
+        result
     }
 
     /// Converts attributes for a reply. Every reply with attributes replaces the kernel's size.
