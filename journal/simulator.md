@@ -41,3 +41,8 @@ Failing seeds of the first 1,000, with one safety rule removed. Each column adds
 We expected a missing fence to fail often. The first version of that defect removed only a member's fence, but
 the new primary is nearly always in the old write set and fences itself. Even without that, the activation
 fences the epoch one round trip later.
+
+At those rates the simulator's tests took 370 s of CPU time, much of it in the search for these two defects. Injecting only one
+kind of fault raised the missing read confirmation to 17 of 250 seeds (`--fault stale-route`), but none of
+nine kinds raised the missing fence above 1 of 250. So that defect now makes a replica accept every epoch that
+it has fenced, which gives a wrong answer in 15 of 250 seeds with the same fault.

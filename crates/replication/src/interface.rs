@@ -25,7 +25,7 @@ pub(crate) const REPORT_TICKS: u32 = 3;
 /// A safety rule to break on purpose. It has no effect without the `fault-injection` feature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Defect {
-    /// A replica goes on serving an old epoch until it activates a new one.
+    /// A replica does not refuse the epochs that it has fenced.
     SkipFence,
     SkipReadConfirmation,
     AcknowledgeBeforeFlush,

@@ -22,7 +22,7 @@ pub(crate) fn includes_commits(
 
 impl<T> Local<T> {
     pub(crate) fn check_epoch(&self, epoch: Epoch) -> Result<(), Refusal> {
-        if epoch < self.state.fenced_epoch {
+        if epoch < self.state.fenced_epoch && !self.has_defect(Defect::SkipFence) {
             Err(Refusal::Superseded)
         } else if epoch < self.options.registration {
             Err(Refusal::EpochTooOld)
@@ -34,7 +34,7 @@ impl<T> Local<T> {
     /// The fence takes effect before its record is durable. A crash cannot lose it, because the restarted
     /// server refuses every epoch below its new registration.
     pub(crate) fn fence_epoch(&mut self, epoch: Epoch) {
-        if epoch > self.state.fenced_epoch && !self.has_defect(Defect::SkipFence) {
+        if epoch > self.state.fenced_epoch {
             self.persist_record(Record::Fence(epoch));
         }
     }

@@ -22,8 +22,8 @@ use crate::history::CELL_SIZE;
 use crate::platform::{Disk, Host, PacketFaults, Time};
 use crate::workload::Workload;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Fault {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Fault {
     Crash,
     /// A crash that peers notice only by silence.
     PowerLoss,
@@ -103,10 +103,13 @@ pub(crate) struct FaultInjector<'a> {
 }
 
 impl<'a> FaultInjector<'a> {
-    pub fn new(workload: &'a Arc<Workload>, administrator: &'a Client) -> Self {
+    pub fn new(workload: &'a Arc<Workload>, administrator: &'a Client, only_fault: Option<Fault>) -> Self {
         let (cluster, is_single_fault) = (&workload.cluster, workload.is_single_fault.load(Relaxed));
         let extra_weights = if is_single_fault { &[] } else { &MULTIPLE_FAULT_WEIGHTS[..] };
-        let weights = cluster.get_random().choose_subset(&[&SINGLE_FAULT_WEIGHTS, extra_weights].concat());
+        let weights = match only_fault {
+            Some(fault) => vec![(fault, 1)],
+            None => cluster.get_random().choose_subset(&[&SINGLE_FAULT_WEIGHTS, extra_weights].concat()),
+        };
         let (reserved_hosts, has_destroyed_data) = Default::default();
         Self {
             workload,

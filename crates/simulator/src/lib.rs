@@ -30,6 +30,7 @@ use std::ops::{ControlFlow, Range};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
+pub use faults::Fault;
 use parking_lot::Mutex;
 pub use report::{Report, Violation};
 
@@ -50,6 +51,8 @@ pub struct Options {
     /// Prints every call, message and fault to standard output.
     pub prints_trace: bool,
     pub defect: Option<Defect>,
+    /// Injects only this kind of fault, several at a time.
+    pub fault: Option<Fault>,
 }
 
 /// Runs one seed on the current thread.
@@ -58,7 +61,7 @@ pub fn run_seed(seed: u64, options: Options) -> Report {
     let _subscriber =
         options.prints_trace.then(|| tracing::subscriber::set_default(create_trace_subscriber(&executor)));
     let result = catch_unwind(AssertUnwindSafe(|| {
-        scenario::start_scenario(&executor, &recorder, options.defect);
+        scenario::start_scenario(&executor, &recorder, options);
         executor.run_until(|| recorder.is_finished()).map_err(|reason| Violation::NoProgress(reason.into()))
     }));
     let result = result.unwrap_or_else(|payload| {

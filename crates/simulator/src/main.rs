@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use clap::{ArgGroup, Parser};
-use stripefs_simulator::{Defect, Options, run_seeds};
+use stripefs_simulator::{Defect, Fault, Options, run_seeds};
 
 /// Simulates a cluster under faults, and checks its guarantees. Exits with status 1 if a seed fails.
 #[derive(Parser)]
@@ -27,6 +27,9 @@ struct Arguments {
     /// Removes a safety rule, to test the checkers
     #[arg(long)]
     defect: Option<Defect>,
+    /// Injects only this kind of fault, several at a time
+    #[arg(long)]
+    fault: Option<Fault>,
 }
 
 fn parse_range(text: &str) -> Result<Range<u64>, String> {
@@ -39,7 +42,7 @@ fn parse_range(text: &str) -> Result<Range<u64>, String> {
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let seeds = arguments.seeds.or(arguments.seed.map(|seed| seed..seed + 1)).unwrap_or_default();
-    let options = Options { prints_trace: arguments.trace, defect: arguments.defect };
+    let options = Options { prints_trace: arguments.trace, defect: arguments.defect, fault: arguments.fault };
     let (start, seed_count) = (Instant::now(), seeds.end - seeds.start);
     let (mut failure_count, mut simulated_time, mut slowest_call) =
         (0, Duration::ZERO, (Duration::ZERO, seeds.start));

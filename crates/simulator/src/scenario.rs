@@ -15,7 +15,7 @@ use crate::faults::FaultInjector;
 use crate::platform::{Executor, Host};
 use crate::report::Recorder;
 use crate::workload::{CallKind, READ_WRITE_MASK, ROOT_USER, Workload};
-use crate::{Defect, Violation};
+use crate::{Options, Violation};
 
 /// How long a cluster without faults may take for any step. It exceeds the sum of the longest waits: for
 /// a session to expire after a leader change, and for the repair grace period.
@@ -24,13 +24,13 @@ pub(crate) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(180);
 const MIGRATION_TIMEOUT: Duration = Duration::from_secs(3600);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
-pub(crate) fn start_scenario(executor: &Arc<Executor>, recorder: &Arc<Recorder>, defect: Option<Defect>) {
-    let cluster = Cluster::start(executor, recorder, defect);
+pub(crate) fn start_scenario(executor: &Arc<Executor>, recorder: &Arc<Recorder>, options: Options) {
+    let cluster = Cluster::start(executor, recorder, options.defect);
     let client = cluster.start_client(Host::Administrator, WaitPolicy::Forever);
     let process = cluster.get_process(Host::Administrator);
     cluster.elect_leader();
     process.spawn_task(cluster.clone().run_elections());
-    let scenario = Scenario { workload: Workload::new(cluster.clone()), cluster, client };
+    let scenario = Scenario { workload: Workload::new(cluster.clone()), cluster, client, options };
     process.spawn_task(async move { scenario.cluster.recorder.finish_run(scenario.run_rounds().await) });
 }
 
@@ -39,6 +39,7 @@ struct Scenario {
     workload: Arc<Workload>,
     /// The administrator's.
     client: Client,
+    options: Options,
 }
 
 impl Scenario {
@@ -81,13 +82,13 @@ impl Scenario {
 
     async fn run_faults(&self, administrator: &mut Administrator<'_>) -> Result<(), Violation> {
         let (cluster, workload, random) = (&self.cluster, &self.workload, self.cluster.get_random());
-        let is_single_fault = random.draw_bool(0.3);
+        let is_single_fault = random.draw_bool(0.3) && self.options.fault.is_none();
         tracing::warn!(is_single_fault, "a round starts");
         workload.is_single_fault.store(is_single_fault, Relaxed);
         workload.is_stopping.store(false, Relaxed);
         (0..cluster.client_count).for_each(|index| workload.start_client(index));
 
-        let injector = FaultInjector::new(workload, &self.client);
+        let injector = FaultInjector::new(workload, &self.client, self.options.fault);
         let deadline = cluster.executor.get_time() + random.draw_duration(5000.0..20_000.0);
         let faults = async {
             let concurrency = if is_single_fault { 1 } else { random.draw_number(1..=4) };

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use stripefs_simulator::{Defect, Options, Violation, run_seed, run_seeds};
+use stripefs_simulator::{Defect, Fault, Options, Violation, run_seed, run_seeds};
 
 #[test]
 fn the_fixed_seeds_keep_every_guarantee() {
@@ -30,11 +30,13 @@ fn a_seed_replays_one_run_exactly() {
 }
 
 /// Searches for a seed, because any change of the production code changes what each seed does.
-fn assert_defect_is_found(defect: Defect, is_expected: fn(&Violation) -> bool) {
+fn assert_defect_is_found(defect: Defect, fault: Option<Fault>, is_expected: fn(&Violation) -> bool) {
+    let options = Options { fault, ..Options::default() };
     let mut is_found = false;
-    run_seeds(0..20_000, Options { defect: Some(defect), ..Options::default() }, |report| {
-        is_found |= report.result.as_ref().is_err_and(is_expected)
-            && run_seed(report.seed, Options::default()).result.is_ok();
+    run_seeds(0..20_000, Options { defect: Some(defect), ..options }, |report| {
+        is_found = is_found
+            || report.result.as_ref().is_err_and(is_expected)
+                && run_seed(report.seed, options).result.is_ok();
         if is_found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });
     assert!(is_found, "no seed found {defect:?}");
@@ -46,22 +48,22 @@ fn is_wrong_answer(violation: &Violation) -> bool {
 
 #[test]
 fn a_missing_fence_gives_a_wrong_answer() {
-    assert_defect_is_found(Defect::SkipFence, is_wrong_answer);
+    assert_defect_is_found(Defect::SkipFence, Some(Fault::StaleRoute), is_wrong_answer);
 }
 
 #[test]
 fn a_missing_read_confirmation_gives_a_wrong_answer() {
-    assert_defect_is_found(Defect::SkipReadConfirmation, is_wrong_answer);
+    assert_defect_is_found(Defect::SkipReadConfirmation, Some(Fault::StaleRoute), is_wrong_answer);
 }
 
 #[test]
 fn a_missing_flush_is_found_when_the_write_returns() {
-    assert_defect_is_found(Defect::AcknowledgeBeforeFlush, |violation| {
+    assert_defect_is_found(Defect::AcknowledgeBeforeFlush, None, |violation| {
         matches!(violation, Violation::NotDurable(_))
     });
 }
 
 #[test]
 fn a_swap_without_the_epoch_check_gives_a_wrong_answer() {
-    assert_defect_is_found(Defect::SkipSwapEpochCheck, is_wrong_answer);
+    assert_defect_is_found(Defect::SkipSwapEpochCheck, None, is_wrong_answer);
 }
