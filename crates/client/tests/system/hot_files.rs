@@ -109,9 +109,8 @@ impl Writer {
 #[tokio::test(start_paused = true)]
 async fn writes_faster_than_the_copy_do_not_prolong_it() {
     let scenario = Scenario::start(64, 64, MetadataOptions::default()).await;
-    let writer = scenario.start_writer(16);
-    // The limit covers both copies.
-    let id = scenario.start_migration(Some(8 * MIB)).await;
+    let writer = scenario.start_writer(8);
+    let id = scenario.start_migration(Some(4 * MIB)).await;
     assert_eq!(scenario.wait_for_end(id, COPY_SECONDS + 1).await, MigrationPhase::Finished);
     scenario.check_content(&writer.stop().await.0).await;
 }

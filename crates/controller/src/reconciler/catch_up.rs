@@ -105,7 +105,11 @@ impl Reconciler {
             } else {
                 list_unmirrored_destinations(record).count().saturating_sub(ready_count)
             };
-            (limit / copying_count.max(1) as u64).max(1)
+            // The limit counts the file's bytes, however many of their copies move.
+            let copy_count =
+                record.objects.iter().map(|object| object.list_destinations().count()).max().unwrap_or(1);
+            (limit.saturating_mul(copy_count.min(copying_count).max(1) as u64) / copying_count.max(1) as u64)
+                .max(1)
         });
         for object in &record.objects {
             let tracker = self.get_tracker(object);

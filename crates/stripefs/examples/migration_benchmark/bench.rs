@@ -3,13 +3,18 @@
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Result, ensure};
-use stripefs::configuration::Bandwidth;
-use stripefs::local::{ClusterOptions, Launcher, LocalCluster, ServerOptions};
+use anyhow::{Context, Result, ensure};
+use stripefs::configuration::{Bandwidth, Configuration};
+use stripefs::local::{ClusterOptions, Launcher, LocalCluster, NodeName, ServerOptions};
 use stripefs_client::{Client, OpenOptions, StripeCount, Striping, get_current_user};
 use stripefs_layout::MIB;
+use stripefs_protocol::metadata::ServerStatus;
+use stripefs_protocol::object::ReplicaLocation;
+use stripefs_protocol::storage::{ListReplicas, MeasureLoad};
+use stripefs_rpc::{Lane, TlsTransport, Transport};
 
 use crate::workload::TestFile;
 
@@ -63,6 +68,32 @@ impl Bench {
         };
         let file = self.client.open_path(&get_current_user(), name, &options).await?;
         TestFile::fill(file, block_size, block_count).await
+    }
+
+    /// Returns the MiB of file data that the targets with replicas have written so far, copies included.
+    pub async fn measure_written_size(&self) -> Result<f64> {
+        // Only servers may ask for these counters.
+        let configuration = Configuration::load(&self.cluster.get_node_directory(NodeName::for_storage(0)))?;
+        let transport: Arc<dyn Transport> = TlsTransport::new(&configuration.load_credential()?);
+        let mut written_bytes = 0;
+        for ServerStatus { address, targets, .. } in
+            self.client.get_administration().get_status().await?.servers
+        {
+            for target in
+                targets.iter().filter(|target| target.referenced_replica_count > 0).map(|target| target.id)
+            {
+                let page =
+                    transport.call(address, Lane::Control, ListReplicas { target, after: None }).await?;
+                let replica = ReplicaLocation {
+                    replica: page.last().context("a target is empty")?.replica,
+                    target,
+                    address,
+                };
+                written_bytes +=
+                    transport.call(address, Lane::Control, MeasureLoad { replica }).await?.target_bytes;
+            }
+        }
+        Ok(written_bytes as f64 / MIB as f64)
     }
 
     /// Runs `stripefs` with `arguments`, which are separated by spaces, and returns its duration in seconds.

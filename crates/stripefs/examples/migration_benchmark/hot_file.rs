@@ -1,11 +1,12 @@
 //! Migrations of one file that is written faster than it is copied.
 
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use stripefs_layout::MIB;
+use stripefs_protocol::metadata::{GetMigrations, WaitReason};
 
 use crate::bench::{Bench, round_figure};
 use crate::workload::{Pattern, measure_period, wait_for_baseline};
@@ -23,7 +24,6 @@ pub struct HotFile {
     /// MiB/s
     #[arg(long, default_value_t = 64)]
     copy_rate: u64,
-    /// Both copies of each stripe move, and the limit covers both
     #[arg(long, default_value_t = 4)]
     stripe_count: u32,
     /// Restripe to this many stripes. The limit then counts each byte once
@@ -77,6 +77,18 @@ pub struct SlowDestination {
     force: bool,
 }
 
+/// Returns the seconds that it waited.
+async fn wait_for_back_off(bench: &Bench) -> Result<f64> {
+    let (start_time, administration) = (Instant::now(), bench.client.get_administration());
+    loop {
+        let reports = administration.call(GetMigrations { ids: Vec::new(), waits: false }).await?;
+        if reports.iter().any(|report| matches!(report.wait_reason, Some(WaitReason::HotFile { .. }))) {
+            return Ok(start_time.elapsed().as_secs_f64());
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
 impl SlowDestination {
     pub async fn run(self, directory: &Path) -> Result<Value> {
         let bench = Bench::start(directory, 4, 400).await?;
@@ -89,7 +101,18 @@ impl SlowDestination {
         let command = format!("migrate -p new {} stripefs:/file", if self.force { "--force" } else { "" });
         let mut migration = std::pin::pin!(bench.time_command(&command));
         let timeout = if self.force { MIGRATION_TIMEOUT } else { Duration::from_secs(self.write_duration) };
-        let (result, period) = measure_period(tokio::time::timeout(timeout, &mut migration)).await;
+        let mut back_off_seconds = None;
+        let observe = async {
+            back_off_seconds = Some(wait_for_back_off(&bench).await?);
+            std::future::pending().await
+        };
+        let observed_migration = async {
+            tokio::select! {
+                result = &mut migration => result,
+                result = observe => result,
+            }
+        };
+        let (result, period) = measure_period(tokio::time::timeout(timeout, observed_migration)).await;
         let log = writers.stop().await?;
         let has_ended_under_writes = result.is_ok();
         let seconds = match result {
@@ -99,6 +122,7 @@ impl SlowDestination {
         file.verify_content().await?;
         Ok(json!({
             "size_mib": size,
+            "first_back_off_s": back_off_seconds.map(round_figure),
             "has_ended_under_writes": has_ended_under_writes,
             "migration_s": round_figure(seconds),
             "time_over_size_by_rate": round_figure(seconds / (size / self.link_rate as f64)),

@@ -34,6 +34,7 @@ enum Scenario {
     HotFile(hot_file::HotFile),
     SlowDestination(hot_file::SlowDestination),
     Drain(drain::Drain),
+    Checkpoint(drain::Checkpoint),
     SwapLatency(swap::SwapLatency),
     Rebalance(rebalance::Rebalance),
     SmallFiles(small_files::SmallFiles),
@@ -44,6 +45,7 @@ async fn run_scenario(Arguments { directory, scenario }: Arguments) -> Result<se
     match scenario {
         Scenario::HotFile(scenario) => scenario.run(&directory).await,
         Scenario::SlowDestination(scenario) => scenario.run(&directory).await,
+        Scenario::Checkpoint(scenario) => scenario.run(&directory).await,
         Scenario::Drain(scenario) => scenario.run(&directory).await,
         Scenario::Rebalance(scenario) => scenario.run(&directory).await,
         Scenario::SmallFiles(scenario) => scenario.run(&directory).await,

@@ -60,6 +60,13 @@ impl TestFile {
         (self.blocks.lock().unwrap().count * self.block_size) as f64 / MIB as f64
     }
 
+    /// Returns once `count` different blocks have been written.
+    pub async fn wait_for_blocks(&self, count: u64) {
+        while (self.blocks.lock().unwrap().seeds.len() as u64) < count {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    }
+
     fn choose_block(&self, pattern: Pattern) -> u64 {
         let blocks = &mut *self.blocks.lock().unwrap();
         blocks.count += u64::from(pattern == Pattern::Extend);
