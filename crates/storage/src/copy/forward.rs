@@ -76,7 +76,7 @@ impl Subscribers {
                 continue;
             }
             counters.in_flight_bytes.fetch_add(size + CALL_OVERHEAD_BYTES, Ordering::Relaxed);
-            target.scheduler.record_application_bytes(size);
+            target.scheduler.record_forward(size);
             let forward = Forward {
                 destination: subscriber.location,
                 extents: extents.clone(),
@@ -104,7 +104,7 @@ pub(crate) async fn store_forwarded(target: Arc<Target>, forward: Forward) -> Re
     }
     let size = count_data_bytes(&extents);
     target.node.link.wait_for_transfer(Direction::Receive, TrafficClass::Forward, size).await;
-    target.scheduler.record_application_bytes(size);
+    target.scheduler.record_forward(size);
     import_extents(&target, destination.replica, extents, versions).await?;
     let count_bytes = move |driver: &mut Driver| {
         driver.catch_up.iter().for_each(|progress| progress.count_forwarded_bytes(size));

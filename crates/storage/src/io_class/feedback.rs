@@ -20,6 +20,8 @@ const ABSENCE_SECONDS: f64 = 0.3;
 pub(super) struct Sample {
     pub duration: Duration,
     pub application_bytes: u64,
+    /// A part of `application_bytes`.
+    pub forwarded_bytes: u64,
     /// The mean, if any request ended.
     pub application_latency: Option<Duration>,
     pub background_bytes: u64,
@@ -31,6 +33,7 @@ pub(super) struct Feedback {
     /// Infinite while no application uses the target.
     pub spare_rate: f64,
     pub application_rate: f64,
+    pub forward_rate: f64,
     pub application_latency: f64,
     background_rate: f64,
     /// The application latency without background work, or with as little as the classes allow.
@@ -45,6 +48,7 @@ impl Default for Feedback {
         Self {
             spare_rate: f64::INFINITY,
             application_rate: 0.0,
+            forward_rate: 0.0,
             application_latency: 0.0,
             background_rate: 0.0,
             baseline: None,
@@ -59,6 +63,7 @@ impl Feedback {
     pub fn record_sample(&mut self, sample: Sample) {
         let seconds = sample.duration.as_secs_f64().max(1e-3);
         self.application_rate = self.application_rate.midpoint(sample.application_bytes as f64 / seconds);
+        self.forward_rate = self.forward_rate.midpoint(sample.forwarded_bytes as f64 / seconds);
         self.background_rate = self.background_rate.midpoint(sample.background_bytes as f64 / seconds);
         self.background_absence =
             if sample.background_bytes > 0 { 0.0 } else { self.background_absence + seconds };
@@ -104,6 +109,7 @@ mod tests {
             feedback.record_sample(Sample {
                 duration: Duration::from_millis(100),
                 application_bytes: (application_share * CAPACITY / 10.0) as u64,
+                forwarded_bytes: 0,
                 application_latency: (application_share > 0.0).then(|| Duration::from_secs_f64(latency)),
                 background_bytes: (share * CAPACITY / 10.0) as u64,
             });

@@ -19,8 +19,11 @@ const CLASS_COUNT: usize = 7;
 const MIN_CHUNK_BYTES: u64 = 64 * KIB;
 const IDLE_CHUNK_BYTES: u64 = 4 * MIB;
 const MAX_CHUNK_BYTES: u64 = 8 * MIB;
-/// Beside applications, a chunk is this many seconds of the spare rate.
+/// Beside applications, a chunk is at least this many seconds of the spare rate.
 const CHUNK_SECONDS: f64 = 0.005;
+/// Bytes that any copy may move for each forwarded byte. Forwarding lasts as long as the copy does, so a
+/// slower copy of a hot file costs applications more in total.
+const FORWARD_RATIO: f64 = 0.5;
 /// A class saves up for this many chunks.
 const BURST_CHUNK_COUNT: u64 = 4;
 /// The part of the spare capacity that a class gets while a higher one runs.
@@ -87,6 +90,7 @@ pub(crate) struct IoScheduler {
     queues: [ClassQueue; CLASS_COUNT],
     // The applications' totals since the last tick.
     application_bytes: AtomicU64,
+    forwarded_bytes: AtomicU64,
     request_count: AtomicU64,
     latency_nanoseconds: AtomicU64,
 }
@@ -102,6 +106,7 @@ impl IoScheduler {
             runtime,
             queues: Default::default(),
             application_bytes: AtomicU64::new(0),
+            forwarded_bytes: AtomicU64::new(0),
             request_count: AtomicU64::new(0),
             latency_nanoseconds: AtomicU64::new(0),
         })
@@ -109,13 +114,14 @@ impl IoScheduler {
 
     /// Counts an application's read or write that has spent `latency` on this target's disk.
     pub fn record_request(&self, size: u64, latency: Duration) {
-        self.record_application_bytes(size);
+        self.application_bytes.fetch_add(size, Ordering::Relaxed);
         self.request_count.fetch_add(1, Ordering::Relaxed);
         self.latency_nanoseconds.fetch_add(latency.as_nanos() as u64, Ordering::Relaxed);
     }
 
-    /// Counts data that no application waits for, but that moves at an application's rate.
-    pub fn record_application_bytes(&self, size: u64) {
+    /// Counts a forwarded write, which no application waits for, but which moves at an application's rate.
+    pub fn record_forward(&self, size: u64) {
+        self.forwarded_bytes.fetch_add(size, Ordering::Relaxed);
         self.application_bytes.fetch_add(size, Ordering::Relaxed);
     }
 
@@ -127,6 +133,7 @@ impl IoScheduler {
         state.feedback.record_sample(Sample {
             duration: now - std::mem::replace(&mut state.tick_time, now),
             application_bytes: self.application_bytes.swap(0, Ordering::Relaxed),
+            forwarded_bytes: self.forwarded_bytes.swap(0, Ordering::Relaxed),
             application_latency: disk_latency.map(|latency| Duration::from_nanos(latency) + link_latency),
             background_bytes: std::mem::take(&mut state.background_bytes),
         });
@@ -160,15 +167,16 @@ impl IoScheduler {
     /// Returns the size of the chunk, or when to try again.
     fn try_to_admit(&self, class: IoClass, max_bytes: u64) -> Result<u64, Duration> {
         let (now, state) = (self.runtime.get_boot_time(), &mut *self.state.lock());
-        let Feedback { spare_rate, application_rate, application_latency, .. } = state.feedback;
+        let Feedback { spare_rate, application_rate, forward_rate, application_latency, .. } = state.feedback;
         let is_outranked = state.buckets[..class.get_index()].iter().any(|bucket| bucket.active_until > now);
         let factor = if is_outranked { YIELD_FACTOR } else { 1.0 };
-        let guaranteed_rate = class.get_guaranteed_ratio() * application_rate.max(1.0);
+        let guaranteed_rate = class.get_guaranteed_ratio() * application_rate.max(1.0)
+            + if class == IoClass::Scrub { 0.0 } else { FORWARD_RATIO * forward_rate };
         let rate = (spare_rate * factor).max(guaranteed_rate).max(FLOOR_RATE);
         let bucket = &mut state.buckets[class.get_index()];
         // A copy has one fetch in flight, so the chunk's size sets its share of a queue.
         let spare_size = if spare_rate.is_finite() {
-            spare_rate * CHUNK_SECONDS
+            spare_rate * bucket.chunk_latency.max(CHUNK_SECONDS)
         } else {
             IDLE_CHUNK_BYTES.min(self.max_chunk_bytes) as f64
         };
