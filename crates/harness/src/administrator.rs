@@ -50,6 +50,9 @@ fn find_leak(status: &ClusterStatus) -> Option<String> {
     {
         return Some(format!("the metadata service still has {data:?}"));
     }
+    if let Some(tier) = status.tier.as_ref().filter(|tier| tier.totals != Default::default()) {
+        return Some(format!("the archive tier still has {:?}", tier.totals));
+    }
     let mut targets = status.servers.iter().filter(|server| server.is_up).flat_map(|server| &server.targets);
     let target = targets.find(|target| {
         target.health != DiskHealth::Failed && target.usage.replica_count + target.usage.stored_bytes > 0

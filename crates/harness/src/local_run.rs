@@ -15,6 +15,8 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use stripefs::local::{ClusterOptions, Launcher, LocalCluster, NodeKind};
+use stripefs_protocol::archive::TierLocation;
+use stripefs_protocol::metadata::ConfigureTier;
 
 use crate::administrator::Administrator;
 use crate::injector::{FaultKind, Injector};
@@ -103,6 +105,10 @@ impl RunArguments {
     fn run_cluster(&self, cluster: &LocalCluster) -> Result<()> {
         cluster.start()?;
         let administrator = Administrator::connect(cluster.get_directory())?;
+        let path = cluster.get_directory().join("archive");
+        fs::create_dir(&path)?;
+        let location = TierLocation::Directory { path, link: Default::default() };
+        administrator.call(ConfigureTier { location, abandons_copies: false })?;
         let (history_path, faults_path) =
             (self.directory.join("history"), self.directory.join("faults.jsonl"));
         let faults_file = File::create(&faults_path)?;

@@ -50,6 +50,7 @@ const SCENARIOS: &[Scenario] = &[
     ("migrate", movement::migrate_file),
     ("migrate", movement::migrate_file),
     ("restripe", movement::restripe_file),
+    ("release", movement::release_file),
     ("drain", movement::drain_server),
 ];
 

@@ -8,7 +8,7 @@ use rand::seq::IteratorRandom;
 use stripefs_client::{Administration, Error};
 use stripefs_layout::{ComponentChange, MAX_FILE_SIZE, MIB, MigrationId, Placement, StripeCount};
 use stripefs_protocol::metadata::{
-    CancelMigration, GetMigrations, MigrationPhase, ServerState, SetServerState,
+    ArchiveAction, CancelMigration, GetMigrations, MigrationPhase, ServerState, SetServerState,
 };
 
 use super::LiveFile;
@@ -97,6 +97,14 @@ pub fn restripe_file(worker: &mut Worker) {
             stripe_count: Some(StripeCount::AtMost(stripe_count)),
         };
         requests.start_restripe(file.id, vec![change], Placement::default(), bandwidth_limit).await
+    });
+}
+
+/// Archives and releases a file, which its next reader restores. Both abort if the file is written meanwhile.
+pub fn release_file(worker: &mut Worker) {
+    run_migration(worker, "releases", async |requests, file, bandwidth_limit| {
+        requests.start_archive_action(file.id, ArchiveAction::Archive, bandwidth_limit).await?;
+        requests.start_archive_action(file.id, ArchiveAction::Release, None).await
     });
 }
 
