@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use stripefs_layout::{MIB, MigrationId, ObjectId, Placement, ReplicaId, TargetId};
 use stripefs_protocol::storage::CopyPriority;
 
-use super::{dequeue_migration, get_unswapped_migration, mirror, queue, update_report};
+use super::{dequeue_migration, get_unswapped_migration, queue, update_report};
 use crate::UpdateError;
 use crate::cluster::{ClusterMap, LINK_MEMORY_TICKS};
 use crate::command::check_condition;
@@ -33,7 +33,7 @@ pub fn create_drain_intent() -> MigrationIntent {
     MigrationIntent::new(CopyPriority::Drain)
 }
 
-/// Returns whether one pass copies the file so quickly that it needs no copy phase.
+/// Returns whether the file is sealed, and copying it costs round trips rather than bandwidth.
 pub fn is_small_file(record: &FileRecord) -> bool {
     record.is_immutable() && record.stored_bytes <= SMALL_FILE_BYTES
 }
@@ -126,19 +126,22 @@ pub(super) fn begin_migration(
     update: &mut FileUpdate,
     queued: Option<MigrationId>,
     moves: &[Move],
-    starts_at_mirror: bool,
 ) -> Result<(), UpdateError> {
     check_condition(update.record.migration.is_none(), "the file has a running migration")?;
-    let id = queued.unwrap_or_else(|| queue::enqueue_migration(update, create_drain_intent()));
-    check_condition(dequeue_migration(update, id)?, "the migration is not queued")?;
+    let id = match queued {
+        Some(id) => {
+            check_condition(dequeue_migration(update, id)?, "the migration is not queued")?;
+            id
+        }
+        None => queue::create_migration(update, create_drain_intent()),
+    };
     let generation = update.record.generation;
     let intent = update_report(update, id, |report| report.old_generation = generation)?.intent;
 
     update.record.migration = Some(RunningMigration { id, intent, retry_count: 0, swap_generation: None });
     RUNNING_MIGRATIONS.put_row(update.transaction, &id, &update.file);
     update.counters.running_migration_count += 1;
-    add_destinations(update, moves)?;
-    if starts_at_mirror { mirror::extend_write_sets(update) } else { Ok(()) }
+    add_destinations(update, moves)
 }
 
 pub(super) fn replace_destinations(update: &mut FileUpdate, moves: &[Move]) -> Result<(), UpdateError> {

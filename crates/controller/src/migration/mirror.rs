@@ -22,10 +22,7 @@ pub(super) fn mirror_destinations(
     for replica in update.record.objects.iter_mut().flat_map(|object| &mut object.replicas) {
         replica.is_new &= !(replica.is_destination() && existing.contains(&replica.id));
     }
-    extend_write_sets(update)
-}
 
-pub(super) fn extend_write_sets(update: &mut FileUpdate) -> Result<(), UpdateError> {
     let epoch = update.counters.allocate_epoch();
     for object in &mut update.record.objects {
         let mut members = object.write_set.members.clone();

@@ -18,7 +18,7 @@ pub mod swap;
 
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{StoreError, Transaction};
-use stripefs_layout::{MigrationId, ReplicaId, Timestamp};
+use stripefs_layout::{Generation, MigrationId, ReplicaId, Timestamp};
 use stripefs_protocol::metadata::{MetadataError, MigrationPhase};
 
 use crate::UpdateError;
@@ -32,7 +32,6 @@ pub enum MigrationChange {
     Begin {
         queued: Option<MigrationId>,
         moves: Vec<begin::Move>,
-        starts_at_mirror: bool,
     },
     ReplaceDestinations(Vec<begin::Move>),
     /// Adds these destinations, which have been seen to exist, to their write sets.
@@ -40,6 +39,12 @@ pub enum MigrationChange {
     /// Returns to the copy phase. The destinations keep their data.
     LeaveMirror,
     Swap {
+        objects: Vec<swap::ObjectSwap>,
+        moved_bytes: u64,
+    },
+    /// Swaps without a mirror epoch, if the file is still sealed in the generation that was copied.
+    SwapSealed {
+        generation: Generation,
         objects: Vec<swap::ObjectSwap>,
         moved_bytes: u64,
     },
@@ -57,13 +62,14 @@ pub fn apply_change(
     now: Timestamp,
 ) -> Result<(), UpdateError> {
     match change {
-        MigrationChange::Begin { queued, moves, starts_at_mirror } => {
-            begin::begin_migration(update, queued, &moves, starts_at_mirror)
-        }
+        MigrationChange::Begin { queued, moves } => begin::begin_migration(update, queued, &moves),
         MigrationChange::ReplaceDestinations(moves) => begin::replace_destinations(update, &moves),
         MigrationChange::Mirror(destinations) => mirror::mirror_destinations(update, &destinations),
         MigrationChange::LeaveMirror => mirror::leave_mirror(update),
         MigrationChange::Swap { objects, moved_bytes } => swap::swap_replicas(update, objects, moved_bytes),
+        MigrationChange::SwapSealed { generation, objects, moved_bytes } => {
+            swap::swap_sealed_replicas(update, generation, objects, moved_bytes)
+        }
         MigrationChange::Abort { id, reason } => abort::abort_migration(update, id, reason, now),
         #[cfg(feature = "fault-injection")]
         MigrationChange::SwapWithoutEpochCheck(objects) => swap::swap_without_epoch_check(update, objects),
@@ -86,9 +92,12 @@ pub(crate) fn update_report(
     id: MigrationId,
     change: impl FnOnce(&mut MigrationRecord),
 ) -> Result<MigrationRecord, StoreError> {
-    let mut report = load_report(update, id)?;
+    let previous = load_report(update, id)?;
+    let mut report = previous.clone();
     change(&mut report);
-    MIGRATIONS.put_row(update.transaction, &id, &report);
+    if report != previous {
+        MIGRATIONS.put_row(update.transaction, &id, &report);
+    }
     Ok(report)
 }
 

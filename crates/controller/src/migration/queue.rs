@@ -48,7 +48,7 @@ pub(crate) fn queue_intent(
     Ok(id)
 }
 
-pub(crate) fn enqueue_migration(update: &mut FileUpdate, intent: MigrationIntent) -> MigrationId {
+pub(super) fn create_migration(update: &mut FileUpdate, intent: MigrationIntent) -> MigrationId {
     let id = update.counters.allocate_migration();
     let report = MigrationRecord {
         file: update.file,
@@ -59,7 +59,12 @@ pub(crate) fn enqueue_migration(update: &mut FileUpdate, intent: MigrationIntent
         new_generation: None,
     };
     MIGRATIONS.put_row(update.transaction, &id, &report);
-    QUEUED_MIGRATIONS.put_row(update.transaction, &(report.intent.priority as u8, id), &update.file);
+    id
+}
+
+pub(crate) fn enqueue_migration(update: &mut FileUpdate, intent: MigrationIntent) -> MigrationId {
+    let (priority, id) = (intent.priority, create_migration(update, intent));
+    QUEUED_MIGRATIONS.put_row(update.transaction, &(priority as u8, id), &update.file);
     update.record.queued_migrations.push(id);
     update.counters.queued_migration_count += 1;
     id

@@ -1,7 +1,7 @@
 //! Removes the sources from all write sets and raises the generation, in one command.
 
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{Epoch, ObjectId, Placement, ReplicaId};
+use stripefs_layout::{Epoch, Generation, ObjectId, Placement, ReplicaId};
 
 use super::{get_unswapped_migration, update_report};
 use crate::UpdateError;
@@ -44,8 +44,9 @@ pub fn plan_swap(cluster: &ClusterMap, record: &FileRecord) -> Vec<ObjectSwap> {
         let mut primary = object.get_primary();
         if primary.is_leaving {
             let members = list_final_members(object);
-            primary = members
-                .min_by_key(|member| (!member.is_complete, load.get_counts(cluster, member.target)))?;
+            primary = members.min_by_key(|member| {
+                (!member.is_complete && !member.is_destination(), load.get_counts(cluster, member.target))
+            })?;
             load.add_target(cluster, primary.target);
         }
         Some(ObjectSwap { object: object.id, epoch: object.get_epoch(), primary: primary.id })
@@ -65,6 +66,30 @@ pub(super) fn swap_replicas(
         check_condition(is_unchanged, "a member's server has registered since the epoch")?;
     }
     commit_swap(update, &swaps, moved_bytes)
+}
+
+/// No history grows in a sealed generation, so a destination that has copied it is complete without a mirror
+/// epoch. Its activation checks that again, and the sources are kept until it holds.
+pub(super) fn swap_sealed_replicas(
+    update: &mut FileUpdate,
+    generation: Generation,
+    swaps: Vec<ObjectSwap>,
+    moved_bytes: u64,
+) -> Result<(), UpdateError> {
+    let record = &mut update.record;
+    check_condition(
+        record.is_immutable() && record.generation == generation,
+        "the file is no longer sealed",
+    )?;
+    for replica in record
+        .objects
+        .iter_mut()
+        .flat_map(|object| &mut object.replicas)
+        .filter(|replica| replica.is_destination())
+    {
+        (replica.is_new, replica.is_complete) = (false, true);
+    }
+    swap_replicas(update, swaps, moved_bytes)
 }
 
 fn commit_swap(update: &mut FileUpdate, swaps: &[ObjectSwap], moved_bytes: u64) -> Result<(), UpdateError> {

@@ -160,10 +160,7 @@ impl Reconciler {
             self.set_wait_reason(reason);
             return None;
         }
-        let starts_at_mirror = is_small_file(record) && intent.bandwidth_limit.is_none();
-        #[cfg(feature = "fault-injection")]
-        let starts_at_mirror = starts_at_mirror && !step.controller.options.skips_swap_epoch_check;
-        Some(MigrationChange::Begin { queued, moves, starts_at_mirror })
+        Some(MigrationChange::Begin { queued, moves })
     }
 
     /// Returns whether the running migration is paused, and makes sure that it holds slots only if it is not.

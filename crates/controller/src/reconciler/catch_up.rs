@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
-use stripefs_layout::{BootTime, Epoch, ReplicaId};
+use stripefs_layout::{BootTime, Epoch, Generation, ReplicaId};
 use stripefs_protocol::storage::{CatchUp, CatchUpStatus, CopyPriority, StorageError};
 use stripefs_rpc::{CallError, Lane};
 
@@ -32,6 +32,9 @@ pub struct CopyState {
     pub fruitless_pass_count: u32,
     /// The last call failed although every replica was a source.
     pub lacks_intact_source: bool,
+    /// The sealed generation in which the current or last pass began, and whether a pass is unfinished.
+    sealed_generation: Option<Generation>,
+    is_within_pass: bool,
     pub progress: CopyProgress,
     has_all_sources: bool,
 }
@@ -40,6 +43,10 @@ impl CopyState {
     pub fn start_epoch(&mut self) {
         (self.backoff, self.unreachable_count, self.fruitless_pass_count) = (Backoff::default(), 0, 0);
         (self.lacks_intact_source, self.has_all_sources) = (false, false);
+    }
+
+    pub fn has_copied_sealed(&self, generation: Generation) -> bool {
+        self.progress.is_ready && !self.is_within_pass && self.sealed_generation == Some(generation)
     }
 
     pub fn is_complete_in(&self, epoch: Epoch) -> bool {
@@ -135,6 +142,11 @@ impl Reconciler {
                     continue;
                 }
                 copy.is_in_flight = true;
+                if !std::mem::replace(&mut copy.is_within_pass, true) {
+                    let has_whole_source = cluster.is_complete(object, object.get_primary());
+                    copy.sealed_generation =
+                        (has_whole_source && is_small_file(record)).then_some(record.generation);
+                }
                 copy.has_all_sources = object
                     .replicas
                     .iter()
@@ -159,7 +171,7 @@ impl Reconciler {
                     destination: cluster.get_location(replica),
                     create: replica.is_new.then(|| (object.get_identity(step.file), step.last_epoch)),
                     sources,
-                    subscribes,
+                    subscribes: subscribes && copy.sealed_generation != Some(record.generation),
                     priority: copy_mode.priority.filter(|_| replica.is_destination()).unwrap_or(priority),
                     bandwidth_limit: bandwidth_share
                         .filter(|_| subscribes || (copy_mode.keeps_limit && replica.is_destination())),
@@ -212,6 +224,7 @@ impl Reconciler {
             }
         };
         (copy.complete_epoch, copy.unreachable_count) = (status.complete_epoch, 0);
+        copy.is_within_pass = !status.has_finished_pass;
         if replica.is_destination() {
             copy.progress.record_status(&status);
             self.migration.hot_file.record_copy_progress(id);

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use stripefs_layout::{BootTime, MigrationId, Placement, TargetId};
+use stripefs_layout::{BootTime, MigrationId, TargetId};
 use stripefs_protocol::metadata::WaitReason;
 
 use super::admission::Admission;
@@ -11,12 +11,11 @@ use super::hot_file::HotFileState;
 use super::{Reconciler, Step};
 use crate::command::file::FileChange;
 use crate::migration::MigrationChange;
-use crate::migration::begin::{create_drain_intent, plan_moves};
+use crate::migration::begin::{create_drain_intent, is_small_file, plan_moves};
 use crate::migration::mirror::list_unmirrored_destinations;
 use crate::migration::swap::{is_ready_to_swap, plan_swap};
 use crate::planning::placement::hash_pair;
-
-use crate::state::RunningMigration;
+use crate::state::{FileRecord, RunningMigration};
 
 const MAX_RETRY_COUNT: u8 = 8;
 /// How long a migration waits for a target that can take over from a failed destination.
@@ -101,10 +100,8 @@ impl Reconciler {
             return None;
         };
         let plan = plan_moves(cluster, record, &intent, self.get_placement_seed());
-        // A file that already satisfies an explicit placement has arrived.
-        let is_pointless =
-            plan.moves.is_empty() && !record.objects.is_empty() && intent.placement == Placement::default();
-        if is_pointless || !plan.blocked_targets.is_empty() {
+        // Any other migration without a move has arrived, as far as the cluster has servers for it.
+        if (plan.moves.is_empty() && !intent.moves.is_empty()) || !plan.blocked_targets.is_empty() {
             return Some(MigrationChange::Abort { id, reason: NO_DESTINATION.into() });
         }
         self.admit_migration(step, Some(id), &intent, plan.moves)
@@ -143,7 +140,10 @@ impl Reconciler {
         let ready_count =
             copies.filter(|(id, copy)| copy.progress.is_ready && unmirrored.contains(id)).count();
         if unmirrored.is_empty() && record.objects.iter().all(is_ready_to_swap) {
-            let moved_bytes = if total_bytes == 0 { record.stored_bytes } else { total_bytes };
+            // A new leader has no report of the copies that had ended.
+            let is_unknown = total_bytes == 0
+                && record.objects.iter().any(|object| object.list_destinations().count() > 0);
+            let moved_bytes = if is_unknown { record.stored_bytes } else { total_bytes };
             return Some(MigrationChange::Swap { objects: plan_swap(cluster, record), moved_bytes });
         } else if !unmirrored.is_empty() && ready_count == unmirrored.len() {
             #[cfg(feature = "fault-injection")]
@@ -151,6 +151,10 @@ impl Reconciler {
                 return Some(MigrationChange::SwapWithoutEpochCheck(plan_swap(cluster, record)));
             }
             self.migration.last_progress = step.now;
+            if self.has_copied_sealed_file(record) {
+                let (generation, objects) = (record.generation, plan_swap(cluster, record));
+                return Some(MigrationChange::SwapSealed { generation, objects, moved_bytes: total_bytes });
+            }
             return Some(MigrationChange::Mirror(unmirrored));
         }
         if !step.is_due(self.migration.last_progress + STALL_TIMEOUT) {
@@ -161,6 +165,19 @@ impl Reconciler {
             record.objects.iter().flat_map(|object| object.list_copies()).filter(|copy| copy.is_leaving);
         report_drain_obstacle(step, &sources.map(|source| source.target).collect::<Vec<_>>(), &reason);
         abort(&reason)
+    }
+
+    fn has_copied_sealed_file(&self, record: &FileRecord) -> bool {
+        is_small_file(record)
+            && record.objects.iter().all(|object| {
+                let copies = &self.objects[&object.id].copies;
+                object.is_activated
+                    && object.list_destinations().all(|destination| {
+                        copies
+                            .get(&destination.id)
+                            .is_some_and(|copy| copy.has_copied_sealed(record.generation))
+                    })
+            })
     }
 
     /// Returns the total.

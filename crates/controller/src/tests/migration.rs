@@ -38,11 +38,7 @@ impl Fixture {
     }
 
     fn begin_migration(&mut self, queued: Option<MigrationId>) -> Result<(), MetadataError> {
-        self.change_migration(MigrationChange::Begin {
-            queued,
-            moves: self.plan_moves(queued).moves,
-            starts_at_mirror: false,
-        })
+        self.change_migration(MigrationChange::Begin { queued, moves: self.plan_moves(queued).moves })
     }
 
     fn mirror_destinations(&mut self) {

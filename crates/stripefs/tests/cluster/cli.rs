@@ -70,7 +70,7 @@ fn migrate_finds_the_cluster_of_a_mount_and_refuses_another() {
     assert_contains(&cluster.run_failing_command("--cluster other migrate mnt/0/file"), "another cluster");
     assert_contains(&cluster.run_failing_command("migrate -p missing mnt/0/file"), "missing");
     assert_contains(&cluster.run_failing_command("migrate -o 8,9 mnt/0/file"), "8");
-    assert_contains(&cluster.run_failing_command("migrate mnt/0"), "mnt/0/file: migration 2 was aborted");
+    assert_contains(&cluster.run_command("migrate mnt/0"), "mnt/0/file: nothing was copied");
     assert_contains(&cluster.run_failing_command("migration cancel 999999"), "999999");
 }
 
