@@ -7,4 +7,5 @@ mod lifecycle;
 mod migration;
 mod recovery;
 mod restripe;
+mod scheduling;
 mod workload;
