@@ -52,6 +52,8 @@ const SCENARIOS: &[Scenario] = &[
     ("restripe", movement::restripe_file),
     ("release", movement::release_file),
     ("drain", movement::drain_server),
+    ("rebalance", movement::rebalance_targets),
+    ("mirror", movement::mirror_file),
 ];
 
 /// The options that `run` passes on to its workload.

@@ -6,9 +6,11 @@ use std::time::{Duration, Instant};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use stripefs_client::{Administration, Error};
-use stripefs_layout::{ComponentChange, MAX_FILE_SIZE, MIB, MigrationId, Placement, StripeCount};
+use stripefs_layout::{ComponentChange, FileId, MAX_FILE_SIZE, MIB, MigrationId, Placement, StripeCount};
 use stripefs_protocol::metadata::{
-    ArchiveAction, CancelMigration, GetMigrations, MigrationPhase, ServerState, SetServerState,
+    ArchiveAction, CancelMigration, CancelRebalance, Discrepancy, GetMigrations, GetRebalance, GetStriping,
+    MigrationPhase, PauseMigrations, PlanRebalance, ServerState, SetCopyCount, SetServerState,
+    StartRebalance, StripingReport, VerifyReplica,
 };
 
 use super::LiveFile;
@@ -18,6 +20,7 @@ use crate::administrator::Administrator;
 const ROUND_DELAY: Duration = Duration::from_millis(200);
 const MIGRATION_TIMEOUT: Duration = Duration::from_secs(180);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
+const REBALANCE_INTERVAL: Duration = Duration::from_secs(5);
 const DRAIN_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Counts how a round ended. A request may be refused, for example if its file has just been unlinked.
@@ -137,4 +140,67 @@ pub fn drain_server(worker: &mut Worker) {
         worker.workload.wait_until(DRAIN_INTERVAL, || false);
         Ok(if is_drained { "finished" } else { "cancelled" })
     });
+}
+
+/// Rebalances with the lowest threshold, and pauses all migrations for a moment of it. A quarter are cancelled.
+pub fn rebalance_targets(worker: &mut Worker) {
+    run_round(worker, |worker, administrator| {
+        let request = PlanRebalance { pool: None, threshold_percent: 0 };
+        let number = administrator.call(StartRebalance(request))?.number;
+        for is_paused in [true, false] {
+            thread::sleep(Duration::from_millis(worker.random.random_range(1..500)));
+            let pause = |id| PauseMigrations { id, ids: None, is_paused };
+            while administrator
+                .block_on(administrator.requests.call_with_id(pause))
+                .is_err_and(|error| error.is_retryable())
+            {}
+        }
+        if worker.random.random_bool(0.25) {
+            administrator.call(CancelRebalance { number })?;
+        }
+        let has_ended = || administrator.call(GetRebalance).is_ok_and(|status| !status.is_running);
+        let has_ended = worker.workload.wait_until(MIGRATION_TIMEOUT, has_ended);
+        if !has_ended && worker.workload.is_running() {
+            worker.report_mismatch(format!("rebalance {number} still runs after {MIGRATION_TIMEOUT:?}"));
+        }
+        worker.workload.wait_until(REBALANCE_INTERVAL, || false);
+        Ok(if has_ended { "rebalances ended" } else { "rebalances left running" })
+    });
+}
+
+/// Gives a random file a third copy, compares its copies, and drops one again.
+pub fn mirror_file(worker: &mut Worker) {
+    run_round(worker, |worker, administrator| {
+        let file = worker.workload.live_files.lock().values().copied().choose(&mut worker.random);
+        let Some((file, _)) = file else { return Ok("mirrors skipped") };
+        let set_copy_count = |old_copy_count, copy_count| {
+            let request = |id| SetCopyCount { id, file, old_copy_count, copy_count };
+            administrator.block_on(administrator.requests.call_with_id(request))
+        };
+        // If this fails because an earlier round left the third copy, it is dropped below.
+        let extension = set_copy_count(2, 3);
+        thread::sleep(Duration::from_millis(worker.random.random_range(1..1000)));
+        let comparison = compare_copies(worker, administrator, file);
+        set_copy_count(3, 2).and(extension).and(comparison).map(|()| "mirrors added, compared and dropped")
+    });
+}
+
+fn compare_copies(worker: &mut Worker, administrator: &Administrator, file: FileId) -> Result<(), Error> {
+    let StripingReport::File { objects, .. } = administrator.call(GetStriping { file })? else {
+        return Ok(());
+    };
+    for object in &objects {
+        for replica in object.replicas.iter().map(|replica| replica.location.replica) {
+            let comparison =
+                administrator.call(VerifyReplica { file, object: object.object, replica, offset: 0 })?;
+            if let Some(Discrepancy::Different(range)) =
+                comparison.and_then(|comparison| comparison.discrepancy)
+            {
+                worker.report_mismatch(format!(
+                    "bytes {range:?} of replica {replica} differ from the primary's"
+                ));
+            }
+        }
+    }
+    Ok(())
 }

@@ -146,9 +146,11 @@ impl Batch<'_> {
                     }
                 })
             }
-            _ if report.total_bytes == 0 && self.changes.is_none() => print_line(format_args!(
-                "{name}: nothing was copied: it has no data, or no other server is allowed, up and has space"
-            )),
+            _ if report.total_bytes == 0 && matches!(self.operation, Operation::Migrate(_, None)) => {
+                print_line(format_args!(
+                    "{name}: nothing was copied: it has no data, or no other server is allowed, up and has space"
+                ))
+            }
             _ => print_line(format_args!(
                 "{name}: copied {} in {:.1} s, generation {} -> {}",
                 format_size(report.copied_bytes),

@@ -34,7 +34,9 @@ fn list_target_field(cluster: &TestCluster, field: &str) -> Vec<u64> {
 }
 
 fn wait_for_stored_bytes(cluster: &TestCluster, expected: usize) {
-    wait_until("the usage is current", || list_target_field(cluster, "stored_bytes").iter().sum::<u64>() == expected as u64);
+    wait_until("the usage is current", || {
+        list_target_field(cluster, "stored_bytes").iter().sum::<u64>() == expected as u64
+    });
 }
 
 /// Runs `action` while a thread overwrites, extends and truncates `name`, and then checks its content.
@@ -70,12 +72,17 @@ fn a_rebalance_follows_its_plan_across_a_restart_and_stays_within_pools() {
     wait_for_stored_bytes(&cluster, 24 * MIB);
     let plan = cluster.query_json("rebalance --dry-run");
     let planned = list_items(&plan["targets"]).map(|target| target["planned_bytes"].as_u64().unwrap() >> 20);
-    assert_eq!((planned.collect::<Vec<_>>(), &plan["moving_bytes"]), (vec![6, 6, 6, 6, 0], &Value::from(12 * MIB)));
+    assert_eq!(
+        (planned.collect::<Vec<_>>(), &plan["moving_bytes"]),
+        (vec![6, 6, 6, 6, 0], &Value::from(12 * MIB))
+    );
     assert_eq!(list_target_field(&cluster, "referenced_replica_count"), [48, 48, 0, 0, 0]);
 
     cluster.run_command("migration pause --all");
     cluster.run_command("rebalance");
-    wait_until("the moves are queued", || cluster.query_json("migration list")[0]["wait_reason"] == "all migrations are paused");
+    wait_until("the moves are queued", || {
+        cluster.query_json("migration list")[0]["wait_reason"] == "all migrations are paused"
+    });
     assert_contains(&cluster.run_failing_command("rebalance"), "still running");
     cluster.stop().unwrap();
     cluster.start().unwrap();
@@ -92,13 +99,19 @@ fn a_rebalance_follows_its_plan_across_a_restart_and_stays_within_pools() {
 #[test]
 fn data_leaves_a_target_that_is_filling_up() {
     let server = ServerOptions { capacity_bytes: Some(384 << 20), ..ServerOptions::default() };
-    let cluster = TestCluster::start_with_options(&ClusterOptions { server_count: 2, server, ..ClusterOptions::default() });
+    let cluster = TestCluster::start_with_options(&ClusterOptions {
+        server_count: 2,
+        server,
+        ..ClusterOptions::default()
+    });
     let length = 4 * MIB;
     let file_count = (list_target_field(&cluster, "available_bytes")[0] >> 22) - 6;
     create_files(&cluster, "data", file_count, length);
     assert_eq!(cluster.query_json("rebalance --status")["number"], 0);
     cluster.run_command("server add --count 2 --capacity 1G");
-    wait_until("the targets have room again", || list_target_field(&cluster, "available_bytes").iter().all(|&bytes| bytes > 60 << 20));
+    wait_until("the targets have room again", || {
+        list_target_field(&cluster, "available_bytes").iter().all(|&bytes| bytes > 60 << 20)
+    });
     assert_eq!(cluster.query_json("rebalance --status --wait")["is_automatic"], true);
     assert_files(&cluster, "data", file_count, length);
 }
@@ -115,14 +128,24 @@ fn migrate_takes_trees_and_lists_and_continues_after_errors() {
     let output = cluster.build_command("migrate -p flash --json --files-from list").output().unwrap();
     assert_eq!(output.status.code(), Some(1));
     assert_contains(&String::from_utf8_lossy(&output.stderr), "mnt/0/missing");
-    let reports: Vec<Value> = output.stdout.split_inclusive(|&byte| byte == b'\n').map(|line| serde_json::from_slice(line).unwrap()).collect();
-    assert!(reports.len() == 152 && reports.iter().all(|report| report["phase"] == "finished"), "{reports:?}");
+    let reports: Vec<Value> = output
+        .stdout
+        .split_inclusive(|&byte| byte == b'\n')
+        .map(|line| serde_json::from_slice(line).unwrap())
+        .collect();
+    assert!(
+        reports.len() == 152 && reports.iter().all(|report| report["phase"] == "finished"),
+        "{reports:?}"
+    );
     assert_eq!(list_target_field(&cluster, "referenced_replica_count"), [1, 1, 152, 152]);
 
     fs::rename(cluster.get_path(0, "listed/2"), cluster.get_path(0, "line\nbreak")).unwrap();
     fs::write(cluster.get_directory().join("list"), "mnt/0/line\nbreak\0").unwrap();
     assert_contains(&cluster.run_failing_command("migrate --files-from list"), "pass -0");
-    assert_eq!(cluster.run_command("migrate -p flash --detach -0 --files-from list"), "153 mnt/0/line\\nbreak\n");
+    assert_eq!(
+        cluster.run_command("migrate -p flash --detach -0 --files-from list"),
+        "153 mnt/0/line\\nbreak\n"
+    );
     cluster.run_command("migration wait");
     assert_eq!(list_target_field(&cluster, "referenced_replica_count"), [0, 0, 153, 153]);
     assert_files(&cluster, "tree/inner", 150, KIB);
@@ -159,7 +182,8 @@ fn copies_are_added_compared_and_dropped_under_writes() {
     let cluster = TestCluster::start(4, 1);
     fs::create_dir(cluster.get_path(0, "run")).unwrap();
     cluster.run_command("setstripe -E 512K -c 1 -S 64K -E eof -c 3 -S 128K mnt/0/run");
-    let count_copies = || cluster.list_object_servers("run/file").iter().map(BTreeSet::len).collect::<Vec<_>>();
+    let count_copies =
+        || cluster.list_object_servers("run/file").iter().map(BTreeSet::len).collect::<Vec<_>>();
     let content = generate_data(1, 2 * MIB);
     fs::write(cluster.get_path(0, "run/file"), &content).unwrap();
     run_under_writes(&cluster, "run/file", content, || {
@@ -172,7 +196,9 @@ fn copies_are_added_compared_and_dropped_under_writes() {
         assert_eq!(count_copies(), [2; 4]);
         assert_contains(&cluster.run_failing_command("mirror split mnt/0/run/file"), "2 must remain");
     });
-    wait_until("the dropped copies are freed", || list_target_field(&cluster, "stored_replica_count").iter().sum::<u64>() == 8);
+    wait_until("the dropped copies are freed", || {
+        list_target_field(&cluster, "stored_replica_count").iter().sum::<u64>() == 8
+    });
 }
 
 #[test]
@@ -185,14 +211,26 @@ fn verify_reports_a_corrupt_copy() {
     while let Some(path) = directories.pop() {
         if path.is_dir() {
             directories.extend(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()));
-        } else if let Some(offset) = fs::read(&path).unwrap().windows(32).position(|bytes| bytes == &content[5000..5032]) {
-            fs::File::options().write(true).open(path).unwrap().write_all_at(&[!content[5000]], offset as u64).unwrap();
+        } else if let Some(offset) =
+            fs::read(&path).unwrap().windows(32).position(|bytes| bytes == &content[5000..5032])
+        {
+            fs::File::options()
+                .write(true)
+                .open(path)
+                .unwrap()
+                .write_all_at(&[!content[5000]], offset as u64)
+                .unwrap();
             corrupted_count += 1;
         }
     }
     assert_eq!(corrupted_count, 1);
-    assert_contains(&cluster.run_failing_command("mirror verify mnt/0/file"), "on server 1 do not match their checksum");
-    wait_until("the copy is repaired", || cluster.build_command("mirror verify mnt/0/file").output().unwrap().status.success());
+    assert_contains(
+        &cluster.run_failing_command("mirror verify mnt/0/file"),
+        "on server 1 do not match their checksum",
+    );
+    wait_until("the copy is repaired", || {
+        cluster.build_command("mirror verify mnt/0/file").output().unwrap().status.success()
+    });
     assert_content(&cluster.open_file(0, "file"), &content);
 }
 
