@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 
 use crate::{StateMachine, StoreError, Transaction, View};
 
@@ -66,6 +68,8 @@ pub(crate) fn scan_merged(
 
 pub(crate) struct Overlay<'a> {
     base: &'a dyn View,
+    /// What has been read from `base`. The commands of one entry read the same few rows again and again.
+    base_values: Mutex<FxHashMap<Box<[u8]>, Option<Bytes>>>,
     changes: Changes,
     /// The entries of `changes` that the current command replaced, oldest first.
     undo_log: Vec<(Bytes, Option<Option<Bytes>>)>,
@@ -73,7 +77,7 @@ pub(crate) struct Overlay<'a> {
 
 impl<'a> Overlay<'a> {
     pub(crate) fn new(base: &'a dyn View) -> Self {
-        Self { base, changes: Changes::new(), undo_log: Vec::new() }
+        Self { base, base_values: Mutex::default(), changes: Changes::new(), undo_log: Vec::new() }
     }
 
     pub(crate) fn apply_command(
@@ -97,7 +101,16 @@ impl<'a> Overlay<'a> {
 
 impl View for Overlay<'_> {
     fn get_value(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        self.changes.get(key).map_or_else(|| self.base.get_value(key), |value| Ok(value.clone()))
+        if let Some(value) = self.changes.get(key) {
+            return Ok(value.clone());
+        }
+        let mut base_values = self.base_values.lock();
+        if let Some(value) = base_values.get(key) {
+            return Ok(value.clone());
+        }
+        let value = self.base.get_value(key)?;
+        base_values.insert(key.into(), value.clone());
+        Ok(value)
     }
 
     fn scan_range(&self, range: Range<&[u8]>, limit: usize) -> Result<Vec<(Bytes, Bytes)>, StoreError> {
@@ -107,7 +120,8 @@ impl View for Overlay<'_> {
 
 impl Transaction for Overlay<'_> {
     fn put_value(&mut self, key: Vec<u8>, value: Vec<u8>) {
-        self.record_change(key.into(), Some(value.into()));
+        // Copies have no spare capacity, which the buffer would keep.
+        self.record_change(Bytes::copy_from_slice(&key), Some(Bytes::copy_from_slice(&value)));
     }
 
     fn delete_value(&mut self, key: Vec<u8>) {

@@ -18,6 +18,9 @@ pub struct Frame {
 #[error("malformed message: {0}")]
 pub struct DecodeError(#[from] postcard::Error);
 
+/// Holds most headers without growing.
+const HEADER_CAPACITY: usize = 192;
+
 thread_local! {
     /// The attachments of the frame that this thread is encoding, or decoding (in reverse order).
     /// Serde has no other way to pass context to a nested value.
@@ -27,7 +30,8 @@ thread_local! {
 impl Frame {
     pub fn encode<T: Serialize>(message: &T) -> Self {
         ATTACHMENTS.set(Some(Vec::new()));
-        let header = postcard::to_stdvec(message).expect("message types contain only encodable values");
+        let header = postcard::to_extend(message, Vec::with_capacity(HEADER_CAPACITY))
+            .expect("message types contain only encodable values");
         Self { header: header.into(), attachments: ATTACHMENTS.take().unwrap_or_default() }
     }
 

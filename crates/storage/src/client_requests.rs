@@ -100,7 +100,7 @@ impl Token {
         };
         let target = target.clone();
         // One thread reads and replies, which saves a hop back to a task.
-        target.node.runtime.clone().spawn_blocking(move || {
+        target.reads.clone().submit_read(move || {
             let store = &*target.store;
             let get_stored_bytes = || {
                 store

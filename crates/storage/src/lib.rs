@@ -12,6 +12,7 @@ mod driver;
 mod io_class;
 mod node;
 mod options;
+mod read_queue;
 mod repair;
 mod scrub;
 mod server;

@@ -18,6 +18,7 @@ use tokio::sync::oneshot;
 use crate::driver::Driver;
 use crate::io_class::IoScheduler;
 use crate::node::Node;
+use crate::read_queue::ReadQueue;
 
 /// A deleted ID is remembered this long. After that only its epoch is, which makes the controller renew
 /// any permission to create a replica that is equally old.
@@ -52,6 +53,7 @@ pub(crate) struct Target {
     pub id: TargetId,
     pub rollback_epoch: Epoch,
     pub store: Arc<dyn Store>,
+    pub reads: Arc<ReadQueue>,
     pub node: Arc<Node>,
     pub scheduler: Arc<IoScheduler>,
     /// The file data that has become durable since the server started.
@@ -70,6 +72,7 @@ impl Target {
             id,
             rollback_epoch,
             store,
+            reads: ReadQueue::new(node.runtime.clone()),
             node,
             scheduler,
             written_bytes: AtomicU64::new(0),
@@ -103,8 +106,13 @@ impl Target {
         &self,
         read: impl FnOnce(&dyn Store) -> R + Send + 'static,
     ) -> R {
-        let store = self.store.clone();
-        self.node.runtime.run_blocking(move || read(&*store)).await
+        let (store, (sender, receiver)) = (self.store.clone(), oneshot::channel());
+        self.reads.submit_read(move || drop(sender.send(read(&*store))));
+        match receiver.await {
+            Ok(result) => result,
+            // The server is stopping, and is about to drop this task too.
+            Err(_) => std::future::pending().await,
+        }
     }
 
     /// Runs `action` on the replica, at once if it is loaded. Actions on one replica keep their order.
@@ -230,6 +238,7 @@ impl Target {
 
     /// Breaks the reference cycles between a stopped target and its loaded replicas.
     pub fn drop_replicas(&self) {
+        self.reads.drop_reads();
         let _slots =
             (std::mem::take(&mut self.table.write().slots), std::mem::take(&mut *self.ticking.lock()));
     }

@@ -257,5 +257,6 @@ fn stop_and_destroy_checks_follow_the_copies() {
     assert_eq!(check("ok-to-stop 2-3"), "ok to stop\n");
     cluster.run_command("cluster kill storage-0 storage-1 storage-4");
     wait_until("the last copies are known", || check("ok-to-stop 2-3").contains("no other available server"));
+    cluster.run_command("cluster start storage-4");
     assert_content(&fs::File::open(cluster.get_path(0, "data/1")).unwrap(), &generate_data(1, KIB));
 }

@@ -65,7 +65,7 @@ impl<T, E: std::fmt::Display> IntoIoResult<T> for Result<T, E> {
 }
 
 fn encode_row(row: &impl Serialize) -> io::Result<Vec<u8>> {
-    postcard::to_stdvec(row).into_io_result()
+    postcard::to_extend(row, Vec::with_capacity(256)).into_io_result()
 }
 
 fn decode_row<T: DeserializeOwned>(row: &[u8]) -> io::Result<T> {
