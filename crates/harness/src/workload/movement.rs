@@ -144,7 +144,7 @@ pub fn drain_server(worker: &mut Worker) {
 
 /// Rebalances with the lowest threshold, and pauses all migrations for a moment of it. A quarter are cancelled.
 pub fn rebalance_targets(worker: &mut Worker) {
-    run_round(worker, |worker, administrator| {
+    run_round(worker, "rebalances", |worker, administrator| {
         let request = PlanRebalance { pool: None, threshold_percent: 0 };
         let number = administrator.call(StartRebalance(request))?.number;
         for is_paused in [true, false] {
@@ -164,15 +164,15 @@ pub fn rebalance_targets(worker: &mut Worker) {
             worker.report_mismatch(format!("rebalance {number} still runs after {MIGRATION_TIMEOUT:?}"));
         }
         worker.workload.wait_until(REBALANCE_INTERVAL, || false);
-        Ok(if has_ended { "rebalances ended" } else { "rebalances left running" })
+        Ok(if has_ended { "ended" } else { "left running" })
     });
 }
 
 /// Gives a random file a third copy, compares its copies, and drops one again.
 pub fn mirror_file(worker: &mut Worker) {
-    run_round(worker, |worker, administrator| {
-        let file = worker.workload.live_files.lock().values().copied().choose(&mut worker.random);
-        let Some((file, _)) = file else { return Ok("mirrors skipped") };
+    run_round(worker, "mirrors", |worker, administrator| {
+        let file = worker.workload.live_files.lock().values().map(|file| file.id).choose(&mut worker.random);
+        let Some(file) = file else { return Ok("skipped") };
         let set_copy_count = |old_copy_count, copy_count| {
             let request = |id| SetCopyCount { id, file, old_copy_count, copy_count };
             administrator.block_on(administrator.requests.call_with_id(request))
@@ -181,7 +181,7 @@ pub fn mirror_file(worker: &mut Worker) {
         let extension = set_copy_count(2, 3);
         thread::sleep(Duration::from_millis(worker.random.random_range(1..1000)));
         let comparison = compare_copies(worker, administrator, file);
-        set_copy_count(3, 2).and(extension).and(comparison).map(|()| "mirrors added, compared and dropped")
+        set_copy_count(3, 2).and(extension).and(comparison).map(|()| "added, compared and dropped")
     });
 }
 

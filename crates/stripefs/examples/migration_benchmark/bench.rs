@@ -29,7 +29,7 @@ pub struct Bench {
 }
 
 /// `link_rate` is in MiB/s, and 0 is unlimited.
-fn create_server_options(pool: &str, link_rate: u64) -> ServerOptions {
+pub fn create_server_options(pool: &str, link_rate: u64) -> ServerOptions {
     let bandwidth_limit = NonZeroU64::new(link_rate * MIB).map(Bandwidth);
     ServerOptions { pool: Some(pool.into()), bandwidth_limit, ..ServerOptions::default() }
 }

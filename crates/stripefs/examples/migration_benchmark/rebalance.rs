@@ -14,7 +14,7 @@ use stripefs_layout::{KIB, MIB};
 use stripefs_protocol::metadata::GetRebalance;
 use tokio::task::JoinSet;
 
-use crate::bench::{Bench, round_figure};
+use crate::bench::{Bench, create_server_options, round_figure};
 use crate::small_files::{create_files, run_on_clients};
 use crate::workload::{WriteLog, generate_block, measure_period};
 
@@ -128,16 +128,7 @@ impl Rebalance {
         ensure!(self.file_count >= DATA_WORKER_COUNT, "--file-count must be at least {DATA_WORKER_COUNT}");
         let bench = Bench::start(directory, SERVER_COUNT, self.link_rate).await?;
         let files = Arc::new(create_files(&bench, self.file_count, get_file_size).await?.0);
-        bench
-            .time_command(&format!(
-                "server add --count {SERVER_COUNT} --pool old{}",
-                if self.link_rate > 0 {
-                    format!(" --bandwidth-limit {}", self.link_rate)
-                } else {
-                    String::new()
-                }
-            ))
-            .await?;
+        bench.cluster.add_servers(SERVER_COUNT, &create_server_options("old", self.link_rate))?;
         let worker =
             Worker { client: bench.client.clone(), files: files.clone(), is_stopped: Arc::default() };
         let data_workers: JoinSet<_> =
