@@ -13,7 +13,7 @@ use parking_lot::{Mutex, RwLock};
 
 pub(super) use self::machine::{SnapshotData, StateHandle};
 pub(super) use self::staging::SnapshotReceiver;
-use self::view::{Buffer, StateView, is_valid_key};
+use self::view::{Buffer, BufferKey, StateView, is_valid_key};
 pub(super) use self::view::{Checkpoint, Progress};
 use super::Entry;
 use super::directory::{Directory, create_directory};
@@ -133,7 +133,7 @@ impl State {
             for (key, value) in changes {
                 let (change_count, size) =
                     (view.active.size(), key.len() + value.as_ref().map_or(0, |value| value.len()));
-                view.active.insert_mut(key, value);
+                view.active.insert_mut(BufferKey::new(key), value);
                 view.active_size += size + (view.active.size() - change_count) * CHANGE_OVERHEAD;
             }
         });

@@ -1,6 +1,6 @@
 //! The applied state: recent changes in memory, over a checkpoint in an LSM tree.
 
-use std::ops::{Bound, Range};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -35,8 +35,28 @@ pub(in crate::raft) struct Progress {
     pub leader_count: u64,
 }
 
+/// Sorts as its bytes do. The prefix decides most comparisons without a cache miss on them.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct BufferKey {
+    prefix: [u64; 2],
+    bytes: Bytes,
+}
+
+impl BufferKey {
+    pub fn new(bytes: Bytes) -> Self {
+        let (mut padded, length) = ([0; 16], bytes.len().min(16));
+        padded[..length].copy_from_slice(&bytes[..length]);
+        let prefix = u128::from_be_bytes(padded);
+        Self { prefix: [(prefix >> 64) as u64, prefix as u64], bytes }
+    }
+
+    fn from_slice(bytes: &[u8]) -> Self {
+        Self::new(Bytes::copy_from_slice(bytes))
+    }
+}
+
 /// A clone is a constant-time snapshot. `None` deletes the key.
-pub(super) type Buffer = rpds::RedBlackTreeMapSync<Bytes, Option<Bytes>>;
+pub(super) type Buffer = rpds::RedBlackTreeMapSync<BufferKey, Option<Bytes>>;
 
 impl ChangeSet for Buffer {
     fn iterate_range<'a>(
@@ -44,7 +64,8 @@ impl ChangeSet for Buffer {
         start: &'a [u8],
         end: &'a [u8],
     ) -> impl Iterator<Item = (&'a Bytes, &'a Option<Bytes>)> {
-        self.range::<[u8], _>((Bound::Included(start), Bound::Excluded(end)))
+        self.range(BufferKey::from_slice(start)..BufferKey::from_slice(end))
+            .map(|(key, value)| (&key.bytes, value))
     }
 }
 
@@ -80,8 +101,8 @@ impl Checkpoint {
         let mut ingestion = keyspace.start_ingestion()?;
         for (key, value) in changes {
             match value {
-                Some(value) => ingestion.write(key.clone(), value.clone())?,
-                None => ingestion.write_tombstone(key.clone())?,
+                Some(value) => ingestion.write(&key.bytes[..], &value[..])?,
+                None => ingestion.write_tombstone(&key.bytes[..])?,
             }
         }
         ingestion.write(PROGRESS_KEY, encode_value(progress))?;
@@ -140,7 +161,8 @@ impl View for StateView {
         if !is_valid_key(key) {
             return Ok(None);
         }
-        match self.active.get(key).or_else(|| self.frozen.get(key)) {
+        let buffer_key = BufferKey::from_slice(key);
+        match self.active.get(&buffer_key).or_else(|| self.frozen.get(&buffer_key)) {
             Some(value) => Ok(value.clone()),
             None => Ok(self.checkpoint.snapshot.get(&self.checkpoint.keyspace, key)?.map(Into::into)),
         }
