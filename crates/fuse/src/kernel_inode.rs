@@ -4,6 +4,10 @@
 //! mount *inflates* that size by storing one byte far past the largest file size. `read` ignores the cached
 //! size, and `stat` and `lseek` replace it with the true one, after which the next write inflates it again.
 //!
+//! A write that has seen the true size stays serialized, even if the size is inflated while it waits for the
+//! lock. So when many threads open a file together, the later opens wait briefly for the first write, and the
+//! size stays inflated across their attribute replies.
+//!
 //! The kernel discards the size in a reply if a write on the inode completed during the request. Two callers
 //! depend on such a reply, an `O_APPEND` open and a page cache read at the end of the file, so for them the
 //! mount pauses the file's writes and makes the kernel repeat the request.
@@ -16,11 +20,17 @@ use fuser::{FileHandle, INodeNo, Notifier};
 use parking_lot::Mutex;
 use stripefs_client::{Attributes, FileId};
 use stripefs_layout::MAX_FILE_SIZE;
-use tokio::sync::{OwnedRwLockWriteGuard, RwLock, RwLockReadGuard, oneshot, watch};
+use tokio::sync::{Notify, OwnedRwLockWriteGuard, RwLock, RwLockReadGuard, oneshot, watch};
 
 const INFLATED_SIZE: u64 = 4 * MAX_FILE_SIZE;
 /// The kernel may apply a reply after the store that followed it, so an inflation is repeated.
 const INFLATION_INTERVAL: Duration = Duration::from_millis(10);
+/// Opens for writing belong to one burst if they come from different threads at most this far apart.
+const OPEN_BURST_GAP: Duration = Duration::from_millis(200);
+/// How long after the start of a burst its opens wait for the first write.
+const FIRST_WRITE_TIMEOUT: Duration = Duration::from_millis(50);
+/// Bounds the time for which a burst makes the kernel discard attribute replies.
+const MAX_OPEN_BURST_DURATION: Duration = Duration::from_secs(1);
 /// Bounds a pause of writes if the kernel does not repeat the request.
 const WRITE_PAUSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time that a woken thread gets to apply its reply, at the start and at the end of a pause.
@@ -29,18 +39,32 @@ const REPLY_SETTLE_TIME: Duration = Duration::from_millis(100);
 /// Identifies a writer. The thread ID alone is 0 for all threads of other PID namespaces.
 pub(crate) type Writer = (FileHandle, u32);
 
+#[derive(Clone, Copy)]
+struct OpenBurst {
+    start_time: Instant,
+    last_open_time: Instant,
+    last_thread_id: u32,
+}
+
 #[derive(Default)]
 struct State {
     /// The kernel's size, were it not inflated.
     size: u64,
     /// `None` until an attribute reply.
     mode: Option<u16>,
+    /// The mode, owner and group in the latest attribute reply.
+    permissions: Option<(u16, u32, u32)>,
     /// The writer and the end of the latest write.
     last_write: Option<(Writer, u64)>,
     has_concurrent_writers: bool,
     /// `None` if an attribute reply followed.
     inflation_time: Option<Instant>,
     has_been_inflated: bool,
+    /// Added to `INFLATED_SIZE`. Only a store that raises the size makes the kernel discard attribute replies.
+    size_increment: u64,
+    /// The direct writes that await their reply. Each holds the kernel's inode lock.
+    pending_write_count: usize,
+    open_burst: Option<OpenBurst>,
     /// False once the kernel has been given the true size during a pause.
     may_be_inflated: bool,
     /// When a short read of one page last corrected an inflated size.
@@ -68,18 +92,46 @@ impl State {
         self.has_concurrent_writers |=
             previous_write.is_some_and(|(previous, end)| previous != writer && end != range.start);
         let inflates = range.end > self.size
-            && self.has_concurrent_writers
+            && self.can_inflate()
+            && self.inflation_time.is_none_or(|time| now - time >= INFLATION_INTERVAL);
+        if inflates {
+            self.inflation_time = Some(now);
+        }
+        inflates
+    }
+
+    fn can_inflate(&self) -> bool {
+        self.has_concurrent_writers
             // The file position after an append, and the end of a cached page, come from the kernel's size.
             && self.append_handle_count == 0
             && !self.uses_page_cache
             && !self.are_writes_paused()
-            && self.inflation_time.is_none_or(|time| now - time >= INFLATION_INTERVAL);
-        if inflates {
-            self.inflation_time = Some(now);
-            self.has_been_inflated = true;
-            self.may_be_inflated = true;
-        }
-        inflates
+    }
+
+    fn find_open_burst(&self, now: Instant) -> Option<OpenBurst> {
+        self.open_burst.filter(|burst| now - burst.last_open_time < OPEN_BURST_GAP)
+    }
+
+    /// Records an open for writing, and returns the time until which it waits for the first write.
+    fn record_write_open(&mut self, thread_id: u32, now: Instant) -> Option<Instant> {
+        let burst = self.find_open_burst(now).filter(|burst| burst.last_thread_id != thread_id);
+        let start_time = burst.map_or(now, |burst| burst.start_time);
+        self.open_burst = Some(OpenBurst { start_time, last_open_time: now, last_thread_id: thread_id });
+        self.has_concurrent_writers |= burst.is_some();
+        (burst.is_some() && self.last_write.is_none() && self.can_inflate())
+            .then_some(start_time + FIRST_WRITE_TIMEOUT)
+    }
+}
+
+/// A direct write that awaits its reply.
+pub(crate) struct PendingWrite<'a> {
+    inode: &'a KernelInode,
+    _gate: RwLockReadGuard<'a, ()>,
+}
+
+impl Drop for PendingWrite<'_> {
+    fn drop(&mut self) {
+        self.inode.state.lock().pending_write_count -= 1;
     }
 }
 
@@ -90,6 +142,7 @@ pub(crate) struct KernelInode {
     state: Mutex<State>,
     /// Held shared by each direct write, and exclusively by a pause.
     write_gate: Arc<RwLock<()>>,
+    first_write: Notify,
     /// The number of lock releases that are still running although their `close` has returned.
     pub(crate) pending_release_count: watch::Sender<usize>,
 }
@@ -101,6 +154,7 @@ impl KernelInode {
             notifier,
             state: Mutex::default(),
             write_gate: Arc::default(),
+            first_write: Notify::new(),
             pending_release_count: watch::Sender::new(0),
         }
     }
@@ -118,10 +172,23 @@ impl KernelInode {
     /// Records attributes that are about to be sent to the kernel.
     pub(crate) fn record_attributes(&self, attributes: &Attributes) {
         let mut state = self.state.lock();
+        let previous_permissions =
+            state.permissions.replace((attributes.mode, attributes.uid, attributes.gid));
         state.size = attributes.size;
         state.mode = Some(attributes.mode);
         state.inflation_time = None;
         state.end_report_time = None;
+        // `stat` reports the reply itself, so only the kernel's permission checks could miss a discarded one.
+        if state.pending_write_count > 0
+            && state.can_inflate()
+            && state
+                .find_open_burst(Instant::now())
+                .is_some_and(|burst| burst.last_open_time - burst.start_time < MAX_OPEN_BURST_DURATION)
+            && previous_permissions == state.permissions
+        {
+            state.size_increment += 1;
+            self.inflate_size(&mut state);
+        }
     }
 
     /// Records a completed request with which the kernel raises its size to `end`.
@@ -151,17 +218,43 @@ impl KernelInode {
         offset >= INFLATED_SIZE && self.state.lock().has_been_inflated
     }
 
-    /// Admits a direct write, which must keep the guard until it completes.
-    ///
-    /// Only here may the size be inflated: the writer holds the kernel's inode lock until the reply, which
+    /// Admits a direct write, which must keep the result until it completes.
+    pub(crate) async fn begin_write(&self, writer: Writer, range: Range<u64>) -> PendingWrite<'_> {
+        let gate = self.write_gate.read().await;
+        let mut state = self.state.lock();
+        let is_first_write = state.last_write.is_none();
+        state.pending_write_count += 1;
+        if state.record_write(writer, range, Instant::now()) {
+            self.inflate_size(&mut state);
+        }
+        if is_first_write {
+            self.first_write.notify_waiters();
+        }
+        PendingWrite { inode: self, _gate: gate }
+    }
+
+    /// A write must be pending, and `state` delays its reply. The writer holds the kernel's inode lock, which
     /// keeps `lseek(SEEK_END)` from reading the size that it has just refreshed.
-    pub(crate) async fn begin_write(&self, writer: Writer, range: Range<u64>) -> RwLockReadGuard<'_, ()> {
-        let guard = self.write_gate.read().await;
-        let inflates = self.state.lock().record_write(writer, range, Instant::now());
-        if inflates && let Err(error) = self.notifier.store(self.node, INFLATED_SIZE - 1, &[0]) {
+    fn inflate_size(&self, state: &mut State) {
+        state.may_be_inflated = true;
+        state.has_been_inflated = true;
+        if let Err(error) = self.notifier.store(self.node, INFLATED_SIZE + state.size_increment - 1, &[0]) {
             tracing::warn!(file = self.node.0, "writes that extend the file stay serialized: {error}");
         }
-        guard
+    }
+
+    /// Delays an open for writing that is part of a burst, until the size is inflated.
+    pub(crate) async fn prepare_write_open(&self, thread_id: u32) {
+        let first_write = self.first_write.notified();
+        let deadline = self.state.lock().record_write_open(thread_id, Instant::now());
+        if let Some(deadline) = deadline {
+            // After the timeout the first write of each thread is serialized.
+            let _ = tokio::time::timeout_at(deadline.into(), first_write).await;
+        }
+        let mut state = self.state.lock();
+        if state.pending_write_count > 0 && state.can_inflate() {
+            self.inflate_size(&mut state);
+        }
     }
 
     /// Returns whether the kernel must repeat an `O_APPEND` open, which refreshes its size on the way.
@@ -280,6 +373,18 @@ mod tests {
             now += INFLATION_INTERVAL;
             state.record_write((FileHandle(1), thread_id), range, now)
         })
+    }
+
+    #[test]
+    fn only_later_opens_of_a_burst_wait_for_the_first_write() {
+        let (mut state, start) = (State::default(), Instant::now());
+        assert_eq!(state.record_write_open(1, start), None);
+        assert_eq!(state.record_write_open(1, start), None);
+        let now = start + OPEN_BURST_GAP;
+        assert_eq!(state.record_write_open(2, now), None);
+        assert_eq!(state.record_write_open(3, now + INFLATION_INTERVAL), Some(now + FIRST_WRITE_TIMEOUT));
+        assert!(state.record_write((FileHandle(1), 2), 0..10, now), "the first write inflates the size");
+        assert_eq!(state.record_write_open(4, now + INFLATION_INTERVAL), None);
     }
 
     #[test]

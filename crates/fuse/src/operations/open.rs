@@ -64,6 +64,10 @@ impl FileSystem {
             // The kernel repeats the whole `open` once after this error.
             return Err(Errno::ESTALE);
         }
+        let inode = self.acquire_inode(file.get_id());
+        if is_writable(flags) && !is_appending(flags) {
+            inode.prepare_write_open(caller.thread_id).await;
+        }
         Ok(self.insert_file(file, flags))
     }
 

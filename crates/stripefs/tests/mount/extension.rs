@@ -164,3 +164,20 @@ fn inflated_size_is_invisible_while_writers_run() {
         });
     }
 }
+
+#[test]
+fn burst_of_opens_keeps_the_inflated_size_invisible() {
+    const MAX_SIZE: u64 = 64 * MIB as u64;
+    let directory = SharedDirectory::create();
+    let path = directory.get_path(0, "file");
+    probe_during_extension(&open_file(&path), |get_written_end| {
+        let min_size = get_written_end();
+        run_in_parallel(8, |_| {
+            for _ in 0..10 {
+                let mut file = open_file(&path);
+                assert!((min_size..MAX_SIZE).contains(&file.seek(SeekFrom::End(0)).unwrap()));
+                assert!((min_size..MAX_SIZE).contains(&file.metadata().unwrap().len()));
+            }
+        });
+    });
+}
