@@ -1,9 +1,11 @@
 //! Appends that are atomic across clients. `docs/protocol.md` describes the overflow.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use stripefs_layout::{Generation, MAX_FILE_SIZE, ObjectId};
 use stripefs_protocol::Payload;
 use stripefs_protocol::metadata::FileError;
@@ -14,7 +16,7 @@ use super::size::Snapshot;
 use super::view::LayoutView;
 use super::write::slice_payload;
 use super::{LockEpoch, OpenFile};
-use crate::Result;
+use crate::{MAX_APPEND_SIZE, Result};
 
 /// The part of an append that `origin` stores past the end of its stripe unit.
 pub(super) struct Overflow {
@@ -36,6 +38,22 @@ impl Snapshot {
     fn find_uncopied_overflow(&self) -> Option<(ObjectId, Range<u64>)> {
         let (object, stat) = self.objects.iter().max_by_key(|(_, stat)| stat.attributes.append_end)?;
         (self.size < stat.attributes.append_end).then_some((*object, self.size..stat.attributes.append_end))
+    }
+
+    /// Returns each object that could still accept an append which reaches the file's last stripe unit,
+    /// with the end of its unit before that one. Appends alone leave no such object, since they fill units.
+    fn list_unfilled_units(&self) -> BTreeMap<ObjectId, u64> {
+        let layout = &self.view.layout;
+        let end = layout.get_unit(self.size).map_or(0, |unit| unit.range.start);
+        let units = layout.split_range(self.size.saturating_sub(MAX_APPEND_SIZE)..end);
+        let mut unit_ends: BTreeMap<_, _> =
+            units.filter_map(|unit| Some((unit.object?, unit.range.end))).collect();
+        for (object, stat) in &self.objects {
+            if unit_ends.get(object).is_some_and(|unit_end| *unit_end <= stat.attributes.size) {
+                unit_ends.remove(object);
+            }
+        }
+        unit_ends
     }
 }
 
@@ -83,9 +101,9 @@ impl OpenFile {
         }
     }
 
-    /// Returns a layout, and a size that the file had in it with no uncopied overflow.
+    /// Returns a layout and a size that the file had in it. If the layout is writable there, no overflow from
+    /// an earlier stripe unit can still arrive after that size.
     async fn find_end(self: &Arc<Self>, lock_epoch: LockEpoch) -> Result<(Arc<LayoutView>, u64)> {
-        let mut previous_end = None;
         loop {
             let snapshot = self.query_snapshot().await?;
             let (view, size) = (&snapshot.view, snapshot.size);
@@ -97,12 +115,22 @@ impl OpenFile {
                 }
                 continue;
             }
-            // The objects answer at different times. A size at a boundary may come from the copy of an
-            // overflow's middle, whose origin answered before the append. The next snapshot shows that one.
-            let end = Some((view.get_generation(), size));
-            if !view.is_unit_boundary(size) || std::mem::replace(&mut previous_end, end) == end {
+            let unfilled_units = snapshot.list_unfilled_units();
+            if unfilled_units.is_empty() || !view.is_writable(size..size + 1) {
                 return Ok((view.clone(), size));
             }
+            // A delayed append in such a unit would overflow onto this one. Once the unit is full, that
+            // append is either refused or shown by the next snapshot. The file's size does not change.
+            let fill_unit = |(object, size)| {
+                let operation = Operation::Extend { size };
+                self.apply_mutation(Mutation {
+                    object,
+                    operation,
+                    capability: Some(view.capability),
+                    lock_epoch,
+                })
+            };
+            try_join_all(unfilled_units.into_iter().map(fill_unit)).await?;
         }
     }
 

@@ -151,3 +151,21 @@ async fn a_punch_is_atomic_with_an_append_that_extends_its_stripe_unit() {
     tokio::join!(first.punch_hole(5..15), append).0.unwrap();
     assert_eq!(read_runs(&second).await, [(1, 5), (0, 10), (2, 5)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_append_does_not_overflow_onto_an_append_after_an_extending_write() {
+    let cluster = Cluster::start().await;
+    let ((first, link), (second, _)) = (cluster.open_file().await, cluster.open_file().await);
+    first.append(create_data(1, 10)).await.unwrap();
+    link.set_interceptor(|request| match get_operation(request) {
+        Some(Operation::Append { .. }) => Fault::Delay(Duration::from_millis(400)),
+        _ => Fault::None,
+    });
+    let later_calls = async {
+        sleep(Duration::from_millis(100)).await;
+        second.write_at(UNIT, create_data(3, 1)).await.unwrap();
+        second.append(create_data(4, 5)).await
+    };
+    assert_eq!(tokio::join!(first.append(create_data(2, UNIT)), later_calls), (Ok(UNIT + 6), Ok(UNIT + 1)));
+    assert_eq!(read_runs(&second).await, [(1, 10), (0, UNIT - 10), (3, 1), (4, 5), (2, UNIT)]);
+}

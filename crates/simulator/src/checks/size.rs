@@ -98,10 +98,7 @@ fn check_appends(events: &[Event]) -> Result<(), String> {
                 continue;
             }
             let interval = first.start.min(second.start)..first.end.max(second.end);
-            // A write that ends inside a running append overlaps it in range and time, so the calls may interleave.
-            let is_interleaved = list_concurrent_sizes(events, interval.clone())
-                .any(|size| size > first_range.start.min(second_range.start) && size <= overlap.start);
-            if !is_interleaved && !may_be_truncated_below(events, overlap.start + 1, interval) {
+            if !may_be_truncated_below(events, overlap.start + 1, interval) {
                 return Err(format!("two appends overlap: {first:?} and {second:?}"));
             }
         }
