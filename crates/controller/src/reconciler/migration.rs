@@ -4,7 +4,8 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use stripefs_layout::{BootTime, MigrationId, TargetId};
-use stripefs_protocol::metadata::WaitReason;
+use stripefs_protocol::metadata::{ServerState, WaitReason};
+use stripefs_protocol::storage::CopyPriority;
 
 use super::admission::Admission;
 use super::hot_file::HotFileState;
@@ -110,6 +111,12 @@ impl Reconciler {
     fn plan_next_phase(&mut self, step: &mut Step, migration: &RunningMigration) -> Option<MigrationChange> {
         let (cluster, record) = (step.cluster, step.record);
         let total_bytes = self.publish_migration_bytes(step.now);
+        if is_drain_cancelled(step, migration) {
+            return Some(MigrationChange::Abort {
+                id: migration.id,
+                reason: "the drain was cancelled".into(),
+            });
+        }
         if let ControlFlow::Break(change) = self.apply_hot_file_policy(step, migration) {
             return change;
         }
@@ -189,6 +196,20 @@ impl Reconciler {
         self.mailbox.migration_progress.lock().record_bytes(now, bytes.0, bytes.1);
         bytes.1
     }
+}
+
+/// Returns whether `migration` belongs to a drain, and all of its sources are back in service.
+fn is_drain_cancelled(step: &Step, migration: &RunningMigration) -> bool {
+    let mut sources = step
+        .record
+        .objects
+        .iter()
+        .flat_map(|object| object.list_copies())
+        .filter(|copy| copy.is_leaving)
+        .peekable();
+    migration.intent.priority == CopyPriority::Drain
+        && sources.peek().is_some()
+        && sources.all(|source| step.cluster.get_server(source.target).record.state == ServerState::Active)
 }
 
 pub(super) fn report_drain_obstacle(step: &Step, targets: &[TargetId], reason: &str) {

@@ -237,3 +237,25 @@ fn a_source_that_failed_with_its_destination_does_not_return() {
     fixture.finish_migration();
     assert!(fixture.list_retired_replicas().contains(&source.id));
 }
+
+#[test]
+fn a_swap_without_a_mirror_needs_the_sealed_generation_and_keeps_the_sources_until_it_is_complete() {
+    let (mut fixture, _) = start_copying(4);
+    let build_swap = |fixture: &Fixture| MigrationChange::SwapSealed {
+        generation: fixture.get_record().generation,
+        objects: plan_swap(&fixture.cluster, &fixture.get_record()),
+        moved_bytes: 0,
+    };
+    assert!(fixture.change_migration(build_swap(&fixture)).is_err(), "the file is not sealed");
+    fixture.seal_file(1);
+    let outdated_swap = build_swap(&fixture);
+    fixture.seal_file(2);
+    assert!(fixture.change_migration(outdated_swap).is_err(), "the file was sealed again");
+    fixture.change_migration(build_swap(&fixture)).unwrap();
+
+    let activation = crate::command::object::ObjectChange::RecordActivation { complete_replicas: Vec::new() };
+    fixture.change_object(&fixture.get_object(), activation).unwrap();
+    assert_eq!(fixture.list_retired_replicas(), []);
+    fixture.complete_members();
+    assert_eq!(fixture.list_retired_replicas().len(), 2);
+}

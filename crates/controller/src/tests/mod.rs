@@ -1,5 +1,6 @@
 //! Tests of the commands and planners. The simulator tests them together with the tasks.
 
+mod balance;
 mod failover;
 mod fixture;
 mod generations;

@@ -260,3 +260,18 @@ fn stop_and_destroy_checks_follow_the_copies() {
     cluster.run_command("cluster start storage-4");
     assert_content(&fs::File::open(cluster.get_path(0, "data/1")).unwrap(), &generate_data(1, KIB));
 }
+
+#[test]
+fn cancelling_a_drain_aborts_its_running_migrations() {
+    let cluster = TestCluster::start(2, 1);
+    let content = cluster.create_striped_file("file", "-c 1", 64 * MIB);
+    cluster.run_command("server add --bandwidth-limit 1");
+    cluster.run_command("server drain 0");
+    wait_until("the drain copies", || cluster.query_json("migration list")[0]["phase"] == "copying");
+    cluster.run_command("server drain --cancel 0");
+    assert_contains(&cluster.run_failing_command("migration wait 1"), "the drain was cancelled");
+    wait_until("the destination is freed", || {
+        list_target_field(&cluster, "stored_replica_count") == [1, 1, 0]
+    });
+    assert_content(&cluster.open_file(0, "file"), &content);
+}
