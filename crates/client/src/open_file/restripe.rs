@@ -27,8 +27,13 @@ impl OpenFile {
                 Operation::Write { offset, data } => self.write_at(offset, data.data, lock_epoch).await,
                 Operation::Extend { size } => self.allocate(size - 1..size, true, lock_epoch).await,
                 Operation::Punch { range } => {
+                    // A release replaces objects too, with a layout that has none to punch.
+                    let mut view = self.get_view();
+                    while self.restore_if_released(&view, range.start).await? {
+                        view = self.get_view();
+                    }
                     // The other old objects may have punched their units, which may have been written since.
-                    let (view, stripe) = (self.get_view(), old_layout.find_stripe(object));
+                    let stripe = old_layout.find_stripe(object);
                     let ranges = stripe.iter().flat_map(|stripe| stripe.list_owned_ranges(range.clone()));
                     let punches: Box<dyn Iterator<Item = _> + Send> =
                         Box::new(ranges.flat_map(|range| list_punches(&view.layout, range)));

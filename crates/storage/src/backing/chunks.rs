@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use stripefs_layout::{Epoch, Generation, MIB, intersect_ranges, subtract_ranges};
+use stripefs_layout::{Epoch, Generation, intersect_ranges, subtract_ranges};
 use stripefs_protocol::Frame;
 use stripefs_protocol::history::Mutation;
 use stripefs_protocol::storage::{CopyPriority, MutateResponse, StorageError};
@@ -18,8 +18,6 @@ use super::source::Pieces;
 use super::{BackedObject, read_replica};
 use crate::client_requests::{Continuation, Token, respond_with_error};
 
-/// A chunk is a contiguous part of the object's stripe between two multiples of this.
-const CHUNK_BYTES: u64 = MIB;
 /// With more chunks in memory, the source is faster than the object's disks.
 const MAX_UNSTORED_CHUNK_COUNT: usize = 64;
 /// How long a reader waits for the background fill's fetch, which its I/O class may hold for seconds.
@@ -52,11 +50,12 @@ impl ChunkTable {
 impl BackedObject {
     /// Returns the whole chunks that share a byte with `range`, in ascending order.
     pub(super) fn list_chunks(&self, range: Range<u64>) -> impl Iterator<Item = Range<u64>> + '_ {
+        let chunk_bytes = self.get_source().get_chunk_bytes();
         let find_chunk = move |offset: u64| {
             let start = self.stripe.find_owned_range(offset..range.end)?.start;
-            let aligned_start = start - start % CHUNK_BYTES;
+            let aligned_start = start - start % chunk_bytes;
             let mut chunks =
-                self.stripe.list_owned_ranges(aligned_start..aligned_start.saturating_add(CHUNK_BYTES));
+                self.stripe.list_owned_ranges(aligned_start..aligned_start.saturating_add(chunk_bytes));
             chunks.find(|chunk| chunk.contains(&start))
         };
         std::iter::successors(find_chunk(range.start), move |previous| find_chunk(previous.end))

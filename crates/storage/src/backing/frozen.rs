@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::{BoxFuture, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
-use stripefs_layout::{ObjectId, Stripe, intersect_ranges, merge_ranges};
+use stripefs_layout::{KIB, ObjectId, Stripe, intersect_ranges, merge_ranges};
 use stripefs_protocol::Payload;
 use stripefs_protocol::backing::{FrozenLayout, MapReplica};
 use stripefs_protocol::storage::{CopyPriority, MapResponse, StorageError};
@@ -81,6 +81,11 @@ fn join_pieces(pieces: &[(u64, Payload)]) -> Pieces {
 }
 
 impl Source for FrozenSource {
+    /// A request to another server is cheap.
+    fn get_chunk_bytes(&self) -> u64 {
+        256 * KIB
+    }
+
     fn map_data<'a>(
         &'a self,
         stripe: &'a Stripe,

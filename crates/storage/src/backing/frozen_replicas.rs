@@ -23,9 +23,12 @@ use crate::copy::fetch_extents;
 use crate::target::Target;
 
 /// A replica that has not answered a reader after this long may have a stalled disk, so the next is asked too.
-const HEDGE_DELAY: Duration = Duration::from_millis(400);
+/// A shorter delay doubles the traffic of a link that is merely busy.
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// The same for the background fill, whose requests wait behind those of applications.
 const BACKGROUND_HEDGE_DELAY: Duration = Duration::from_secs(5);
+/// For a request that carries no data.
+const INQUIRY_TIMEOUT: Duration = Duration::from_millis(400);
 
 pub(super) struct FrozenReplicas<'a> {
     pub target: &'a Target,
@@ -129,7 +132,10 @@ impl FrozenReplicas<'_> {
         let inquire = async |source| {
             let inquiry =
                 self.fetch_extents(source, 0..0, CommittedPrefix::default(), CopyPriority::Blocking);
-            Some((source, self.target.node.runtime.run_with_timeout(HEDGE_DELAY, inquiry).await.ok()?.ok()?))
+            Some((
+                source,
+                self.target.node.runtime.run_with_timeout(INQUIRY_TIMEOUT, inquiry).await.ok()?.ok()?,
+            ))
         };
         let answers = join_all(self.object.replicas.iter().map(|source| inquire(*source))).await;
         let answers: Vec<_> = answers.into_iter().flatten().collect();

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use stripefs_layout::Stripe;
+use stripefs_layout::{MIB, Stripe};
 use stripefs_protocol::Payload;
 use stripefs_protocol::backing::BackingSource;
 use stripefs_protocol::storage::{CopyPriority, MapResponse, StorageError};
@@ -36,6 +36,12 @@ pub(super) trait Source: Send + Sync {
         range: Range<u64>,
         priority: CopyPriority,
     ) -> BoxFuture<'_, Result<Pieces, StorageError>>;
+
+    /// A chunk is a contiguous part of an object's stripe between two multiples of this. The smallest read waits
+    /// for a whole one.
+    fn get_chunk_bytes(&self) -> u64 {
+        MIB
+    }
 
     /// Returns the limit of a source that cannot put `Blocking` reads first itself.
     fn get_window(&self) -> Option<Arc<FetchWindow>> {
