@@ -14,7 +14,8 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rustix::process::{Signal, set_parent_process_death_signal};
-use stripefs::local::{ClusterOptions, Launcher, LocalCluster, NodeKind};
+use stripefs::configuration::Bandwidth;
+use stripefs::local::{ClusterOptions, Launcher, LocalCluster, NodeKind, ServerOptions};
 use stripefs_protocol::archive::TierLocation;
 use stripefs_protocol::metadata::ConfigureTier;
 
@@ -39,6 +40,9 @@ pub struct RunArguments {
     metadata_replicas: usize,
     #[arg(long, default_value_t = 3)]
     mounts: usize,
+    /// Each storage server's bandwidth limit, in MiB/s unless it has a suffix
+    #[arg(long, value_name = "RATE")]
+    bandwidth_limit: Option<Bandwidth>,
     /// A new directory for the cluster, its logs, the history and the faults; the disks are kept on failure
     directory: PathBuf,
 }
@@ -130,7 +134,7 @@ impl RunArguments {
             metadata_replica_count: self.metadata_replicas,
             server_count: self.servers,
             mount_count: self.mounts,
-            ..ClusterOptions::default()
+            server: ServerOptions { bandwidth_limit: self.bandwidth_limit, ..ServerOptions::default() },
         };
         let launcher = Launcher { executable: std::env::current_exe()?, stops_with_parent: true };
         let cluster = LocalCluster::create(&self.directory, launcher, &options)?;

@@ -324,7 +324,7 @@ pub struct Fetch {
     pub max_bytes: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FetchResponse {
     pub extents: Vec<Extent>,
     /// `extents` is complete up to this offset.

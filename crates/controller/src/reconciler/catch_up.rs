@@ -226,6 +226,7 @@ impl Reconciler {
         (copy.complete_epoch, copy.unreachable_count) = (status.complete_epoch, 0);
         copy.is_within_pass = !status.has_finished_pass;
         if replica.is_destination() {
+            tracing::debug!(file = %self.file, replica = %id, ?status, "a destination has copied");
             copy.progress.record_status(&status);
             self.migration.hot_file.record_copy_progress(id);
         }

@@ -10,7 +10,7 @@ use stripefs_layout::{ComponentChange, FileId, MAX_FILE_SIZE, MIB, MigrationId, 
 use stripefs_protocol::metadata::{
     ArchiveAction, CancelMigration, CancelRebalance, Discrepancy, GetMigrations, GetRebalance, GetStriping,
     MigrationPhase, PauseMigrations, PlanRebalance, ServerState, SetCopyCount, SetServerState,
-    StartRebalance, StripingReport, VerifyReplica,
+    SetSlowdownBudget, SlowdownBudget, StartRebalance, StripingReport, VerifyReplica,
 };
 
 use super::LiveFile;
@@ -37,7 +37,7 @@ fn run_round(
 }
 
 /// Starts a migration of a random file with `start`, and waits for its end. Half of the migrations get a
-/// bandwidth limit, and a quarter are cancelled.
+/// bandwidth limit, a quarter are forced, and a quarter are cancelled.
 fn run_migration(
     worker: &mut Worker,
     subject: &str,
@@ -58,6 +58,10 @@ fn run_migration(
         let Some(file) = file else { return Ok("skipped") };
         let bandwidth_limit = worker.random.random_bool(0.5).then_some(16 * MIB);
         let id = administrator.block_on(start(&administrator.requests, file, bandwidth_limit))?;
+        if worker.random.random_bool(0.25) {
+            let budget = SlowdownBudget::UNLIMITED;
+            administrator.call(SetSlowdownBudget { migrations: vec![id], servers: Vec::new(), budget })?;
+        }
         if worker.random.random_bool(0.25) {
             thread::sleep(Duration::from_micros(1 << worker.random.random_range(8..20)));
             administrator.call(CancelMigration { id })?;

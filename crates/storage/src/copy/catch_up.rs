@@ -5,13 +5,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use stripefs_layout::{BootTime, KIB, MIB, ReplicaId, Sequence};
 use stripefs_protocol::VersionSet;
 use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::storage::{CatchUp, CatchUpStatus, Fetch, FetchResponse, StorageError};
 
 use super::fetch::{count_data_bytes, fetch_extents, import_extents};
+use super::ranges::PendingRanges;
+use crate::io_class::IoClass;
 use crate::target::Target;
 
 /// The I/O classes of the source and the destination lower this.
@@ -28,7 +30,7 @@ struct Cursor {
     versions: VersionSet,
     /// The versions of which the source could not read every byte.
     corrupt_versions: VersionSet,
-    offset: u64,
+    pending: PendingRanges,
 }
 
 #[derive(Default)]
@@ -206,49 +208,54 @@ impl Copier<'_> {
             (state.get_committed_prefix(), state.covered.is_empty() && state.tail.is_empty())
         });
         let (committed, is_empty) = local_state.await?;
-        let cursor = self.pass.cursor.as_ref().filter(|cursor| cursor.source == source.replica);
-        let (versions, offset) = match cursor {
-            Some(cursor) => (cursor.versions.clone(), cursor.offset),
+        // Several rounds per second keep the subscription alive, and the rate smooth.
+        let round_bytes = self.call.bandwidth_limit.map_or(u64::MAX, |limit| (limit / 8).max(4 * KIB));
+        let fetch_count = self.target.scheduler.get_concurrency(IoClass::Copy(self.call.priority));
+        let fetch_count = fetch_count.min((round_bytes / MAX_CHUNK_BYTES).max(1)) as usize;
+        let cursor = self.pass.cursor.as_mut().filter(|cursor| cursor.source == source.replica);
+        let is_new_source = cursor.is_none();
+        let whole_object = PendingRanges::default().plan_fetches(1);
+        let (versions, ranges) = match cursor {
+            Some(cursor) => (cursor.versions.clone(), cursor.pending.plan_fetches(fetch_count)),
             // An empty replica needs everything. Any other first learns what it can commit from its own tail.
-            None if is_empty => (VersionSet::from_prefix(Sequence(u64::MAX)), 0),
-            None => (VersionSet::default(), 0),
+            None if is_empty => (VersionSet::from_prefix(Sequence(u64::MAX)), whole_object),
+            None => (VersionSet::default(), whole_object),
         };
-        let (is_new_source, is_inquiry) = (cursor.is_none(), versions.is_empty());
+        let is_inquiry = versions.is_empty();
         let fetch = Fetch {
             source,
             versions,
-            range: offset..u64::MAX,
+            range: 0..u64::MAX,
             committed,
             subscriber: Some(self.call.destination)
                 .filter(|_| self.call.subscribes && self.call.sources.first() == Some(&source)),
             priority: self.call.priority,
-            // Several fetches per second keep the subscription alive, and the rate smooth.
-            max_bytes: self
-                .call
-                .bandwidth_limit
-                .map_or(MAX_CHUNK_BYTES, |limit| (limit / 8).clamp(4 * KIB, MAX_CHUNK_BYTES)),
+            max_bytes: round_bytes.min(MAX_CHUNK_BYTES),
         };
         let start_time = self.target.node.runtime.get_boot_time();
-        let mut response = match fetch_extents(self.target, fetch).await {
-            Ok(response) => response,
-            Err(error) => return Ok(Err(error)),
-        };
-        if is_new_source {
-            let cursor = self.create_cursor(source.replica, &response).await?;
-            if is_inquiry && !cursor.versions.is_empty() {
-                response.end = 0;
+        let fetches = ranges
+            .iter()
+            .map(|range| fetch_extents(self.target, Fetch { range: range.clone(), ..fetch.clone() }));
+        let (results, mut size, mut error) = (join_all(fetches).await, 0, None);
+        for (range, result) in ranges.into_iter().zip(results) {
+            let Ok(mut response) = result.map_err(|cause| error = Some(cause)) else { continue };
+            if is_new_source {
+                let cursor = self.create_cursor(source.replica, &response).await?;
+                if is_inquiry && !cursor.versions.is_empty() {
+                    response.end = 0;
+                }
+                self.pass.cursor = Some(cursor);
             }
-            self.pass.cursor = Some(cursor);
+            size += self.store_chunk(range.start, response);
         }
-        let size = self.store_chunk(response);
         if let Some(limit) = self.call.bandwidth_limit {
             // Credit from a short delay is kept, so that the average reaches the limit.
             let earliest = BootTime(start_time.0.saturating_sub(100_000_000));
             self.pass.next_fetch = self.pass.next_fetch.max(earliest)
                 + Duration::from_secs_f64(size as f64 / limit.max(1) as f64);
         }
-        self.wait_for_imports(MAX_UNFLUSHED_CHUNK_COUNT).await?;
-        Ok(Ok(self.pass.cursor.is_none()))
+        self.wait_for_imports(MAX_UNFLUSHED_CHUNK_COUNT.max(2 * fetch_count)).await?;
+        Ok(error.map_or(Ok(self.pass.cursor.is_none()), Err))
     }
 
     async fn create_cursor(
@@ -263,18 +270,23 @@ impl Copier<'_> {
             driver.replica.get_state().covered.clone()
         });
         let versions = response.covered.compute_difference(&resolution.await?);
-        Ok(Cursor { source, versions, corrupt_versions: VersionSet::default(), offset: 0 })
+        Ok(Cursor {
+            source,
+            versions,
+            corrupt_versions: VersionSet::default(),
+            pending: PendingRanges::default(),
+        })
     }
 
     /// Imports a chunk and advances the cursor, or removes it after the last one. Returns the data size.
-    fn store_chunk(&mut self, response: FetchResponse) -> u64 {
+    fn store_chunk(&mut self, start: u64, response: FetchResponse) -> u64 {
         let size = count_data_bytes(&response.extents);
         self.status.copied_bytes += size;
         self.status.skipped_bytes += response.skipped_bytes;
         self.pass.copied_bytes += size;
         self.pass.source_stored_bytes = self.pass.source_stored_bytes.max(response.stored_bytes);
         if let Some(cursor) = &mut self.pass.cursor {
-            cursor.offset = response.end;
+            cursor.pending.record_response(start, &response);
             if let Some((sequence, _)) = response.corrupt {
                 cursor.corrupt_versions.insert_set(&VersionSet::from_sequence(sequence));
             }
@@ -282,7 +294,7 @@ impl Copier<'_> {
         if let Some((_, range)) = response.corrupt {
             self.pass.record_error(StorageError::DataLost(range));
         }
-        let finished = self.pass.cursor.take_if(|cursor| cursor.offset == u64::MAX);
+        let finished = self.pass.cursor.take_if(|cursor| cursor.pending.is_empty());
         let versions = finished
             .map(|cursor| cursor.versions.compute_difference(&cursor.corrupt_versions))
             .unwrap_or_default();

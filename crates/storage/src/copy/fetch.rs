@@ -57,7 +57,7 @@ pub(crate) async fn serve_fetch(
         flush.await?;
     }
     // A repair's own fetch starts no repair here, or two corrupt copies would call each other forever.
-    let is_scan = fetch.range.end == u64::MAX;
+    let is_scan = fetch.range.end == u64::MAX || fetch.priority != CopyPriority::Blocking;
     let grant = admit_fetch(&target, &mut fetch).await;
     let response = target.read_store(move |store| read_response(store, &fetch)).await;
     let response = response.map_err(|error| target.convert_error(error))?;

@@ -5,6 +5,7 @@
 mod catch_up;
 mod fetch;
 mod forward;
+mod ranges;
 
 pub(crate) use catch_up::{CatchUpProgress, run_catch_up};
 pub(crate) use fetch::{count_data_bytes, fetch_extents, import_extents, serve_fetch};

@@ -24,6 +24,7 @@ const CHUNK_SECONDS: f64 = 0.005;
 /// Bytes that any copy may move for each forwarded byte. Forwarding lasts as long as the copy does, so a
 /// slower copy of a hot file costs applications more in total.
 const FORWARD_RATIO: f64 = 0.5;
+const MAX_CONCURRENCY: u64 = 8;
 /// A class saves up for this many chunks.
 const BURST_CHUNK_COUNT: u64 = 4;
 /// The part of the spare capacity that a class gets while a higher one runs.
@@ -54,6 +55,12 @@ impl IoClass {
             Self::Copy(CopyPriority::Rebalance) => 0.1,
             Self::Scrub => 0.0,
         }
+    }
+
+    fn compute_guaranteed_rate(self, feedback: &Feedback) -> f64 {
+        let forward_ratio = if self == Self::Scrub { 0.0 } else { FORWARD_RATIO };
+        self.get_guaranteed_ratio() * feedback.application_rate.max(1.0)
+            + forward_ratio * feedback.forward_rate
     }
 }
 
@@ -139,6 +146,18 @@ impl IoScheduler {
         });
     }
 
+    /// Returns how many chunks a copy must fetch at once to reach its guaranteed rate through long queues.
+    pub fn get_concurrency(&self, class: IoClass) -> u64 {
+        let state = self.state.lock();
+        let size =
+            class.compute_guaranteed_rate(&state.feedback) * state.buckets[class.get_index()].chunk_latency;
+        if size.is_finite() {
+            (size as u64).div_ceil(self.max_chunk_bytes).clamp(1, MAX_CONCURRENCY)
+        } else {
+            1
+        }
+    }
+
     /// Waits until `class` may read or write a chunk of up to `max_bytes`.
     pub async fn admit_chunk(self: &Arc<Self>, class: IoClass, max_bytes: u64) -> Grant {
         let queue = &self.queues[class.get_index()];
@@ -167,14 +186,13 @@ impl IoScheduler {
     /// Returns the size of the chunk, or when to try again.
     fn try_to_admit(&self, class: IoClass, max_bytes: u64) -> Result<u64, Duration> {
         let (now, state) = (self.runtime.get_boot_time(), &mut *self.state.lock());
-        let Feedback { spare_rate, application_rate, forward_rate, application_latency, .. } = state.feedback;
+        let Feedback { spare_rate, application_latency, .. } = state.feedback;
         let is_outranked = state.buckets[..class.get_index()].iter().any(|bucket| bucket.active_until > now);
         let factor = if is_outranked { YIELD_FACTOR } else { 1.0 };
-        let guaranteed_rate = class.get_guaranteed_ratio() * application_rate.max(1.0)
-            + if class == IoClass::Scrub { 0.0 } else { FORWARD_RATIO * forward_rate };
+        let guaranteed_rate = class.compute_guaranteed_rate(&state.feedback);
         let rate = (spare_rate * factor).max(guaranteed_rate).max(FLOOR_RATE);
         let bucket = &mut state.buckets[class.get_index()];
-        // A copy has one fetch in flight, so the chunk's size sets its share of a queue.
+        // A copy has few fetches in flight, so the chunk's size sets its share of a queue.
         let spare_size = if spare_rate.is_finite() {
             spare_rate * bucket.chunk_latency.max(CHUNK_SECONDS)
         } else {
