@@ -29,17 +29,20 @@ impl CopyProgress {
 
     /// For a copy that stops: nothing is forwarded until it resumes, so its current pass will not suffice.
     pub fn restart_passes(&mut self) {
-        (self.pass_count, self.skipped_bytes, self.is_ready) = (0, self.skipped_bytes.max(1), false);
+        (self.pass_count, self.skipped_bytes, self.is_ready) = (0, u64::MAX, false);
     }
 
-    pub fn record_status(&mut self, status: &CatchUpStatus) {
+    pub fn record_status(&mut self, status: &CatchUpStatus, has_bandwidth_limit: bool) {
         self.total_bytes = status.source_stored_bytes.max(status.stored_bytes);
         self.has_status = true;
         self.copied_bytes = status.stored_bytes;
-        self.skipped_bytes += status.skipped_bytes;
+        self.skipped_bytes = self.skipped_bytes.saturating_add(status.skipped_bytes);
         if status.has_finished_pass {
             self.pass_count = self.pass_count.saturating_add(1);
-            self.is_ready |= std::mem::take(&mut self.skipped_bytes) == 0
+            // A pass that halves the lag shows that the destination absorbs the writes. The mirror phase
+            // copies the rest without missing more, but also without a bandwidth limit.
+            let allowed_bytes = if has_bandwidth_limit { 0 } else { status.pass_bytes / 2 };
+            self.is_ready |= std::mem::take(&mut self.skipped_bytes) <= allowed_bytes
                 || status.pass_bytes <= SHORT_PASS_BYTES
                 || self.pass_count >= MAX_PASS_COUNT;
         }

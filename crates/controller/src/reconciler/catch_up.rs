@@ -25,6 +25,7 @@ const MAX_UNREACHABLE_COUNT: u32 = 3;
 #[derive(Default)]
 pub struct CopyState {
     is_in_flight: bool,
+    has_bandwidth_limit: bool,
     backoff: Backoff,
     unreachable_count: u32,
     complete_epoch: Option<Epoch>,
@@ -141,7 +142,7 @@ impl Reconciler {
                 {
                     continue;
                 }
-                copy.is_in_flight = true;
+                (copy.is_in_flight, copy.has_bandwidth_limit) = (true, bandwidth_limit.is_some());
                 if !std::mem::replace(&mut copy.is_within_pass, true) {
                     let has_whole_source = cluster.is_complete(object, object.get_primary());
                     copy.sealed_generation =
@@ -227,7 +228,7 @@ impl Reconciler {
         copy.is_within_pass = !status.has_finished_pass;
         if replica.is_destination() {
             tracing::debug!(file = %self.file, replica = %id, ?status, "a destination has copied");
-            copy.progress.record_status(&status);
+            copy.progress.record_status(&status, copy.has_bandwidth_limit);
             self.migration.hot_file.record_copy_progress(id);
         }
         let is_fruitless =

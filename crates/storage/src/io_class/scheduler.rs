@@ -149,8 +149,10 @@ impl IoScheduler {
     /// Returns how many chunks a copy must fetch at once to reach its guaranteed rate through long queues.
     pub fn get_concurrency(&self, class: IoClass) -> u64 {
         let state = self.state.lock();
-        let size =
-            class.compute_guaranteed_rate(&state.feedback) * state.buckets[class.get_index()].chunk_latency;
+        // Doubled, because a round waits for its slowest fetch, and some of its ranges are short.
+        let size = 2.0
+            * class.compute_guaranteed_rate(&state.feedback)
+            * state.buckets[class.get_index()].chunk_latency;
         if size.is_finite() {
             (size as u64).div_ceil(self.max_chunk_bytes).clamp(1, MAX_CONCURRENCY)
         } else {
