@@ -7,6 +7,7 @@ mod bench;
 mod drain;
 mod hot_file;
 mod rebalance;
+mod restore;
 mod small_files;
 mod swap;
 mod workload;
@@ -37,6 +38,7 @@ enum Scenario {
     Checkpoint(drain::Checkpoint),
     SwapLatency(swap::SwapLatency),
     Rebalance(rebalance::Rebalance),
+    Restore(restore::Restore),
     SmallFiles(small_files::SmallFiles),
 }
 
@@ -48,6 +50,7 @@ async fn run_scenario(Arguments { directory, scenario }: Arguments) -> Result<se
         Scenario::Checkpoint(scenario) => scenario.run(&directory).await,
         Scenario::Drain(scenario) => scenario.run(&directory).await,
         Scenario::Rebalance(scenario) => scenario.run(&directory).await,
+        Scenario::Restore(scenario) => scenario.run(&directory).await,
         Scenario::SmallFiles(scenario) => scenario.run(&directory).await,
         Scenario::SwapLatency(scenario) => scenario.run(&directory).await,
     }

@@ -1,5 +1,6 @@
 //! Tests on real processes and mounts. They are one binary, because each binary takes long to link.
 
+mod archive;
 mod cli;
 mod disk_faults;
 mod fixture;
@@ -7,5 +8,6 @@ mod lifecycle;
 mod migration;
 mod recovery;
 mod restripe;
+mod s3_server;
 mod scheduling;
 mod workload;

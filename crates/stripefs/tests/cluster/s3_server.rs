@@ -1,0 +1,129 @@
+//! An S3 server on loopback that checks signatures, stores its objects as files, and injects faults.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Method, Request, Response, StatusCode};
+use hyper_util::rt::TokioIo;
+use s3s::Body;
+use s3s::auth::SimpleAuth;
+use s3s::service::{S3Service, S3ServiceBuilder};
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
+
+pub const ACCESS_KEY_ID: &str = "test-access-key-id";
+pub const SECRET_ACCESS_KEY: &str = "test-secret-access-key";
+
+#[derive(Clone, Copy, Default)]
+pub struct S3Faults {
+    pub delay: Duration,
+    /// Every nth request gets status 503, or its connection is closed. 0 is never.
+    pub error_interval: u64,
+    /// Every nth response with chunk data has a flipped bit. 0 is never.
+    pub corruption_interval: u64,
+}
+
+#[derive(Default)]
+struct State {
+    faults: Mutex<S3Faults>,
+    request_count: AtomicU64,
+    chunk_read_count: AtomicU64,
+    read_bytes: AtomicU64,
+}
+
+pub struct S3Server {
+    /// Dropped before the directory.
+    _runtime: Runtime,
+    directory: TempDir,
+    endpoint: String,
+    state: Arc<State>,
+}
+
+async fn answer_request(
+    service: S3Service,
+    state: Arc<State>,
+    request: Request<Incoming>,
+) -> Result<Response<Body>, &'static str> {
+    let faults = *state.faults.lock().unwrap();
+    tokio::time::sleep(faults.delay).await;
+    let number = state.request_count.fetch_add(1, Ordering::Relaxed) + 1;
+    if number.is_multiple_of(2 * faults.error_interval) {
+        return Err("injected error");
+    } else if number.is_multiple_of(faults.error_interval) {
+        return Ok(Response::builder().status(StatusCode::SERVICE_UNAVAILABLE).body(Body::empty()).unwrap());
+    }
+    let is_read = request.method() == Method::GET;
+    let response = service.call(request.map(Body::from)).await.map_err(|_| "the service failed")?;
+    if !is_read || response.status() != StatusCode::PARTIAL_CONTENT {
+        return Ok(response);
+    }
+    let (parts, body) = response.into_parts();
+    let mut data = body.collect().await.map_err(|_| "the body failed")?.to_bytes().to_vec();
+    state.read_bytes.fetch_add(data.len() as u64, Ordering::Relaxed);
+    if (state.chunk_read_count.fetch_add(1, Ordering::Relaxed) + 1).is_multiple_of(faults.corruption_interval)
+    {
+        data[0] ^= 1;
+    }
+    Ok(Response::from_parts(parts, data.into()))
+}
+
+impl S3Server {
+    pub fn start() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        fs::create_dir_all(directory.path().join("root/bucket")).unwrap();
+        let mut builder =
+            S3ServiceBuilder::new(s3s_fs::FileSystem::new(directory.path().join("root")).unwrap());
+        builder.set_auth(SimpleAuth::from_single(ACCESS_KEY_ID, SECRET_ACCESS_KEY));
+        let (service, state) = (builder.build(), Arc::<State>::default());
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+        let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+        let (endpoint, shared_state) = (format!("http://{}", listener.local_addr().unwrap()), state.clone());
+        runtime.spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                let (service, state) = (service.clone(), shared_state.clone());
+                let handler =
+                    service_fn(move |request| answer_request(service.clone(), state.clone(), request));
+                tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(socket), handler));
+            }
+        });
+        let server = Self { _runtime: runtime, directory, endpoint, state };
+        server.write_keys(SECRET_ACCESS_KEY, 0o600);
+        server
+    }
+
+    pub fn write_keys(&self, secret: &str, mode: u32) {
+        let path = self.directory.path().join("keys.toml");
+        fs::write(&path, format!("access_key_id = \"{ACCESS_KEY_ID}\"\nsecret_access_key = \"{secret}\"\n"))
+            .unwrap();
+        fs::set_permissions(path, Permissions::from_mode(mode)).unwrap();
+    }
+
+    /// Returns the arguments that name the tier.
+    pub fn format_arguments(&self) -> String {
+        let keys = self.directory.path().join("keys.toml");
+        format!("s3://bucket/some/prefix --endpoint {} --keys {}", self.endpoint, keys.display())
+    }
+
+    pub fn get_bucket_directory(&self) -> PathBuf {
+        self.directory.path().join("root/bucket")
+    }
+
+    pub fn set_faults(&self, faults: S3Faults) {
+        *self.state.faults.lock().unwrap() = faults;
+    }
+
+    /// Returns the bytes of chunks that were read since the last call.
+    pub fn take_read_bytes(&self) -> u64 {
+        self.state.read_bytes.swap(0, Ordering::Relaxed)
+    }
+}
