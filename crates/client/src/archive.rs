@@ -12,10 +12,10 @@ impl Client {
         self.context.call_metadata(GetArchiveState { file }).await
     }
 
-    /// Starts to restore a released file, as a read would, and does nothing for any other. `bandwidth_limit` is
+    /// Starts to restore a released file, as a read would, or sets the limit of its running restore. `bandwidth_limit` is
     /// in bytes per second.
     pub async fn start_restore(&self, file: FileId, bandwidth_limit: Option<u64>) -> Result<()> {
-        self.context.call_metadata(RestoreFile { file, bandwidth_limit }).await
+        self.context.call_metadata(RestoreFile { file, bandwidth_limit, is_explicit: true }).await
     }
 }
 

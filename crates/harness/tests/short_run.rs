@@ -13,9 +13,14 @@ fn guarantees_hold_under_random_faults() {
         .unwrap();
     let report = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success(), "{report}\n{}", String::from_utf8_lossy(&output.stderr));
-    for expected in
-        ["checkpoints: ", "migrations finished: ", "-storage ", "violations: 0", "no replica remains"]
-    {
+    for expected in [
+        "checkpoints: ",
+        "migrations finished: ",
+        "releases ",
+        "-storage ",
+        "violations: 0",
+        "no replica remains",
+    ] {
         assert!(report.contains(expected), "expected {expected:?} in:\n{report}");
     }
 }

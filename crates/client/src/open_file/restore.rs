@@ -21,7 +21,9 @@ impl OpenFile {
         }
         let restore = self.restores.run(async {
             if self.get_view().is_released {
-                self.context.call_metadata(RestoreFile { file: self.id, bandwidth_limit: None }).await?;
+                self.context
+                    .call_metadata(RestoreFile { file: self.id, bandwidth_limit: None, is_explicit: false })
+                    .await?;
                 self.fetch_view(None).await?;
             }
             Ok(())

@@ -8,11 +8,13 @@ use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use stripefs_archive::{MemoryTier, TierOpener};
 use stripefs_client::*;
 use stripefs_engine::MemoryStore;
 use stripefs_layout::{BootTime, KIB};
 use stripefs_metadata::{MetadataOptions, MetadataService, MetadataStateMachine};
 use stripefs_protocol::Frame;
+use stripefs_protocol::archive::TierLocation;
 use stripefs_protocol::metadata::MetadataRequest;
 use stripefs_protocol::storage::StorageRequest;
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
@@ -173,6 +175,7 @@ pub struct Cluster {
     /// In the order of the server IDs.
     pub server_links: Vec<Arc<Link>>,
     pub disks: Vec<Arc<MemoryStore>>,
+    pub tier: MemoryTier,
 }
 
 impl Cluster {
@@ -181,14 +184,25 @@ impl Cluster {
     }
 
     /// `configure` gets each storage server's host number, which starts at 1.
-    pub async fn start_with(options: MetadataOptions, configure: impl Fn(u8, &mut StorageOptions)) -> Self {
+    pub async fn start_with(
+        mut options: MetadataOptions,
+        configure: impl Fn(u8, &mut StorageOptions),
+    ) -> Self {
         let environment = VirtualEnvironment { start: Instant::now(), random_state: AtomicU64::new(1) };
         let runtime = Runtime::new(Arc::new(environment));
         let disks = (1..=SERVER_COUNT).map(start_disk).collect();
-        let mut cluster =
-            Self { runtime: runtime.clone(), services: Services::default(), server_links: Vec::new(), disks };
+        let mut cluster = Self {
+            runtime: runtime.clone(),
+            services: Services::default(),
+            server_links: Vec::new(),
+            disks,
+            tier: MemoryTier::new(runtime.clone()),
+        };
         let store = stripefs_consensus::MemoryStore::new(runtime.clone(), Arc::new(MetadataStateMachine));
         let link = cluster.create_link(Role::Server, METADATA_HOST);
+        options.controller.default_tier =
+            Some(TierLocation::Directory { path: "/tier".into(), link: Default::default() });
+        options.controller.archive_chunk_size = UNIT as u32;
         let metadata = MetadataService::start(runtime.clone(), link, store, options);
         cluster.services.lock().insert(get_address(METADATA_HOST), metadata.clone());
         for host in 1..=SERVER_COUNT {
@@ -198,6 +212,7 @@ impl Cluster {
             let metadata =
                 MetadataClient::new(runtime.clone(), link.clone(), vec![get_address(METADATA_HOST)]);
             let mut options = StorageOptions::new(format!("server-{host}"), get_address(host));
+            options.tier_opener = TierOpener::from_tier(Arc::new(cluster.tier.clone()));
             configure(host, &mut options);
             cluster.server_links.push(link.clone());
             let disk = cluster.disks[usize::from(host) - 1].clone();

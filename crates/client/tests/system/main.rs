@@ -2,6 +2,7 @@
 //! interleavings that random faults rarely produce.
 
 mod append;
+mod archive;
 mod failures;
 mod files;
 mod fixture;

@@ -1,4 +1,4 @@
-//! The commands of archive and release jobs. Each checks its own conditions instead of the record's revision.
+//! The commands of archive jobs and restores. Each checks its own conditions instead of the record's revision.
 
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::Transaction;
@@ -110,7 +110,7 @@ fn release_file(
     let is_clean = update.record.get_clean_copy().is_some_and(|clean| clean.id == copy);
     check_condition(is_clean, "the copy does not match the file")?;
     check_condition(update.record.migration.is_none(), "the file is being drained")?;
-    if let Some(restore) = update.record.get_fill().filter(|_| update.record.get_backing_copy().is_some()) {
+    if let Some(restore) = update.record.get_restore() {
         let reason = "the file was released again".into();
         end_migration(update, restore.id, MigrationPhase::Aborted { reason }, now)?;
         update.record.backing = None;
@@ -129,4 +129,21 @@ fn release_file(
             (old_generation, new_generation, stored_bytes);
     })?;
     Ok(end_migration(update, migration, MigrationPhase::Finished, now)?)
+}
+
+/// Has no effect once the restore has ended.
+pub fn resume_restore(
+    transaction: &mut dyn Transaction,
+    file: FileId,
+    migration: MigrationId,
+    limit: Option<u64>,
+) -> Result<(), UpdateError> {
+    let mut update = FileUpdate::load(transaction, file)?;
+    let fill = update.record.backing.as_mut().and_then(|backing| backing.migration.as_mut());
+    if let Some(restore) = fill.filter(|fill| fill.id == migration) {
+        restore.intent.bandwidth_limit = limit;
+        update.record.archive.restore_error = None;
+        update.record.revision += 1;
+    }
+    Ok(update.store_record()?)
 }

@@ -12,6 +12,7 @@ use stripefs_protocol::metadata::{
 use stripefs_protocol::storage::CopyPriority;
 
 use super::state::{ArchiveCounters, ArchiveJob};
+use crate::command::Command;
 use crate::migration::queue::queue_intent;
 use crate::reconciler::Demand;
 use crate::requests::layout::{MAX_WAIT, RETRY_DELAY, Subscription};
@@ -67,7 +68,7 @@ impl Controller {
 
     pub fn get_archive_state(&self, file: FileId) -> Result<ArchiveState, MetadataError> {
         let record = self.load_file(file)?;
-        let residency = match record.get_fill().filter(|_| record.get_backing_copy().is_some()) {
+        let residency = match record.get_restore() {
             Some(fill) => {
                 let mailbox = self.mailboxes.lock().get(&file).cloned().unwrap_or_default();
                 let restored_bytes = mailbox.fill_progress.lock().copied_bytes;
@@ -99,6 +100,22 @@ impl Controller {
         let result = self.run_until_stopped(wait).await?;
         result
             .map_err(|_| MetadataError::Unavailable(format!("the restore of file {file} has not started")))?
+    }
+
+    /// Gives a running restore `limit`, and makes it try again at once. An error that it reports afterwards is
+    /// from a later attempt.
+    pub async fn resume_restore(
+        self: &Arc<Self>,
+        file: FileId,
+        limit: Option<u64>,
+    ) -> Result<(), MetadataError> {
+        let record = self.load_file(file)?;
+        let Some(restore) = record.get_restore() else { return Ok(()) };
+        self.submit_demands(file, [Demand::ResumeRestore], None);
+        if restore.intent.bandwidth_limit != limit || record.archive.restore_error.is_some() {
+            self.propose_command(&Command::ResumeRestore { file, migration: restore.id, limit }).await?;
+        }
+        Ok(())
     }
 
     async fn wait_for_restore(

@@ -11,7 +11,7 @@ use stripefs_protocol::metadata::{ArchiveAction, ArchiveTotals};
 use crate::state::tables::{
     ARCHIVE_COPIES, ARCHIVE_COUNTERS, FAILED_RESTORES, RETIRED_COPIES, UPLOADED_CHUNKS,
 };
-use crate::state::{FileRecord, SealState, SourceRecord};
+use crate::state::{FileRecord, RunningMigration, SealState, SourceRecord};
 
 /// A migration that runs as one task while it is first in its file's queue, so a drain runs beside it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +78,10 @@ impl FileRecord {
             SourceRecord::Archive(copy) => Some(copy),
             SourceRecord::Objects { .. } => None,
         }
+    }
+
+    pub fn get_restore(&self) -> Option<&RunningMigration> {
+        self.get_backing_copy().and(self.get_fill())
     }
 
     /// Returns whether the file's layout has no objects although the file has data.

@@ -69,6 +69,7 @@ pub(crate) enum Command {
     ForgetMigrations(Vec<(u64, MigrationId)>),
     SetTier(Box<archive::tier::SetTier>),
     AdvanceJob(archive::command::AdvanceJob),
+    ResumeRestore { file: FileId, migration: MigrationId, limit: Option<u64> },
     RetireCopies(Vec<ArchiveCopyId>),
     ForgetCopies(Vec<ArchiveCopyId>),
 }
@@ -103,6 +104,9 @@ pub fn apply_command(transaction: &mut dyn Transaction, command: &[u8]) -> Resul
         Command::SetSlowdownBudget(request) => budget::set_slowdown_budget(transaction, &request),
         Command::CancelMigration { id, now } => migration::abort::cancel_migration(transaction, id, now),
         Command::AdvanceJob(command) => archive::command::advance_job(transaction, command),
+        Command::ResumeRestore { file, migration, limit } => {
+            archive::command::resume_restore(transaction, file, migration, limit)
+        }
         Command::RetireCopies(copies) => archive::collection::retire_copies(transaction, &copies),
         Command::ForgetCopies(copies) => archive::collection::forget_copies(transaction, &copies),
         Command::SetTier(command) => archive::tier::set_tier(transaction, *command),

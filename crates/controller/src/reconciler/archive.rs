@@ -24,6 +24,8 @@ use crate::state::{FileRecord, MigrationIntent};
 
 /// A job that cannot proceed holds no slots for this long.
 const JOB_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The read that starts a restore has the tier to itself for this long.
+const FILL_DELAY: Duration = Duration::from_millis(250);
 const SMALL_RESTORE_BYTES: u64 = 4 * MIB;
 
 /// A component's index, and the write set of each of its objects.
@@ -70,6 +72,7 @@ impl JobState {
 pub struct RestoreState {
     /// The bandwidth limit of a requested restore that has not started.
     pub demand: Option<Option<u64>>,
+    fill_start_time: BootTime,
     pub admission: Admission,
 }
 
@@ -138,6 +141,7 @@ impl Reconciler {
             match plan_objects(step, hash_pair(self.seed, step.record.revision)) {
                 Ok(components) => {
                     let bandwidth_limit = self.restore.demand.flatten();
+                    self.restore.fill_start_time = step.now + FILL_DELAY;
                     step.changes
                         .push(FileChange::Backing(BackingChange::Restore { components, bandwidth_limit }));
                 }
@@ -154,6 +158,11 @@ impl Reconciler {
             step.changes.push(FileChange::Migration(MigrationChange::Abort { id: *id, reason }));
         }
         true
+    }
+
+    pub(super) fn resume_restore(&mut self) {
+        self.restore.fill_start_time = BootTime::default();
+        self.objects.values_mut().for_each(|tracker| tracker.fill.forget_failures());
     }
 
     /// Returns the last fill error of each object that is not filled. It is `None` before the first answer.
@@ -188,7 +197,7 @@ impl Reconciler {
     /// damaged copy or an outage of the tier delays no other migration.
     pub(super) fn admit_restore(&mut self, step: &mut Step) -> bool {
         let record = step.record;
-        let Some(fill) = record.get_fill().filter(|_| record.get_backing_copy().is_some()) else {
+        let Some(fill) = record.get_restore() else {
             self.restore.admission = Admission::Unrequested;
             return true;
         };
@@ -212,7 +221,7 @@ impl Reconciler {
         outage.iter().for_each(|reason| step.controller.record_tier_outage(reason));
         let failure = outage.or(record.archive.restore_error.clone()).map(WaitReason::Retry);
         *self.mailbox.restore_wait_reason.lock() = pause.or(failure).or(admission.get_wait_reason());
-        admission.is_admitted()
+        admission.is_admitted() && step.is_due(self.restore.fill_start_time)
     }
 }
 

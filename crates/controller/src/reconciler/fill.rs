@@ -28,9 +28,15 @@ pub struct FillState {
     status: FillStatus,
     /// Why the source failed the last call.
     pub source_error: Option<StorageError>,
+    /// The call in flight began before the source may have been repaired.
+    is_outdated: bool,
 }
 
 impl FillState {
+    pub fn forget_failures(&mut self) {
+        (self.source_error, self.backoff, self.is_outdated) = (None, Backoff::default(), self.is_in_flight);
+    }
+
     pub fn is_finished(&self) -> bool {
         self.status.is_finished
     }
@@ -148,6 +154,9 @@ impl Reconciler {
         let file = self.file;
         let tracker = self.get_tracker(object);
         tracker.fill.is_in_flight = false;
+        if std::mem::take(&mut tracker.fill.is_outdated) && result.is_err() {
+            return;
+        }
         tracker.fill.source_error = match &result {
             Err(CallError::Service(
                 error @ (StorageError::BackingLost { .. } | StorageError::Archive(_)),

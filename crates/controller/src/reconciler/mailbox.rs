@@ -22,6 +22,7 @@ pub enum Demand {
     RouteFailure(RouteFailure),
     Problem(ProblemReport),
     LastWriterLeft,
+    ResumeRestore,
     Restore {
         bandwidth_limit: Option<u64>,
     },

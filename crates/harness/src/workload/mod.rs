@@ -2,6 +2,7 @@
 //!
 //! To add a scenario, write a function that runs one round on a [`Worker`], and list it in [`SCENARIOS`].
 
+mod archive;
 mod exchange;
 mod models;
 mod movement;
@@ -51,6 +52,7 @@ const SCENARIOS: &[Scenario] = &[
     ("migrate", movement::migrate_file),
     ("restripe", movement::restripe_file),
     ("release", movement::release_file),
+    ("archive", archive::archive_and_restore),
     ("drain", movement::drain_server),
     ("rebalance", movement::rebalance_targets),
     ("mirror", movement::mirror_file),

@@ -117,9 +117,13 @@ impl Leader {
                 };
                 encode_response::<GetStriping>(self.read_state(read).await?)
             }
-            LayoutRequest::RestoreFile(RestoreFile { file, bandwidth_limit }) => {
+            LayoutRequest::RestoreFile(RestoreFile { file, bandwidth_limit, is_explicit }) => {
                 self.read_state(move |view| namespace::get_regular_file(view, file)).await?;
-                encode_response::<RestoreFile>(self.controller.start_restore(file, bandwidth_limit).await?)
+                self.controller.start_restore(file, bandwidth_limit).await?;
+                if is_explicit {
+                    self.controller.resume_restore(file, bandwidth_limit).await?;
+                }
+                encode_response::<RestoreFile>(())
             }
             LayoutRequest::GetArchiveState(GetArchiveState { file }) => {
                 let controller = self.controller.clone();

@@ -52,12 +52,14 @@ pub struct StartArchiveAction {
     pub bandwidth_limit: Option<u64>,
 }
 
-/// Gives a released file objects that are backed by its copy. Does nothing for any other file.
+/// Gives a released file objects that are backed by its copy. Does nothing for an online file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RestoreFile {
     pub file: FileId,
     /// Bytes per second of the background fill.
     pub bandwidth_limit: Option<u64>,
+    /// Not caused by a read. A running restore then gets `bandwidth_limit` too, and retries its failures.
+    pub is_explicit: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -23,8 +23,6 @@ const CONCURRENT_QUERY_COUNT: usize = 32;
 /// Further restores start as these finish.
 const MAX_UNFINISHED_COUNT: usize = 256;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// A restore retries within this time, so an older error may be about an object that was repaired since.
-const ERROR_CONFIRMATION_DELAY: Duration = Duration::from_secs(3);
 const WAIT_NOTICE_DELAY: Duration = Duration::from_secs(5);
 
 /// Copy released files back from the archive tier; they are readable meanwhile, and Ctrl-C stops only the wait
@@ -205,7 +203,7 @@ impl Restores<'_> {
             }
             return Ok(true);
         };
-        if let Some(error) = error.as_ref().filter(|_| elapsed >= ERROR_CONFIRMATION_DELAY) {
+        if let Some(error) = error {
             bail!("{}", escape_text(error));
         }
         let message = format!("{}: {}", location.format_argument(), format_state(state));

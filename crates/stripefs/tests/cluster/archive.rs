@@ -1,8 +1,7 @@
 //! Files move to a directory or an S3 server and back while programs use them.
 
-use std::fs::{self, File, Permissions};
-use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
-use std::os::unix::process::CommandExt;
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread;
@@ -13,13 +12,13 @@ use serde_json::Value;
 use stripefs::local::{NodeKind, NodeName};
 
 use crate::fixture::{
-    EXECUTABLE, TestCluster, assert_contains, build_command, expect_failure, expect_success, list_all_nodes,
-    wait_until,
+    TestCluster, assert_contains, build_command, expect_failure, expect_success, list_all_nodes, wait_until,
 };
 use crate::s3_server::{ACCESS_KEY_ID, S3Faults, S3Server, SECRET_ACCESS_KEY};
 use crate::workload::{KIB, MIB, assert_content, generate_data};
 
-const NOBODY: u32 = 65_534;
+/// Returns an object's new content, or `None` to delete it.
+type Damage<'a> = &'a dyn Fn(&[u8]) -> Option<Vec<u8>>;
 
 /// Returns the files under `directory`, sorted.
 fn list_files(directory: &Path) -> Vec<PathBuf> {
@@ -135,7 +134,7 @@ fn check_damage(cluster: &TestCluster, tier: &Path) {
     let [_, chunk, last_chunk, manifest] = list_objects(tier).try_into().unwrap();
     let file = cluster.open_file(0, "file");
     let flip_bit = |data: &[u8]| Some([&data[..50], &[data[50] ^ 1], &data[51..]].concat());
-    let damages: [(&Path, usize, &dyn Fn(&[u8]) -> Option<Vec<u8>>); 4] = [
+    let damages: [(&Path, usize, Damage); 4] = [
         (&manifest, 0, &flip_bit),
         (&chunk, 16 * MIB, &flip_bit),
         (&chunk, 31 * MIB, &|data| Some(data[..MIB].into())),
@@ -368,23 +367,4 @@ fn sparse_files_stay_sparse_for_tar_and_for_extraction_without_a_cluster() {
     let extract = format!("tier extract {} /run/dense -o {output_path}/damaged", tier.display());
     assert_contains(&expect_failure(run_without_cluster(&extract)), "/0 is missing");
     assert!(!output.path().join("damaged").exists());
-}
-
-#[test]
-fn a_user_without_a_credential_restores_only_readable_files() {
-    let cluster = TestCluster::start(2, 1);
-    for (name, mode) in [("public", 0o644), ("private", 0o600)] {
-        cluster.create_striped_file(name, "-c 1", KIB);
-        fs::set_permissions(cluster.get_path(0, name), Permissions::from_mode(mode)).unwrap();
-        cluster.archive_and_release(name);
-    }
-    // Other users cannot search the build directory.
-    let executable = cluster.get_directory().join("stripefs");
-    fs::copy(EXECUTABLE, &executable).unwrap();
-    fs::set_permissions(cluster.get_directory(), Permissions::from_mode(0o755)).unwrap();
-    let mut command = Command::new(executable);
-    command.arg("restore").arg(cluster.get_mount_point(0)).uid(NOBODY).gid(NOBODY);
-    assert_contains(&expect_failure(command.output().unwrap()), "private\": Permission denied");
-    assert_eq!(cluster.get_archive_state("public")["residency"], "online");
-    assert_eq!(cluster.get_archive_state("private")["residency"], "released");
 }

@@ -8,6 +8,7 @@ use libc::{EACCES, EPERM};
 use rustix::fs::{CWD, FileType, OFlags, XattrFlags};
 use stripefs_client::Striping;
 use stripefs_fuse::control::{self, ControlError};
+use stripefs_protocol::metadata::Residency;
 
 use crate::support::*;
 use crate::system_calls::get_errno;
@@ -100,4 +101,22 @@ fn unprivileged_change_of_content_clears_set_id_bits_and_capabilities() {
     set_mode(&path, 0o6777);
     open_file(&path).write_all_at(b"root", 0).unwrap();
     assert_eq!(fs::metadata(&path).unwrap().mode() & 0o7777, 0o6777);
+}
+
+#[test]
+fn user_without_credential_restores_only_readable_files() {
+    let cluster = start_cluster(1);
+    for (name, mode) in [("public", 0o644), ("private", 0o600)] {
+        fs::write(cluster.get_path(0, name), name).unwrap();
+        set_mode(cluster.get_path(0, name), mode);
+    }
+    cluster.run_command("archive mnt/0");
+    cluster.run_command("release mnt/0");
+    run_as_user(STRANGER, &[], &cluster.get_mount_point(0), || {
+        for (name, is_readable) in [("public", true), ("private", false)] {
+            assert_eq!(control::start_restore(name.as_ref(), None).is_ok(), is_readable);
+            let residency = control::get_archive_state(name.as_ref()).unwrap().unwrap().residency;
+            assert_eq!(residency == Residency::Released, !is_readable);
+        }
+    });
 }

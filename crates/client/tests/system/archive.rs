@@ -1,0 +1,271 @@
+//! Races and failures of archive, release and restore.
+
+use std::time::Duration;
+
+use stripefs_archive::TierFaults;
+use stripefs_client::*;
+use stripefs_layout::MigrationId;
+use stripefs_protocol::metadata::{
+    ArchiveAction, CancelMigration, GetMigrations, MetadataRequest, MigrationPhase, PauseMigrations,
+    Residency, SessionRequest,
+};
+use stripefs_protocol::storage::{Mutate, Operation, StorageRequest};
+use tokio::time::{Instant, sleep};
+
+use crate::fixture::*;
+
+const SIZE: u64 = 40 * UNIT;
+const SLOW_TIER: TierFaults =
+    TierFaults { max_delay: Duration::from_secs(1), error_percent: 0, write_corruption_percent: 0 };
+
+struct Fixture {
+    cluster: Cluster,
+    client: Client,
+    file: std::sync::Arc<File>,
+}
+
+impl Fixture {
+    /// Writes `SIZE` bytes of value 1 to `/file`.
+    async fn start() -> Self {
+        let cluster = Cluster::start().await;
+        let client = cluster.start_client(WaitPolicy::Timeout).0;
+        let file = open_striped(&client, 3).await;
+        file.write_at(0, create_data(1, SIZE)).await.unwrap();
+        Self { cluster, client, file }
+    }
+
+    async fn start_action(&self, action: ArchiveAction) -> MigrationId {
+        self.client.get_administration().start_archive_action(self.file.get_id(), action, None).await.unwrap()
+    }
+
+    /// Returns the reason if the migration was aborted.
+    async fn wait_for_migration(&self, id: MigrationId) -> Result<(), String> {
+        for _ in 0..600 {
+            let request = GetMigrations { ids: vec![id], waits: true };
+            match self.client.get_administration().call(request).await.unwrap().remove(0).phase {
+                MigrationPhase::Finished => return Ok(()),
+                MigrationPhase::Aborted { reason } => return Err(reason),
+                _ => {}
+            }
+        }
+        panic!("migration {id} does not end");
+    }
+
+    async fn run_action(&self, action: ArchiveAction) -> Result<(), String> {
+        self.wait_for_migration(self.start_action(action).await).await
+    }
+
+    async fn archive_and_release(&self) {
+        self.run_action(ArchiveAction::Archive).await.unwrap();
+        self.run_action(ArchiveAction::Release).await.unwrap();
+    }
+
+    async fn get_residency(&self) -> Residency {
+        self.client.get_archive_state(self.file.get_id()).await.unwrap().residency
+    }
+
+    fn list_objects(&self) -> Vec<String> {
+        self.cluster
+            .tier
+            .with_objects(|objects| objects.keys().filter(|key| !key.ends_with("marker")).cloned().collect())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_races_with_a_release_is_never_lost() {
+    let fixture = Fixture::start().await;
+    let (writer, _) = fixture.cluster.open_file().await;
+    let mut outcomes = Vec::new();
+    for delay in 0..40 {
+        fixture.run_action(ArchiveAction::Archive).await.unwrap();
+        let write = async {
+            sleep(Duration::from_millis(delay.into())).await;
+            writer.write_at(0, create_data(2 + delay, 10)).await.unwrap();
+        };
+        outcomes.push(tokio::join!(fixture.run_action(ArchiveAction::Release), write).0);
+        assert_eq!(read_runs(&fixture.file).await, [(2 + delay, 10), (1, SIZE - 10)]);
+    }
+    assert!(outcomes[0].as_ref().unwrap_err().contains("has changed") && outcomes[39].is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_or_cancellation_ends_an_upload_and_its_objects_are_deleted() {
+    let fixture = Fixture::start().await;
+    fixture.cluster.tier.set_faults(SLOW_TIER);
+    for cancels in [false, true] {
+        let id = fixture.start_action(ArchiveAction::Archive).await;
+        sleep_seconds(5).await;
+        assert!(!fixture.list_objects().is_empty());
+        if cancels {
+            fixture.client.get_administration().call(CancelMigration { id }).await.unwrap();
+        } else {
+            fixture.file.write_at(0, create_data(2, 1)).await.unwrap();
+        }
+        let reason = fixture.wait_for_migration(id).await.unwrap_err();
+        assert!(reason.contains(if cancels { "cancelled" } else { "was written" }), "{reason}");
+        assert!(fixture.run_action(ArchiveAction::Release).await.unwrap_err().contains("no archive copy"));
+        sleep_seconds(60).await;
+        assert_eq!(fixture.list_objects(), [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_resumes_after_an_outage_and_rewrites_what_fails_verification() {
+    let fixture = Fixture::start().await;
+    let tier = &fixture.cluster.tier;
+    tier.set_faults(SLOW_TIER);
+    let id = fixture.start_action(ArchiveAction::Archive).await;
+    while tier.get_written_bytes() < SIZE * 3 / 4 {
+        sleep(Duration::from_millis(10)).await;
+    }
+    tier.set_faults(TierFaults { error_percent: 100, ..TierFaults::default() });
+    sleep_seconds(100).await;
+    let written_bytes = tier.get_written_bytes();
+    tier.set_faults(TierFaults { write_corruption_percent: 100, ..TierFaults::default() });
+    fixture.wait_for_migration(id).await.unwrap();
+    assert!(tier.get_written_bytes() - written_bytes < SIZE * 3 / 4);
+    fixture.run_action(ArchiveAction::Release).await.unwrap();
+    assert_eq!(read_runs(&fixture.file).await, [(1, SIZE)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_with_the_layout_from_before_a_release_sees_later_writes() {
+    let fixture = Fixture::start().await;
+    fixture.run_action(ArchiveAction::Archive).await.unwrap();
+    let (reader, link) = fixture.cluster.open_file().await;
+    let is_renewal = |request: &Request| {
+        matches!(request, Request::Metadata(MetadataRequest::Session(SessionRequest::RenewSession(_))))
+    };
+    link.set_interceptor(move |request| if is_renewal(request) { Fault::Refuse } else { Fault::None });
+    sleep_seconds(2).await;
+    fixture.run_action(ArchiveAction::Release).await.unwrap();
+    fixture.file.write_at(0, create_data(2, 10)).await.unwrap();
+    assert_eq!(read_runs(&reader).await, [(2, 10), (1, SIZE - 10)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_kind_of_access_restores_a_released_file_but_stat_and_truncation_to_zero_do_not() {
+    let fixture = Fixture::start().await;
+    let file = &fixture.file;
+    fixture.archive_and_release().await;
+    assert_eq!(file.get_size().await, Ok(SIZE));
+    assert_eq!(file.read_at(SIZE, 1).await, Ok(Bytes::new()));
+    assert_eq!(fixture.get_residency().await, Residency::Released);
+    assert_eq!(file.seek_hole(0).await, Ok(Some(SIZE)));
+    fixture.archive_and_release().await;
+    file.punch_hole(0..10).await.unwrap();
+    fixture.archive_and_release().await;
+    assert_eq!(file.append(create_data(3, 5)).await, Ok(SIZE));
+    fixture.archive_and_release().await;
+    file.set_size(SIZE + 2).await.unwrap();
+    fixture.archive_and_release().await;
+    assert_eq!(read_runs(file).await, [(0, 10), (1, SIZE - 10), (3, 2)]);
+
+    fixture.archive_and_release().await;
+    let read_bytes = fixture.cluster.tier.get_read_bytes();
+    file.set_size(0).await.unwrap();
+    file.write_at(SIZE, create_data(4, 1)).await.unwrap();
+    assert_eq!(read_runs(file).await, [(0, SIZE), (4, 1)]);
+    assert_eq!(fixture.cluster.tier.get_read_bytes(), read_bytes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_waits_neither_for_slots_nor_for_the_queue() {
+    let fixture = Fixture::start().await;
+    // A small file would have slots of its own.
+    fixture.file.write_at(SIZE, create_data(1, SIZE)).await.unwrap();
+    let administration = fixture.client.get_administration();
+    fixture.archive_and_release().await;
+    for index in 0..12 {
+        let options = OpenOptions {
+            striping: Some(Striping::new(UNIT, StripeCount::All)),
+            ..OpenOptions::for_creating(0o644)
+        };
+        let other = fixture.client.open_path(ROOT, format!("/other-{index}"), &options).await.unwrap();
+        other.write_at(0, create_data(9, 2 * SIZE)).await.unwrap();
+        for action in [ArchiveAction::Archive, ArchiveAction::Release] {
+            let id = administration.start_archive_action(other.get_id(), action, None).await.unwrap();
+            fixture.wait_for_migration(id).await.unwrap();
+        }
+        fixture.client.start_restore(other.get_id(), Some(1)).await.unwrap();
+    }
+    administration.call_with_id(|id| PauseMigrations { id, ids: None, is_paused: true }).await.unwrap();
+    fixture.start_action(ArchiveAction::Archive).await;
+    let start_time = Instant::now();
+    assert_eq!(list_runs(&fixture.file.read_at(SIZE / 2, 100).await.unwrap()), [(1, 100)]);
+    assert!(start_time.elapsed() < Duration::from_millis(100));
+    sleep_seconds(10).await;
+    let residency = fixture.get_residency().await;
+    assert!(
+        matches!(&residency, Residency::Restoring { wait_reason: Some(reason), .. } if reason.contains("slots")),
+        "{residency:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_tier_is_a_retryable_error_and_a_missing_object_is_a_final_one() {
+    let fixture = Fixture::start().await;
+    fixture.archive_and_release().await;
+    fixture
+        .cluster
+        .tier
+        .set_faults(TierFaults { max_delay: Duration::from_secs(100), ..TierFaults::default() });
+    let start_time = Instant::now();
+    let error = fixture.file.read_at(0, 1).await.unwrap_err();
+    assert!(error.is_retryable() && error.to_string().contains("archive tier"), "{error}");
+    assert!(start_time.elapsed() < Duration::from_secs(7));
+    let key = fixture.list_objects().remove(0);
+    fixture.cluster.tier.with_objects(|objects| objects.remove(&key));
+    fixture.cluster.tier.set_faults(TierFaults::default());
+    sleep_seconds(300).await;
+    let error = fixture.file.read_at(0, 1).await.unwrap_err();
+    assert!(error.get_errno() == libc::EIO && error.to_string().contains(&key), "{error}");
+    // The restore finishes once nothing needs the object.
+    fixture.file.write_at(0, create_data(2, UNIT)).await.unwrap();
+    sleep_seconds(10).await;
+    assert_eq!(fixture.get_residency().await, Residency::Online);
+    assert_eq!(read_runs(&fixture.file).await, [(2, UNIT), (1, SIZE - UNIT)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_release_is_refused_while_an_append_is_incomplete() {
+    let fixture = Fixture::start().await;
+    fixture.file.set_size(SIZE - 10).await.unwrap();
+    let (appender, link) = fixture.cluster.open_file().await;
+    link.set_interceptor(|request| match request {
+        Request::Storage(StorageRequest::Mutate(Mutate {
+            operation: Operation::CopyOverflow { .. },
+            ..
+        })) => Fault::Delay(Duration::from_secs(3)),
+        _ => Fault::None,
+    });
+    let release = async {
+        sleep_seconds(1).await;
+        link.clear_interceptor();
+        fixture.run_action(ArchiveAction::Archive).await.unwrap();
+        fixture.run_action(ArchiveAction::Release).await
+    };
+    let (offset, release) = tokio::join!(appender.append(create_data(2, 30)), release);
+    assert!(release.unwrap_err().contains("append"));
+    assert_eq!(offset, Ok(SIZE - 10));
+    assert_eq!(read_runs(&fixture.file).await, [(1, SIZE - 10), (2, 30)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_write_to_a_deleted_copy_is_collected_but_no_other_object() {
+    let fixture = Fixture::start().await;
+    fixture.run_action(ArchiveAction::Archive).await.unwrap();
+    let late_key = fixture.list_objects().remove(0);
+    fixture.file.write_at(0, create_data(2, 1)).await.unwrap();
+    fixture.archive_and_release().await;
+    sleep_seconds(10).await;
+    assert!(!fixture.list_objects().contains(&late_key));
+    let add_object =
+        |key: String| fixture.cluster.tier.with_objects(|objects| objects.insert(key, Bytes::new()));
+    add_object(format!("{:032x}/0/1/0", 7));
+    add_object(late_key.replace("/0/1/", "/0/3/"));
+    let expected = fixture.list_objects();
+    add_object(late_key);
+    sleep_seconds(40).await;
+    assert_eq!(fixture.list_objects(), expected);
+}
