@@ -80,6 +80,8 @@ pub enum Fault {
     None,
     /// It waits in a queue of a live server.
     Delay(Duration),
+    /// It is served at once, and its reply is delayed.
+    DelayReply(Duration),
     /// It is not sent.
     Refuse,
     /// The connection breaks, and the request arrives after the duration.
@@ -139,15 +141,16 @@ impl Transport for Link {
                 Err(RpcError::ConnectFailed { address, reason })
             });
         }
-        let (delay, loses_reply, service) =
-            match (self.choose_fault(address, &request), self.find_service(address)) {
-                (Fault::Refuse, _) | (_, None) => {
-                    return Box::pin(async move { Err(RpcError::ConnectFailed { address, reason }) });
-                }
-                (Fault::None, Some(service)) => (Duration::ZERO, false, service),
-                (Fault::Delay(delay), Some(service)) => (delay, false, service),
-                (Fault::LoseReply(delay), Some(service)) => (delay, true, service),
-            };
+        let fault = self.choose_fault(address, &request);
+        let reply_delay = if let Fault::DelayReply(delay) = fault { delay } else { LATENCY };
+        let (delay, loses_reply, service) = match (fault, self.find_service(address)) {
+            (Fault::Refuse, _) | (_, None) => {
+                return Box::pin(async move { Err(RpcError::ConnectFailed { address, reason }) });
+            }
+            (Fault::None | Fault::DelayReply(_), Some(service)) => (Duration::ZERO, false, service),
+            (Fault::Delay(delay), Some(service)) => (delay, false, service),
+            (Fault::LoseReply(delay), Some(service)) => (delay, true, service),
+        };
         let (sender, receiver) = oneshot::channel();
         let peer = self.peer.clone();
         tokio::spawn(async move {
@@ -156,7 +159,7 @@ impl Transport for Link {
         });
         Box::pin(async move {
             let reply = if loses_reply { None } else { receiver.await.ok() };
-            sleep(if loses_reply { SILENCE_TIMEOUT / 10 } else { LATENCY }).await;
+            sleep(if loses_reply { SILENCE_TIMEOUT / 10 } else { reply_delay }).await;
             reply.ok_or(RpcError::ConnectionLost { address, reason })
         })
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stripefs_client::*;
+use stripefs_protocol::metadata::{ArchiveAction, StartArchiveAction};
 use stripefs_protocol::storage::{Mutate, Operation, StorageRequest};
 
 use super::{Setup, wait_until};
@@ -85,6 +86,32 @@ async fn a_punch_is_repeated_only_in_the_units_that_refused_it() {
     };
     assert_eq!(tokio::join!(writer.punch_hole(5..5 * UNIT), overwrite).0, Ok(()));
     assert_eq!(read_runs(&writer).await, [(1, 5), (0, UNIT - 5), (3, 10), (0, 4 * UNIT - 10), (1, UNIT)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_punch_that_a_release_overtakes_restores_the_file() {
+    let setup = Setup::start(1).await;
+    let (writer, link) = setup.cluster.open_file().await;
+    // The sizes from the old objects arrive after the released layout.
+    link.set_interceptor(|request| match request {
+        Request::Storage(StorageRequest::StatObject(_)) => Fault::DelayReply(Duration::from_millis(400)),
+        _ => Fault::None,
+    });
+    let release = async {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        let (administration, file) = (setup.client.get_administration(), setup.file.get_id());
+        for action in [ArchiveAction::Archive, ArchiveAction::Release] {
+            let id = administration.call_with_id(|id| StartArchiveAction {
+                id,
+                file,
+                action,
+                bandwidth_limit: None,
+            });
+            setup.wait_for_end(id.await.unwrap()).await;
+        }
+    };
+    assert_eq!(tokio::join!(writer.punch_hole(5..10), release).0, Ok(()));
+    assert_eq!(read_runs(&writer).await, [(1, 5), (0, 5), (1, UNIT - 10)]);
 }
 
 #[tokio::test(start_paused = true)]

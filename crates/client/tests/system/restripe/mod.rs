@@ -3,11 +3,16 @@
 mod calls;
 mod fill;
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use stripefs_archive::{MemoryTier, TierOpener};
 use stripefs_client::*;
 use stripefs_layout::{ComponentChange, MAX_FILE_SIZE, MigrationId};
+use stripefs_metadata::MetadataOptions;
+use stripefs_protocol::archive::TierLocation;
 use stripefs_protocol::metadata::{GetMigrations, MigrationPhase, ObjectReport};
+use stripefs_runtime::Runtime;
 use tokio::time::{sleep, timeout};
 
 use crate::fixture::*;
@@ -19,7 +24,7 @@ const STOPPED: Option<u64> = Some(1);
 struct Setup {
     cluster: Cluster,
     client: Client,
-    file: std::sync::Arc<File>,
+    file: Arc<File>,
 }
 
 async fn wait_until(description: &str, is_satisfied: impl AsyncFn() -> bool) {
@@ -34,7 +39,14 @@ async fn wait_until(description: &str, is_satisfied: impl AsyncFn() -> bool) {
 impl Setup {
     /// The file has three stripes of `UNIT` bytes, and `unit_count` units of ones.
     async fn start(unit_count: u64) -> Self {
-        let cluster = Cluster::start().await;
+        let mut options = MetadataOptions::default();
+        options.controller.default_tier =
+            Some(TierLocation::Directory { path: "/tier".into(), link: Default::default() });
+        let tier = Arc::new(MemoryTier::new(Runtime::from_tokio(tokio::runtime::Handle::current())));
+        let cluster = Cluster::start_with(options, |_, server| {
+            server.tier_opener = TierOpener::from_tier(tier.clone())
+        })
+        .await;
         let (client, _) = cluster.start_client(WaitPolicy::Timeout);
         let file = open_striped(&client, 3).await;
         file.write_at(0, create_data(1, unit_count * UNIT)).await.unwrap();
