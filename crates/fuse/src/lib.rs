@@ -20,6 +20,7 @@ mod process;
 mod reply;
 mod request;
 mod size_changes;
+mod task;
 
 pub use mount::{Mount, MountError, mount_file_system};
 pub use options::{MountOptions, UnknownMountOption};

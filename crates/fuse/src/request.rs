@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{Errno, Request, RequestId};
-use futures::FutureExt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefs_client::User;
@@ -15,6 +14,7 @@ use tokio::time::sleep;
 
 use crate::process::ThreadStatus;
 use crate::reply::Respond;
+use crate::task::start_task;
 
 /// The kernel reports only the first signal during a request, so a later fatal one is found by polling.
 const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -102,7 +102,7 @@ impl RequestRunner {
         let (id, interrupts) = (request.request_id(), self.interrupts.clone());
         interrupts.lock().insert(id, caller.interrupt.clone());
         let operation = operation(caller.clone());
-        let mut task = Box::pin(async move {
+        let task = Box::pin(async move {
             let result = tokio::select! {
                 biased;
                 result = operation => Some(result),
@@ -116,9 +116,6 @@ impl RequestRunner {
             interrupts.lock().remove(&id);
         });
         // The first poll checksums a write while it is in this core's cache, and sends it without a thread hop.
-        let _runtime_context = self.runtime.enter();
-        if (&mut task).now_or_never().is_none() {
-            self.runtime.spawn(task);
-        }
+        start_task(&self.runtime, task);
     }
 }
