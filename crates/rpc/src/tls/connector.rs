@@ -14,12 +14,13 @@ use rustc_hash::FxHashMap;
 use rustls::pki_types::ServerName;
 use stripefs_protocol::Frame;
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, oneshot};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
+use super::outbox::Outbox;
 use super::socket::{Progress, Socket};
 use super::wire::{self, Kind, MAX_FRAME_SIZE, Packet};
 use super::{TICK_INTERVAL, count_ticks, create_ticker, sleep_in_ticks};
@@ -66,13 +67,13 @@ type ReplySender = oneshot::Sender<Result<Frame, RpcError>>;
 struct Channel {
     address: SocketAddr,
     state: Mutex<ChannelState>,
-    packet_queued: Notify,
+    /// Packets enter and are discarded under the lock of `state`.
+    outbox: Outbox,
     became_busy: Notify,
 }
 
 #[derive(Default)]
 struct ChannelState {
-    queue: Vec<Packet>,
     calls: FxHashMap<u64, ReplySender>,
     call_count: u64,
     message_count: u64,
@@ -107,26 +108,35 @@ impl TlsTransport {
         self.0.channels.read().len()
     }
 
-    fn queue_frame(&self, address: SocketAddr, lane: Lane, frame: Frame, reply: Option<ReplySender>) {
+    /// The caller must start the result's outbox, which it can do without the lock of `channels`.
+    fn queue_frame(
+        &self,
+        address: SocketAddr,
+        lane: Lane,
+        frame: Frame,
+        reply: Option<ReplySender>,
+    ) -> Arc<Channel> {
         let lane = match lane {
             Lane::Data(key) => Lane::Data(mix_bits(key) % self.0.options.data_connection_count),
             other => other,
         };
         if let Some(channel) = self.0.channels.read().get(&(address, lane)) {
-            return channel.queue_frame(frame, reply);
+            channel.queue_frame(frame, reply);
+            return channel.clone();
         }
         let mut channels = self.0.channels.write();
         let channel = channels.entry((address, lane)).or_insert_with(|| {
             let channel = Arc::new(Channel {
                 address,
                 state: Mutex::default(),
-                packet_queued: Notify::new(),
+                outbox: Outbox::default(),
                 became_busy: Notify::new(),
             });
             self.0.runtime.spawn(self.0.clone().run_channel(channel.clone(), lane));
             channel
         });
         channel.queue_frame(frame, reply);
+        channel.clone()
     }
 }
 
@@ -150,7 +160,7 @@ impl Transport for TlsTransport {
             })));
         }
         let (sender, receiver) = oneshot::channel();
-        self.queue_frame(address, lane, request, Some(sender));
+        self.queue_frame(address, lane, request, Some(sender)).outbox.start_writing();
         Box::pin(async move {
             receiver.await.unwrap_or_else(|_| {
                 Err(RpcError::ConnectionLost { address, reason: "the transport has stopped".to_owned() })
@@ -160,7 +170,7 @@ impl Transport for TlsTransport {
 
     fn send_frame(&self, address: SocketAddr, lane: Lane, message: Frame) {
         match wire::check_frame(&message, self.0.request_limit) {
-            Ok(()) => self.queue_frame(address, lane, message, None),
+            Ok(()) => self.queue_frame(address, lane, message, None).outbox.start_writing(),
             Err(error) => tracing::error!(%address, %error, "dropped a message"),
         }
     }
@@ -220,7 +230,7 @@ impl Shared {
 impl Channel {
     fn queue_frame(&self, frame: Frame, reply: Option<ReplySender>) {
         let mut state = self.state.lock();
-        let (was_busy, was_empty) = (state.is_busy(), state.queue.is_empty());
+        let was_busy = state.is_busy();
         let (kind, id) = match reply {
             Some(reply) => {
                 state.call_count += 1;
@@ -233,11 +243,8 @@ impl Channel {
                 (Kind::Message, 0)
             }
         };
-        state.queue.push(Packet { kind, id, frame });
+        self.outbox.push_packet(Packet { kind, id, frame }, 0);
         drop(state);
-        if was_empty {
-            self.packet_queued.notify_one();
-        }
         if !was_busy {
             self.became_busy.notify_one();
         }
@@ -245,8 +252,11 @@ impl Channel {
 
     /// Fails every call and drops every queued message.
     fn fail_calls(&self, error: &RpcError) {
-        let state = std::mem::take(&mut *self.state.lock());
-        for reply in state.calls.into_values() {
+        let mut state = self.state.lock();
+        let calls = std::mem::take(&mut *state).calls;
+        self.outbox.discard_packets();
+        drop(state);
+        for reply in calls.into_values() {
             let _ = reply.send(Err(error.clone()));
         }
     }
@@ -261,7 +271,7 @@ impl Channel {
         let (reader, writer) = tokio::io::split(stream);
         let result = tokio::select! {
             Err(error) = self.receive_replies(reader) => Err(error),
-            Err(error) = self.send_packets(writer) => Err(error),
+            Err(error) = self.outbox.run_writer(writer) => Err(error),
             result = self.monitor_peer(progress, idle_timeout) => result,
         };
         result.map_err(|error| {
@@ -271,17 +281,6 @@ impl Channel {
             };
             RpcError::ConnectionLost { address: self.address, reason }
         })
-    }
-
-    async fn send_packets(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
-        loop {
-            let packets = std::mem::take(&mut self.state.lock().queue);
-            if packets.is_empty() {
-                self.packet_queued.notified().await;
-            } else {
-                wire::write_packets(&mut writer, packets).await?;
-            }
-        }
     }
 
     async fn receive_replies(&self, mut reader: impl AsyncRead + Unpin) -> io::Result<Infallible> {

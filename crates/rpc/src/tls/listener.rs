@@ -3,19 +3,21 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use stripefs_protocol::Frame;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Notify;
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
+use super::outbox::Outbox;
+use super::reactors::Reactors;
 use super::socket::{Progress, Socket};
 use super::wire::{self, Kind, MAX_FRAME_SIZE, Packet};
 use super::{TICK_INTERVAL, count_ticks, create_ticker, sleep_in_ticks};
@@ -37,6 +39,7 @@ pub struct Listener {
     socket: TcpListener,
     address: SocketAddr,
     acceptor: TlsAcceptor,
+    reactors: Option<Reactors>,
 }
 
 impl Listener {
@@ -51,7 +54,18 @@ impl Listener {
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         let socket = socket.listen(ACCEPT_BACKLOG)?;
-        Ok(Self { address: socket.local_addr()?, socket, acceptor: credential.server_config.clone().into() })
+        Ok(Self {
+            address: socket.local_addr()?,
+            socket,
+            acceptor: credential.server_config.clone().into(),
+            reactors: None,
+        })
+    }
+
+    /// Serves the connections on `thread_count` threads of their own instead of the current runtime, which
+    /// suits a service that handles most requests without spawning a task.
+    pub fn with_threads(self, thread_count: NonZeroUsize) -> io::Result<Self> {
+        Ok(Self { reactors: Some(Reactors::start(thread_count)?), ..self })
     }
 
     pub fn get_address(&self) -> SocketAddr {
@@ -60,16 +74,14 @@ impl Listener {
 
     /// Never returns. Dropping the future closes the socket and all its connections.
     pub async fn serve(self, service: Arc<dyn Service>) {
-        let mut connections = JoinSet::new();
+        let (mut connections, current_runtime) = (JoinSet::new(), Handle::current());
         loop {
             match self.socket.accept().await {
                 Ok((stream, address)) => {
-                    connections.spawn(serve_connection(
-                        self.acceptor.clone(),
-                        stream,
-                        address,
-                        service.clone(),
-                    ));
+                    let runtime = self.reactors.as_ref().map_or(&current_runtime, Reactors::select_runtime);
+                    let connection =
+                        serve_connection(self.acceptor.clone(), stream, address, service.clone());
+                    connections.spawn_on(connection, runtime);
                 }
                 Err(error) => {
                     tracing::warn!(address = %self.address, %error, "cannot accept a connection");
@@ -89,7 +101,8 @@ async fn serve_connection(
 ) {
     let progress = Arc::new(Progress::default());
     let serve = async {
-        let socket = Socket::new(stream, progress.clone())?;
+        // The socket moves to the epoll instance of this task's runtime.
+        let socket = Socket::new(TcpStream::from_std(stream.into_std()?)?, progress.clone())?;
         let (stream, peer) = tokio::select! {
             biased;
             result = Box::pin(run_handshake(acceptor, socket, address)) => result?,
@@ -99,7 +112,7 @@ async fn serve_connection(
         let (reader, writer) = tokio::io::split(stream);
         tokio::select! {
             result = connection.receive_requests(reader, &peer, service) => result,
-            result = connection.send_replies(writer) => result,
+            result = connection.outbox.run_writer(writer) => result,
             result = connection.send_keepalives(&progress) => result,
         }
     };
@@ -132,19 +145,9 @@ async fn run_handshake(
 
 #[derive(Default)]
 struct Connection {
-    state: Mutex<ConnectionState>,
+    /// Its backlog is the size of unanswered calls and unsent replies.
+    outbox: Outbox,
     message_count: AtomicU64,
-    packet_queued: Notify,
-    size_released: Notify,
-}
-
-#[derive(Default)]
-struct ConnectionState {
-    queue: Vec<Packet>,
-    /// The part of `held_size` that writing `queue` releases.
-    queued_size: usize,
-    /// The size of unanswered calls and unsent replies.
-    held_size: usize,
 }
 
 impl Connection {
@@ -155,15 +158,13 @@ impl Connection {
         service: Arc<dyn Service>,
     ) -> io::Result<Infallible> {
         loop {
-            while self.state.lock().held_size > MAX_HELD_SIZE {
-                self.size_released.notified().await;
-            }
+            self.outbox.backlog.wait_until_within(MAX_HELD_SIZE).await;
             let Packet { kind, id, frame } =
                 wire::read_packet(&mut reader, wire::get_request_limit(peer.role)).await?;
             match kind {
                 Kind::Call => {
                     let size = frame.get_size() + CALL_OVERHEAD;
-                    self.state.lock().held_size += size;
+                    self.outbox.backlog.add_size(size);
                     let call = PendingCall { connection: Arc::downgrade(self), id, size, reply: None };
                     service.clone().handle_call(peer, frame, Responder::new(|reply| call.send_reply(reply)));
                 }
@@ -173,25 +174,6 @@ impl Connection {
                 }
                 _ => return Err(wire::create_protocol_error(format!("unexpected packet kind {kind:?}"))),
             }
-        }
-    }
-
-    async fn send_replies(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<Infallible> {
-        loop {
-            let (packets, size) = {
-                let mut state = self.state.lock();
-                (std::mem::take(&mut state.queue), std::mem::take(&mut state.queued_size))
-            };
-            if packets.is_empty() {
-                self.packet_queued.notified().await;
-                continue;
-            }
-            wire::write_packets(&mut writer, packets).await?;
-            let mut state = self.state.lock();
-            if state.held_size > MAX_HELD_SIZE {
-                self.size_released.notify_one();
-            }
-            state.held_size -= size;
         }
     }
 
@@ -205,12 +187,11 @@ impl Connection {
             let (has_received, has_sent) = (progress.received.take(), progress.sent.take());
             inactive_tick_count = if has_received || has_sent { 0 } else { inactive_tick_count + 1 };
             let message_count = self.message_count.load(Ordering::Relaxed);
-            let (is_owing, has_queued_keepalive) = {
-                let state = self.state.lock();
-                (state.held_size > 0, state.queue.last().is_some_and(|last| last.kind == Kind::Keepalive))
-            };
+            let is_owing = self.outbox.backlog.get_size() > 0;
             let needs_sign_of_life = (has_received || is_owing) && !has_sent;
-            if (needs_sign_of_life || message_count > acknowledged_count) && !has_queued_keepalive {
+            if (needs_sign_of_life || message_count > acknowledged_count)
+                && !self.outbox.has_queued_keepalive()
+            {
                 acknowledged_count = message_count;
                 self.queue_packet(
                     Packet { kind: Kind::Keepalive, id: message_count, frame: Frame::default() },
@@ -228,15 +209,9 @@ impl Connection {
     /// `call_size` stays held until the packet is written, so replies of any size cause back-pressure.
     fn queue_packet(&self, packet: Packet, call_size: usize) {
         let size = packet.frame.get_size();
-        let mut state = self.state.lock();
-        state.held_size += size;
-        state.queued_size += size + call_size;
-        state.queue.push(packet);
-        let was_empty = state.queue.len() == 1;
-        drop(state);
-        if was_empty {
-            self.packet_queued.notify_one();
-        }
+        self.outbox.backlog.add_size(size);
+        self.outbox.push_packet(packet, size + call_size);
+        self.outbox.start_writing();
     }
 }
 

@@ -5,6 +5,8 @@
 
 mod connector;
 mod listener;
+mod outbox;
+mod reactors;
 mod socket;
 #[cfg(test)]
 mod tests;
