@@ -3,7 +3,6 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -11,13 +10,11 @@ use std::time::Duration;
 use stripefs_protocol::Frame;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
 use super::outbox::Outbox;
-use super::reactors::Reactors;
 use super::socket::{Progress, Socket};
 use super::wire::{self, Kind, MAX_FRAME_SIZE, Packet};
 use super::{TICK_INTERVAL, count_ticks, create_ticker, sleep_in_ticks};
@@ -39,7 +36,6 @@ pub struct Listener {
     socket: TcpListener,
     address: SocketAddr,
     acceptor: TlsAcceptor,
-    reactors: Option<Reactors>,
 }
 
 impl Listener {
@@ -54,18 +50,7 @@ impl Listener {
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         let socket = socket.listen(ACCEPT_BACKLOG)?;
-        Ok(Self {
-            address: socket.local_addr()?,
-            socket,
-            acceptor: credential.server_config.clone().into(),
-            reactors: None,
-        })
-    }
-
-    /// Serves the connections on `thread_count` threads of their own instead of the current runtime, which
-    /// suits a service that handles most requests without spawning a task.
-    pub fn with_threads(self, thread_count: NonZeroUsize) -> io::Result<Self> {
-        Ok(Self { reactors: Some(Reactors::start(thread_count)?), ..self })
+        Ok(Self { address: socket.local_addr()?, socket, acceptor: credential.server_config.clone().into() })
     }
 
     pub fn get_address(&self) -> SocketAddr {
@@ -74,14 +59,16 @@ impl Listener {
 
     /// Never returns. Dropping the future closes the socket and all its connections.
     pub async fn serve(self, service: Arc<dyn Service>) {
-        let (mut connections, current_runtime) = (JoinSet::new(), Handle::current());
+        let mut connections = JoinSet::new();
         loop {
             match self.socket.accept().await {
                 Ok((stream, address)) => {
-                    let runtime = self.reactors.as_ref().map_or(&current_runtime, Reactors::select_runtime);
-                    let connection =
-                        serve_connection(self.acceptor.clone(), stream, address, service.clone());
-                    connections.spawn_on(connection, runtime);
+                    connections.spawn(serve_connection(
+                        self.acceptor.clone(),
+                        stream,
+                        address,
+                        service.clone(),
+                    ));
                 }
                 Err(error) => {
                     tracing::warn!(address = %self.address, %error, "cannot accept a connection");
@@ -101,8 +88,7 @@ async fn serve_connection(
 ) {
     let progress = Arc::new(Progress::default());
     let serve = async {
-        // The socket moves to the epoll instance of this task's runtime.
-        let socket = Socket::new(TcpStream::from_std(stream.into_std()?)?, progress.clone())?;
+        let socket = Socket::new(stream, progress.clone())?;
         let (stream, peer) = tokio::select! {
             biased;
             result = Box::pin(run_handshake(acceptor, socket, address)) => result?,

@@ -6,7 +6,6 @@
 mod connector;
 mod listener;
 mod outbox;
-mod reactors;
 mod socket;
 #[cfg(test)]
 mod tests;

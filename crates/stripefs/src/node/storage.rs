@@ -59,7 +59,6 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
             let stores = runtime.run_blocking(move || open_targets(&directories, capacity_bytes)).await?;
             let listener = Listener::bind(address, &credential)
                 .with_context(|| format!("cannot listen on {address}"))?;
-            let listener = listener.with_threads(const { std::num::NonZeroUsize::new(16).unwrap() })?;
             let transport = TlsTransport::new(&credential);
             let metadata_addresses = configuration.resolve_metadata_addresses()?;
             tracing::info!(name, ?metadata_addresses, "registering");
