@@ -8,7 +8,7 @@ use stripefs_client::WaitPolicy;
 /// The file system type is `fuse.stripefs`.
 const SUBTYPE: &str = "stripefs";
 /// A session thread copies and checksums about 3 GB/s. Each further idle thread adds wake-up latency.
-const MAX_SESSION_THREAD_COUNT: usize = 8;
+const MAX_SESSION_THREAD_COUNT: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MountOptions {

@@ -74,10 +74,10 @@ fn allocate_address() -> Result<String> {
     }
 }
 
-/// Divides the CPUs among `node_count` nodes, with some overlap because their load is uneven.
+/// Divides the CPUs among `node_count` nodes. Further threads only add wake-ups.
 fn compute_thread_count(node_count: usize) -> usize {
     let cpu_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-    (2 * cpu_count / node_count.max(1)).min(get_default_thread_count()).max(2)
+    (cpu_count / node_count.max(1)).min(get_default_thread_count()).max(2)
 }
 
 impl LocalCluster {
