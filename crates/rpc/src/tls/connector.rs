@@ -322,6 +322,8 @@ impl Channel {
                 let mut state = self.state.lock();
                 if !state.is_busy() {
                     *state = ChannelState::default();
+                    // A call that is written to this connection would never get its reply.
+                    self.outbox.drop_writer();
                     return Ok(());
                 }
             }

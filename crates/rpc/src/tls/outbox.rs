@@ -78,7 +78,7 @@ struct WriterGuard<'a>(&'a Outbox);
 
 impl Drop for WriterGuard<'_> {
     fn drop(&mut self) {
-        *self.0.writer.lock() = WriterSlot::Empty;
+        self.0.drop_writer();
     }
 }
 
@@ -89,6 +89,11 @@ impl Outbox {
         queue.size += packet.frame.get_size();
         queue.held_size += held_size;
         queue.packets.push(packet);
+    }
+
+    /// Keeps later packets for the next connection. [`Self::run_writer`] must not be polled afterwards.
+    pub fn drop_writer(&self) {
+        *self.writer.lock() = WriterSlot::Empty;
     }
 
     pub fn discard_packets(&self) {
