@@ -21,9 +21,6 @@ const IDLE_CHUNK_BYTES: u64 = 4 * MIB;
 const MAX_CHUNK_BYTES: u64 = 8 * MIB;
 /// Beside applications, a chunk is at least this many seconds of the spare rate.
 const CHUNK_SECONDS: f64 = 0.005;
-/// Bytes that any copy may move for each forwarded byte. Forwarding lasts as long as the copy does, so a
-/// slower copy of a hot file costs applications more in total.
-const FORWARD_RATIO: f64 = 0.5;
 const MAX_CONCURRENCY: u64 = 8;
 /// A class saves up for this many chunks.
 const BURST_CHUNK_COUNT: u64 = 4;
@@ -58,7 +55,13 @@ impl IoClass {
     }
 
     fn compute_guaranteed_rate(self, feedback: &Feedback) -> f64 {
-        let forward_ratio = if self == Self::Scrub { 0.0 } else { FORWARD_RATIO };
+        // Further bytes for each forwarded byte. Forwarding lasts as long as the copy does, so a slower
+        // copy of a hot file costs applications more in total.
+        let forward_ratio = match self {
+            Self::Copy(CopyPriority::Drain) => 2.0,
+            Self::Copy(_) => 0.5,
+            Self::Scrub => 0.0,
+        };
         self.get_guaranteed_ratio() * feedback.application_rate.max(1.0)
             + forward_ratio * feedback.forward_rate
     }

@@ -1,0 +1,49 @@
+# I/O classes
+
+Copies must yield to applications, yet a drain must end under writers that never stop. Figures are from
+`migration_benchmark` on a 32-core machine under other load (load average 90 to 200), one run each unless they are a range.
+Runs that a link limit bounds repeat well. Application rates on the shared disk do not. The variants were temporary
+switches, and are not in the code.
+
+## Throttles
+
+One of 8 servers (256 MiB) drains over links of 100 MiB/s, beside 64 saturating writers. Idle, it takes 1.6 s.
+
+| Throttle | Drain | Writers |
+|---|--:|--:|
+| None | 3.4 s | 171 MiB/s |
+| Latency feedback and a floor | 16.9 s | 287 MiB/s |
+| The same, plus 0.5 bytes per application byte and per forwarded byte | 5.8 s | 218 MiB/s |
+
+Feedback alone takes 10 times the idle time, because saturating writers leave no spare capacity. A floor in bytes per
+second would fit only one kind of hardware, so the guarantee is a ratio of what the applications achieve.
+
+Then 2 of 8 servers drain during a growing checkpoint of 512 writers, over the same links.
+
+| Guarantee per application byte, and per forwarded byte | Drain | Checkpoint | Writers |
+|---|--:|--:|--:|
+| 0, 0 | 9.7 s | 4.8 s | 295 MiB/s |
+| 0.5, 0.5 | 6.8 to 6.9 s | 6.5 to 7.2 s | 215 to 238 MiB/s |
+| 0.5, 2 (chosen for drains) | 4.8 to 5.5 s | 6.9 to 7.0 s | 218 MiB/s |
+| Unlimited | 5.7 s | 6.7 s | 225 MiB/s |
+
+A faster copy costs the checkpoint almost nothing in total, because every write during the copy is also forwarded. In one
+trace, the two reconfigurations took 1.8 s of the drain, since their messages queue behind file data.
+
+## What went wrong
+
+- **Chunks of 5 ms of the spare rate.** With one fetch in flight and fetches that took longer, a copy could not reach its
+  rate, and each decrease started from what it had reached. A growing file with a copy limit took 2.06 x size / limit. Sizing
+  chunks by the fetch latency gave 1.64 x, and the credit for forwarded bytes 1.10 x. With no throttle it is 1.06 x.
+- **One fetch in flight.** On a saturated shared disk the copy phase of the checkpoint's drain took 4.7 s. With up to eight
+  concurrent fetches it took 3.1 s.
+- **Counting on the ratio to finish that drain in time.** On the shared disk it ended before the checkpoint in one run of nine
+  with ratios from 0.5 to unlimited, and the checkpoint kept 59 to 78% of its rate. As no throttle was no faster, the throttle is not
+  the bound. The machine had no idle CPU, and the cause was not isolated.
+
+## The link limit
+
+It is a queue in the storage server rather than in the socket, so it knows the classes, runs in the simulator, and never
+delays a keepalive. A sender releases a frame at its first byte and a receiver at its last; otherwise one stream between
+two limited servers would get half the rate. A client's write is charged before its reply rather than before its
+execution, or a queue longer than 4 s would expire every write's deadline.
