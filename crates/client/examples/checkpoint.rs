@@ -7,7 +7,7 @@
 use std::error::Error;
 
 use futures::future::try_join_all;
-use stripefs_client::{Bytes, Client, ClientOptions, OpenOptions, StripeCount, Striping, get_current_user};
+use stripefs_client::{Bytes, Client, ClientOptions, OpenOptions, StripeCount, Striping};
 
 const RANK_COUNT: u8 = 16;
 const RECORD_SIZE: usize = 1 << 20;
@@ -25,18 +25,20 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let mut arguments = std::env::args().skip(1);
     let credential_path = arguments.next().ok_or("usage: checkpoint CREDENTIAL_PATH METADATA_ADDRESS...")?;
     let addresses = arguments.map(|address| address.parse()).collect::<Result<_, _>>()?;
-    let options = ClientOptions::new(addresses, credential_path);
-    let (writer, reader) = (Client::connect(&options).await?, Client::connect(&options).await?);
-    let user = get_current_user();
+    write_and_verify_checkpoint(&ClientOptions::new(addresses, credential_path)).await
+}
+
+pub async fn write_and_verify_checkpoint(options: &ClientOptions) -> Result<(), Box<dyn Error>> {
+    let (writer, reader) = (Client::connect(options).await?, Client::connect(options).await?);
     let path = format!("/checkpoint-example-{}", std::process::id());
 
     let striping = Some(Striping::new(RECORD_SIZE as u64, StripeCount::All));
     let open_options = OpenOptions { striping, is_exclusive: true, ..OpenOptions::for_creating(0o644) };
-    let output = writer.open_path(&user, &path, &open_options).await?;
+    let output = writer.get_file_system().open_file(&path, &open_options).await?;
     try_join_all((0..RANK_COUNT).map(|rank| output.write_at(get_offset(rank), create_record(rank)))).await?;
 
     // The writes are visible without a sync or a close.
-    let input = reader.open_path(&user, &path, &OpenOptions::for_reading()).await?;
+    let input = reader.get_file_system().open_file(&path, &OpenOptions::for_reading()).await?;
     for rank in 0..RANK_COUNT {
         if input.read_at(get_offset(rank), RECORD_SIZE).await? != create_record(rank) {
             return Err(format!("the record of rank {rank} differs").into());
@@ -49,7 +51,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     );
 
     output.close().await?;
-    writer.remove_path(&user, &path).await?;
+    writer.get_file_system().remove_entry(&path).await?;
     writer.close().await?;
     Ok(reader.close().await?)
 }

@@ -11,6 +11,7 @@ use crate::{Client, Result};
 pub struct Administration(Client);
 
 impl Client {
+    /// Returns the calls that need an administrator's credential.
     pub fn get_administration(&self) -> Administration {
         Administration(self.clone())
     }
@@ -30,6 +31,7 @@ impl Administration {
         self.0.context.change_metadata(build_call).await
     }
 
+    /// Returns the state of all servers, metadata replicas and data.
     pub async fn get_status(&self) -> Result<ClusterStatus> {
         self.call(GetStatus).await
     }

@@ -8,6 +8,7 @@ use stripefs_protocol::metadata::{
 use crate::{Administration, Client, Result};
 
 impl Client {
+    /// Returns whether a regular file is archived or released.
     pub async fn get_archive_state(&self, file: FileId) -> Result<ArchiveState> {
         self.context.call_metadata(GetArchiveState { file }).await
     }

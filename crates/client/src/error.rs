@@ -7,9 +7,12 @@ use stripefs_protocol::metadata::{FileError, MetadataError};
 use stripefs_protocol::storage::StorageError;
 use stripefs_rpc::{CallError, RpcError};
 
+/// The result of every call.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+/// Why a call failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum Error {
     /// A refusal that POSIX defines.
     #[error(transparent)]
@@ -52,6 +55,7 @@ impl Error {
         matches!(self, Self::Unreachable { .. } | Self::Cancelled)
     }
 
+    /// Returns the value that a mount reports for this error.
     pub fn get_errno(&self) -> i32 {
         match self {
             Self::File(error) => get_file_errno(*error),

@@ -80,6 +80,7 @@ impl File {
         self.write_error.get().map_or(Ok(()), |error| Err(Error::EarlierWriteFailed(Box::new(error.clone()))))
     }
 
+    /// Returns the file's ID, which is also its inode number in a mount.
     pub fn get_id(&self) -> FileId {
         self.id
     }
@@ -122,6 +123,7 @@ impl File {
         }
     }
 
+    /// Returns exact attributes, like `fstat(2)`.
     pub async fn get_attributes(&self) -> Result<Attributes> {
         let handle = self.get_handle()?;
         Client { context: handle.file.context.clone() }.get_attributes(self.id).await
@@ -130,6 +132,18 @@ impl File {
     /// Returns the exact size. It asks only the storage servers, unless the file has no objects.
     pub async fn get_size(&self) -> Result<u64> {
         self.get_handle()?.file.query_size().await
+    }
+
+    /// Returns the size and the modification time, cheaply enough to be polled. While the file has no writers
+    /// it sends no request, so it misses a new writer until the revocation of the layout lock arrives.
+    pub async fn poll_size_and_modification_time(&self) -> Result<(u64, stripefs_layout::Timestamp)> {
+        self.get_handle()?.file.poll_size_and_modification_time().await
+    }
+
+    /// Fails with [`Error::LockLost`] if this handle was open when the session lost its locks on the file.
+    pub fn check_locks(&self) -> Result<()> {
+        let handle = self.get_handle()?;
+        handle.file.check_locks(handle.lock_epoch).map(drop)
     }
 
     /// Truncates or extends the file.

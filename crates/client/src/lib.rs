@@ -1,18 +1,22 @@
 //! The stripefs client library. The mount and the CLI are thin layers on it.
 //!
 //! ```no_run
-//! use stripefs_client::{Client, ClientOptions, OpenOptions, get_current_user};
+//! use stripefs_client::{Client, ClientOptions, OpenOptions};
 //!
 //! # async fn run() -> stripefs_client::Result<()> {
 //! let options = ClientOptions::new(vec![([127, 0, 0, 1], 7400).into()], "client.pem");
 //! let client = Client::connect(&options).await?;
-//! let file = client.open_path(&get_current_user(), "/checkpoint", &OpenOptions::for_creating(0o644)).await?;
+//! let file = client.get_file_system().open_file("/checkpoint", &OpenOptions::for_creating(0o644)).await?;
 //! file.write_at(0, "restart data".into()).await?;
 //! assert_eq!(file.read_at(8, 100).await?, "data");
 //! file.close().await?;
 //! client.close().await
 //! # }
 //! ```
+//!
+//! [`FileSystem`] addresses files by path, as the user of this process. The methods of [`Client`] address
+//! them by [`FileId`] and take the [`User`], for a service that acts for others. Whoever can read the
+//! credential is trusted to name that user.
 //!
 //! # Guarantees
 //!
@@ -24,6 +28,8 @@
 //! - A write that returns an error was applied earlier or never is. A write whose future is dropped may
 //!   still be applied within a few seconds.
 
+#![warn(missing_docs)]
+
 mod administration;
 mod archive;
 mod client;
@@ -31,6 +37,7 @@ mod clock;
 mod context;
 mod error;
 mod file;
+mod file_system;
 mod namespace;
 mod numbers;
 mod open_file;
@@ -46,6 +53,7 @@ pub use bytes::Bytes;
 pub use client::Client;
 pub use error::{Error, Result};
 pub use file::{File, MAX_APPEND_SIZE};
+pub use file_system::FileSystem;
 pub use open_file::LockRequest;
 pub use options::{ClientOptions, OpenOptions, SessionOptions, WaitPolicy, get_current_user};
 pub use stripefs_layout::{FileId, Generation, Placement, StripeCount, Striping, Timestamp};

@@ -33,6 +33,7 @@ impl Client {
         self.context.call_metadata(Lookup { user: user.clone(), parent, name: name.into() }).await
     }
 
+    /// Returns exact attributes. It asks the file's objects if it has writers.
     pub async fn get_attributes(&self, file: FileId) -> Result<Attributes> {
         self.complete_attributes(self.context.call_metadata(GetAttributes { file }).await?).await
     }
@@ -90,6 +91,7 @@ impl Client {
         self.context.change_metadata(build_call).await
     }
 
+    /// Renames an entry atomically.
     pub async fn rename(
         &self,
         user: &User,
@@ -160,10 +162,12 @@ impl Client {
         }
     }
 
+    /// Returns the value of an extended attribute.
     pub async fn get_extended_attribute(&self, user: &User, file: FileId, name: &[u8]) -> Result<Bytes> {
         self.context.call_metadata(GetExtendedAttribute { user: user.clone(), file, name: name.into() }).await
     }
 
+    /// Returns the names of the extended attributes that `user` may see.
     pub async fn list_extended_attributes(&self, user: &User, file: FileId) -> Result<Vec<Name>> {
         self.context.call_metadata(ListExtendedAttributes { user: user.clone(), file }).await
     }
@@ -186,6 +190,7 @@ impl Client {
         self.context.call_metadata(GetCapacity).await
     }
 
+    /// Returns a file's layout, or a directory's default for new files.
     pub async fn get_striping(&self, file: FileId) -> Result<StripingReport> {
         self.context.call_metadata(GetStriping { file }).await
     }

@@ -21,21 +21,25 @@ pub enum WaitPolicy {
 /// The options that do not depend on the transport.
 #[derive(Clone, Debug, Default)]
 pub struct SessionOptions {
+    /// Applies to every call.
     pub wait_policy: WaitPolicy,
     /// Identifies the client to administrators.
     pub host_name: String,
 }
 
+/// How [`crate::Client::connect`] reaches a cluster.
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
     /// The metadata replicas.
     pub metadata_addresses: Vec<SocketAddr>,
-    /// A client or administrator credential.
+    /// A client or administrator credential, with mode 0600.
     pub credential_path: PathBuf,
+    /// Applies to every call.
     pub wait_policy: WaitPolicy,
 }
 
 impl ClientOptions {
+    /// Returns options with [`WaitPolicy::Timeout`].
     pub fn new(metadata_addresses: Vec<SocketAddr>, credential_path: impl Into<PathBuf>) -> Self {
         Self {
             metadata_addresses,
@@ -48,11 +52,13 @@ impl ClientOptions {
 /// How [`crate::Client::open_path`] opens a file.
 #[derive(Clone, Debug)]
 pub struct OpenOptions {
+    /// Whether the handle can write.
     pub access: AccessMode,
     /// Creates a missing file with these permission bits. No umask applies.
     pub create_mode: Option<u16>,
     /// With `create_mode`, fails if the name exists.
     pub is_exclusive: bool,
+    /// Empties an existing file.
     pub truncates: bool,
     /// The striping of a created file. `None` takes the directory's default.
     pub striping: Option<Striping>,

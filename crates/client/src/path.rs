@@ -162,6 +162,7 @@ impl Client {
         }
     }
 
+    /// Renames an entry atomically. Neither last component is followed.
     pub async fn rename_path(
         &self,
         user: &User,

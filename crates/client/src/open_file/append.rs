@@ -78,7 +78,7 @@ impl OpenFile {
                 Some(known_end) => known_end,
                 None => self.find_end(lock_epoch).await?,
             };
-            let range = minimum_offset..minimum_offset + length;
+            let range = minimum_offset..minimum_offset.saturating_add(length);
             let unit = view.layout.get_unit(minimum_offset).filter(|_| range.end <= MAX_FILE_SIZE);
             let unit = unit.ok_or(FileError::FileTooLarge)?;
             let Some(object) = unit.object.filter(|_| view.is_writable(range.clone())) else {
@@ -91,7 +91,7 @@ impl OpenFile {
             let operation = Operation::Append { minimum_offset, unit_end, data: data.clone() };
             let mutation = Mutation { object, operation, capability: Some(view.capability), lock_epoch };
             let Outcome::Applied { offset } = self.apply_mutation(mutation).await? else { continue };
-            if offset + length > unit_end {
+            if offset.saturating_add(length) > unit_end {
                 let overflow = data.data.slice((unit_end.saturating_sub(offset)) as usize..);
                 let overflow =
                     Overflow { origin: object, offset: unit_end, data: overflow, is_appender: true };

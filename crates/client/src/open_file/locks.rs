@@ -18,7 +18,9 @@ pub struct LockRequest {
     pub owner: u64,
     /// Reported to whoever tests the lock.
     pub pid: u32,
+    /// `fcntl` and `flock` locks do not conflict with each other.
     pub family: LockFamily,
+    /// Shared, exclusive, or a release.
     pub kind: LockKind,
     /// An end of `u64::MAX` covers any growth of the file.
     pub range: Range<u64>,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use stripefs_layout::ObjectId;
+use stripefs_layout::{ObjectId, Timestamp};
 use stripefs_protocol::metadata::Attributes;
 use stripefs_protocol::storage::{StatObject, StatResponse};
 use stripefs_rpc::Lane;
@@ -91,6 +91,16 @@ impl OpenFile {
 
     pub(crate) async fn query_size(self: &Arc<Self>) -> Result<u64> {
         Ok(self.query_layout_and_size().await?.1)
+    }
+
+    pub(crate) async fn poll_size_and_modification_time(self: &Arc<Self>) -> Result<(u64, Timestamp)> {
+        let view = self.get_view();
+        if view.is_sealed {
+            return Ok((view.size, view.modification_time));
+        }
+        let snapshot = self.query_snapshot().await?;
+        let write_times = snapshot.objects.iter().filter_map(|(_, stat)| stat.attributes.modification_time);
+        Ok((snapshot.size, write_times.fold(snapshot.view.modification_time, Ord::max)))
     }
 
     /// Replaces the lower bounds in `attributes` with exact values.

@@ -50,8 +50,9 @@ impl fmt::Debug for Name {
     }
 }
 
-/// The identity of the calling process, which the client node is trusted to report.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// The identity of the calling process, which the client node is trusted to report. It has no default,
+/// which would be root.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct User {
     pub uid: u32,
     pub gid: u32,
