@@ -249,6 +249,14 @@ impl Cluster {
         (open_striped(&client, 3).await, link)
     }
 
+    #[allow(dead_code, reason = "only the fuzzer uses it")]
+    pub fn replace_services(&self, replace: impl Fn(Arc<dyn Service>) -> Option<Arc<dyn Service>>) {
+        let services = std::mem::take(&mut *self.services.lock());
+        let services =
+            services.into_iter().filter_map(|(address, service)| Some((address, replace(service)?)));
+        *self.services.lock() = services.collect();
+    }
+
     pub fn stop_server(&self, address: SocketAddr) {
         drop(self.disconnect_server(address));
     }

@@ -36,6 +36,7 @@ pub struct Route {
 /// A layout that is in effect: no object still accepts a generation from before its last seal, unseal,
 /// truncate or allocation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct LayoutGrant {
     /// Names the file and the generation.
     pub capability: Capability,
@@ -52,6 +53,25 @@ pub struct LayoutGrant {
     pub backed_bytes: u64,
     /// The layout has no objects, but the file has data in the archive tier. See [`RestoreFile`].
     pub is_released: bool,
+}
+
+impl Serialize for LayoutGrant {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+/// Refuses an object without a route, which a client would take for one that a restripe has replaced.
+impl<'de> Deserialize<'de> for LayoutGrant {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let grant = Self::deserialize(deserializer)?;
+        let has_route = |object| grant.routes.binary_search_by_key(&object, |route| route.object).is_ok();
+        if !grant.routes.is_sorted_by_key(|route| route.object) || !grant.layout.list_objects().all(has_route)
+        {
+            return Err(serde::de::Error::custom("the routes do not match the layout's objects"));
+        }
+        Ok(grant)
+    }
 }
 
 /// A primary that failed to serve a client.

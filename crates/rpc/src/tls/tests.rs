@@ -104,3 +104,19 @@ async fn a_server_refuses_a_client_without_a_certificate() {
     let error = send_raw_call(remove_certificate, WIRE_VERSION, 0, 0).await.unwrap_err();
     assert!(error.to_string().contains("CertificateRequired"), "{error}");
 }
+
+#[global_allocator]
+static ALLOCATOR: stripefs_fuzz::LimitedAllocator = stripefs_fuzz::LimitedAllocator;
+
+#[tokio::test]
+async fn a_mutated_packet_is_refused_or_within_the_size_limit() {
+    const SIZE_LIMIT: usize = 1 << 20;
+    let frame = Frame { header: "header".into(), attachments: vec!["first".into(), "second".into()] };
+    let mut stream = Vec::new();
+    wire::write_packets(&mut stream, [wire::Packet { kind: wire::Kind::Call, id: 1, frame }]).await.unwrap();
+    for seed in stripefs_fuzz::get_seeds(20_000) {
+        let mutant = stripefs_fuzz::Mutator::new(seed).mutate_bytes(&stream);
+        let result = wire::read_packet(&mut &mutant[..], SIZE_LIMIT).await;
+        assert!(result.ok().is_none_or(|packet| packet.frame.get_size() < mutant.len()), "seed {seed}");
+    }
+}

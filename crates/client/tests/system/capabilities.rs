@@ -1,0 +1,68 @@
+//! Storage servers serve a request only with a capability for its file and access mode.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use stripefs_client::*;
+use stripefs_protocol::CapabilityKey;
+use stripefs_protocol::metadata::GetLayout;
+use stripefs_protocol::storage::{DeleteReplicas, ListReplicas, Read, StorageError, StorageRequest};
+use stripefs_rpc::{CallError, Lane, Transport};
+
+use crate::fixture::*;
+
+#[tokio::test(start_paused = true)]
+async fn storage_server_checks_the_capability_and_the_role() {
+    let cluster = Cluster::start().await;
+    let (client, link) = cluster.start_client(WaitPolicy::Timeout);
+    let file = open_striped(&client, 1).await;
+    let other = client.open_path(ROOT, "/other", &OpenOptions::for_creating(0o644)).await.unwrap();
+    let captured = Arc::new(Mutex::new(None));
+    let slot = captured.clone();
+    link.set_interceptor(move |request| {
+        if let Request::Storage(StorageRequest::Mutate(write)) = request {
+            *slot.lock() = Some(write.clone());
+        }
+        Fault::None
+    });
+    file.write_at(0, create_data(1, 10)).await.unwrap();
+    link.clear_interceptor();
+    let mut write = captured.lock().take().unwrap();
+    let get_read_grant = async |file| {
+        let call = GetLayout {
+            session: None,
+            file,
+            mode: AccessMode::Read,
+            write_range: None,
+            failures: Vec::new(),
+        };
+        client.get_administration().call(call).await.unwrap()
+    };
+    let grant = get_read_grant(file.get_id()).await;
+    let (transport, address): (Arc<dyn Transport>, _) = (link, grant.routes[0].primary.address);
+    let denied = Err(CallError::Service(StorageError::PermissionDenied));
+
+    let forged = CapabilityKey([0; 32]).sign_capability(
+        file.get_id(),
+        grant.capability.generation,
+        AccessMode::ReadWrite,
+    );
+    let mut upgraded = grant.capability;
+    upgraded.mode = AccessMode::ReadWrite;
+    let foreign = get_read_grant(other.get_id()).await.capability;
+    for capability in [grant.capability, forged, upgraded, foreign] {
+        write.access.capability = capability;
+        assert_eq!(transport.call(address, Lane::Control, write.clone()).await.map(drop), denied);
+        let read = transport.call(address, Lane::Control, Read { access: write.access, range: 0..10 }).await;
+        assert_eq!(read.map(drop), if capability == grant.capability { Ok(()) } else { denied.clone() });
+    }
+
+    let (target, epoch) = (write.access.target, write.access.epoch);
+    let deletion = DeleteReplicas { target, replicas: vec![write.access.replica], epoch };
+    assert_eq!(transport.call(address, Lane::Control, deletion).await, denied);
+    assert_eq!(
+        transport.call(address, Lane::Control, ListReplicas { target, after: None }).await.map(drop),
+        denied
+    );
+    assert_eq!(read_runs(&file).await, [(1, 10)]);
+}
