@@ -6,8 +6,7 @@ use stripefs_controller::ControllerOptions;
 #[derive(Clone, Debug, Default)]
 pub struct MetadataOptions {
     /// Maps user and group 0 to 65534 (`nobody`) in requests with a client credential. Administrators are
-    /// exempt. It is off by default because root on a client node then cannot `chown` or restore a
-    /// backup; turn it on where others than the cluster's administrators have root on client nodes.
+    /// exempt. Root on a client node then cannot `chown` or restore a backup.
     pub squashes_root: bool,
     /// Used once, when the cluster elects its first leader.
     pub root_directory: RootDirectory,

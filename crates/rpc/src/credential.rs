@@ -4,6 +4,7 @@
 //! makes it independent of the wall clock.
 
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, fs};
@@ -27,6 +28,7 @@ pub(crate) const SERVER_NAME: &str = "server.stripefs.invalid";
 const AUTHORITY_FORMAT: &str = "stripefs authority version ";
 const CREDENTIAL_FORMAT: &str = "stripefs credential version ";
 const FORMAT_VERSION: &str = "1";
+const MAX_FILE_SIZE: u64 = 1 << 20;
 const ROLE_NAMES: [(Role, &str); 3] =
     [(Role::Client, "client"), (Role::Administrator, "administrator"), (Role::Server, "server")];
 
@@ -40,6 +42,8 @@ pub enum CredentialError {
     Write { path: PathBuf, cause: io::Error },
     #[error("invalid content in {path:?}: {cause}")]
     Invalid { path: PathBuf, cause: Cause },
+    #[error("{path:?} has mode {mode:04o}, so other users can access its private key; expected 0600")]
+    Exposed { path: PathBuf, mode: u32 },
     #[error("cannot generate a certificate: {0}")]
     Generate(Cause),
 }
@@ -219,8 +223,11 @@ fn read_secret_file<T>(
     format: &str,
     parse_pem: impl FnOnce(&str) -> Result<T, Cause>,
 ) -> Result<T, CredentialError> {
-    let text =
-        fs::read_to_string(path).map_err(|cause| CredentialError::Read { path: path.to_owned(), cause })?;
+    let read = || {
+        let file = fs::File::open(path)?;
+        Ok((file.metadata()?.mode() & 0o777, io::read_to_string(io::Read::take(file, MAX_FILE_SIZE))?))
+    };
+    let (mode, text) = read().map_err(|cause| CredentialError::Read { path: path.to_owned(), cause })?;
     let result = match text.strip_prefix(format).and_then(|rest| rest.split_once('\n')) {
         Some((FORMAT_VERSION, pem)) => parse_pem(pem),
         Some((version, _)) => {
@@ -228,5 +235,7 @@ fn read_secret_file<T>(
         }
         None => Err(format!("expected the first line \"{format}{FORMAT_VERSION}\"").into()),
     };
-    result.map_err(|cause| CredentialError::Invalid { path: path.to_owned(), cause })
+    let secret = result.map_err(|cause| CredentialError::Invalid { path: path.to_owned(), cause })?;
+    // Whoever can read a credential can act as any user.
+    if mode & 0o077 == 0 { Ok(secret) } else { Err(CredentialError::Exposed { path: path.to_owned(), mode }) }
 }

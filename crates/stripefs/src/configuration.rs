@@ -96,7 +96,7 @@ define_settings!(MetadataSettings {
     /// The directory of the replica's log and state
     #[arg(long, value_name = "DIR")]
     directory: Option<PathBuf>,
-    /// Treat root on client nodes as `nobody`; set it on all replicas [default: false]
+    /// Treat root on client nodes as `nobody`; set it on all replicas [default: true]
     #[arg(long, value_name = "BOOL")]
     squash_root: Option<bool>,
     /// How long a migration backs off from its file's writes before it aborts [default: 21600]

@@ -154,6 +154,8 @@ impl LocalCluster {
         let thread_count = compute_thread_count(1).min(METADATA_THREAD_LIMIT);
         self.create_node(NodeKind::Metadata, thread_count, |_, directory, configuration| {
             configuration.metadata.address = Some(address);
+            // Root on this machine can read the disks anyway.
+            configuration.metadata.squash_root = Some(false);
             configuration.metadata.default_tier = Some(Path::new("..").join(TIER_DIRECTORY_NAME));
             configuration.metadata.directory = Some(DATA_DIRECTORY_NAME.into());
             Ok(fs::create_dir(directory.join(DATA_DIRECTORY_NAME))?)

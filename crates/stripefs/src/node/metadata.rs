@@ -1,9 +1,8 @@
 //! The metadata replica's process.
 
-use std::fs::{self, Permissions};
+use std::fs;
 use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +16,10 @@ use stripefs_protocol::archive::TierLocation;
 use stripefs_rpc::{Listener, TlsTransport};
 use stripefs_runtime::Runtime;
 
-use super::{build_tokio_runtime, load_server_credential, resolve_own_address, run_node};
+use super::{
+    build_tokio_runtime, load_server_credential, resolve_own_address, restrict_directory, restrict_new_files,
+    run_node,
+};
 use crate::configuration::{Configuration, resolve_address};
 
 /// Bounds the transfer of leadership, which saves the other replicas an election timeout.
@@ -52,13 +54,15 @@ pub fn run_metadata_replica(configuration: &Configuration, override_startup_prob
     let credential = load_server_credential(configuration)?;
     let seed_addresses = configuration.resolve_metadata_addresses()?;
     let raft_options = RaftOptions { seed_addresses, override_startup_probe, ..RaftOptions::new(directory) };
+    let squashes_root = configuration.metadata.squash_root.unwrap_or(true);
     let mut options = MetadataOptions {
-        squashes_root: configuration.metadata.squash_root.unwrap_or(false),
+        squashes_root,
         // A user who starts a cluster without being root can then write to it.
         root_directory: RootDirectory {
             uid: geteuid().as_raw(),
             gid: getegid().as_raw(),
-            ..Default::default()
+            // With root squashed, no client could otherwise create the first file.
+            mode: if squashes_root { 0o1777 } else { 0o755 },
         },
         ..MetadataOptions::default()
     };
@@ -71,8 +75,8 @@ pub fn run_metadata_replica(configuration: &Configuration, override_startup_prob
         options.controller.default_tier = Some(TierLocation::Directory { path, link: Default::default() });
     }
     // The state holds the cluster's capability key and the archive tier's access keys.
-    fs::set_permissions(directory, Permissions::from_mode(0o700))
-        .with_context(|| format!("cannot set the mode of {directory:?} to 0700"))?;
+    restrict_new_files();
+    restrict_directory(directory)?;
     // The service's reads block on the disk. On the same threads as Raft they would delay its heartbeats.
     // Like the main runtime, this one lasts until the process exits.
     let service_tokio = ManuallyDrop::new(build_tokio_runtime(&configuration.process)?);

@@ -125,3 +125,13 @@ fn load_server_credential(configuration: &Configuration) -> Result<Credential> {
     );
     Ok(credential)
 }
+
+/// Makes the files that this process creates accessible only to its own user.
+fn restrict_new_files() {
+    rustix::process::umask(0o077.into());
+}
+
+fn restrict_directory(directory: &std::path::Path) -> Result<()> {
+    rustix::fs::chmod(directory, 0o700.into())
+        .with_context(|| format!("cannot set the mode of {directory:?} to 0700"))
+}

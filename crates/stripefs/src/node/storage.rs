@@ -8,7 +8,7 @@ use stripefs_engine::{DiskOptions, DiskStore, OpenError, Store};
 use stripefs_rpc::{Listener, MetadataClient, TlsTransport};
 use stripefs_storage::{StorageOptions, StorageServer};
 
-use super::{load_server_credential, resolve_own_address, run_node};
+use super::{load_server_credential, resolve_own_address, restrict_directory, restrict_new_files, run_node};
 use crate::configuration::Configuration;
 
 /// Recovers all targets in parallel, and leaves out those whose disk is damaged, unless all are.
@@ -29,7 +29,10 @@ fn open_targets(directories: &[PathBuf], capacity_bytes: Option<u64>) -> Result<
             Err(error @ (OpenError::Corrupt(_) | OpenError::Io(_))) if has_intact_target => {
                 tracing::error!(?directory, %error, "cannot open a target; starting without it");
             }
-            result => stores.push(result.with_context(|| format!("cannot open target {directory:?}"))?),
+            result => {
+                stores.push(result.with_context(|| format!("cannot open target {directory:?}"))?);
+                restrict_directory(directory)?;
+            }
         }
     }
     Ok(stores)
@@ -52,6 +55,8 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
         pool: settings.pool.clone(),
         ..StorageOptions::new(name.clone(), address)
     };
+    // Targets and a directory tier hold all users' data without their permissions.
+    restrict_new_files();
     run_node(&configuration.process, async |context| {
         let runtime = context.runtime.clone();
         let start = async {
