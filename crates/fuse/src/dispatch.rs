@@ -118,8 +118,11 @@ impl Filesystem for Dispatcher {
         });
     }
 
-    fn getattr(&self, request: &Request, node: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        run!(self, request, reply, |file_system, caller| file_system.get_attributes(caller, to_file_id(node)).await);
+    fn getattr(&self, request: &Request, node: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
+        run!(self, request, reply, |file_system, caller| match handle {
+            Some(handle) => file_system.get_attributes_for_seek(caller, handle).await,
+            None => file_system.get_attributes(caller, to_file_id(node)).await,
+        });
     }
 
     fn statx(&self, request: &Request, node: INodeNo, _: Option<FileHandle>, _: StatxMask, reply: ReplyStatx) {
@@ -228,8 +231,8 @@ impl Filesystem for Dispatcher {
     ) {
         // The kernel names a lock owner in every direct read.
         let fills_page_cache = lock_owner.is_none();
-        run!(self, request, reply, |file_system, _| {
-            file_system.read(handle, offset, length as usize, fills_page_cache).await
+        run!(self, request, reply, |file_system, caller| {
+            file_system.read(caller, handle, offset, length as usize, fills_page_cache).await
         });
     }
 
@@ -303,6 +306,9 @@ impl Filesystem for Dispatcher {
     fn getxattr(&self, request: &Request, node: INodeNo, name: &OsStr, buffer_size: u32, reply: ReplyXattr) {
         let name = copy_name(name);
         run!(self, request, ExtendedAttributeReply { reply, buffer_size }, |file_system, caller| {
+            if buffer_size == 0 {
+                file_system.record_attribute_probe(caller, to_file_id(node), &name);
+            }
             file_system.get_extended_attribute(&caller.get_user(), to_file_id(node), &name).await
         });
     }

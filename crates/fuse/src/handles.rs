@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use fuser::{Errno, FileHandle};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use stripefs_client::File;
 
@@ -46,16 +46,4 @@ pub(crate) struct OpenFile {
     pub(crate) appends: bool,
     /// A write on this handle has already looked for file capabilities.
     pub(crate) has_checked_capabilities: AtomicBool,
-    /// The threads whose last write on this handle did not succeed, or is still running.
-    pub(crate) unconfirmed_writers: Mutex<Vec<u32>>,
-}
-
-impl OpenFile {
-    /// Returns whether `thread_id` was in `unconfirmed_writers`.
-    pub(crate) fn remove_unconfirmed_writer(&self, thread_id: u32) -> bool {
-        let mut writers = self.unconfirmed_writers.lock();
-        let previous_count = writers.len();
-        writers.retain(|writer| *writer != thread_id);
-        writers.len() < previous_count
-    }
 }

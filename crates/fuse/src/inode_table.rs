@@ -30,14 +30,18 @@ impl InodeTable {
 
     /// Records attributes that are about to be sent to the kernel.
     pub(crate) fn record_attributes(&mut self, attributes: &Attributes) {
-        if let Some(inode) = self.open_inodes.get(&attributes.file).and_then(Weak::upgrade) {
+        if let Some(inode) = self.find_inode(attributes.file) {
             inode.record_attributes(attributes);
         }
         *self.get_reply_slot(attributes.file) = Some(attributes.clone());
     }
 
+    pub(crate) fn find_inode(&self, file: FileId) -> Option<Arc<KernelInode>> {
+        self.open_inodes.get(&file).and_then(Weak::upgrade)
+    }
+
     pub(crate) fn acquire_inode(&mut self, file: FileId, notifier: &Notifier) -> Arc<KernelInode> {
-        if let Some(inode) = self.open_inodes.get(&file).and_then(Weak::upgrade) {
+        if let Some(inode) = self.find_inode(file) {
             return inode;
         }
         // Removing closed files only when the table is full takes constant time per open.

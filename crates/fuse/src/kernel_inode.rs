@@ -22,6 +22,9 @@ use stripefs_client::{Attributes, FileId};
 use stripefs_layout::MAX_FILE_SIZE;
 use tokio::sync::{Notify, OwnedRwLockWriteGuard, RwLock, RwLockReadGuard, oneshot, watch};
 
+use crate::freshness::Freshness;
+use crate::truncate_origin::TruncateOrigin;
+
 const INFLATED_SIZE: u64 = 4 * MAX_FILE_SIZE;
 /// The kernel may apply a reply after the store that followed it, so an inflation is repeated.
 const INFLATION_INTERVAL: Duration = Duration::from_millis(10);
@@ -145,6 +148,8 @@ pub(crate) struct KernelInode {
     first_write: Notify,
     /// The number of lock releases that are still running although their `close` has returned.
     pub(crate) pending_release_count: watch::Sender<usize>,
+    pub(crate) freshness: Freshness,
+    pub(crate) truncate_origin: TruncateOrigin,
 }
 
 impl KernelInode {
@@ -156,6 +161,8 @@ impl KernelInode {
             write_gate: Arc::default(),
             first_write: Notify::new(),
             pending_release_count: watch::Sender::new(0),
+            freshness: Freshness::default(),
+            truncate_origin: TruncateOrigin::default(),
         }
     }
 
@@ -171,6 +178,11 @@ impl KernelInode {
 
     /// Records attributes that are about to be sent to the kernel.
     pub(crate) fn record_attributes(&self, attributes: &Attributes) {
+        self.freshness.record_attributes(attributes);
+        self.record_size_and_mode(attributes);
+    }
+
+    pub(crate) fn record_size_and_mode(&self, attributes: &Attributes) {
         let mut state = self.state.lock();
         let previous_permissions =
             state.permissions.replace((attributes.mode, attributes.uid, attributes.gid));
@@ -275,14 +287,35 @@ impl KernelInode {
         true
     }
 
-    /// Records a read into the page cache, and returns whether it must fail.
+    /// Ends inflation for good. Returns whether the size may still be inflated, and then pauses writes.
+    pub(crate) async fn begin_cached_read(&self) -> bool {
+        let is_first = !std::mem::replace(&mut self.state.lock().uses_page_cache, true);
+        // Without a descriptor the deflation fails, and each read of a mapping would pause the writers again.
+        let deflates = self.may_be_inflated() && (is_first || self.state.lock().are_writes_paused());
+        if deflates {
+            self.pause_writes().await;
+        }
+        deflates
+    }
+
+    /// Records that the kernel has the true size, and resumes writes.
+    pub(crate) fn record_deflation(&self) {
+        let mut state = self.state.lock();
+        (state.may_be_inflated, state.write_pause) = (false, None);
+    }
+
+    pub(crate) fn may_be_inflated(&self) -> bool {
+        self.state.lock().may_be_inflated
+    }
+
+    /// Records a read into the page cache, and returns whether it must fail. It does so only for a caller
+    /// without a descriptor, through which the size could have been deflated.
     ///
     /// A short reply corrects an inflated size. Were the correction discarded, `sendfile` would return zeros
     /// past the end of the file. The kernel hides the failure of a multi-page read, and reads each page again.
     pub(crate) async fn record_cached_read(&self, requested_length: usize, length: usize) -> bool {
         {
             let mut state = self.state.lock();
-            state.uses_page_cache = true;
             // A read past the end that was just reported proves that the kernel discarded that reply too.
             if length == 0 && state.end_report_time.is_some_and(|time| time.elapsed() < WRITE_PAUSE_TIMEOUT) {
                 state.end_report_time = Some(Instant::now());
@@ -328,8 +361,9 @@ impl KernelInode {
         }
     }
 
-    pub(crate) fn is_size_below(&self, size: u64) -> bool {
-        self.state.lock().size < size
+    /// Returns the kernel's size, were it not inflated.
+    pub(crate) fn get_size(&self) -> u64 {
+        self.state.lock().size
     }
 
     /// Raises the kernel's size to `size`. That stores a byte in the page cache, so it must be the true one.
@@ -349,6 +383,7 @@ impl KernelInode {
     /// Sends a notification that may wait for a page, and thus for another request of this mount.
     async fn notify(&self, send: impl FnOnce(Notifier, INodeNo) -> std::io::Result<()> + Send + 'static) {
         let (notifier, node) = (self.notifier.clone(), self.node);
+        self.freshness.record_notification();
         if let Ok(Err(error)) = tokio::task::spawn_blocking(move || send(notifier, node)).await {
             tracing::warn!(file = node.0, "cannot update the kernel's cache: {error}");
         }

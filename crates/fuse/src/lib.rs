@@ -9,7 +9,9 @@
 
 pub mod control;
 mod convert;
+mod descriptor;
 mod dispatch;
+mod freshness;
 mod handles;
 mod inode_table;
 mod kernel_inode;
@@ -21,6 +23,7 @@ mod reply;
 mod request;
 mod size_changes;
 mod task;
+mod truncate_origin;
 
 pub use mount::{Mount, MountError, mount_file_system};
 pub use options::{MountOptions, UnknownMountOption};

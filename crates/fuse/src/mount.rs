@@ -11,6 +11,7 @@ use stripefs_client::Client;
 use tokio::sync::SetOnce;
 
 use crate::MountOptions;
+use crate::descriptor::get_device;
 use crate::dispatch::Dispatcher;
 use crate::operations::FileSystem;
 
@@ -76,7 +77,7 @@ pub fn mount_file_system(
                 MountError::FuseUnavailable(error)
             }
         })?;
-    file_system.set_notifier(session.notifier());
+    file_system.set_connection(session.notifier(), get_device(mount_point).map_err(to_mount_error)?);
     let mount = Mount {
         mount_point: mount_point.into(),
         unmounter: Mutex::new(session.unmount_callable()),

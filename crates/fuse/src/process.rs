@@ -39,14 +39,14 @@ impl ThreadStatus {
     }
 }
 
-/// Returns whether the thread, which waits for a reply, is inside `io_submit(2)`.
-pub(crate) async fn is_submitting_asynchronous_io(thread_id: u32) -> bool {
+/// Returns whether the thread, which waits for a reply, is inside `ftruncate(2)`.
+pub(crate) async fn is_in_ftruncate(thread_id: u32) -> bool {
     loop {
         let content = std::fs::read_to_string(format!("/proc/{thread_id}/syscall")).unwrap_or_default();
         match content.split_whitespace().next() {
             // The kernel reports the call only once the thread sleeps.
             Some("running") => tokio::time::sleep(std::time::Duration::from_millis(1)).await,
-            number => return number.and_then(|number| number.parse().ok()) == Some(libc::SYS_io_submit),
+            number => return number.and_then(|number| number.parse().ok()) == Some(libc::SYS_ftruncate),
         }
     }
 }

@@ -42,10 +42,6 @@ impl Caller {
         User { uid: self.uid, gid: self.gid, supplementary_groups }
     }
 
-    pub(crate) fn has_fatal_signal(&self) -> bool {
-        ThreadStatus::read(self.thread_id).has_fatal_signal()
-    }
-
     /// Returns once the thread has received any signal.
     pub(crate) async fn wait_for_interrupt(&self) {
         self.interrupt.wait().await;
@@ -53,7 +49,7 @@ impl Caller {
 
     async fn wait_for_kill(&self) {
         self.wait_for_interrupt().await;
-        while !self.has_fatal_signal() {
+        while !ThreadStatus::read(self.thread_id).has_fatal_signal() {
             sleep(SIGNAL_POLL_INTERVAL).await;
         }
         sleep(KILL_GRACE_PERIOD).await;

@@ -25,17 +25,17 @@ pub(crate) struct WriteRequest {
 impl FileSystem {
     pub(crate) async fn read(
         &self,
+        caller: &Caller,
         handle: FileHandle,
         offset: u64,
         length: usize,
         fills_page_cache: bool,
     ) -> Result<Bytes> {
         let open_file = self.files.get(handle)?;
-        let data = open_file.file.read_at(offset, length).await.map_err(to_errno)?;
-        if fills_page_cache && open_file.inode.record_cached_read(length, data.len()).await {
-            return Err(Errno::EIO);
+        if fills_page_cache {
+            return self.read_pages(caller, &open_file, offset, length).await;
         }
-        Ok(data)
+        open_file.file.read_at(offset, length).await.map_err(to_errno)
     }
 
     pub(crate) async fn write(&self, caller: &Caller, request: WriteRequest) -> Result<()> {
@@ -44,7 +44,6 @@ impl FileSystem {
         if flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
             return write_back_pages(&open_file, offset, data).await;
         }
-        open_file.unconfirmed_writers.lock().push(caller.thread_id);
         if flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
             self.clear_privileges(caller, &open_file).await?;
         }
@@ -56,7 +55,6 @@ impl FileSystem {
             open_file.file.write_at(offset, data).await.map_err(to_errno)?;
             open_file.inode.record_extension(end);
         }
-        open_file.remove_unconfirmed_writer(caller.thread_id);
         Ok(())
     }
 
@@ -73,6 +71,7 @@ impl FileSystem {
         mode: FallocateFlags,
     ) -> Result<()> {
         let open_file = self.files.get(handle)?;
+        open_file.inode.truncate_origin.record_cached_probe(caller.thread_id);
         if caller.uid != 0 {
             self.clear_privileges(caller, &open_file).await?;
         }
@@ -107,6 +106,7 @@ impl FileSystem {
         length: u64,
     ) -> Result<u64> {
         let (source, destination) = (self.files.get(source)?, self.files.get(destination)?);
+        destination.inode.truncate_origin.record_cached_probe(caller.thread_id);
         if caller.uid != 0 {
             self.clear_privileges(caller, &destination).await?;
         }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use fuser::{Errno, FileHandle};
 use stripefs_client::{FileLock, LockKind, LockRequest};
 
+use super::refresh::refresh_kernel_cache;
 use super::{FileSystem, Result};
 use crate::convert::to_errno;
 use crate::handles::OpenFile;
@@ -65,7 +66,7 @@ impl FileSystem {
             stripefs_client::Error::Unreachable { .. } => Errno::ENOLCK,
             error => to_errno(error),
         })?;
-        if !is_unlock && let Err(error) = refresh_kernel_cache(&open_file).await {
+        if !is_unlock && let Err(error) = refresh_for_holder(&open_file).await {
             tracing::warn!(file = %open_file.file.get_id(), "the kernel's size may be stale under a lock: {error}");
         }
         Ok(())
@@ -73,19 +74,11 @@ impl FileSystem {
 }
 
 /// Lets mappings, `sendfile` and asynchronous reads see what the lock's previous holder wrote.
-async fn refresh_kernel_cache(open_file: &OpenFile) -> stripefs_client::Result<()> {
-    let OpenFile { file, inode, .. } = open_file;
-    if !inode.has_cache_dependent_readers() {
+async fn refresh_for_holder(open_file: &OpenFile) -> stripefs_client::Result<()> {
+    if !open_file.inode.has_cache_dependent_readers() {
         return Ok(());
     }
-    inode.invalidate_pages().await;
-    let size = file.get_size().await?;
-    if inode.is_size_below(size)
-        && let Some(last_byte) = file.read_at(size - 1, 1).await?.first()
-    {
-        inode.push_size(size, *last_byte).await;
-    }
-    Ok(())
+    refresh_kernel_cache(open_file, open_file.file.get_size().await?).await
 }
 
 #[cfg(test)]

@@ -7,6 +7,7 @@ mod locks;
 mod namespace;
 mod open;
 mod privileges;
+mod refresh;
 
 use std::sync::{Arc, OnceLock};
 
@@ -18,6 +19,7 @@ pub(crate) use self::data::WriteRequest;
 pub(crate) use self::directory::Listing;
 pub(crate) use self::locks::{to_fuse_lock_range, to_lock_range};
 use crate::convert::{to_errno, to_fuse_attributes};
+use crate::descriptor::Device;
 use crate::handles::{HandleTable, OpenFile};
 use crate::inode_table::InodeTable;
 use crate::kernel_inode::KernelInode;
@@ -30,6 +32,7 @@ pub(crate) struct FileSystem {
     pub(crate) client: Client,
     pub(crate) size_changes: SizeChanges,
     notifier: OnceLock<Notifier>,
+    device: OnceLock<Device>,
     files: HandleTable<OpenFile>,
     directories: HandleTable<directory::OpenDirectory>,
     inodes: Mutex<InodeTable>,
@@ -41,6 +44,7 @@ impl FileSystem {
             client,
             size_changes: SizeChanges::default(),
             notifier: OnceLock::new(),
+            device: OnceLock::new(),
             files: HandleTable::default(),
             directories: HandleTable::default(),
             inodes: Mutex::default(),
@@ -48,8 +52,13 @@ impl FileSystem {
     }
 
     /// Must precede the first request.
-    pub(crate) fn set_notifier(&self, notifier: Notifier) {
+    pub(crate) fn set_connection(&self, notifier: Notifier, device: Device) {
+        self.device.get_or_init(|| device);
         self.notifier.get_or_init(|| notifier);
+    }
+
+    fn find_inode(&self, file: FileId) -> Option<Arc<KernelInode>> {
+        self.inodes.lock().find_inode(file)
     }
 
     fn acquire_inode(&self, file: FileId) -> Arc<KernelInode> {

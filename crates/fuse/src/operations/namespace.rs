@@ -5,8 +5,6 @@ use stripefs_client::{AttributeChanges, FileId, RenameMode, User};
 
 use super::{FileSystem, Result};
 use crate::convert::to_errno;
-use crate::handles::OpenFile;
-use crate::process::is_submitting_asynchronous_io;
 use crate::request::Caller;
 
 impl FileSystem {
@@ -18,8 +16,12 @@ impl FileSystem {
         handle: Option<FileHandle>,
     ) -> Result<FileAttr> {
         let open_file = handle.and_then(|handle| self.files.get(handle).ok());
-        if let (Some(open_file), Some(size)) = (&open_file, changes.size)
-            && may_be_kernel_truncate(caller, open_file).await
+        let has_probed =
+            self.find_inode(file).is_some_and(|inode| inode.truncate_origin.take_probe(caller.thread_id));
+        if let (Some(inode), Some(size)) =
+            (open_file.as_ref().map(|open_file| &open_file.inode), changes.size)
+            && !has_probed
+            && !inode.truncate_origin.is_from_program(caller.thread_id, size == inode.get_size()).await
         {
             // The kernel ignores the error. A program's own `ftruncate` learns that it had no effect.
             let attributes = self.client.get_attributes(file).await.map_err(to_errno)?;
@@ -28,6 +30,9 @@ impl FileSystem {
                 return Err(Errno::EIO);
             }
             return self.report_attributes(Ok(attributes));
+        }
+        if let Some(open_file) = open_file.as_ref().filter(|_| changes.size.is_some()) {
+            open_file.file.check_locks().map_err(to_errno)?;
         }
         let has_write_handle = open_file.is_some_and(|open_file| open_file.is_writable);
         self.report_attributes(
@@ -50,13 +55,4 @@ impl FileSystem {
         };
         self.client.rename(user, old_parent, old_name, new_parent, new_name, mode).await.map_err(to_errno)
     }
-}
-
-/// After a failed asynchronous write past its cached size, the kernel truncates the file to that size, which
-/// would remove what other clients wrote. The request looks like `ftruncate`, and comes from the same thread.
-/// The write may have failed here, or before it got here because of a fatal signal or a bad buffer.
-async fn may_be_kernel_truncate(caller: &Caller, open_file: &OpenFile) -> bool {
-    open_file.remove_unconfirmed_writer(caller.thread_id)
-        || caller.has_fatal_signal()
-        || is_submitting_asynchronous_io(caller.thread_id).await
 }

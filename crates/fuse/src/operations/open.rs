@@ -8,6 +8,7 @@ use stripefs_client::{
     AccessMode, AttributeChanges, Error, File, FileError, FileId, FileKind, LockFamily, User,
 };
 
+use super::refresh::poll_for_changes;
 use super::{FileSystem, Result};
 use crate::convert::to_errno;
 use crate::handles::OpenFile;
@@ -124,14 +125,17 @@ impl FileSystem {
         let (inode, appends) = (self.acquire_inode(file.get_id()), is_appending(flags));
         inode.record_open(appends, flags.0 & libc::O_DIRECT != 0);
         let is_writable = is_writable(flags);
-        self.files.insert(OpenFile {
+        let handle = self.files.insert(OpenFile {
             file,
             inode,
             is_writable,
             appends,
             has_checked_capabilities: Default::default(),
-            unconfirmed_writers: Default::default(),
-        })
+        });
+        if let Ok(open_file) = self.files.get(handle) {
+            tokio::spawn(poll_for_changes(Arc::downgrade(&open_file)));
+        }
+        handle
     }
 
     /// Handles each `close(2)`, which releases the process's `fcntl` locks and reports a failed write.

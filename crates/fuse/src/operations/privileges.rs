@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use stripefs_client::{AttributeChanges, Error, FileError};
+use stripefs_client::{AttributeChanges, Error, FileError, FileId};
 
 use super::{FileSystem, Result};
 use crate::convert::to_errno;
@@ -16,6 +16,15 @@ const EXECUTE_BITS: u16 = 0o111;
 pub(super) const CAPABILITIES_ATTRIBUTE: &[u8] = b"security.capability";
 
 impl FileSystem {
+    /// Records a request for the size of an attribute, with which the kernel looks for privileges to clear.
+    pub(crate) fn record_attribute_probe(&self, caller: &Caller, file: FileId, name: &[u8]) {
+        if name == CAPABILITIES_ATTRIBUTE
+            && let Some(inode) = self.find_inode(file)
+        {
+            inode.truncate_origin.record_probe(caller.thread_id);
+        }
+    }
+
     /// Runs before an unprivileged user changes the content. For a data file it sends no request.
     pub(super) async fn clear_privileges(&self, caller: &Caller, open_file: &OpenFile) -> Result<()> {
         let OpenFile { file, inode, has_checked_capabilities, .. } = open_file;

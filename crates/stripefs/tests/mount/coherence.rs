@@ -153,10 +153,80 @@ fn write_back_of_a_mapping_does_not_undo_a_remote_truncate() {
 #[test]
 fn asynchronous_write_from_a_bad_buffer_does_not_truncate_remote_data() {
     let directory = SharedDirectory::create();
+    let writes: [fn(&File) -> std::io::Result<usize>; 3] = [
+        |file| write_asynchronously(file, 0, None),
+        |file| write_bad_buffer_with_ring(file, 0, false),
+        |file| write_bad_buffer_with_ring(file, 0, true),
+    ];
+    // Each of these makes the kernel probe the file's capabilities, as `ftruncate` does.
+    let preparations: [fn(&File); 4] = [
+        |_| {},
+        |file| file.set_len(1).unwrap(),
+        |file| std::os::unix::fs::fchown(file, Some(0), None).unwrap(),
+        |file| rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, 1).unwrap(),
+    ];
+    for (index, (prepare, write)) in
+        preparations.into_iter().flat_map(|prepare| writes.map(|write| (prepare, write))).enumerate()
+    {
+        let [local, remote] = directory.open_on_both_mounts(&index.to_string());
+        prepare(&local);
+        remote.write_all_at(b"remote data", 0).unwrap();
+        assert_eq!(get_errno(write(&local)), libc::EFAULT);
+        assert_eq!(read_content(&remote), b"remote data", "case {index}");
+    }
+}
+
+#[test]
+fn ftruncate_to_the_stale_cached_size_takes_effect() {
+    let directory = SharedDirectory::create();
     let [local, remote] = directory.open_on_both_mounts("file");
     remote.write_all_at(b"remote data", 0).unwrap();
-    assert_eq!(get_errno(write_asynchronously(&local, 0, None)), libc::EFAULT);
-    assert_eq!(read_content(&remote), b"remote data");
     local.set_len(0).unwrap();
     assert_eq!(read_content(&remote), b"");
+    rustix::fs::fallocate(&local, rustix::fs::FallocateFlags::empty(), 0, 6).unwrap();
+    remote.write_all_at(b"remote data", 0).unwrap();
+    local.set_len(6).unwrap();
+    assert_eq!(read_content(&remote), b"remote");
+}
+
+#[test]
+fn cached_size_and_pages_follow_remote_writes_without_any_call() {
+    let directory = SharedDirectory::create();
+    let [writer, mapped] = directory.open_on_both_mounts("mapped");
+    writer.write_all_at(b"old", 0).unwrap();
+    mapped.metadata().unwrap();
+    let mapping = Mapping::new(&mapped, 8192);
+    assert_eq!(mapping.load_byte(0), b'o');
+    writer.write_all_at(b"new", 0).unwrap();
+    wait_until("the mapping shows the overwrite", || mapping.load_byte(0) == b'n');
+    writer.write_all_at(b" end", 3).unwrap();
+    wait_until("sendfile shows the extension", || read_with_sendfile(&mapped, 0, 100) == b"new end");
+
+    let writer = open_file(&directory.get_path(0, "followed"));
+    let follower = File::open(directory.get_path(1, "followed")).unwrap();
+    writer.write_all_at(b"data", 0).unwrap();
+    wait_until("an asynchronous read shows the extension", || {
+        read_asynchronously(&follower, 0..100) == b"data"
+    });
+}
+
+#[test]
+fn seek_to_the_end_is_current_beside_concurrent_stats() {
+    let directory = SharedDirectory::create();
+    let [writer, reader] = directory.open_on_both_mounts("file");
+    thread::scope(|scope| {
+        let seek_after_changes = || {
+            for round in 1..=300 {
+                let size = if round % 10 == 0 { 1 } else { round };
+                if size == 1 { writer.set_len(1) } else { writer.write_all_at(b"x", size - 1) }.unwrap();
+                assert_eq!((&reader).seek(SeekFrom::End(0)).unwrap(), size);
+            }
+        };
+        let seeker = scope.spawn(seek_after_changes);
+        run_in_parallel(4, |_| {
+            while !seeker.is_finished() {
+                reader.metadata().unwrap();
+            }
+        });
+    });
 }

@@ -181,3 +181,15 @@ fn burst_of_opens_keeps_the_inflated_size_invisible() {
         });
     });
 }
+
+#[test]
+fn sendfile_returns_only_written_bytes_while_threads_extend_the_last_pages() {
+    let directory = SharedDirectory::create();
+    for round in 0..15 {
+        let file = open_file(&directory.get_path(0, &round.to_string()));
+        let mut copy = Vec::new();
+        probe_during_extension(&file, |_| copy = read_with_sendfile(&file, 0, MIB));
+        // A record that is still in flight is a hole, but a file always ends with a record.
+        assert_eq!(copy.last().filter(|byte| **byte != 1), None, "round {round}: {} bytes", copy.len());
+    }
+}

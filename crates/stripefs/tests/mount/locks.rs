@@ -5,6 +5,8 @@ use std::os::unix::fs::FileExt;
 use libc::{EAGAIN, F_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_RDLCK, F_SETLK, F_SETLKW, F_UNLCK, F_WRLCK};
 use rustix::fs::{FlockOperation, flock};
 
+use stripefs::local::NodeKind;
+
 use crate::support::*;
 use crate::system_calls::*;
 use crate::threads::*;
@@ -68,4 +70,59 @@ fn signal_ends_a_lock_wait_without_the_lock() {
     assert_eq!(get_errno(result), libc::EINTR);
     control_lock(&local, F_SETLK, F_UNLCK, 0..1).unwrap();
     control_lock(&local, F_SETLK, F_WRLCK, 0..1).unwrap();
+}
+
+#[test]
+fn locks_and_their_waiters_survive_a_leader_change() {
+    let cluster = start_cluster(2);
+    let [local, remote] = [0, 1].map(|mount_index| cluster.open_file(mount_index, "file"));
+    control_lock(&local, F_OFD_SETLK, F_WRLCK, 0..10).unwrap();
+    flock(&local, FlockOperation::LockExclusive).unwrap();
+    let waiting_file = cluster.open_file(1, "file");
+    let waiter = spawn_blocked_thread(libc::SYS_fcntl, move || {
+        control_lock(&waiting_file, F_OFD_SETLKW, F_WRLCK, 0..1)
+    });
+
+    let status = cluster.query_json("status");
+    let replicas = status["metadata_replicas"].as_array().unwrap();
+    let address =
+        replicas.iter().find(|replica| replica["role"] == "leader").unwrap()["address"].as_str().unwrap();
+    let nodes = cluster.list_nodes(NodeKind::Metadata).unwrap();
+    let leader = nodes.into_iter().find(|node| cluster.get_address(*node).unwrap() == address).unwrap();
+    cluster.kill_nodes(&[leader]).unwrap();
+
+    assert_eq!(get_errno(control_lock(&remote, F_OFD_SETLK, F_RDLCK, 9..20)), EAGAIN);
+    assert_eq!(get_errno(flock(&remote, FlockOperation::NonBlockingLockShared)), EAGAIN);
+    local.write_all_at(b"holder", 0).unwrap();
+    assert!(!waiter.handle.is_finished());
+    drop(local);
+    waiter.handle.join().unwrap().unwrap();
+    flock(&remote, FlockOperation::LockShared).unwrap();
+}
+
+#[test]
+fn paused_holder_is_fenced_once_its_session_has_expired() {
+    let cluster = start_cluster(2);
+    let paused_mount = cluster.list_nodes(NodeKind::Mount).unwrap()[0];
+    run_in_parallel(1, |_| {
+        // SAFETY: this thread is new, and has no descriptors yet.
+        unsafe { crate::fixture::isolate_descriptors() };
+        let [holder, successor] = [0, 1].map(|mount_index| cluster.open_file(mount_index, "file"));
+        control_lock(&holder, F_OFD_SETLK, F_WRLCK, 0..0).unwrap();
+        holder.write_all_at(b"first", 0).unwrap();
+        cluster.pause_node(paused_mount).unwrap();
+        // This write starts under the lock, and reaches the mount after the lock is lost.
+        let writer = spawn_blocked_thread(libc::SYS_pwrite64, move || (holder.write_at(b"stale", 0), holder));
+        control_lock(&successor, F_OFD_SETLKW, F_WRLCK, 0..0).unwrap();
+        successor.write_all_at(b"fresh", 0).unwrap();
+        cluster.resume_node(paused_mount).unwrap();
+
+        let (result, holder) = writer.handle.join().unwrap();
+        assert_eq!(get_errno(result), libc::EIO);
+        assert_eq!(get_errno(holder.set_len(0)), libc::EIO);
+        assert_eq!(get_errno(holder.sync_all()), libc::EIO);
+        assert_eq!(read_content(&successor), b"fresh");
+        drop(holder);
+        cluster.open_file(0, "file").write_all_at(b"F", 0).unwrap();
+    });
 }

@@ -4,12 +4,17 @@
 #[path = "../cluster/fixture.rs"]
 mod fixture;
 
+#[allow(dead_code, reason = "the test replaces `main`")]
+#[path = "../../../client/examples/checkpoint.rs"]
+mod example;
+
 mod coherence;
 mod extension;
 mod locks;
 mod outage;
 mod permissions;
 mod posix;
+mod security;
 mod support;
 mod system_calls;
 mod threads;

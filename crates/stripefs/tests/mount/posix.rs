@@ -135,3 +135,47 @@ fn read_only_mount_refuses_changes_and_exits_after_umount() {
     assert_eq!(get_errno(fs::remove_file(&path)), libc::EROFS);
     assert!(mount.unmount_externally().success());
 }
+
+/// `STRIPEFS_ENTRY_COUNT` raises the count. The library creates the entries, because the kernel lets a mount
+/// change a directory only one entry at a time.
+#[test]
+fn large_directory_lists_each_entry_once() {
+    use futures::{StreamExt, TryStreamExt, stream};
+    use stripefs_client::{Client, NewFile, get_current_user};
+
+    use crate::security::load_client_options;
+
+    let entry_count = std::env::var("STRIPEFS_ENTRY_COUNT").map_or(5000, |text| text.parse().unwrap());
+    let directory = SharedDirectory::create();
+    let options = stripefs_client::ClientOptions {
+        wait_policy: stripefs_client::WaitPolicy::Forever,
+        ..load_client_options(directory.cluster.get_directory())
+    };
+    let create_entries = async {
+        let (client, user) = (Client::connect(&options).await?, get_current_user());
+        let parent = client.resolve_path(&user, &directory.name).await?;
+        let create_entry = async |index: u32| {
+            client
+                .create(
+                    &user,
+                    parent,
+                    index.to_string().as_bytes(),
+                    0o644,
+                    NewFile::Regular { striping: None },
+                )
+                .await
+                .map(drop)
+        };
+        stream::iter(0..entry_count).map(create_entry).buffered(2048).try_collect::<()>().await
+    };
+    crate::security::run_future(create_entries).unwrap();
+    let parse_name = |entry: std::io::Result<std::fs::DirEntry>| {
+        entry.unwrap().file_name().to_str().unwrap().parse().unwrap()
+    };
+    let mut indexes: Vec<u32> =
+        std::fs::read_dir(directory.get_path(1, "")).unwrap().map(parse_name).collect();
+    indexes.sort_unstable();
+    assert!(indexes.into_iter().eq(0..entry_count));
+    std::fs::remove_file(directory.get_path(1, &(entry_count / 2).to_string())).unwrap();
+    assert!(!directory.get_path(0, &(entry_count / 2).to_string()).exists());
+}

@@ -57,6 +57,19 @@ pub fn write_asynchronously(file: &File, offset: u64, data: Option<&[u8]>) -> io
     run_asynchronous_request(file, 1, address, offset..offset + length as u64)
 }
 
+/// Runs one `io_uring` write from an unmapped buffer, in the submitting thread or in a kernel worker.
+pub fn write_bad_buffer_with_ring(file: &File, offset: u64, uses_worker: bool) -> io::Result<usize> {
+    use io_uring::{IoUring, opcode, squeue, types};
+    let write = opcode::Write::new(types::Fd(file.as_raw_fd()), 4096 as *const u8, 4096).offset(offset);
+    let flags = if uses_worker { squeue::Flags::ASYNC } else { squeue::Flags::empty() };
+    let mut ring = IoUring::new(1)?;
+    // SAFETY: the kernel validates the buffer's address.
+    unsafe { ring.submission().push(&write.build().flags(flags)) }.unwrap();
+    ring.submit_and_wait(1)?;
+    let result = ring.completion().next().unwrap().result();
+    usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result))
+}
+
 /// Returns what `sendfile` copies from `offset` to the end of the file, up to `max_length` bytes.
 pub fn read_with_sendfile(file: &File, mut offset: u64, max_length: usize) -> Vec<u8> {
     let mut copy = tempfile::tempfile().unwrap();
