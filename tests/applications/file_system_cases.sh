@@ -101,14 +101,14 @@ check_large_directory() {
     entry_count=$(select_value 3000 1000000)
     mkdir "$cluster/mnt/0/large"
     for ((index = 0; index < MOUNT_COUNT; index++)); do
-        seq $((index + 1)) $MOUNT_COUNT "$entry_count" |
+        seq $((index + 1)) "$MOUNT_COUNT" "$entry_count" |
             env --chdir="$cluster/mnt/$index/large" xargs -P 32 -n 100 tee &
         pids+=($!)
     done
     for pid in "${pids[@]}"; do wait "$pid"; done
     diff <(seq "$entry_count") <(find "$cluster/mnt/1/large" -mindepth 1 -printf '%f\n' | sort -n)
     for ((index = 0; index < MOUNT_COUNT; index++)); do
-        seq $((index + 1)) $MOUNT_COUNT "$entry_count" | env --chdir="$cluster/mnt/$index/large" xargs -P 32 -n 100 rm &
+        seq $((index + 1)) "$MOUNT_COUNT" "$entry_count" | env --chdir="$cluster/mnt/$index/large" xargs -P 32 -n 100 rm &
         pids[index]=$!
     done
     for pid in "${pids[@]}"; do wait "$pid"; done

@@ -19,7 +19,7 @@ fn build_begin_term(key_byte: u8) -> Change {
 fn build_create() -> Change {
     Change::Create(Create {
         id: RequestId { client: ClientId(1), number: 0, watermark: 0 },
-        user: Default::default(),
+        user: stripefs_protocol::metadata::User { uid: 0, gid: 0, supplementary_groups: Vec::new() },
         parent: FileId::ROOT,
         name: b"directory"[..].into(),
         mode: 0o755,
