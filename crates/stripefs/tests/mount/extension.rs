@@ -185,6 +185,12 @@ fn burst_of_opens_keeps_the_inflated_size_invisible() {
 #[test]
 fn sendfile_returns_only_written_bytes_while_threads_extend_the_last_pages() {
     let directory = SharedDirectory::create();
+    // The size is restored before any page is read, and not by a short read, whose reply can be discarded.
+    let file = create_inflated_file(&directory, "large");
+    file.write_all_at(b"end", 64 * MIB as u64).unwrap();
+    assert_eq!(read_with_sendfile(&file, 0, 3), b"abc");
+    assert_eq!(get_cached_size(&file), 64 * MIB as u64 + 3);
+
     for round in 0..15 {
         let file = open_file(&directory.get_path(0, &round.to_string()));
         let mut copy = Vec::new();
