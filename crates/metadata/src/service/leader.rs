@@ -68,8 +68,9 @@ impl Leader {
         // No command of an earlier term applies from here on, so this view has every inherited session.
         let view = store.get_view();
         let rows = runtime.run_blocking(move || SESSIONS.scan_rows(&*view, &(), None, usize::MAX)).await?;
-        let inherited: Vec<_> = rows.into_iter().map(|(id, record)| (id, record.client)).collect();
-        let table = SessionTable::new(term, &inherited, runtime.get_boot_time());
+        let inherited: Vec<_> = rows.iter().map(|(id, record)| (*id, record.client)).collect();
+        let mut table = SessionTable::new(term, &inherited, runtime.get_boot_time());
+        rows.iter().for_each(|(id, record)| table.inherit_silence(*id, record.silence));
         let sessions = Arc::new(SharedSessions(Mutex::new(table)));
         let controller = Controller::start(
             runtime.clone(),

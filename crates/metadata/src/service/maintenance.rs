@@ -46,6 +46,11 @@ impl Leader {
             sessions
                 .iter()
                 .for_each(|session| tracing::warn!(%session, "releasing the locks of an expired session"));
+            let silences = self.with_sessions(|table| table.begin_silence_record());
+            if !silences.is_empty() {
+                self.commit_change::<()>(Change::RecordSilences(silences.clone())).await?;
+                self.with_sessions(|table| table.end_silence_record(&silences));
+            }
             try_join_all(sessions.into_iter().map(|session| self.end_session(session))).await
         };
         loop {

@@ -1,5 +1,7 @@
 //! Opens, renews and ends sessions.
 
+use std::time::Duration;
+
 use stripefs_consensus::View;
 use stripefs_controller::get_file_summary;
 use stripefs_layout::{FileId, SessionId};
@@ -10,6 +12,9 @@ use super::Leader;
 use crate::failure::Result;
 use crate::state::Change;
 use crate::state::tables::SESSIONS;
+
+/// How often a renewal looks whether the end of its session's silence has been committed.
+const SILENCE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Leader {
     pub async fn check_session(&self, session: SessionId) -> Result<()> {
@@ -37,10 +42,22 @@ impl Leader {
     }
 
     pub async fn renew_session(&self, request: RenewSession) -> Result<Renewal> {
-        // The client times its lease from the send, so any later leader starts its timer after that.
-        self.confirm_term().await?;
-        let now = self.runtime.get_boot_time();
-        let Some(new_files) = self.with_sessions(|table| table.begin_renewal(&request, now))? else {
+        let new_files = loop {
+            // The client times its lease from the send, so any later leader starts its timer after that.
+            self.confirm_term().await?;
+            let now = self.runtime.get_boot_time();
+            let renewal = self.with_sessions(|table| {
+                table
+                    .end_silence(request.session, now)?
+                    .then(|| table.begin_renewal(&request, now))
+                    .transpose()
+            });
+            match renewal? {
+                Some(new_files) => break new_files,
+                None => self.runtime.sleep(SILENCE_POLL_INTERVAL).await,
+            }
+        };
+        let Some(new_files) = new_files else {
             return Ok(Renewal { id: None, revocations: Vec::new(), unsettled_files: Vec::new() });
         };
         if !new_files.is_empty() {

@@ -22,6 +22,10 @@ const MAX_COUNTED_INTERVAL: Duration = Duration::from_secs(1);
 /// A grant of the previous leader can reach a client just after it has reasserted its locks. The client
 /// reports that lock within this time.
 const MIN_RECOVERY_TIME: Duration = Duration::from_secs(3);
+/// Silence is committed in steps of this size, so that leader changes cannot keep a dead session alive.
+const SILENCE_RECORD_STEP: Duration = Duration::from_secs(3);
+/// The least time that a session which has not expired gets to find a new leader.
+const INHERITANCE_GRACE_PERIOD: Duration = Duration::from_secs(5);
 
 /// Returns the silence after which a session's lease, and the last write sent under it, have ended on
 /// every clock.
@@ -34,6 +38,8 @@ struct Session {
     client: ClientId,
     heard_at: BootTime,
     silence: Duration,
+    /// At least the silence in the replicated state. No lease is granted unless it is zero.
+    recorded_silence: Duration,
     /// Opened under an earlier leader, and its locks are not reasserted yet.
     has_unknown_locks: bool,
     has_renewed: bool,
@@ -132,10 +138,11 @@ impl SessionTable {
     /// Returns a session that an earlier attempt of the same `OpenSession` may have opened, and renews it.
     pub fn find_unused_session(&mut self, client: ClientId, now: BootTime) -> Option<SessionId> {
         let (&id, session) = self.sessions.iter_mut().rev().find(|(_, session)| session.client == client)?;
-        (!session.has_renewed && session.silence < SESSION_TIMEOUT).then(|| {
-            (session.heard_at, session.silence) = (now, Duration::ZERO);
-            id
-        })
+        (!session.has_renewed && session.silence < SESSION_TIMEOUT && session.recorded_silence.is_zero())
+            .then(|| {
+                (session.heard_at, session.silence) = (now, Duration::ZERO);
+                id
+            })
     }
 
     pub fn remove_session(&mut self, id: SessionId) {
@@ -145,6 +152,41 @@ impl SessionTable {
             self.locks.set_lock(file, Holder::Session(id), None);
         }
         session.signal.notify_waiters();
+    }
+
+    pub fn inherit_silence(&mut self, id: SessionId, silence: Duration) {
+        if let Some(session) = self.sessions.get_mut(&id) {
+            let limit =
+                if silence < SESSION_TIMEOUT { SESSION_TIMEOUT - INHERITANCE_GRACE_PERIOD } else { silence };
+            (session.silence, session.recorded_silence) = (silence.min(limit), silence);
+        }
+    }
+
+    /// Returns the silences to commit: those that have grown by a step, and zero for those that have ended.
+    pub fn begin_silence_record(&mut self) -> Vec<(SessionId, Duration)> {
+        let silences = self.sessions.iter_mut().filter_map(|(&id, session)| {
+            if session.silence >= session.recorded_silence + SILENCE_RECORD_STEP {
+                session.recorded_silence = session.silence;
+                return Some((id, session.silence));
+            }
+            let has_ended = !session.recorded_silence.is_zero() && session.silence < SILENCE_RECORD_STEP;
+            has_ended.then_some((id, Duration::ZERO))
+        });
+        silences.collect()
+    }
+
+    /// Follows the commit of `silences`.
+    pub fn end_silence_record(&mut self, silences: &[(SessionId, Duration)]) {
+        for (id, silence) in silences {
+            self.sessions.entry(*id).and_modify(|session| session.recorded_silence = *silence);
+        }
+    }
+
+    /// Ends the session's silence. Returns whether a later leader would know that too, as a lease requires.
+    pub fn end_silence(&mut self, id: SessionId, now: BootTime) -> Result<bool, MetadataError> {
+        let session = get_live_session(&mut self.sessions, id)?;
+        (session.heard_at, session.silence) = (now, Duration::ZERO);
+        Ok(session.recorded_silence.is_zero())
     }
 
     /// Counts the time up to a confirmation of leadership, and returns the sessions whose locks can be

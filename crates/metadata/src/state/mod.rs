@@ -5,6 +5,8 @@ mod replies;
 mod sessions;
 pub(crate) mod tables;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 pub(crate) use replies::Reply;
 use replies::{RequestState, get_request_state, record_reply};
@@ -60,6 +62,7 @@ pub(crate) enum Change {
     },
     OpenSession(OpenSession),
     EndSession(SessionId),
+    RecordSilences(Vec<(SessionId, Duration)>),
     DeleteOrphans(Vec<FileId>),
     SweepClients {
         after: Option<ClientId>,
@@ -98,6 +101,7 @@ impl Change {
             Self::BeginTerm { .. }
             | Self::OpenSession(_)
             | Self::EndSession(_)
+            | Self::RecordSilences(_)
             | Self::DeleteOrphans(_)
             | Self::SweepClients { .. } => None,
         }
@@ -182,6 +186,7 @@ fn apply_change(
         }
         Change::OpenSession(request) => encode_response(sessions::open_session(transaction, request)),
         Change::EndSession(session) => encode_response(sessions::end_session(transaction, session)),
+        Change::RecordSilences(silences) => encode_response(sessions::record_silences(transaction, silences)),
         Change::DeleteOrphans(files) => encode_response(
             files.into_iter().try_for_each(|file| namespace::delete_orphan(transaction, file, now)),
         ),

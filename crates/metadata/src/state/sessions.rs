@@ -1,4 +1,6 @@
-//! The durable part of a session: its existence and its file locks.
+//! The durable part of a session: its existence, its silence and its file locks.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::Transaction;
@@ -16,6 +18,8 @@ pub(crate) struct SessionRecord {
     pub client: ClientId,
     pub host_name: String,
     pub locked_file_count: u32,
+    /// No lease was granted for at least this long. It is zero before the next one is.
+    pub silence: Duration,
 }
 
 pub(crate) fn open_session(transaction: &mut dyn Transaction, request: OpenSession) -> Result<SessionId> {
@@ -27,9 +31,26 @@ pub(crate) fn open_session(transaction: &mut dyn Transaction, request: OpenSessi
         let reason = format!("the cluster has reached its limit of {MAX_SESSION_COUNT} sessions");
         return Err(MetadataError::InvalidRequest(reason).into());
     }
-    let record = SessionRecord { client: request.client, host_name: request.host_name, locked_file_count: 0 };
+    let record = SessionRecord {
+        client: request.client,
+        host_name: request.host_name,
+        locked_file_count: 0,
+        silence: Duration::ZERO,
+    };
     SESSIONS.put_row(transaction, &counters.last_session, &record);
     Ok(counters.last_session)
+}
+
+pub(crate) fn record_silences(
+    transaction: &mut dyn Transaction,
+    silences: Vec<(SessionId, Duration)>,
+) -> Result<()> {
+    for (session, silence) in silences {
+        if let Some(record) = SESSIONS.get_row(transaction, &session)? {
+            SESSIONS.put_row(transaction, &session, &SessionRecord { silence, ..record });
+        }
+    }
+    Ok(())
 }
 
 /// Deletes the session if it exists, and returns the files on which it held file locks.

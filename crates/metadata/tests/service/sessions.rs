@@ -69,6 +69,21 @@ async fn a_session_expires_only_after_silence_under_a_working_leader() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn leader_changes_keep_no_silent_session_alive_and_shorten_no_lease() {
+    let fixture = Fixture::start();
+    let (silent, renewed) = (fixture.open_session(1).await, fixture.open_session(2).await);
+    for _ in 0..3 {
+        for _ in 0..2 {
+            sleep(13 * SECOND).await;
+            fixture.change_leader();
+        }
+        fixture.reassert_locks(renewed, &[]).await.unwrap();
+        fixture.change_leader();
+    }
+    assert_eq!(fixture.reassert_locks(silent, &[]).await.unwrap_err(), MetadataError::SessionExpired(silent));
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_unlinked_file_stays_until_its_last_holder_leaves() {
     let fixture = Fixture::start();
     let file = fixture.create_file(ROOT, "file").await;
