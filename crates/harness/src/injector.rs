@@ -78,7 +78,7 @@ impl Injector<'_> {
     }
 
     /// Injects and undoes one fault. `status` is the current one.
-    pub fn inject_fault(&mut self, kind: FaultKind, status: &ClusterStatus) -> Result<Fault> {
+    pub fn inject_fault(&mut self, mut kind: FaultKind, status: &ClusterStatus) -> Result<Fault> {
         use FaultKind::*;
         let cluster = self.cluster;
         let nodes = self.choose_nodes(kind, status)?;
@@ -101,7 +101,10 @@ impl Injector<'_> {
                 cluster.resume_node(node)?;
                 thread::sleep(EXPOSURE_DURATION);
             } else if kind == CorruptStorage {
-                self.corrupt_segments(&disk)?;
+                // A drained server has nothing to corrupt.
+                if self.corrupt_segments(&disk)? == 0 {
+                    kind = EmptyStorage;
+                }
                 thread::sleep(EXPOSURE_DURATION);
             }
             cluster.kill_nodes(&nodes)?;
@@ -132,8 +135,8 @@ impl Injector<'_> {
         })
     }
 
-    /// Inverts random bytes in all segment files of a running server.
-    fn corrupt_segments(&mut self, disk: &Path) -> Result<()> {
+    /// Inverts random bytes in all segment files of a running server, and returns the number of files.
+    fn corrupt_segments(&mut self, disk: &Path) -> Result<usize> {
         let mut file_count = 0;
         for target in fs::read_dir(disk)? {
             for entry in fs::read_dir(target?.path())? {
@@ -153,8 +156,7 @@ impl Injector<'_> {
                 }
             }
         }
-        ensure!(file_count > 0, "no file in {disk:?} starts with {SEGMENT_NAME_PREFIX:?}");
-        Ok(())
+        Ok(file_count)
     }
 }
 
