@@ -13,7 +13,7 @@ use stripefs_client::{FileKind, get_current_user};
 use stripefs_layout::FileId;
 
 use super::location::{FileAccess, Location};
-use crate::output::escape_path;
+use crate::output::{escape_path, print_diagnostic};
 
 const UTF8_BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 const CONCURRENT_LOOKUP_COUNT: usize = 32;
@@ -63,6 +63,9 @@ impl PathArguments {
             };
             locations
                 .extend(read_list().with_context(|| format!("cannot read the list {}", escape_path(&path)))?);
+            if locations.is_empty() {
+                print_diagnostic(format_args!("stripefs: the list {} names no path", escape_path(&path)));
+            }
         }
         Ok(locations)
     }
