@@ -17,6 +17,7 @@ use object_store::{
     ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig, StaticCredentialProvider,
 };
 use stripefs_protocol::archive::{AccessKeys, ArchiveError, SimulatedLink, TierLocation};
+use tokio::sync::Semaphore;
 
 use super::link::ThrottledTier;
 use super::{Listing, Tier};
@@ -25,12 +26,15 @@ use crate::Result;
 /// Long enough for a chunk on a slow link. Callers repeat a request that fails.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
 const MAX_RETRY_COUNT: usize = 2;
+/// A file system that hangs must not take all blocking threads, which the server's own disks need too.
+const MAX_DIRECTORY_REQUEST_COUNT: usize = 64;
 
 struct StoreTier {
     store: Box<dyn ObjectStore>,
     directory: Option<PathBuf>,
     /// An S3 server's error messages can repeat these.
     keys: Option<AccessKeys>,
+    request_slots: Semaphore,
 }
 
 /// Sends no request, but may block on a directory's file system.
@@ -39,7 +43,12 @@ pub fn open_tier(location: &TierLocation) -> Result<Arc<dyn Tier>> {
     match location {
         TierLocation::Directory { path, link } => {
             let store = LocalFileSystem::new_with_prefix(path).map_err(convert_error)?.with_fsync(true);
-            let tier = StoreTier { store: Box::new(store), directory: Some(path.clone()), keys: None };
+            let tier = StoreTier {
+                store: Box::new(store),
+                directory: Some(path.clone()),
+                keys: None,
+                request_slots: Semaphore::new(MAX_DIRECTORY_REQUEST_COUNT),
+            };
             Ok(if *link == SimulatedLink::default() {
                 Arc::new(tier)
             } else {
@@ -66,12 +75,24 @@ pub fn open_tier(location: &TierLocation) -> Result<Arc<dyn Tier>> {
                 .build()
                 .map_err(convert_error)?;
             let store = Box::new(PrefixStore::new(store, prefix.as_str()));
-            Ok(Arc::new(StoreTier { store, directory: None, keys: Some(keys.clone()) }))
+            Ok(Arc::new(StoreTier {
+                store,
+                directory: None,
+                keys: Some(keys.clone()),
+                request_slots: Semaphore::new(Semaphore::MAX_PERMITS),
+            }))
         }
     }
 }
 
 impl StoreTier {
+    fn run_request<'a, T>(&'a self, request: impl Future<Output = T> + Send + 'a) -> BoxFuture<'a, T> {
+        Box::pin(async move {
+            let _slot = self.request_slots.acquire().await;
+            request.await
+        })
+    }
+
     fn convert_error(&self, error: impl std::error::Error) -> ArchiveError {
         let mut message = error.to_string();
         // A connection error has its reason only in its last source.
@@ -89,7 +110,7 @@ impl StoreTier {
 
 impl Tier for StoreTier {
     fn write_object<'a>(&'a self, key: &'a str, data: Bytes) -> BoxFuture<'a, Result<()>> {
-        Box::pin(async move {
+        self.run_request(async move {
             let result = self.store.put(&key.into(), data.into()).await;
             result.map(drop).map_err(|error| self.convert_error(error))
         })
@@ -100,7 +121,7 @@ impl Tier for StoreTier {
         key: &'a str,
         range: Option<Range<u64>>,
     ) -> BoxFuture<'a, Result<Option<Bytes>>> {
-        Box::pin(async move {
+        self.run_request(async move {
             let (path, options) = (Path::from(key), GetOptions::new().with_range(range.clone()));
             match async { self.store.get_opts(&path, options).await?.bytes().await }.await {
                 Ok(data) => Ok(Some(data)),
@@ -119,7 +140,7 @@ impl Tier for StoreTier {
     }
 
     fn list_directory<'a>(&'a self, directory: &'a str) -> BoxFuture<'a, Result<Listing>> {
-        Box::pin(async move {
+        self.run_request(async move {
             let listing = self.store.list_with_delimiter(Some(&directory.into())).await;
             let listing = listing.map_err(|error| self.convert_error(error))?;
             let objects = listing.objects.into_iter().map(|object| (object.location, Some(object.size)));
@@ -129,7 +150,7 @@ impl Tier for StoreTier {
     }
 
     fn check_presence<'a>(&'a self, directory: &'a str) -> BoxFuture<'a, Result<()>> {
-        Box::pin(async move {
+        self.run_request(async move {
             // A missing bucket fails even an empty listing, but looks like a missing object to a read.
             let Some(root) = &self.directory else {
                 return self.list_directory(&format!("{directory}/empty")).await.map(drop);
@@ -141,7 +162,7 @@ impl Tier for StoreTier {
     }
 
     fn delete_directory<'a>(&'a self, directory: &'a str) -> BoxFuture<'a, Result<()>> {
-        Box::pin(async move {
+        self.run_request(async move {
             let Some(root) = &self.directory else {
                 let paths = self.store.list(Some(&directory.into())).map_ok(|object| object.location);
                 let result = self.store.delete_stream(paths.boxed()).try_for_each(async |_| Ok(())).await;

@@ -17,7 +17,7 @@ use super::command::{AdvanceJob, JobChange};
 use super::state::ArchiveJob;
 use crate::Controller;
 use crate::command::Command;
-use crate::state::FileRecord;
+use crate::state::{FileRecord, SealState};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// The delays add up to 2.5 s.
@@ -173,8 +173,10 @@ impl Job {
             self.retry_step(|| async { Ok(self.controller.start_restore(self.file, None).await?) }).await?;
         }
         if record.archive.upload.is_none() {
-            self.apply_change(JobChange::Seal).await?;
-            self.controller.notify_file_changed(self.file);
+            if record.seal_state == SealState::Unsealed {
+                self.apply_change(JobChange::Seal).await?;
+                self.controller.notify_file_changed(self.file);
+            }
             self.retry_step(|| self.begin_upload()).await?;
         }
         self.upload_file(description).await

@@ -212,6 +212,9 @@ fn reads_wait_for_an_unmounted_directory() {
             cluster.run_command(&format!("tier configure {}", moved_tier.display()));
         }
     });
+    cluster.run_command("restore mnt/0/file");
+    cluster.run_command(&format!("tier configure --abandon-copies {}", tier.display()));
+    assert_contains(&cluster.run_failing_command("release mnt/0/file"), "manifest is missing");
 }
 
 #[test]
