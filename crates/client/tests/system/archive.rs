@@ -25,9 +25,12 @@ struct Fixture {
 }
 
 impl Fixture {
-    /// Writes `SIZE` bytes of value 1 to `/file`.
     async fn start() -> Self {
-        let cluster = Cluster::start().await;
+        Self::create_file(Cluster::start().await).await
+    }
+
+    /// Writes `SIZE` bytes of value 1 to `/file`.
+    async fn create_file(cluster: Cluster) -> Self {
         let client = cluster.start_client(WaitPolicy::Timeout).0;
         let file = open_striped(&client, 3).await;
         file.write_at(0, create_data(1, SIZE)).await.unwrap();
@@ -268,4 +271,19 @@ async fn a_late_write_to_a_deleted_copy_is_collected_but_no_other_object() {
     add_object(late_key);
     sleep_seconds(40).await;
     assert_eq!(fixture.list_objects(), expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_finishes_although_its_primaries_are_unloaded_between_retries() {
+    let idle_timeout = Duration::from_millis(300);
+    let cluster =
+        Cluster::start_with(Default::default(), |_, options| options.idle_timeout = idle_timeout).await;
+    let fixture = Fixture::create_file(cluster).await;
+    fixture.archive_and_release().await;
+    fixture.cluster.tier.set_faults(TierFaults { error_percent: 100, ..TierFaults::default() });
+    fixture.client.start_restore(fixture.file.get_id(), None).await.unwrap();
+    sleep_seconds(20).await;
+    fixture.cluster.tier.set_faults(TierFaults::default());
+    sleep_seconds(20).await;
+    assert_eq!(fixture.get_residency().await, Residency::Online);
 }

@@ -121,6 +121,7 @@ impl Reconciler {
                     state.status = Some((generation, status));
                 }
                 tracker.complaints.record_activation();
+                tracker.fill.record_configuration(now);
             }
             Err(error) => {
                 tracing::debug!(%file, object = %object.id, epoch = %object.get_epoch(), %error, "cannot configure");

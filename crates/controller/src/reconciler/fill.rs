@@ -19,6 +19,7 @@ use crate::state::{FileRecord, ObjectRecord, SourceRecord};
 
 /// Progress is reported, and limits apply, at this interval.
 const CALL_DURATION: Duration = Duration::from_millis(500);
+const MAX_DELAY_AFTER_CONFIGURE: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct FillState {
@@ -33,6 +34,11 @@ pub struct FillState {
 }
 
 impl FillState {
+    /// A primary that is unloaded forgets its backing, so a call must soon follow the `Configure` that sent it.
+    pub fn record_configuration(&mut self, now: BootTime) {
+        self.backoff.next_attempt = self.backoff.next_attempt.min(now + MAX_DELAY_AFTER_CONFIGURE);
+    }
+
     pub fn forget_failures(&mut self) {
         (self.source_error, self.backoff, self.is_outdated) = (None, Backoff::default(), self.is_in_flight);
     }
