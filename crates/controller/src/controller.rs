@@ -58,8 +58,8 @@ pub struct Controller {
     pub(crate) migration_end: Notify,
     /// A copy of the stored row, so that a heartbeat reads no disk.
     pub(crate) tier: Mutex<Option<TierRecord>>,
-    /// The last error of a request to the tier, and its time.
-    pub(crate) tier_outage: Mutex<Option<(String, BootTime)>>,
+    /// The last error of a request to the tier, and the period in which requests have failed.
+    pub(crate) tier_outage: Mutex<Option<(String, std::ops::Range<BootTime>)>>,
     stop_signal: SetOnce<()>,
 }
 

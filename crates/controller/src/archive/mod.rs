@@ -26,6 +26,8 @@ use crate::Controller;
 const TIER_CALL_TIMEOUT: Duration = Duration::from_secs(600);
 /// Work that waits for the tier reports its outage again within this time.
 const OUTAGE_LIFETIME: Duration = Duration::from_secs(5);
+/// A failure that a retry overcomes is no outage.
+const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(3);
 
 impl Controller {
     /// Returns the names and addresses of the storage servers that send heartbeats.
@@ -62,15 +64,21 @@ impl Controller {
         {
             self.record_tier_outage(&error.to_string());
         }
+        if result.is_ok() {
+            *self.tier_outage.lock() = None;
+        }
         result
     }
 
     pub(crate) fn record_tier_outage(&self, reason: &str) {
-        *self.tier_outage.lock() = Some((reason.into(), self.runtime.get_boot_time()));
+        let (now, mut outage) = (self.runtime.get_boot_time(), self.tier_outage.lock());
+        let current = outage.take().filter(|(_, period)| now - period.end < OUTAGE_LIFETIME);
+        *outage = Some((reason.into(), current.map_or(now, |(_, period)| period.start)..now));
     }
 
     fn get_tier_outage(&self) -> Option<String> {
-        let (reason, time) = self.tier_outage.lock().clone()?;
-        (self.runtime.get_boot_time() - time < OUTAGE_LIFETIME).then_some(reason)
+        let (reason, period) = self.tier_outage.lock().clone()?;
+        let is_current = self.runtime.get_boot_time() - period.end < OUTAGE_LIFETIME;
+        (is_current && period.end - period.start >= MIN_OUTAGE_DURATION).then_some(reason)
     }
 }

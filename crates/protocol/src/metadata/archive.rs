@@ -21,7 +21,7 @@ pub struct TierStatus {
     pub totals: ArchiveTotals,
     /// The first files whose copy is missing or corrupt, each with the error.
     pub failed_restores: Vec<(FileId, String)>,
-    /// Why a recent request to the tier has failed.
+    /// Why requests to the tier keep failing.
     pub outage: Option<String>,
 }
 
