@@ -75,7 +75,7 @@ The kernel then sends a truncate to its own stale size, with the same fields as 
 silently drop a program's real cleanup, so it fails with `EIO`, which the kernel ignores. The write can also fail
 before the mount sees it: a bad buffer removed another mount's bytes in a test. So the mount also refuses the
 truncate if `/proc` shows the thread inside `io_submit` or with a fatal signal. An `io_uring` write from a bad
-buffer remains indistinguishable.
+buffer remained indistinguishable, until the guard in [applications.md](applications.md) replaced this one.
 
 ## Permissions
 
