@@ -59,7 +59,8 @@ invalidations for a program that writes through a mapping was not measured.
 ## Found by the security and lock tests
 
 - A holder whose session had expired could still `ftruncate` through the mount.
-- Every `chown` by a squashed root failed with `EACCES`, because the kernel removes `security.capability` first.
+- A squashed root's `chown` of another user's file failed with `EACCES` instead of `EPERM`. The first guess, a removal
+  of `security.capability`, was wrong: the request's flag for clearing set-ID bits led to a check of write access.
 - From reading the code: targets and a directory tier took the process's umask, and the default `User` was root.
 
 ## Fuzzing

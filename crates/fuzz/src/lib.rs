@@ -19,10 +19,10 @@ pub struct LimitedAllocator;
 // SAFETY: every block comes from `System` and returns to it.
 unsafe impl GlobalAlloc for LimitedAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: the caller's guarantees are those of `System`.
         if layout.size() > MAX_ALLOCATION_SIZE {
             std::ptr::null_mut()
         } else {
+            // SAFETY: the caller's guarantees are those of `System`.
             unsafe { System.alloc(layout) }
         }
     }

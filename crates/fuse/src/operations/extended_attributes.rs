@@ -60,11 +60,6 @@ impl FileSystem {
                 let changes = AttributeChanges { clears_privileges: true, ..Default::default() };
                 self.client.set_attributes(user, file, changes, true).await.map(drop)
             }
-            // Every `chown` sends this. It must not fail for a squashed root, unless there are capabilities.
-            (_, change @ ExtendedAttributeChange::Remove) if name == CAPABILITIES_ATTRIBUTE => {
-                self.client.get_extended_attribute(user, file, name).await.map_err(to_errno)?;
-                self.client.set_extended_attribute(user, file, name, change).await
-            }
             // A read would start the restore too.
             (Some(VirtualAttribute::Archive { page_index: 0 }), ExtendedAttributeChange::Set(value)) => {
                 self.client.check_access(user, file, libc::R_OK as u8).await.map_err(to_errno)?;

@@ -73,8 +73,10 @@ fn check_changes(inode: &Inode, request: &SetAttributes) -> Result<()> {
         require_condition(inode.is_regular(), FileError::InvalidArgument)?;
         require_condition(size <= MAX_FILE_SIZE, FileError::FileTooLarge)?;
     }
-    let needs_write_access =
-        changes.size.is_some() || changes.clears_privileges && !inode.is_controlled_by(user);
+    // The kernel sets `clears_privileges` in a `chown` too, which has its own check.
+    let changes_owner = changes.uid.is_some() || changes.gid.is_some();
+    let needs_write_access = changes.size.is_some()
+        || changes.clears_privileges && !changes_owner && !inode.is_controlled_by(user);
     if needs_write_access && !request.has_write_handle {
         inode.check_permission(user, WRITE)?;
     }
