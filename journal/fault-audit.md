@@ -21,7 +21,7 @@ records every POSIX call on real mounts while nodes fail, and checks the record.
 | 2, 13 machines | the same | 10 min, 23 faults | 10 wrong sizes (finding 1), a stall of 3.4 s (finding 2) |
 | 3, one machine | with fix 2 and restripes | 28 min, 240 faults | No violation before the injector crashed on a drained server without segment files. The open files' last verification and the leak check did not run. |
 | 4, 13 machines | 906755e with fix 1 (9508846) | 30 min, 69 faults, 4.6 million calls, 7,990 finished migrations and restripes, 129 drains | Clean; slowest call under a single fault 1.72 s |
-| 5, one machine | ba9dbf8 with releases (1fe85da) | 30 min | Migrations stayed queued (finding 3) |
+| 5, one machine | ba9dbf8 with releases (1fe85da) | 30 min, 243 faults | Eight migrations stayed queued (finding 3). No wrong result, error or stall; the leak check did not run. |
 
 ## Findings
 
