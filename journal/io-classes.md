@@ -24,7 +24,7 @@ Then 2 of 8 servers drain during a growing checkpoint of 512 writers, over the s
 |---|--:|--:|--:|
 | 0, 0 | 9.7 s | 4.8 s | 295 MiB/s |
 | 0.5, 0.5 | 6.8 to 6.9 s | 6.5 to 7.2 s | 215 to 238 MiB/s |
-| 0.5, 2 (chosen for drains) | 4.8 to 5.5 s | 6.9 to 7.0 s | 218 MiB/s |
+| 0.5, 2 (chosen for drains) | 4.8, 5.5 and 7.0 s | 6.9 to 7.1 s | 218 MiB/s |
 | Unlimited | 5.7 s | 6.7 s | 225 MiB/s |
 
 A faster copy costs the checkpoint almost nothing in total, because every write during the copy is also forwarded. In one
