@@ -57,6 +57,15 @@ impl Client {
         Self { context: Arc::new(Context::new(runtime, transport, metadata_addresses, options)) }
     }
 
+    /// Caches attributes, directory entries and the data of sealed files under read leases. No answer changes.
+    ///
+    /// The client then keeps a session. If it ends without [`Self::close`], or is paused, a change to a file
+    /// that it has cached waits for up to 1.5 s. So this is off by default, and suits a long-running process.
+    /// See `journal/client-caching.md` for the gains.
+    pub fn enable_cache(&self) {
+        self.context.cache.enable();
+    }
+
     /// Returns the addresses of the metadata replicas that the client knows.
     pub fn get_metadata_addresses(&self) -> Vec<SocketAddr> {
         self.context.metadata.get_addresses()

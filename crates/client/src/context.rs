@@ -14,6 +14,7 @@ use stripefs_protocol::timing::{SILENCE_TIMEOUT, UNREACHABLE_TIMEOUT};
 use stripefs_rpc::{MetadataClient, Transport};
 use stripefs_runtime::Runtime;
 
+use crate::cache::Cache;
 use crate::numbers::{InFlightNumber, InFlightNumbers};
 use crate::retry::Retry;
 use crate::server::ServerView;
@@ -43,6 +44,7 @@ pub(crate) struct Context {
     pub(crate) id: ClientId,
     pub(crate) options: SessionOptions,
     pub(crate) sessions: Sessions,
+    pub(crate) cache: Cache,
     pub(crate) write_counter: AtomicU64,
     pub(crate) is_closed: AtomicBool,
     requests: Mutex<RequestSeries>,
@@ -67,6 +69,7 @@ impl Context {
             id,
             options,
             sessions: Sessions::default(),
+            cache: Cache::default(),
             write_counter: AtomicU64::new(0),
             is_closed: AtomicBool::new(false),
             requests: Mutex::new(RequestSeries::new(id)),

@@ -14,7 +14,7 @@ use stripefs_protocol::metadata::{
 };
 use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 
-use crate::open_file::{LockEpoch, LockRequest, OpenFile, SeekTarget};
+use crate::open_file::{LockEpoch, LockRequest, OpenFile, ReadPattern, SeekTarget};
 use crate::session::LayoutLockReference;
 use crate::{Client, Error, Result};
 
@@ -28,6 +28,7 @@ struct Handle {
     number: u64,
     layout_lock: LayoutLockReference,
     lock_epoch: LockEpoch,
+    read_pattern: ReadPattern,
 }
 
 enum State {
@@ -55,7 +56,8 @@ fn check_range(offset: u64, length: u64) -> Result<()> {
 impl File {
     pub(crate) fn new(file: Arc<OpenFile>, layout_lock: LayoutLockReference, user: User) -> Self {
         let (id, number, lock_epoch) = (file.id, file.context.runtime.get_random(), file.get_lock_epoch());
-        let handle = Arc::new(Handle { file, number, layout_lock, lock_epoch });
+        let handle =
+            Arc::new(Handle { file, number, layout_lock, lock_epoch, read_pattern: ReadPattern::default() });
         Self { id, user, state: RwLock::new(State::Open(handle)), write_error: OnceLock::new() }
     }
 
@@ -95,7 +97,12 @@ impl File {
 
     /// Returns `length` bytes, or fewer at the end of the file.
     pub async fn read_at(&self, offset: u64, length: usize) -> Result<Bytes> {
-        self.get_handle()?.file.read_at(offset..offset.saturating_add(length as u64).min(MAX_FILE_SIZE)).await
+        let handle = self.get_handle()?;
+        let range = offset..offset.saturating_add(length as u64).min(MAX_FILE_SIZE);
+        match handle.file.read_through_cache(range.clone(), &handle.read_pattern).await? {
+            Some(data) => Ok(data),
+            None => handle.file.read_at(range).await,
+        }
     }
 
     /// Returns once all of `data` is durable.

@@ -32,6 +32,7 @@
 
 mod administration;
 mod archive;
+mod cache;
 mod client;
 mod clock;
 mod context;

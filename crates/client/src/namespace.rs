@@ -30,12 +30,12 @@ impl Client {
         parent: FileId,
         name: &[u8],
     ) -> Result<Attributes> {
-        self.context.call_metadata(Lookup { user: user.clone(), parent, name: name.into() }).await
+        self.context.look_up_name(user, parent, name).await
     }
 
     /// Returns exact attributes. It asks the file's objects if it has writers.
     pub async fn get_attributes(&self, file: FileId) -> Result<Attributes> {
-        self.complete_attributes(self.context.call_metadata(GetAttributes { file }).await?).await
+        self.complete_attributes(self.context.get_stored_attributes(file).await?).await
     }
 
     /// With `has_write_handle`, a new size needs no write permission.
@@ -124,6 +124,7 @@ impl Client {
         let call =
             ReadDirectory { user: user.clone(), directory, after, max_entry_count, includes_attributes };
         let page = self.context.call_metadata(call).await?;
+        self.context.cache.record_listing(directory, after, &page);
         let entries = stream::iter(page.entries).map(|entry| self.complete_entry(entry));
         Ok(DirectoryPage {
             entries: entries.buffered(MAX_CONCURRENT_STAT_COUNT).try_collect().await?,
@@ -164,6 +165,12 @@ impl Client {
 
     /// Returns the value of an extended attribute.
     pub async fn get_extended_attribute(&self, user: &User, file: FileId, name: &[u8]) -> Result<Bytes> {
+        // Anyone may read these, and `ls -l` does so for each entry.
+        if matches!(name, b"security.selinux" | b"security.capability")
+            && self.context.has_no_extended_attributes(file)
+        {
+            return Err(FileError::NoAttribute.into());
+        }
         self.context.call_metadata(GetExtendedAttribute { user: user.clone(), file, name: name.into() }).await
     }
 

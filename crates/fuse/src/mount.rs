@@ -64,6 +64,7 @@ pub fn mount_file_system(
         return Err(to_mount_error(io::ErrorKind::NotADirectory.into()));
     }
     let config = options.build_session_config();
+    client.enable_cache();
     let file_system = Arc::new(FileSystem::new(client));
     let mut session =
         Session::new(Dispatcher::new(file_system.clone()), mount_point, &config).map_err(|error| {

@@ -15,7 +15,7 @@ mod service;
 mod session;
 mod state;
 
-pub use options::{MetadataOptions, RootDirectory};
+pub use options::{LeaseDefect, MetadataOptions, RootDirectory};
 pub use service::MetadataService;
 pub use state::MetadataStateMachine;
 pub use stripefs_controller::ControllerOptions;

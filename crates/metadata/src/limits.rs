@@ -74,7 +74,7 @@ fn check_namespace_request(request: &NamespaceRequest) -> Result {
 }
 
 pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
-    use MetadataRequest::{Administration, Layout, Namespace, Server, Session};
+    use MetadataRequest::{Administration, Layout, Lease, Namespace, Server, Session};
     match request {
         Namespace(request) => check_namespace_request(request),
         Session(SessionRequest::OpenSession(request)) => {
@@ -127,6 +127,9 @@ pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
         Administration(AdministrationRequest::SetServerState(request)) => {
             check_limit("server count", request.servers.len(), MAX_LIST_LENGTH)
         }
-        Session(_) | Layout(_) | Administration(_) => Ok(()),
+        Lease(LeaseRequest::LeaseFiles(LeaseFiles { query: LeaseQuery::Lookup(request), .. })) => {
+            check_name(&request.name)
+        }
+        Session(_) | Layout(_) | Lease(_) | Administration(_) => Ok(()),
     }
 }

@@ -11,6 +11,15 @@ pub struct MetadataOptions {
     /// Used once, when the cluster elects its first leader.
     pub root_directory: RootDirectory,
     pub controller: ControllerOptions,
+    /// Has no effect without the feature `fault-injection`.
+    pub lease_defect: Option<LeaseDefect>,
+}
+
+/// A wait for read leases to omit, which makes clients return stale answers. It tests the checkers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LeaseDefect {
+    SkipRecallWait,
+    SkipGracePeriod,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

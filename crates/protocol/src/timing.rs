@@ -16,3 +16,7 @@ pub const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(5);
 pub const SESSION_TIMEOUT: Duration = Duration::from_secs(30);
 /// The longest time for which the leader holds a session renewal that has nothing to report.
 pub const SESSION_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// How long after a renewal a change waits for a client that does not return its read leases.
+pub const LEASE_DURATION: Duration = Duration::from_millis(1500);
+/// The longest time for which the leader holds a renewal of read leases that has no recall to report.
+pub const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(400);

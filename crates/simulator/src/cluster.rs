@@ -12,7 +12,9 @@ use stripefs_client::{Client, SessionOptions, WaitPolicy};
 use stripefs_consensus::MemoryCluster;
 use stripefs_engine::{MemoryStore, Store};
 use stripefs_layout::MIB;
-use stripefs_metadata::{ControllerOptions, MetadataOptions, MetadataService, MetadataStateMachine};
+use stripefs_metadata::{
+    ControllerOptions, LeaseDefect, MetadataOptions, MetadataService, MetadataStateMachine,
+};
 use stripefs_protocol::archive::TierLocation;
 use stripefs_rpc::MetadataClient;
 use stripefs_storage::{StorageOptions, StorageServer};
@@ -144,8 +146,16 @@ impl Cluster {
         let host = Host::Metadata(index);
         let process = self.start_process(host);
         let store = self.consensus.open_store(index, process.get_runtime());
-        let options =
-            MetadataOptions { controller: self.controller_options.clone(), ..MetadataOptions::default() };
+        let lease_defect = match self.defect {
+            Some(Defect::SkipLeaseRecallWait) => Some(LeaseDefect::SkipRecallWait),
+            Some(Defect::SkipLeaseGracePeriod) => Some(LeaseDefect::SkipGracePeriod),
+            _ => None,
+        };
+        let options = MetadataOptions {
+            controller: self.controller_options.clone(),
+            lease_defect,
+            ..MetadataOptions::default()
+        };
         let transport = self.network.create_transport(host, &process);
         let service = MetadataService::start(process.get_runtime(), transport, store, options);
         self.network.start_listener(host, &process, service);
@@ -167,7 +177,7 @@ impl Cluster {
                 Some(Defect::AcknowledgeBeforeFlush) => {
                     Some(stripefs_storage::Defect::AcknowledgeBeforeFlush)
                 }
-                Some(Defect::SkipSwapEpochCheck) | None => None,
+                _ => None,
             },
             tier_opener: TierOpener::from_tier(Arc::new(self.tier.clone())),
             ..StorageOptions::new(name, host.get_address())
@@ -197,7 +207,16 @@ impl Cluster {
         let process = self.start_process(host);
         let transport = self.network.create_transport(host, &process);
         let options = SessionOptions { wait_policy, host_name: format!("{host:?}") };
-        Client::start(process.get_runtime(), transport, list_metadata_addresses(self.metadata_count), options)
+        let client = Client::start(
+            process.get_runtime(),
+            transport,
+            list_metadata_addresses(self.metadata_count),
+            options,
+        );
+        if self.get_random().draw_bool(0.8) {
+            client.enable_cache();
+        }
+        client
     }
 
     /// Returns the output of `future`, or a violation that names `goal` if it takes longer than `timeout`.

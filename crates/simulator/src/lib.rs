@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `platform` | The executor, the network and the disks |
 //! | `cluster`, `election` | The servers, and a model of Raft's elections |
-//! | `workload`, `administration` | What clients and administrators do |
+//! | `workload`, `namespace`, `administration` | What clients and administrators do |
 //! | `faults` | What goes wrong |
 //! | `scenario` | The phases of a run |
 //! | `history`, `checks` | What clients saw, and whether it is allowed |
@@ -20,6 +20,7 @@ mod cluster;
 mod election;
 mod faults;
 mod history;
+mod namespace;
 mod platform;
 mod report;
 mod scenario;
@@ -44,6 +45,8 @@ pub enum Defect {
     SkipReadConfirmation,
     AcknowledgeBeforeFlush,
     SkipSwapEpochCheck,
+    SkipLeaseRecallWait,
+    SkipLeaseGracePeriod,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -16,6 +16,8 @@ pub enum Violation {
     NotLinearizable(String),
     #[error("wrong size: {0}")]
     WrongSize(String),
+    #[error("stale metadata: {0}")]
+    StaleMetadata(String),
     #[error("torn data: {0}")]
     TornData(String),
     #[error("acknowledged before it was durable on two servers: {0}")]

@@ -12,6 +12,7 @@ use crate::administration::Administrator;
 use crate::checks::{check_convergence, check_history};
 use crate::cluster::Cluster;
 use crate::faults::FaultInjector;
+use crate::namespace::TestDirectory;
 use crate::platform::{Executor, Host};
 use crate::report::Recorder;
 use crate::workload::{CallKind, READ_WRITE_MASK, ROOT_USER, Workload};
@@ -54,6 +55,8 @@ impl Scenario {
             for _ in 0..random.draw_number(1..=3) {
                 self.workload.create_file(&self.client).await?;
             }
+            let directory = TestDirectory::create(&self.client).await?;
+            self.workload.directory.get_or_init(|| directory);
             Ok(())
         })
         .await?;
@@ -97,7 +100,8 @@ impl Scenario {
             workload.is_stopping.store(true, Relaxed);
             Ok(())
         };
-        let round = futures::future::try_join(faults, administrator.run_commands());
+        let changes = workload.directory.wait().run_writer(workload, &self.client);
+        let round = futures::future::try_join3(faults, administrator.run_commands(), changes);
         cluster.require_progress("the administrator's commands", 3 * PROGRESS_TIMEOUT, round).await?.map(drop)
     }
 

@@ -1,8 +1,8 @@
 //! What the clients do. To add a kind of call, extend [`CallKind`], its weights and `run_call`.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use stripefs_client::{AccessMode, Client, Error, File, FileError, FileId, User, WaitPolicy};
@@ -15,6 +15,7 @@ use crate::cluster::Cluster;
 use crate::history::{
     CELL_SIZE, CELLS_PER_UNIT, Cell, Event, Operation, STRIPE_SIZE, decode_cells, encode_cells,
 };
+use crate::namespace::TestDirectory;
 use crate::platform::{Host, Time};
 
 pub(crate) static ROOT_USER: User = User { uid: 0, gid: 0, supplementary_groups: Vec::new() };
@@ -57,6 +58,8 @@ pub(crate) struct TestFile {
     pub is_unlinked: AtomicBool,
     /// While set, clients keep their handles but start no mutation.
     pub is_quiet: AtomicBool,
+    /// Its writers are rare and brief, so it is mostly sealed and cached.
+    is_read_mostly: bool,
     weights: Vec<(CallKind, u32)>,
     /// Half of the calls go here, so that they conflict.
     hot_offset: usize,
@@ -68,6 +71,7 @@ pub(crate) struct Workload {
     pub cluster: Arc<Cluster>,
     /// Includes the unlinked ones.
     pub files: Mutex<Vec<Arc<TestFile>>>,
+    pub directory: OnceLock<Arc<TestDirectory>>,
     /// While set, every call must succeed within 5 s.
     pub is_single_fault: AtomicBool,
     pub is_stopping: AtomicBool,
@@ -99,6 +103,7 @@ impl Workload {
         Arc::new(Self {
             cluster,
             files,
+            directory: OnceLock::new(),
             is_single_fault,
             is_stopping,
             worker_count,
@@ -147,6 +152,7 @@ impl Workload {
             events: Mutex::default(),
             is_unlinked: false.into(),
             is_quiet: false.into(),
+            is_read_mostly: random.draw_bool(0.3),
             weights: [READ_WEIGHTS.to_vec(), random.choose_subset(&MUTATION_WEIGHTS)].concat(),
             hot_offset: random.draw_number(0..CELL_COUNT - CELLS_PER_UNIT),
             recent_size: 0.into(),
@@ -162,10 +168,13 @@ impl Workload {
         let client = self.cluster.start_client(Host::Client(index), wait_policy);
         let process = self.cluster.get_process(Host::Client(index));
         let session = Arc::new(client);
-        for _ in 0..random.draw_number(1..=2) {
+        for worker_index in 0..=random.draw_number(1..=2) {
             let (workload, session, worker_count) =
                 (self.clone(), session.clone(), self.worker_count.clone());
             process.spawn_task(async move {
+                if let Some(directory) = workload.directory.get().filter(|_| worker_index == 0) {
+                    directory.run_reader(&workload, &session).await;
+                }
                 while !workload.is_stopping.load(Relaxed) {
                     workload.use_file(&session, &workload.choose_file(), wait_policy).await;
                     workload.cluster.sleep_randomly(1.0..2000.0).await;
@@ -184,12 +193,18 @@ impl Workload {
         let random = self.cluster.get_random();
         // A client that only reads one range for a long time notices a deposed primary that still answers.
         let polling = (READ_MASK, &[(CallKind::ReadHotRange, 1)][..], 150);
+        let brief_writing = (READ_WRITE_MASK, &file.weights[READ_WEIGHTS.len()..], 3);
         let (mask, weights, max_call_count) = random.choose_weighted(&[
             (polling, 1),
             ((READ_MASK, &READ_WEIGHTS[..], 40), 1),
-            ((READ_WRITE_MASK, &file.weights[..], 40), 5),
+            if file.is_read_mostly {
+                (brief_writing, 1)
+            } else {
+                ((READ_WRITE_MASK, &file.weights[..], 40), 5)
+            },
         ]);
-        let handle = match self.limit_duration("Open", file, client.open(&ROOT_USER, file.id, mask)).await {
+        let handle = match self.limit_duration("Open", file.id, client.open(&ROOT_USER, file.id, mask)).await
+        {
             Ok(handle) => handle,
             Err(error) => return self.check_error("Open", file, &error, wait_policy, false),
         };
@@ -199,7 +214,7 @@ impl Workload {
                 random.choose_weighted(if file.is_quiet.load(Relaxed) { &READ_WEIGHTS } else { weights });
             let name = format!("{kind:?}");
             if let Err(error) =
-                self.limit_duration(&name, file, self.run_call(client, &handle, file, kind)).await
+                self.limit_duration(&name, file.id, self.run_call(client, &handle, file, kind)).await
             {
                 self.check_error(&name, file, &error, wait_policy, true);
             }
@@ -208,13 +223,13 @@ impl Workload {
             }
             self.cluster.sleep_randomly(0.5..max_delay_milliseconds).await;
         }
-        match self.limit_duration("Close", file, handle.close()).await {
+        match self.limit_duration("Close", file.id, handle.close()).await {
             Ok(()) | Err(Error::EarlierWriteFailed(_)) => {}
             Err(error) => self.check_error("Close", file, &error, wait_policy, true),
         }
     }
 
-    async fn limit_duration<T>(&self, name: &str, file: &TestFile, call: impl Future<Output = T>) -> T {
+    pub async fn limit_duration<T>(&self, name: &str, file: FileId, call: impl Future<Output = T>) -> T {
         let (executor, recorder) = (&self.cluster.executor, &self.cluster.recorder);
         recorder.count_event("call", format_args!("{name}"));
         if !self.is_single_fault.load(Relaxed) {
@@ -223,8 +238,7 @@ impl Workload {
         let start = executor.get_time();
         let timeout = async {
             executor.sleep(UNREACHABLE_TIMEOUT).await;
-            recorder
-                .report_violation(Violation::SlowCall(format!("{name} on file {} from {start:?}", file.id)));
+            recorder.report_violation(Violation::SlowCall(format!("{name} on file {file} from {start:?}")));
             std::future::pending().await
         };
         let output = tokio::select! {

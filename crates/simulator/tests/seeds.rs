@@ -67,3 +67,18 @@ fn a_missing_flush_is_found_when_the_write_returns() {
 fn a_swap_without_the_epoch_check_gives_a_wrong_answer() {
     assert_defect_is_found(Defect::SkipSwapEpochCheck, None, is_wrong_answer);
 }
+
+fn is_stale_metadata(violation: &Violation) -> bool {
+    matches!(violation, Violation::StaleMetadata(_))
+}
+
+#[test]
+fn a_change_that_does_not_wait_for_leases_gives_stale_data_and_metadata() {
+    assert_defect_is_found(Defect::SkipLeaseRecallWait, Some(Fault::StaleRoute), is_stale_metadata);
+    assert_defect_is_found(Defect::SkipLeaseRecallWait, Some(Fault::StaleRoute), is_wrong_answer);
+}
+
+#[test]
+fn a_new_leader_that_does_not_wait_for_old_leases_gives_stale_metadata() {
+    assert_defect_is_found(Defect::SkipLeaseGracePeriod, Some(Fault::LeaderChange), is_stale_metadata);
+}

@@ -2,6 +2,7 @@
 
 mod append;
 mod attempt;
+mod cached_read;
 mod locks;
 mod mutate;
 mod read;
@@ -17,6 +18,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use cached_read::ReadPattern;
 pub(crate) use locks::LockEpoch;
 pub use locks::LockRequest;
 use locks::LockTable;
@@ -63,6 +65,7 @@ pub(crate) struct OpenFile {
     restores: Rounds<()>,
     snapshots: Rounds<Arc<Snapshot>>,
     locks: Mutex<LockTable>,
+    next_lease_request_time: Mutex<BootTime>,
 }
 
 impl OpenFile {
@@ -82,6 +85,7 @@ impl OpenFile {
             restores: Rounds::default(),
             snapshots: Rounds::default(),
             locks: Mutex::default(),
+            next_lease_request_time: Mutex::default(),
         })
     }
 

@@ -123,7 +123,11 @@ impl Context {
     /// Boxed, because this task and [`Self::get_session`] start each other.
     fn maintain_session(self: Arc<Self>, session: Arc<Session>) -> futures::future::BoxFuture<'static, ()> {
         Box::pin(async move {
-            self.renew_until_end(&session).await;
+            tokio::select! {
+                biased;
+                () = self.renew_until_end(&session) => {}
+                () = self.renew_leases(&session) => {}
+            }
             // The open files need their layout locks again, or an unlink would free them.
             while self.check_open().is_ok()
                 && !self.sessions.layout_locks.lock().is_empty()
@@ -162,6 +166,8 @@ impl Context {
             match result {
                 Ok(renewal) => {
                     session.extend_lease(send_time);
+                    // The acknowledgement tells a new leader that it need not wait for this client's leases.
+                    renewal.id.inspect(|id| self.cache.record_leader_term(id.leader_term));
                     acknowledged = renewal.id;
                     let revoked_files = self.sessions.layout_locks.lock().apply_renewal(&renewal);
                     revoked_files

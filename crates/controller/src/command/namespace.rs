@@ -20,6 +20,8 @@ pub struct FileSummary {
     pub change_time: Timestamp,
     /// If false, the file is not sealed and its objects may have a greater size and later times.
     pub is_exact: bool,
+    /// A restripe is queued until its swap.
+    pub has_queued_migration: bool,
 }
 
 pub fn get_file_summary(view: &dyn View, file: FileId) -> Result<Option<FileSummary>, StoreError> {
@@ -30,6 +32,7 @@ pub fn get_file_summary(view: &dyn View, file: FileId) -> Result<Option<FileSumm
         modification_time: record.modification_time,
         change_time: record.change_time,
         is_exact: record.seal_state == SealState::Sealed,
+        has_queued_migration: !record.queued_migrations.is_empty(),
     }))
 }
 

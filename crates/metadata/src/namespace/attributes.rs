@@ -1,7 +1,7 @@
 //! `stat`, `chmod`, `chown`, `truncate`, `utimensat` and `setstripe`.
 
 use stripefs_consensus::{StoreError, Transaction, View};
-use stripefs_controller::get_file_summary;
+use stripefs_controller::{FileSummary, get_file_summary};
 use stripefs_layout::{FileId, MAX_FILE_SIZE, Timestamp};
 use stripefs_protocol::metadata::{
     AttributeChanges, Attributes, FileError, FileKind, SetAttributes, SetStriping, TimeChange, User,
@@ -17,6 +17,12 @@ const DIRECTORY_SIZE: u64 = 4096;
 
 pub(crate) fn get_attributes(view: &dyn View, file: FileId) -> Result<Attributes> {
     let inode = get_inode(view, file)?;
+    let summary = if inode.is_regular() { get_file_summary(view, file)? } else { None };
+    build_attributes(inode, summary)
+}
+
+pub(super) fn build_attributes(inode: Inode, summary: Option<FileSummary>) -> Result<Attributes> {
+    let file = inode.file;
     let mut attributes = Attributes {
         file,
         kind: inode.get_kind(),
@@ -36,7 +42,7 @@ pub(crate) fn get_attributes(view: &dyn View, file: FileId) -> Result<Attributes
     match inode.content {
         Content::Regular => {
             let missing = || StoreError(format!("regular file {file} has no layout"));
-            let summary = get_file_summary(view, file)?.ok_or_else(missing)?;
+            let summary = summary.ok_or_else(missing)?;
             attributes.size = summary.size;
             attributes.stored_bytes = summary.stored_bytes;
             attributes.modification_time = summary.modification_time;

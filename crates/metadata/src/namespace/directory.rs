@@ -51,7 +51,7 @@ fn get_bucket(view: &dyn View, directory: FileId, hash: u64) -> Result<Vec<Store
 }
 
 /// Validates `name` and returns its entry.
-pub(super) fn find_entry(view: &dyn View, directory: FileId, name: &Name) -> Result<Option<StoredEntry>> {
+pub(crate) fn find_entry(view: &dyn View, directory: FileId, name: &Name) -> Result<Option<StoredEntry>> {
     require_condition(!name.0.is_empty(), FileError::NotFound)?;
     require_condition(!name.0.contains(&b'/') && !name.0.contains(&0), FileError::InvalidArgument)?;
     Ok(get_bucket(view, directory, compute_hash(name))?.into_iter().find(|entry| entry.name == *name))

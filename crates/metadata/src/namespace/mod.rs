@@ -7,6 +7,7 @@ mod create;
 mod directory;
 mod extended_attributes;
 mod inode;
+mod lease_queries;
 mod permissions;
 mod queries;
 mod rename;
@@ -14,11 +15,12 @@ mod unlink;
 
 pub(crate) use attributes::{get_attributes, set_attributes, set_striping};
 pub(crate) use create::{create_file, create_root, link_file};
-pub(crate) use directory::StoredEntry;
+pub(crate) use directory::{StoredEntry, find_entry};
 pub(crate) use extended_attributes::{
     get_extended_attribute, list_extended_attributes, set_extended_attribute,
 };
 pub(crate) use inode::{Inode, get_inode};
+pub(crate) use lease_queries::{LeaseCandidate, list_lease_candidates};
 pub(crate) use permissions::WRITE;
 pub(crate) use queries::{
     check_access, check_open, describe_file, get_directory_striping, get_path, get_regular_file,

@@ -18,14 +18,17 @@ use crate::state::tables::INODES;
 
 const MAX_PAGE_ENTRY_COUNT: u32 = 4096;
 
-pub(crate) fn look_up_name(view: &dyn View, request: &Lookup) -> Result<Attributes> {
+pub(super) fn find_file(view: &dyn View, request: &Lookup) -> Result<Option<FileId>> {
     let parent = get_searchable_directory(view, &request.user, request.parent)?;
-    let file = match &*request.name.0 {
-        b"." => parent.file,
-        b".." => parent.get_parent(),
-        _ => find_entry(view, parent.file, &request.name)?.ok_or(FileError::NotFound)?.file,
-    };
-    get_attributes(view, file)
+    Ok(match &*request.name.0 {
+        b"." => Some(parent.file),
+        b".." => Some(parent.get_parent()),
+        _ => find_entry(view, parent.file, &request.name)?.map(|entry| entry.file),
+    })
+}
+
+pub(crate) fn look_up_name(view: &dyn View, request: &Lookup) -> Result<Attributes> {
+    get_attributes(view, find_file(view, request)?.ok_or(FileError::NotFound)?)
 }
 
 pub(crate) fn check_access(view: &dyn View, request: &CheckAccess) -> Result<()> {

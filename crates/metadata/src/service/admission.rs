@@ -11,7 +11,10 @@ const NOBODY: u32 = 65_534;
 fn is_permitted(role: Role, request: &MetadataRequest) -> bool {
     match request {
         MetadataRequest::Session(SessionRequest::CheckLeader(_)) => true,
-        MetadataRequest::Namespace(_) | MetadataRequest::Session(_) | MetadataRequest::Layout(_) => {
+        MetadataRequest::Namespace(_)
+        | MetadataRequest::Session(_)
+        | MetadataRequest::Layout(_)
+        | MetadataRequest::Lease(_) => {
             matches!(role, Role::Client | Role::Administrator)
         }
         MetadataRequest::Server(_) => role == Role::Server,
@@ -38,6 +41,12 @@ fn get_user(request: &mut MetadataRequest) -> Option<&mut User> {
             | Namespace::SetExtendedAttribute(SetExtendedAttribute { user, .. }) => Some(user),
             Namespace::GetAttributes(_) | Namespace::ReadLink(_) | Namespace::GetCapacity(_) => None,
         },
+        MetadataRequest::Lease(LeaseRequest::LeaseFiles(LeaseFiles { query, .. })) => match query {
+            LeaseQuery::Lookup(Lookup { user, .. }) | LeaseQuery::Directory(ReadDirectory { user, .. }) => {
+                Some(user)
+            }
+            LeaseQuery::Attributes(_) => None,
+        },
         MetadataRequest::Layout(LayoutRequest::SetStriping(SetStriping { user, .. })) => Some(user),
         MetadataRequest::Layout(
             LayoutRequest::GetLayout(_)
@@ -45,6 +54,7 @@ fn get_user(request: &mut MetadataRequest) -> Option<&mut User> {
             | LayoutRequest::RestoreFile(_)
             | LayoutRequest::GetArchiveState(_),
         )
+        | MetadataRequest::Lease(LeaseRequest::RenewLeases(_))
         | MetadataRequest::Session(_)
         | MetadataRequest::Server(_)
         | MetadataRequest::Administration(_) => None,

@@ -19,7 +19,10 @@ fn encode_response<C: Call>(response: C::Response) -> Frame {
 
 impl Leader {
     pub async fn answer_request(self: Arc<Self>, request: MetadataRequest) -> Result<Frame> {
-        if matches!(request, MetadataRequest::Namespace(_)) {
+        if matches!(
+            request,
+            MetadataRequest::Namespace(_) | MetadataRequest::Lease(LeaseRequest::LeaseFiles(_))
+        ) {
             self.controller.count_client_request();
         }
         match request {
@@ -28,6 +31,12 @@ impl Leader {
             MetadataRequest::Layout(request) => self.answer_layout_request(request).await,
             MetadataRequest::Server(request) => self.answer_server_request(request).await,
             MetadataRequest::Administration(request) => self.answer_administration_request(request).await,
+            MetadataRequest::Lease(LeaseRequest::RenewLeases(request)) => {
+                self.renew_leases(request).await.map(encode_response::<RenewLeases>)
+            }
+            MetadataRequest::Lease(LeaseRequest::LeaseFiles(request)) => {
+                self.lease_files(request).await.map(encode_response::<LeaseFiles>)
+            }
         }
     }
 

@@ -31,7 +31,7 @@ impl Leader {
             Ok::<_, MetadataError>(table.locks.begin_grant(file, mode)?)
         })?;
         let result = self.controller.get_layout(&request).await;
-        self.with_sessions(|table| {
+        let grant = self.with_sessions(|table| {
             let result = result.and_then(|grant| {
                 table.grant_lock(
                     session,
@@ -41,8 +41,12 @@ impl Leader {
                 Ok(grant)
             });
             table.locks.end_grant(file, pending_grant);
-            Ok(result?)
-        })
+            result
+        })?;
+        if mode == AccessMode::ReadWrite {
+            self.prepare_writer(&grant).await;
+        }
+        Ok(grant)
     }
 
     pub async fn open_file(&self, request: Open) -> Result<Opened> {

@@ -12,6 +12,7 @@ use stripefs_protocol::metadata::MetadataError;
 use stripefs_runtime::Runtime;
 
 use super::Replica;
+use super::leases::{Conflicts, Leases};
 use crate::failure::{Failure, Result};
 use crate::session::{LockWaiters, SessionTable};
 use crate::state::tables::SESSIONS;
@@ -24,6 +25,7 @@ pub(super) struct Leader {
     pub controller: Arc<Controller>,
     sessions: Arc<SharedSessions>,
     pub lock_waiters: Mutex<LockWaiters>,
+    pub leases: Leases,
 }
 
 /// The controller's view of the sessions. It may hold its own locks during these calls, so nothing calls
@@ -80,8 +82,17 @@ impl Leader {
             key,
             options.controller.clone(),
         )?;
+        let leases = Leases::new(term, options, runtime.get_boot_time());
         let (runtime, store) = (runtime.clone(), store.clone());
-        Ok(Arc::new(Self { runtime, store, term, controller, sessions, lock_waiters: Mutex::default() }))
+        Ok(Arc::new(Self {
+            runtime,
+            store,
+            term,
+            controller,
+            sessions,
+            lock_waiters: Mutex::default(),
+            leases,
+        }))
     }
 
     /// Calls `function` with the session table locked, then reports the files that lost their last writer.
@@ -95,6 +106,14 @@ impl Leader {
     }
 
     pub async fn commit_change<T: DeserializeOwned>(&self, change: Change) -> Result<T> {
+        match Conflicts::from_change(&change) {
+            Some(conflicts) => self.commit_after_recalls(change, conflicts).await,
+            None => self.propose_change(change).await,
+        }
+    }
+
+    /// Commits `change` without regard to read leases.
+    pub async fn propose_change<T: DeserializeOwned>(&self, change: Change) -> Result<T> {
         commit_command(&*self.store, Command { term: self.term, time: self.runtime.get_wall_time(), change })
             .await
     }

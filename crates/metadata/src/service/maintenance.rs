@@ -42,6 +42,7 @@ impl Leader {
             self.confirm_term().await?;
             let now = self.runtime.get_boot_time();
             self.lock_waiters.lock().remove_abandoned_waiters(now);
+            self.leases.table.lock().remove_expired_entries(now);
             let sessions = self.with_sessions(|table| table.advance_time(now));
             sessions
                 .iter()

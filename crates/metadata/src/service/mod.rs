@@ -5,6 +5,7 @@ mod dispatch;
 mod file_locks;
 mod grants;
 mod leader;
+mod leases;
 mod maintenance;
 mod sessions;
 

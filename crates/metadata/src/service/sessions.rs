@@ -95,6 +95,7 @@ impl Leader {
     pub async fn end_session(&self, session: SessionId) -> Result<()> {
         let unlocked_files: Vec<FileId> = self.commit_change(Change::EndSession(session)).await?;
         self.with_sessions(|table| table.remove_session(session));
+        self.leases.table.lock().remove_session(session);
         for file in unlocked_files {
             self.wake_lock_waiters(file).await?;
         }

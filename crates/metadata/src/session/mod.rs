@@ -1,8 +1,10 @@
 //! What a leader keeps in memory about sessions. None of it does I/O, and a new leader rebuilds all of it.
 
 mod layout_locks;
+mod leases;
 mod lock_waiters;
 mod table;
 
+pub(crate) use leases::LeaseTable;
 pub(crate) use lock_waiters::{LockWaiters, WaiterId};
 pub(crate) use table::{SessionTable, WriteAccess};

@@ -42,6 +42,8 @@ struct Session {
     recorded_silence: Duration,
     /// Opened under an earlier leader, and its locks are not reasserted yet.
     has_unknown_locks: bool,
+    /// The client has not acknowledged a renewal of this term, so it may use an earlier leader's read leases.
+    is_of_earlier_term: bool,
     has_renewed: bool,
     answered_number: u64,
     acknowledged_number: u64,
@@ -106,7 +108,16 @@ fn get_live_session(
 impl SessionTable {
     pub fn new(term: u64, inherited_sessions: &[(SessionId, ClientId)], now: BootTime) -> Self {
         let sessions = inherited_sessions.iter().map(|&(id, client)| {
-            (id, Session { client, heard_at: now, has_unknown_locks: true, ..Session::default() })
+            (
+                id,
+                Session {
+                    client,
+                    heard_at: now,
+                    has_unknown_locks: true,
+                    is_of_earlier_term: true,
+                    ..Session::default()
+                },
+            )
         });
         Self {
             term,
@@ -125,6 +136,10 @@ impl SessionTable {
     /// Returns whether the table has every lock that a client holds. Nothing is freed until it has.
     pub fn is_recovered(&self) -> bool {
         self.unknown_session_count == 0 && self.recovery_time_left.is_zero()
+    }
+
+    pub fn has_session_of_earlier_term(&self) -> bool {
+        self.sessions.values().any(|session| session.is_of_earlier_term)
     }
 
     pub fn check_session(&mut self, id: SessionId) -> Result<(), MetadataError> {
@@ -218,6 +233,7 @@ impl SessionTable {
         {
             return Ok(None);
         }
+        session.is_of_earlier_term &= request.acknowledged.is_none();
         let acknowledged = request.acknowledged.map_or(0, |id| id.number);
         // This may be a delayed duplicate whose updates the client has superseded, so the client is asked again.
         let is_delayed = acknowledged < session.acknowledged_number;

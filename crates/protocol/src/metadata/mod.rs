@@ -4,6 +4,7 @@ mod administration;
 mod archive;
 mod error;
 mod layout;
+mod lease;
 mod namespace;
 mod scheduling;
 mod server;
@@ -14,6 +15,7 @@ pub use administration::*;
 pub use archive::*;
 pub use error::*;
 pub use layout::*;
+pub use lease::*;
 pub use namespace::*;
 pub use scheduling::*;
 use serde::{Deserialize, Serialize};
@@ -28,4 +30,5 @@ pub enum MetadataRequest {
     Layout(LayoutRequest),
     Server(ServerRequest),
     Administration(AdministrationRequest),
+    Lease(LeaseRequest),
 }

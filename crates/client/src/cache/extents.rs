@@ -1,0 +1,158 @@
+//! The cached data of leased files, which is evicted in the order of its insertion.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tokio::sync::SetOnce;
+
+use crate::Result;
+
+const CAPACITY: u64 = 256 << 20;
+/// Bounds the data that was read ahead and is not used yet, so that many readers do not evict each other's.
+const MAX_READ_AHEAD_BYTES: u64 = CAPACITY / 2;
+/// The bytes that an extent costs beyond its data.
+const EXTENT_OVERHEAD: u64 = 256;
+
+/// The result of one read, which may still be running.
+pub(crate) struct Extent {
+    pub(crate) range: Range<u64>,
+    pub(crate) data: SetOnce<Result<Bytes>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum FetchKind {
+    Demand,
+    ReadAhead,
+}
+
+struct Entry {
+    extent: Arc<Extent>,
+    insertion_number: u64,
+    /// Becomes `Demand` at the first use.
+    kind: FetchKind,
+}
+
+/// A lease's number, and an extent's end.
+type Key = (u64, u64);
+
+#[derive(Default)]
+pub(crate) struct ExtentCache {
+    /// The extents of one lease do not overlap.
+    entries: BTreeMap<Key, Entry>,
+    insertion_order: BTreeMap<u64, Key>,
+    insertion_count: u64,
+    used_bytes: u64,
+    read_ahead_bytes: u64,
+}
+
+impl Extent {
+    fn get_cost(&self) -> u64 {
+        self.range.end - self.range.start + EXTENT_OVERHEAD
+    }
+}
+
+impl ExtentCache {
+    fn remove_entry(&mut self, key: Key) {
+        let Some(entry) = self.entries.remove(&key) else { return };
+        self.insertion_order.remove(&entry.insertion_number);
+        self.used_bytes -= entry.extent.get_cost();
+        if entry.kind == FetchKind::ReadAhead {
+            self.read_ahead_bytes -= entry.extent.get_cost();
+        }
+    }
+
+    pub(super) fn remove_extents(&mut self, lease_number: u64) {
+        while let Some((&key, _)) = self.entries.range((lease_number, 0)..=(lease_number, u64::MAX)).next() {
+            self.remove_entry(key);
+        }
+    }
+
+    pub(crate) fn remove_extent(&mut self, lease_number: u64, extent: &Extent) {
+        self.remove_entry((lease_number, extent.range.end));
+    }
+
+    /// Returns the extents that cover `range`, each with whether it is new and must be fetched. A new one
+    /// that starts at an offset ends no later than `get_limit(offset)`. Read-ahead may cover only a prefix.
+    pub(crate) fn cover_range(
+        &mut self,
+        lease_number: u64,
+        mut range: Range<u64>,
+        kind: FetchKind,
+        get_limit: impl Fn(u64) -> u64,
+    ) -> Vec<(Arc<Extent>, bool)> {
+        let mut extents = Vec::new();
+        while !range.is_empty() {
+            let mut end = get_limit(range.start).min(range.end);
+            match self.entries.range_mut((lease_number, range.start + 1)..=(lease_number, u64::MAX)).next() {
+                Some((_, entry)) if entry.extent.range.start <= range.start => {
+                    if kind == FetchKind::Demand && std::mem::replace(&mut entry.kind, kind) != kind {
+                        self.read_ahead_bytes -= entry.extent.get_cost();
+                    }
+                    range.start = entry.extent.range.end;
+                    extents.push((entry.extent.clone(), false));
+                    continue;
+                }
+                Some((_, entry)) => end = end.min(entry.extent.range.start),
+                None => {}
+            }
+            if kind == FetchKind::ReadAhead && self.read_ahead_bytes >= MAX_READ_AHEAD_BYTES {
+                break;
+            }
+            extents.push((self.insert_extent(lease_number, range.start..end, kind), true));
+            range.start = end;
+        }
+        extents
+    }
+
+    fn insert_extent(&mut self, lease_number: u64, range: Range<u64>, kind: FetchKind) -> Arc<Extent> {
+        let key = (lease_number, range.end);
+        let extent = Arc::new(Extent { range, data: SetOnce::new() });
+        self.used_bytes += extent.get_cost();
+        if kind == FetchKind::ReadAhead {
+            self.read_ahead_bytes += extent.get_cost();
+        }
+        while let Some((_, &oldest)) =
+            self.insertion_order.first_key_value().filter(|_| self.used_bytes > CAPACITY)
+        {
+            self.remove_entry(oldest);
+        }
+        self.insertion_count += 1;
+        self.insertion_order.insert(self.insertion_count, key);
+        self.entries
+            .insert(key, Entry { extent: extent.clone(), insertion_number: self.insertion_count, kind });
+        extent
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    fn cover_range(cache: &mut ExtentCache, range: Range<u64>, kind: FetchKind) -> Vec<(Range<u64>, bool)> {
+        let extents = cache.cover_range(1, range, kind, |offset| (offset + 1).next_multiple_of(MIB));
+        extents.into_iter().map(|(extent, is_new)| (extent.range.clone(), is_new)).collect()
+    }
+
+    #[test]
+    fn only_the_gaps_are_fetched() {
+        let mut cache = ExtentCache::default();
+        cover_range(&mut cache, 10..20, FetchKind::Demand);
+        let expected = [(5..10, true), (10..20, false), (20..MIB, true), (MIB..MIB + 1, true)];
+        assert_eq!(cover_range(&mut cache, 5..MIB + 1, FetchKind::Demand), expected);
+    }
+
+    #[test]
+    fn memory_and_unused_read_ahead_are_bounded() {
+        let mut cache = ExtentCache::default();
+        let extents = cover_range(&mut cache, 0..CAPACITY, FetchKind::ReadAhead);
+        assert_eq!(extents.len() as u64, MAX_READ_AHEAD_BYTES / MIB);
+        cover_range(&mut cache, 0..2 * CAPACITY, FetchKind::Demand);
+        assert!(cache.used_bytes <= CAPACITY && cache.read_ahead_bytes == 0);
+        cache.remove_extents(1);
+        assert_eq!((cache.used_bytes, cache.insertion_order.len()), (0, 0));
+    }
+}

@@ -1,0 +1,62 @@
+//! Notices that a program looks up the names that it has listed, as `ls -l` does. These are only hints.
+
+use std::hash::BuildHasher;
+
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use stripefs_layout::FileId;
+use stripefs_protocol::metadata::{DirectoryPage, ReadDirectory, User};
+
+const MAX_NAME_COUNT: usize = 1 << 18;
+/// The number of lookups in a page after which all of it is leased. By then `rm` has changed the directory.
+const PREFETCH_MISS_COUNT: u32 = 3;
+
+struct ListedPage {
+    after: u64,
+    entry_count: u32,
+    miss_count: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Listings {
+    pages: Vec<ListedPage>,
+    /// The index of the page, by the hash of a directory and a name.
+    page_indexes: FxHashMap<u64, usize>,
+    name_count: usize,
+}
+
+fn hash_name(directory: FileId, name: &[u8]) -> u64 {
+    FxBuildHasher.hash_one((directory, name))
+}
+
+impl Listings {
+    pub(super) fn insert_page(&mut self, directory: FileId, after: u64, page: &DirectoryPage) {
+        if page.entries.len() <= PREFETCH_MISS_COUNT as usize {
+            return;
+        } else if self.name_count >= MAX_NAME_COUNT {
+            *self = Self::default();
+        }
+        self.name_count += page.entries.len();
+        let index = self.pages.len();
+        self.page_indexes
+            .extend(page.entries.iter().map(|entry| (hash_name(directory, &entry.name.0), index)));
+        self.pages.push(ListedPage { after, entry_count: page.entries.len() as u32, miss_count: 0 });
+    }
+
+    /// Returns the page of `name` if it is now worth leasing.
+    pub(super) fn record_miss(
+        &mut self,
+        user: &User,
+        directory: FileId,
+        name: &[u8],
+    ) -> Option<ReadDirectory> {
+        let page = &mut self.pages[self.page_indexes.remove(&hash_name(directory, name))?];
+        page.miss_count += 1;
+        (page.miss_count == PREFETCH_MISS_COUNT).then(|| ReadDirectory {
+            user: user.clone(),
+            directory,
+            after: page.after,
+            max_entry_count: page.entry_count,
+            includes_attributes: true,
+        })
+    }
+}

@@ -1,0 +1,45 @@
+//! Reads what a client may cache.
+
+use stripefs_consensus::View;
+use stripefs_controller::get_file_summary;
+use stripefs_layout::FileId;
+use stripefs_protocol::metadata::{LeaseQuery, LeasedFile, Name, ReadDirectory};
+
+use super::attributes::build_attributes;
+use super::directory::get_searchable_directory;
+use super::get_inode;
+use super::queries::{find_file, read_directory};
+use crate::failure::Result;
+
+pub(crate) struct LeaseCandidate {
+    pub file: LeasedFile,
+    /// A restripe can change the size of a sealed file.
+    pub may_be_restriped: bool,
+}
+
+fn read_candidate(view: &dyn View, name: Name, file: FileId) -> Result<LeaseCandidate> {
+    let inode = get_inode(view, file)?;
+    let summary = if inode.is_regular() { get_file_summary(view, file)? } else { None };
+    let has_extended_attributes = inode.extended_attribute_count > 0;
+    let attributes = build_attributes(inode, summary)?;
+    Ok(LeaseCandidate {
+        file: LeasedFile { name, attributes, has_extended_attributes, is_leased: false },
+        may_be_restriped: summary.is_some_and(|summary| summary.has_queued_migration),
+    })
+}
+
+pub(crate) fn list_lease_candidates(view: &dyn View, query: &LeaseQuery) -> Result<Vec<LeaseCandidate>> {
+    let entries = match query {
+        LeaseQuery::Attributes(request) => vec![(Name::default(), request.file)],
+        LeaseQuery::Lookup(request) => {
+            find_file(view, request)?.map(|file| (request.name.clone(), file)).into_iter().collect()
+        }
+        LeaseQuery::Directory(request) => {
+            get_searchable_directory(view, &request.user, request.directory)?;
+            let page =
+                read_directory(view, &ReadDirectory { includes_attributes: false, ..request.clone() })?;
+            page.entries.into_iter().map(|entry| (entry.name, entry.file)).collect()
+        }
+    };
+    entries.into_iter().map(|(name, file)| read_candidate(view, name, file)).collect()
+}

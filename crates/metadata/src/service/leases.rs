@@ -1,0 +1,229 @@
+//! Grants read leases, and makes conflicting changes wait for them.
+
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustc_hash::FxBuildHasher;
+use serde::de::DeserializeOwned;
+use stripefs_consensus::View;
+use stripefs_layout::{BootTime, FileId};
+use stripefs_protocol::metadata::*;
+use stripefs_protocol::timing::{LEASE_DURATION, LEASE_POLL_INTERVAL};
+use tokio::sync::RwLock;
+
+use super::Leader;
+use crate::failure::{Failure, Result};
+use crate::namespace::{self, LeaseCandidate};
+use crate::session::LeaseTable;
+use crate::state::Change;
+use crate::{LeaseDefect, MetadataOptions};
+
+const NAME_LOCK_COUNT: usize = 1024;
+const GRACE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+pub(super) struct Leases {
+    pub table: Mutex<LeaseTable>,
+    /// The leases of earlier leaders have expired by then.
+    grace_end: BootTime,
+    /// Selected by a name's hash. A removal excludes other changes of the name, so that it removes the file
+    /// whose leases it has recalled.
+    name_locks: Vec<RwLock<()>>,
+    defect: Option<LeaseDefect>,
+}
+
+impl Leases {
+    pub fn new(term: u64, options: &MetadataOptions, now: BootTime) -> Self {
+        Self {
+            table: Mutex::new(LeaseTable::new(term)),
+            grace_end: now + LEASE_DURATION,
+            name_locks: (0..NAME_LOCK_COUNT).map(|_| RwLock::default()).collect(),
+            defect: options.lease_defect.filter(|_| cfg!(feature = "fault-injection")),
+        }
+    }
+}
+
+/// What a command changes of the things that clients cache.
+#[derive(Default)]
+pub(super) struct Conflicts {
+    files: Vec<FileId>,
+    names: Vec<(FileId, Name)>,
+    removes_names: bool,
+}
+
+impl Conflicts {
+    /// Has no wildcard arm, so that a new command cannot bypass the leases.
+    pub fn from_change(change: &Change) -> Option<Self> {
+        let (file, names) = match change {
+            Change::Create(Create { parent, name, .. }) | Change::Unlink(Unlink { parent, name, .. }) => {
+                (None, vec![(*parent, name.clone())])
+            }
+            Change::Link(Link { file, parent, name, .. }) => (Some(*file), vec![(*parent, name.clone())]),
+            Change::Rename(Rename { old_parent, old_name, new_parent, new_name, .. }) => {
+                (None, vec![(*old_parent, old_name.clone()), (*new_parent, new_name.clone())])
+            }
+            Change::SetAttributes(SetAttributes { file, .. })
+            | Change::SetExtendedAttribute(SetExtendedAttribute { file, .. })
+            | Change::SetStriping(SetStriping { file, .. })
+            // Its swap can complete an append, and waits for no client.
+            | Change::StartMigration(StartMigration { file, restriping: Some(_), .. }) => (Some(*file), Vec::new()),
+            Change::BeginTerm { .. }
+            | Change::StartMigration(_)
+            | Change::PauseMigrations(_)
+            | Change::SetCopyCount(_)
+            | Change::StartArchiveAction(_)
+            | Change::SetFileLock { .. }
+            | Change::OpenSession(_)
+            | Change::EndSession(_)
+            // An orphan gets no lease.
+            | Change::DeleteOrphans(_)
+            | Change::SweepClients { .. } => return None,
+        };
+        let files = file.into_iter().chain(names.iter().map(|(parent, _)| *parent)).collect();
+        Some(Self { files, names, removes_names: matches!(change, Change::Unlink(_) | Change::Rename(_)) })
+    }
+}
+
+/// Request tasks are never cancelled, so a change that begins here also ends.
+impl Leader {
+    pub async fn renew_leases(&self, request: RenewLeases) -> Result<LeaseRenewal> {
+        let table = &self.leases.table;
+        table.lock().acknowledge_recalls(&request);
+        // The client times its leases from the send, so any later leader starts its wait after that.
+        self.confirm_term().await?;
+        self.check_session(request.session).await?;
+        let holder = table.lock().extend_leases(&request, self.runtime.get_boot_time());
+        let recall = table.lock().wait_for_recall(holder).filter(|_| request.holder == Some(holder));
+        if let Some(recall) = recall {
+            self.runtime.run_with_timeout(LEASE_POLL_INTERVAL, recall).await.unwrap_or_default();
+        }
+        let renewal = table.lock().answer_renewal(holder);
+        Ok(renewal.ok_or_else(|| MetadataError::Unavailable("the lease holder was removed".into()))?)
+    }
+
+    pub async fn lease_files(&self, LeaseFiles { holder, query }: LeaseFiles) -> Result<LeasedFiles> {
+        if holder.leader_term != self.term {
+            self.confirm_term().await?;
+        }
+        let start_time = self.runtime.get_boot_time();
+        let directory = query.get_directory();
+        let queried_file =
+            if let LeaseQuery::Attributes(request) = &query { Some(request.file) } else { directory };
+        let result = if matches!(query, LeaseQuery::Directory(_)) {
+            self.read_applied_state(move |view| namespace::list_lease_candidates(view, &query)).await
+        } else {
+            // A few point reads cost less than a hop to another thread.
+            namespace::list_lease_candidates(&*self.store.get_view(), &query)
+        };
+        let (is_current, result) = {
+            let (mut table, now) = (self.leases.table.lock(), self.runtime.get_boot_time());
+            let candidates = result.as_deref().unwrap_or_default();
+            let mut files =
+                candidates.iter().map(|candidate| candidate.file.attributes.file).chain(queried_file);
+            let is_current = files.all(|file| table.is_unchanged(file, start_time, now))
+                && candidates.iter().all(|candidate| !candidate.may_be_restriped);
+            let mut grant_lease = |file| table.grant_lease(holder, file, start_time, now);
+            let result = result.map(|candidates| LeasedFiles {
+                is_directory_leased: directory.is_some_and(&mut grant_lease),
+                files: candidates
+                    .into_iter()
+                    .map(|candidate| grant_candidate(candidate, &mut grant_lease))
+                    .collect(),
+            });
+            (is_current, result)
+        };
+        // A later leader may have committed a change that this one has proposed, or a restripe's swap.
+        if !is_current {
+            self.confirm_term().await?;
+        }
+        result
+    }
+
+    /// Waits until no lease of an earlier leader can be used.
+    async fn wait_for_grace_period(&self) {
+        while self.runtime.get_boot_time() < self.leases.grace_end
+            && self.with_sessions(|table| table.has_session_of_earlier_term())
+            && self.leases.defect != Some(LeaseDefect::SkipGracePeriod)
+        {
+            self.runtime.sleep(GRACE_POLL_INTERVAL).await;
+        }
+    }
+
+    async fn wait_for_recalls(&self, files: &[FileId]) {
+        loop {
+            let (timeout, release) = {
+                let mut table = self.leases.table.lock();
+                let timeout = table.recall_leases(files) - self.runtime.get_boot_time();
+                if timeout.is_zero() || self.leases.defect == Some(LeaseDefect::SkipRecallWait) {
+                    return;
+                }
+                (timeout, table.wait_for_release())
+            };
+            self.runtime.run_with_timeout(timeout, release).await.unwrap_or_default();
+        }
+    }
+
+    /// Precedes the reply with `grant`. Nobody writes without a capability for an unsealed generation, so the
+    /// unseal itself need not wait for a client.
+    pub async fn prepare_writer(&self, grant: &LayoutGrant) {
+        let files = [grant.capability.file];
+        self.leases.table.lock().begin_change(&files);
+        if !grant.is_sealed {
+            self.wait_for_grace_period().await;
+            self.wait_for_recalls(&files).await;
+        }
+        self.leases.table.lock().end_change(&files, self.runtime.get_boot_time());
+    }
+
+    /// Commits `change` once no client can use a lease that conflicts with it.
+    pub async fn commit_after_recalls<T: DeserializeOwned>(
+        &self,
+        change: Change,
+        conflicts: Conflicts,
+    ) -> Result<T> {
+        let Conflicts { mut files, names, removes_names } = conflicts;
+        self.wait_for_grace_period().await;
+        let mut lock_indexes: Vec<_> =
+            names.iter().map(|name| FxBuildHasher.hash_one(name) as usize % NAME_LOCK_COUNT).collect();
+        lock_indexes.sort_unstable();
+        lock_indexes.dedup();
+        let (mut shared_guards, mut exclusive_guards) = (Vec::new(), Vec::new());
+        for index in lock_indexes {
+            if removes_names {
+                exclusive_guards.push(self.leases.name_locks[index].write().await);
+            } else {
+                shared_guards.push(self.leases.name_locks[index].read().await);
+            }
+        }
+        if removes_names {
+            files.extend(find_named_files(&*self.store.get_view(), &names)?);
+        }
+        self.leases.table.lock().begin_change(&files);
+        self.wait_for_recalls(&files).await;
+        let result = self.propose_change(change).await;
+        // A command without a result may still commit, so its files get no more leases in this term.
+        if !matches!(result, Err(Failure::Store(_) | Failure::Refused(MetadataError::NotLeader { .. }))) {
+            self.leases.table.lock().end_change(&files, self.runtime.get_boot_time());
+        }
+        result
+    }
+}
+
+fn grant_candidate(candidate: LeaseCandidate, grant_lease: impl FnOnce(FileId) -> bool) -> LeasedFile {
+    let Attributes { file, is_exact, link_count, .. } = candidate.file.attributes;
+    let is_leased = is_exact && link_count > 0 && !candidate.may_be_restriped && grant_lease(file);
+    LeasedFile { is_leased, ..candidate.file }
+}
+
+fn find_named_files(view: &dyn View, names: &[(FileId, Name)]) -> Result<Vec<FileId>> {
+    let mut files = Vec::new();
+    for (parent, name) in names {
+        match namespace::find_entry(view, *parent, name) {
+            Ok(entry) => files.extend(entry.map(|entry| entry.file)),
+            // The command refuses an invalid name itself.
+            Err(Failure::Refused(_)) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(files)
+}

@@ -1,0 +1,289 @@
+//! The read leases that one leader has granted, and the changes that conflict with them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use stripefs_layout::{BootTime, FileId, SessionId};
+use stripefs_protocol::metadata::{LeaseHolder, LeaseRenewal, RenewLeases};
+use stripefs_protocol::timing::LEASE_DURATION;
+use tokio::sync::Notify;
+
+/// A file gets no lease for this long after a change, so a busy one costs at most one recall per interval.
+const CHANGE_COOLDOWN: Duration = Duration::from_secs(1);
+/// How long after its expiry a holder can still renew its leases.
+const HOLDER_RETENTION: Duration = Duration::from_secs(10);
+/// Bounds a client's cache of attributes. A holder that reaches it loses all of its leases.
+const MAX_HOLDER_LEASE_COUNT: usize = 1 << 18;
+/// Bounds the leader's memory. Above it, so does a holder with more than its share.
+const MAX_LEASE_COUNT: usize = 1 << 22;
+
+struct Holder {
+    session: SessionId,
+    expiry: BootTime,
+    files: FxHashSet<FileId>,
+    /// The recalls after the first `acknowledged_count`.
+    recalls: VecDeque<FileId>,
+    acknowledged_count: u64,
+    signal: Arc<Notify>,
+}
+
+impl Holder {
+    /// Every later renewal carries the recall, so the lease cannot be used after the current expiry.
+    fn recall_lease(&mut self, file: FileId, lease: &mut Lease) -> BootTime {
+        *lease.recall_deadline.get_or_insert_with(|| {
+            self.recalls.push_back(file);
+            self.signal.notify_waiters();
+            self.expiry
+        })
+    }
+}
+
+struct Lease {
+    holder: u64,
+    recall_deadline: Option<BootTime>,
+}
+
+#[derive(Default)]
+struct Changes {
+    running_count: usize,
+    end_time: BootTime,
+}
+
+#[derive(Default)]
+pub(crate) struct LeaseTable {
+    term: u64,
+    holders: BTreeMap<u64, Holder>,
+    last_holder: u64,
+    leases: FxHashMap<FileId, Vec<Lease>>,
+    lease_count: usize,
+    /// The files with a change that is running or that ended within the cooldown.
+    changes: FxHashMap<FileId, Changes>,
+    release_signal: Arc<Notify>,
+}
+
+impl LeaseTable {
+    pub fn new(term: u64) -> Self {
+        Self { term, ..Self::default() }
+    }
+
+    fn get_holder(&mut self, id: LeaseHolder) -> Option<&mut Holder> {
+        self.holders.get_mut(&id.number).filter(|_| id.leader_term == self.term)
+    }
+
+    fn remove_leases(&mut self, holder: u64, files: impl IntoIterator<Item = FileId>) {
+        for file in files {
+            let Some(leases) = self.leases.get_mut(&file) else { continue };
+            self.lease_count -= leases.extract_if(.., |lease| lease.holder == holder).count();
+            if leases.is_empty() {
+                self.leases.remove(&file);
+            }
+        }
+        self.release_signal.notify_waiters();
+    }
+
+    fn remove_holders(&mut self, is_removed: impl Fn(&Holder) -> bool) {
+        let holders: Vec<_> = self.holders.extract_if(.., |_, holder| is_removed(holder)).collect();
+        holders.into_iter().for_each(|(number, holder)| self.remove_leases(number, holder.files));
+    }
+
+    pub fn remove_session(&mut self, session: SessionId) {
+        self.remove_holders(|holder| holder.session == session);
+    }
+
+    pub fn remove_expired_entries(&mut self, now: BootTime) {
+        self.remove_holders(|holder| now - holder.expiry > HOLDER_RETENTION);
+        self.changes
+            .retain(|_, changes| changes.running_count > 0 || now - changes.end_time < CHANGE_COOLDOWN);
+    }
+
+    pub fn acknowledge_recalls(&mut self, request: &RenewLeases) {
+        let Some((id, holder)) = request.holder.and_then(|id| Some((id, self.get_holder(id)?))) else {
+            return;
+        };
+        let count =
+            request.recall_count.saturating_sub(holder.acknowledged_count).min(holder.recalls.len() as u64);
+        if count > 0 {
+            holder.acknowledged_count += count;
+            let files: Vec<_> = holder.recalls.drain(..count as usize).collect();
+            files.iter().for_each(|file| _ = holder.files.remove(file));
+            self.remove_leases(id.number, files);
+        }
+    }
+
+    /// Extends the holder's leases, or creates a holder. The caller has confirmed the term.
+    pub fn extend_leases(&mut self, request: &RenewLeases, now: BootTime) -> LeaseHolder {
+        let expiry = now + LEASE_DURATION;
+        if let Some((id, holder)) = request.holder.and_then(|id| Some((id, self.get_holder(id)?))) {
+            // The end of an earlier session must not remove leases that are in use.
+            (holder.session, holder.expiry) = (request.session, holder.expiry.max(expiry));
+            return id;
+        }
+        self.last_holder += 1;
+        let (files, recalls, acknowledged_count, signal) = Default::default();
+        let holder = Holder { session: request.session, expiry, files, recalls, acknowledged_count, signal };
+        self.holders.insert(self.last_holder, holder);
+        LeaseHolder { leader_term: self.term, number: self.last_holder }
+    }
+
+    /// Returns a future that completes at the holder's next recall, or `None` if it has one already.
+    pub fn wait_for_recall(&mut self, id: LeaseHolder) -> Option<impl Future<Output = ()> + use<>> {
+        let holder = self.get_holder(id).filter(|holder| holder.recalls.is_empty())?;
+        Some(holder.signal.clone().notified_owned())
+    }
+
+    pub fn answer_renewal(&mut self, id: LeaseHolder) -> Option<LeaseRenewal> {
+        let holder = self.get_holder(id)?;
+        Some(LeaseRenewal {
+            holder: id,
+            recalled_files: holder.recalls.iter().copied().collect(),
+            recall_count: holder.acknowledged_count + holder.recalls.len() as u64,
+        })
+    }
+
+    /// Returns whether no change of `file` has run since `start_time`.
+    pub fn is_unchanged(&self, file: FileId, start_time: BootTime, now: BootTime) -> bool {
+        now - start_time < CHANGE_COOLDOWN
+            && self
+                .changes
+                .get(&file)
+                .is_none_or(|changes| changes.running_count == 0 && changes.end_time < start_time)
+    }
+
+    /// Returns whether `id` now has a lease on what was read of `file` after `start_time`.
+    pub fn grant_lease(
+        &mut self,
+        id: LeaseHolder,
+        file: FileId,
+        start_time: BootTime,
+        now: BootTime,
+    ) -> bool {
+        if !self.is_unchanged(file, start_time, now) || self.changes.contains_key(&file) {
+            return false;
+        }
+        let is_full = self.lease_count >= MAX_LEASE_COUNT;
+        let limit =
+            if is_full { MAX_LEASE_COUNT / self.holders.len().max(1) } else { MAX_HOLDER_LEASE_COUNT };
+        let Some(holder) = self.holders.get_mut(&id.number).filter(|_| id.leader_term == self.term) else {
+            return false;
+        };
+        if let Some(lease) = find_lease(&mut self.leases, file, id.number) {
+            return lease.recall_deadline.is_none();
+        } else if holder.files.len() >= limit.min(MAX_HOLDER_LEASE_COUNT) {
+            if holder.recalls.is_empty() {
+                for file in holder.files.iter().copied().collect::<Vec<_>>() {
+                    find_lease(&mut self.leases, file, id.number)
+                        .map(|lease| holder.recall_lease(file, lease));
+                }
+            }
+            return false;
+        }
+        holder.files.insert(file);
+        let leases = self.leases.entry(file).or_insert_with(|| Vec::with_capacity(1));
+        leases.push(Lease { holder: id.number, recall_deadline: None });
+        self.lease_count += 1;
+        true
+    }
+
+    /// Refuses leases on `files` until [`Self::end_change`].
+    pub fn begin_change(&mut self, files: &[FileId]) {
+        files.iter().for_each(|&file| self.changes.entry(file).or_default().running_count += 1);
+    }
+
+    pub fn end_change(&mut self, files: &[FileId], now: BootTime) {
+        for &file in files {
+            self.changes.entry(file).and_modify(|changes| {
+                (changes.running_count, changes.end_time) = (changes.running_count - 1, now);
+            });
+        }
+    }
+
+    /// Recalls the leases on `files`. Returns the time after which none of those that remain can be used.
+    pub fn recall_leases(&mut self, files: &[FileId]) -> BootTime {
+        let mut deadline = BootTime::default();
+        for &file in files {
+            for lease in self.leases.get_mut(&file).into_iter().flatten() {
+                if let Some(holder) = self.holders.get_mut(&lease.holder) {
+                    deadline = deadline.max(holder.recall_lease(file, lease));
+                }
+            }
+        }
+        deadline
+    }
+
+    /// Returns a future that completes when any lease is next released.
+    pub fn wait_for_release(&self) -> impl Future<Output = ()> + use<> {
+        self.release_signal.clone().notified_owned()
+    }
+}
+
+fn find_lease(leases: &mut FxHashMap<FileId, Vec<Lease>>, file: FileId, holder: u64) -> Option<&mut Lease> {
+    leases.get_mut(&file)?.iter_mut().find(|lease| lease.holder == holder)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FILE: FileId = FileId(7);
+    const START_TIME: BootTime = BootTime(1);
+
+    fn renew_leases(
+        table: &mut LeaseTable,
+        holder: Option<LeaseHolder>,
+        recall_count: u64,
+        now: BootTime,
+    ) -> LeaseRenewal {
+        let request = RenewLeases { session: SessionId(1), holder, recall_count };
+        table.acknowledge_recalls(&request);
+        let holder = table.extend_leases(&request, now);
+        table.answer_renewal(holder).unwrap()
+    }
+
+    fn create_table() -> (LeaseTable, LeaseHolder) {
+        let mut table = LeaseTable::new(1);
+        let holder = renew_leases(&mut table, None, 0, START_TIME).holder;
+        assert!(table.grant_lease(holder, FILE, START_TIME, START_TIME));
+        (table, holder)
+    }
+
+    #[test]
+    fn a_renewal_without_the_acknowledgement_does_not_delay_a_change() {
+        let (mut table, holder) = create_table();
+        assert_eq!(table.recall_leases(&[FILE]), START_TIME + LEASE_DURATION);
+        let now = START_TIME + Duration::from_secs(1);
+        assert_eq!(renew_leases(&mut table, Some(holder), 0, now).recalled_files, [FILE]);
+        assert_eq!(table.recall_leases(&[FILE]), START_TIME + LEASE_DURATION);
+        assert!(!table.grant_lease(holder, FILE, now, now));
+        assert_eq!(renew_leases(&mut table, Some(holder), 1, now).recalled_files, []);
+        assert_eq!(table.recall_leases(&[FILE]), BootTime::default());
+    }
+
+    #[test]
+    fn a_changed_file_gets_no_lease_during_the_cooldown_or_for_an_older_read() {
+        let (mut table, holder) = create_table();
+        table.begin_change(&[FILE]);
+        assert!(!table.grant_lease(holder, FILE, START_TIME, START_TIME));
+        table.end_change(&[FILE], START_TIME);
+        let mut now = START_TIME + CHANGE_COOLDOWN / 2;
+        table.remove_expired_entries(now);
+        assert!(!table.grant_lease(holder, FILE, now, now));
+        now = START_TIME + CHANGE_COOLDOWN;
+        table.remove_expired_entries(now);
+        assert!(!table.grant_lease(holder, FILE, START_TIME, now));
+        assert!(table.grant_lease(holder, FILE, now, now));
+    }
+
+    #[test]
+    fn a_holder_at_its_limit_loses_its_leases_and_starts_again() {
+        let (mut table, holder) = create_table();
+        let files = (100..).map(FileId);
+        let count = files.take_while(|&file| table.grant_lease(holder, file, START_TIME, START_TIME)).count();
+        assert_eq!(count + 1, MAX_HOLDER_LEASE_COUNT);
+        let recall_count = renew_leases(&mut table, Some(holder), 0, START_TIME).recall_count;
+        renew_leases(&mut table, Some(holder), recall_count, START_TIME);
+        assert_eq!((table.lease_count, table.leases.len()), (0, 0));
+        assert!(table.grant_lease(holder, FILE, START_TIME, START_TIME));
+    }
+}

@@ -1,0 +1,245 @@
+//! Checks cached lookups and attributes.
+//!
+//! One writer changes a directory, so its states form a sequence. Each query must return the answer of a state
+//! that is no older than any change or answer that preceded it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+use stripefs_client::{
+    AttributeChanges, Attributes, Client, Error, ExtendedAttributeChange, FileError, FileId, FileKind,
+    NewFile, RenameMode, User,
+};
+
+use crate::Violation;
+use crate::workload::{ROOT_USER, Workload};
+
+const NAMES: [&[u8]; 6] = [b"a", b"b", b"c", b"d", b"e", b"f"];
+const ATTRIBUTE_NAME: &[u8] = b"security.selinux";
+const READER: User = User { uid: 1, gid: 1, supplementary_groups: Vec::new() };
+/// Spans the time after a change during which the leader grants no lease.
+const CHANGE_INTERVAL_MILLISECONDS: std::ops::Range<f64> = 1.0..3000.0;
+
+/// A file, which its group ID identifies.
+type Group = u32;
+
+#[derive(Clone, Default)]
+struct State {
+    entries: BTreeMap<&'static [u8], Group>,
+    owners: BTreeMap<Group, u32>,
+    labelled_files: Vec<Group>,
+    is_private: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Query {
+    Lookup { name: &'static [u8], is_root: bool },
+    Attributes(Group),
+    Label(Group),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Answer {
+    File { group: Group, owner: u32, link_count: usize },
+    Label,
+    Refusal(FileError),
+}
+
+impl State {
+    fn describe_file(&self, group: Group) -> Answer {
+        match self.entries.values().filter(|other| **other == group).count() {
+            0 => Answer::Refusal(FileError::StaleHandle),
+            link_count => Answer::File { group, owner: self.owners[&group], link_count },
+        }
+    }
+
+    fn answer_query(&self, query: Query) -> Answer {
+        match query {
+            Query::Lookup { is_root: false, .. } if self.is_private => {
+                Answer::Refusal(FileError::AccessDenied)
+            }
+            Query::Lookup { name, .. } => self
+                .entries
+                .get(name)
+                .map_or(Answer::Refusal(FileError::NotFound), |group| self.describe_file(*group)),
+            Query::Attributes(group) => self.describe_file(group),
+            Query::Label(group) => match self.describe_file(group) {
+                Answer::File { .. } if self.labelled_files.contains(&group) => Answer::Label,
+                Answer::File { .. } => Answer::Refusal(FileError::NoAttribute),
+                refusal => refusal,
+            },
+        }
+    }
+}
+
+#[derive(Default)]
+struct History {
+    /// The last one may not be in effect yet.
+    states: Vec<State>,
+    /// The index of the newest state that a call has returned or established.
+    known_index: usize,
+    files: BTreeMap<Group, FileId>,
+}
+
+pub(crate) struct TestDirectory {
+    id: FileId,
+    history: Mutex<History>,
+}
+
+impl TestDirectory {
+    pub async fn create(client: &Client) -> Result<Arc<Self>, Error> {
+        let id = client.create(&ROOT_USER, FileId::ROOT, b"directory", 0o755, NewFile::Directory).await?.file;
+        Ok(Arc::new(Self {
+            id,
+            history: Mutex::new(History { states: vec![State::default()], ..History::default() }),
+        }))
+    }
+
+    /// `client` must wait forever, so that each change has a known result.
+    pub async fn run_writer(&self, workload: &Workload, client: &Client) -> Result<(), Violation> {
+        while !workload.is_stopping.load(Relaxed) {
+            let result =
+                workload.limit_duration("ChangeDirectory", self.id, self.change_directory(workload, client));
+            result.await.map_err(|error| {
+                Violation::UnexpectedError(format!("a change of the directory: {error:?}"))
+            })?;
+            self.end_change();
+            if workload.cluster.get_random().draw_bool(0.7) {
+                workload.cluster.sleep_randomly(CHANGE_INTERVAL_MILLISECONDS).await;
+            }
+        }
+        Ok(())
+    }
+
+    fn end_change(&self) {
+        let mut history = self.history.lock();
+        history.known_index = history.states.len() - 1;
+    }
+
+    /// Adds the next state, and returns its index.
+    fn begin_change(&self, change: impl FnOnce(&mut State, u32)) -> u32 {
+        let states = &mut self.history.lock().states;
+        let (mut state, index) = (states[states.len() - 1].clone(), states.len() as u32);
+        change(&mut state, index);
+        tracing::info!("the directory changes to state {index}");
+        states.push(state);
+        index
+    }
+
+    async fn change_directory(&self, workload: &Workload, client: &Client) -> Result<(), Error> {
+        let (random, user) = (workload.cluster.get_random(), &ROOT_USER);
+        let (name, other_name) = (*random.choose_item(&NAMES), *random.choose_item(&NAMES));
+        let state = self.history.lock().states.last().cloned().unwrap_or_default();
+        let Some(&group) = state.entries.get(name) else {
+            let group = self.begin_change(|state, group| {
+                state.entries.insert(name, group);
+                state.owners.insert(group, 0);
+            });
+            let fifo = NewFile::Special { kind: FileKind::Fifo, device: 0 };
+            let created =
+                client.create(&User { gid: group, ..User::default() }, self.id, name, 0o644, fifo).await?;
+            self.history.lock().files.insert(group, created.file);
+            return Ok(());
+        };
+        let (file, other_group) = (self.history.lock().files[&group], state.entries.get(other_name).copied());
+        match random.draw_number(0..6) {
+            0 => {
+                self.begin_change(|state, _| _ = state.entries.remove(name));
+                client.unlink(user, self.id, name).await
+            }
+            1 if other_group != Some(group) => {
+                self.begin_change(|state, _| {
+                    state.entries.remove(name);
+                    state.entries.insert(other_name, group);
+                });
+                client.rename(user, self.id, name, self.id, other_name, RenameMode::Replace).await
+            }
+            2 if other_group.is_none() => {
+                self.begin_change(|state, _| _ = state.entries.insert(other_name, group));
+                client.link(user, file, self.id, other_name).await.map(drop)
+            }
+            3 => {
+                self.begin_change(|state, _| state.is_private = !state.is_private);
+                let changes = AttributeChanges {
+                    mode: Some(if state.is_private { 0o755 } else { 0o700 }),
+                    ..Default::default()
+                };
+                client.set_attributes(user, self.id, changes, false).await.map(drop)
+            }
+            4 => {
+                self.begin_change(|state, _| state.labelled_files.push(group));
+                client
+                    .set_extended_attribute(
+                        user,
+                        file,
+                        ATTRIBUTE_NAME,
+                        ExtendedAttributeChange::Set("label".into()),
+                    )
+                    .await
+            }
+            _ => {
+                let owner = self.begin_change(|state, owner| _ = state.owners.insert(group, owner));
+                let changes = AttributeChanges { uid: Some(owner), ..Default::default() };
+                client.set_attributes(user, file, changes, false).await.map(drop)
+            }
+        }
+    }
+
+    pub async fn run_reader(&self, workload: &Workload, client: &Client) {
+        let random = workload.cluster.get_random();
+        while !workload.is_stopping.load(Relaxed) {
+            if random.draw_bool(0.05) {
+                // The lookups that follow then lease the whole page.
+                _ = client.list_directory(&ROOT_USER, self.id, false).await;
+            }
+            let recent_files: Vec<_> =
+                self.history.lock().files.keys().rev().take(NAMES.len()).copied().collect();
+            let query = match random.draw_number(0..4) {
+                0 if !recent_files.is_empty() => Query::Attributes(*random.choose_item(&recent_files)),
+                1 if !recent_files.is_empty() => Query::Label(*random.choose_item(&recent_files)),
+                _ => Query::Lookup { name: *random.choose_item(&NAMES), is_root: random.draw_bool(0.7) },
+            };
+            let first_index = self.history.lock().known_index;
+            let result = match workload
+                .limit_duration("QueryDirectory", self.id, self.send_query(client, query))
+                .await
+            {
+                Ok(answer) => self.check_answer(query, answer, first_index),
+                Err(Error::File(error)) => self.check_answer(query, Answer::Refusal(error), first_index),
+                Err(Error::Unreachable { .. }) if !workload.is_single_fault.load(Relaxed) => Ok(()),
+                Err(error) => Err(Violation::UnexpectedError(format!("{query:?}: {error:?}"))),
+            };
+            result.unwrap_or_else(|violation| workload.cluster.recorder.report_violation(violation));
+            workload.cluster.sleep_randomly(0.5..150.0).await;
+        }
+    }
+
+    async fn send_query(&self, client: &Client, query: Query) -> Result<Answer, Error> {
+        let get_file = |group| self.history.lock().files[&group];
+        let Attributes { gid, uid, link_count, .. } = match query {
+            Query::Lookup { name, is_root: true } => client.lookup(&ROOT_USER, self.id, name).await?,
+            Query::Lookup { name, is_root: false } => client.lookup(&READER, self.id, name).await?,
+            Query::Attributes(group) => client.get_attributes(get_file(group)).await?,
+            Query::Label(group) => {
+                let label = client.get_extended_attribute(&ROOT_USER, get_file(group), ATTRIBUTE_NAME);
+                return label.await.map(|_| Answer::Label);
+            }
+        };
+        Ok(Answer::File { group: gid, owner: uid, link_count: link_count as usize })
+    }
+
+    fn check_answer(&self, query: Query, answer: Answer, first_index: usize) -> Result<(), Violation> {
+        let mut history = self.history.lock();
+        let index = (first_index..history.states.len())
+            .find(|&index| history.states[index].answer_query(query) == answer);
+        let index = index.ok_or_else(|| {
+            Violation::StaleMetadata(format!(
+                "{query:?} returned {answer:?}, which fits no state from {first_index} on"
+            ))
+        })?;
+        history.known_index = history.known_index.max(index);
+        Ok(())
+    }
+}
