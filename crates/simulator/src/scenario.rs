@@ -100,7 +100,11 @@ impl Scenario {
             workload.is_stopping.store(true, Relaxed);
             Ok(())
         };
-        let changes = workload.directory.wait().run_writer(workload, &self.client);
+        let changes = workload
+            .directory
+            .get()
+            .expect("the directory was created at the start")
+            .run_writer(workload, &self.client);
         let round = futures::future::try_join3(faults, administrator.run_commands(), changes);
         cluster.require_progress("the administrator's commands", 3 * PROGRESS_TIMEOUT, round).await?.map(drop)
     }

@@ -3,6 +3,7 @@
 
 mod append;
 mod archive;
+mod cache;
 mod capabilities;
 mod failures;
 mod files;

@@ -1,0 +1,130 @@
+//! Read leases: the requests that they save, and the time that they cost a change.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use stripefs_client::*;
+use stripefs_protocol::metadata::{LeaseRequest, MetadataRequest};
+use stripefs_protocol::storage::StorageRequest;
+use stripefs_protocol::timing::LEASE_DURATION;
+use tokio::time::Instant;
+
+use crate::fixture::*;
+
+const UNIT_COUNT: u8 = 6;
+
+/// Returns a function that gives the number of requests since its last call, without renewals.
+fn count_requests(link: &Link) -> impl Fn() -> usize + use<> {
+    let count = Arc::new(AtomicUsize::new(0));
+    let counter = count.clone();
+    link.set_interceptor(move |request| {
+        let is_counted = matches!(
+            request,
+            Request::Storage(StorageRequest::Read(_) | StorageRequest::StatObject(_))
+                | Request::Metadata(
+                    MetadataRequest::Namespace(_) | MetadataRequest::Lease(LeaseRequest::LeaseFiles(_))
+                )
+        );
+        counter.fetch_add(is_counted.into(), Ordering::Relaxed);
+        Fault::None
+    });
+    move || count.swap(0, Ordering::Relaxed)
+}
+
+/// Writes `/file` through one client, and returns it and a caching client once the file is sealed.
+async fn start_clients(cluster: &Cluster) -> (Client, Client, Arc<Link>) {
+    let ((writer, _), (reader, link)) =
+        (cluster.start_client(WaitPolicy::Timeout), cluster.start_client(WaitPolicy::Timeout));
+    let file = open_striped(&writer, 3).await;
+    for index in 0..UNIT_COUNT {
+        file.write_at(u64::from(index) * UNIT, create_data(index + 1, UNIT)).await.unwrap();
+    }
+    file.close().await.unwrap();
+    reader.enable_cache();
+    reader.get_attributes(FileId::ROOT).await.unwrap();
+    sleep_seconds(10).await;
+    (writer, reader, link)
+}
+
+async fn open_and_read(client: &Client) -> File {
+    let file = client.open_path(ROOT, "/file", &OpenOptions::for_reading()).await.unwrap();
+    assert_eq!(file.read_at(0, 1).await.unwrap(), create_data(1, 1));
+    file
+}
+
+async fn time_first_write(client: &Client) -> Duration {
+    let (file, start) = (open_striped(client, 3).await, Instant::now());
+    file.write_at(0, create_data(9, 1)).await.unwrap();
+    start.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_reads_fetch_each_stripe_unit_once() {
+    let cluster = Cluster::start().await;
+    let (_writer, reader, link) = start_clients(&cluster).await;
+    let file = reader.open_path(ROOT, "/file", &OpenOptions::for_reading()).await.unwrap();
+    let take_count = count_requests(&link);
+    for expected_count in [UNIT_COUNT.into(), 0] {
+        let mut content = Vec::new();
+        for offset in (0..u64::from(UNIT_COUNT) * UNIT + 5000).step_by(1000) {
+            content.extend(file.read_at(offset, 1000).await.unwrap());
+        }
+        assert_eq!(list_runs(&content), (1..=UNIT_COUNT).map(|value| (value, UNIT)).collect::<Vec<_>>());
+        assert_eq!(take_count(), expected_count);
+        sleep_seconds(60).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_listing_needs_a_few_requests_per_page() {
+    let cluster = Cluster::start().await;
+    let (writer, reader, link) = start_clients(&cluster).await;
+    for index in 0..200 {
+        writer
+            .create_path(ROOT, format!("/{index}"), 0o644, NewFile::Regular { striping: None })
+            .await
+            .unwrap();
+    }
+    sleep_seconds(2).await;
+    let take_count = count_requests(&link);
+    for expected_count in [4, 1] {
+        for entry in reader.list_directory(ROOT, FileId::ROOT, false).await.unwrap() {
+            assert_eq!(reader.lookup(ROOT, FileId::ROOT, &entry.name.0).await.unwrap().file, entry.file);
+            assert_eq!(reader.get_attributes(entry.file).await.unwrap().mode, 0o644);
+        }
+        assert_eq!(take_count(), expected_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_waits_one_round_trip_for_a_live_or_closed_holder() {
+    for closes in [false, true] {
+        let cluster = Cluster::start().await;
+        let (writer, reader, _) = start_clients(&cluster).await;
+        let file = open_and_read(&reader).await;
+        if closes {
+            reader.close().await.unwrap();
+        }
+        assert!(time_first_write(&writer).await < Duration::from_millis(100));
+        assert_eq!(file.read_at(0, 1).await, if closes { Err(Error::Closed) } else { Ok(create_data(9, 1)) });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_waits_out_the_lease_of_a_holder_that_is_cut_off() {
+    let cluster = Cluster::start().await;
+    let (writer, reader, link) = start_clients(&cluster).await;
+    let file = open_and_read(&reader).await;
+    link.set_interceptor(|request| match request {
+        Request::Metadata(MetadataRequest::Lease(_)) => Fault::Refuse,
+        _ => Fault::None,
+    });
+    // The renewal that the leader holds has returned by then.
+    tokio::time::sleep(LEASE_DURATION / 3).await;
+    assert!((LEASE_DURATION / 4..LEASE_DURATION).contains(&time_first_write(&writer).await));
+    assert_eq!(file.read_at(0, 1).await.unwrap(), create_data(9, 1));
+    link.clear_interceptor();
+    sleep_seconds(2).await;
+    assert_eq!(file.read_at(0, 1).await.unwrap(), create_data(9, 1));
+}
