@@ -139,7 +139,7 @@ impl TestDirectory {
             });
             let fifo = NewFile::Special { kind: FileKind::Fifo, device: 0 };
             let created =
-                client.create(&User { gid: group, ..User::default() }, self.id, name, 0o644, fifo).await?;
+                client.create(&User { gid: group, ..ROOT_USER.clone() }, self.id, name, 0o644, fifo).await?;
             self.history.lock().files.insert(group, created.file);
             return Ok(());
         };

@@ -75,6 +75,7 @@ impl Conflicts {
             | Change::SetFileLock { .. }
             | Change::OpenSession(_)
             | Change::EndSession(_)
+            | Change::RecordSilences(_)
             // An orphan gets no lease.
             | Change::DeleteOrphans(_)
             | Change::SweepClients { .. } => return None,
