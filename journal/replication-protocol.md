@@ -45,3 +45,12 @@ Reading the code for the same kind of fault found a second one, which the model 
 one object. A primary refused an append because of entries that were not committed yet. The client moved
 the append to the next object, and a delayed first attempt could still succeed after those entries were
 rolled back. Such a refusal now waits until the entries commit.
+
+## What 100,000 simulated seeds found
+
+Three seeds lost data, after 17,000 others had passed. A destination asked its source for the versions that
+it held, copied them in chunks, and then recorded all of them as covered. If the source restarted on a
+rolled-back disk between two chunks, it answered the rest of the scan from its older state. The destination
+counted as complete with old bytes in it, and later passed them to the source. "Committed data never changes"
+was true, but "a replica's coverage never shrinks" was an unstated assumption. The model missed it because it
+copies in one step. A version now counts as copied only if the source covered it for every chunk.

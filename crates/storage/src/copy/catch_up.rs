@@ -28,9 +28,24 @@ struct Cursor {
     source: ReplicaId,
     /// What the source held, and the destination lacked, when the scan started.
     versions: VersionSet,
-    /// The versions of which the source could not read every byte.
-    corrupt_versions: VersionSet,
+    /// The versions of which the source could not supply every byte.
+    incomplete_versions: VersionSet,
     pending: PendingRanges,
+}
+
+impl Cursor {
+    fn record_response(&mut self, start: u64, response: &FetchResponse) {
+        self.pending.record_response(start, response);
+        // A source whose disk is rolled back during the scan silently omits the versions that it forgot.
+        self.incomplete_versions.insert_set(&self.versions.compute_difference(&response.covered));
+        if let Some((sequence, _)) = response.corrupt {
+            self.incomplete_versions.insert_set(&VersionSet::from_sequence(sequence));
+        }
+    }
+
+    fn get_copied_versions(&self) -> VersionSet {
+        self.versions.compute_difference(&self.incomplete_versions)
+    }
 }
 
 #[derive(Default)]
@@ -273,7 +288,7 @@ impl Copier<'_> {
         Ok(Cursor {
             source,
             versions,
-            corrupt_versions: VersionSet::default(),
+            incomplete_versions: VersionSet::default(),
             pending: PendingRanges::default(),
         })
     }
@@ -286,18 +301,13 @@ impl Copier<'_> {
         self.pass.copied_bytes += size;
         self.pass.source_stored_bytes = self.pass.source_stored_bytes.max(response.stored_bytes);
         if let Some(cursor) = &mut self.pass.cursor {
-            cursor.pending.record_response(start, &response);
-            if let Some((sequence, _)) = response.corrupt {
-                cursor.corrupt_versions.insert_set(&VersionSet::from_sequence(sequence));
-            }
+            cursor.record_response(start, &response);
         }
         if let Some((_, range)) = response.corrupt {
             self.pass.record_error(StorageError::DataLost(range));
         }
         let finished = self.pass.cursor.take_if(|cursor| cursor.pending.is_empty());
-        let versions = finished
-            .map(|cursor| cursor.versions.compute_difference(&cursor.corrupt_versions))
-            .unwrap_or_default();
+        let versions = finished.map(|cursor| cursor.get_copied_versions()).unwrap_or_default();
         if !response.extents.is_empty() || !versions.is_empty() {
             self.unflushed.push_back(Box::pin(import_extents(
                 self.target,
@@ -319,5 +329,36 @@ impl Copier<'_> {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn versions_that_the_source_lacked_for_any_chunk_do_not_count_as_copied() {
+        let mut cursor = Cursor {
+            source: ReplicaId(1),
+            versions: VersionSet::from_prefix(Sequence(25)),
+            incomplete_versions: VersionSet::default(),
+            pending: PendingRanges::default(),
+        };
+        // The source is rolled back before the second chunk, and has caught up before the third.
+        for (start, end, last) in [(0, 100, 25), (100, 200, 17), (200, u64::MAX, 25)] {
+            assert_eq!(cursor.pending.plan_fetches(1)[0].start, start);
+            let response = FetchResponse {
+                extents: Vec::new(),
+                end,
+                corrupt: None,
+                covered: VersionSet::from_prefix(Sequence(last)),
+                committed: Default::default(),
+                stored_bytes: 0,
+                skipped_bytes: 0,
+            };
+            cursor.record_response(start, &response);
+        }
+        assert!(cursor.pending.is_empty());
+        assert_eq!(cursor.get_copied_versions(), VersionSet::from_prefix(Sequence(17)));
     }
 }
