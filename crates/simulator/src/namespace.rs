@@ -196,10 +196,11 @@ impl TestDirectory {
             }
             let recent_files: Vec<_> =
                 self.history.lock().files.keys().rev().take(NAMES.len()).copied().collect();
+            let name = *random.choose_item(&NAMES);
             let query = match random.draw_number(0..4) {
                 0 if !recent_files.is_empty() => Query::Attributes(*random.choose_item(&recent_files)),
                 1 if !recent_files.is_empty() => Query::Label(*random.choose_item(&recent_files)),
-                _ => Query::Lookup { name: *random.choose_item(&NAMES), is_root: random.draw_bool(0.7) },
+                _ => Query::Lookup { name, is_root: random.draw_bool(0.7) },
             };
             let first_index = self.history.lock().known_index;
             let result = match workload

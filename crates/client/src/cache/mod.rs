@@ -49,6 +49,12 @@ struct CachedFile {
     lease_number: u64,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct FileLease {
+    pub(crate) lease_number: u64,
+    pub(crate) size: u64,
+}
+
 #[derive(Default)]
 struct CachedDirectory {
     /// `None` is a name that does not exist.
@@ -112,8 +118,9 @@ impl CacheState {
         }
     }
 
-    /// Returns the number of the lease on `file`, and its size.
-    pub(crate) fn get_lease(&self, file: FileId) -> Option<(u64, u64)> {
-        self.files.get(&file).map(|cached| (cached.lease_number, cached.attributes.size))
+    pub(crate) fn get_lease(&self, file: FileId) -> Option<FileLease> {
+        self.files
+            .get(&file)
+            .map(|cached| FileLease { lease_number: cached.lease_number, size: cached.attributes.size })
     }
 }

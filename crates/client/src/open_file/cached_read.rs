@@ -12,7 +12,7 @@ use stripefs_protocol::metadata::{GetAttributes, LeaseQuery};
 
 use super::OpenFile;
 use crate::Result;
-use crate::cache::{Extent, FetchKind};
+use crate::cache::{Extent, FetchKind, FileLease};
 
 /// A shorter read fetches the aligned blocks around it, which take little longer than its own bytes.
 const SMALL_READ_SIZE: u64 = 16 << 10;
@@ -87,14 +87,14 @@ impl OpenFile {
         self: &Arc<Self>,
         range: &Range<u64>,
         pattern: &ReadPattern,
-    ) -> Option<((u64, u64), Vec<Arc<Extent>>)> {
+    ) -> Option<(FileLease, Vec<Arc<Extent>>)> {
         let view = self.get_view();
         let get_limit = |offset: u64| {
             let unit_end = view.layout.get_unit(offset).map_or(u64::MAX, |unit| unit.range.end);
             (offset + 1).next_multiple_of(MAX_EXTENT_SIZE).min(unit_end)
         };
         let mut state = self.context.lock_unexpired_cache()?;
-        let lease @ (lease_number, size) = state.get_lease(self.id)?;
+        let lease @ FileLease { lease_number, size } = state.get_lease(self.id)?;
         let alignment = if range.end - range.start < SMALL_READ_SIZE { BLOCK_SIZE } else { 1 };
         let demand = range.start - range.start % alignment..range.end.next_multiple_of(alignment).min(size);
         let read_ahead = demand.end..pattern.record_read(range).min(size);
