@@ -1,0 +1,33 @@
+# The main job
+
+**Job.** A parallel program writes one checkpoint file through 4 mounts while 2 of 8 storage servers are drained:
+`drain-growing` (512 writers of 1 MiB) and `drain-small` (64 writers of 47,008 B), 4 GiB each.
+
+**Target.** Twice the write bandwidth of the fastest peer in its fastest configuration, with stripefs at its defaults.
+
+**Start.** The tag `baseline` is `ce5f36d`. The figures are MiB/s on an idle 32-core VM, as the median and range of three
+alternating rounds. The `stripefs` column is the state after [write-path.md](write-path.md) and the I/O classes. Ceph
+ran with `LAZYIO=1`. To save time, some peer cases ran once and the empty ones not at all.
+
+| Medium | Case | stripefs | baseline | ceph | moosefs |
+|---|---|--:|--:|--:|--:|
+| disk | `drain-growing` | 1,119 (959–1,413) | 941 (837–950) | 617 (606–664) | 117 (one run) |
+| disk | `drain-small` | 561 (488–573) | 531 (526–547) | 176 (one run) |  |
+| disk | `drain` | 387 (351–473) | 667 (439–751) | 410 (one run) |  |
+| disk | `segmented` | 1,128 (1,076–1,369) | 1,196 (1,039–1,231) | 844 (801–872) | 723 (622–764) |
+| disk | `wide-strided` | 1,107 (1,066–1,454) | 776 (753–893) | 682 (one run) | 551 (184–655) |
+| disk | `small-strided` | 497 (455–534) | 485 (410–563) |  | 251 (235–257) |
+| tmpfs | `drain-growing` | 1,943 (1,762–2,113) |  |  |  |
+| tmpfs | `drain-small` | 1,008 (957–1,097) |  |  |  |
+| tmpfs | `segmented` | 1,781 (1,612–1,966) | 1,812 (1,605–2,030) |  | 929 (898–1,046) |
+| tmpfs | `wide-strided` | 2,552 (2,328–2,697) | 1,684 (1,641–1,694) |  | 883 (759–897) |
+| tmpfs | `small-strided` | 1,111 (886–1,184) | 970 (742–1,152) |  | 256 (243–280) |
+
+`baseline` passed every case. With 512 writers on disk its p99 was 3.0 to 3.7 s at a median of 0.13 to 0.19 s, and its
+slowest write took 4.5 s.
+
+The target is met for `drain-small` (3.2 x) and missed for `drain-growing` (1.8 x; 2.1, 1.8 and 1.6 by round). An earlier
+survey on another day had Ceph at 383 there, against which the target would have looked met.
+
+`drain` is slower than in `baseline`. Its drain now takes 5.4 to 8.7 s instead of 2.4 to 4.2 s, so more of the run falls
+after the point at which the disk slows down. We did not isolate the change; the I/O classes are the likely one.
