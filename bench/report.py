@@ -7,8 +7,20 @@ from collections import defaultdict
 from pathlib import Path
 from statistics import median
 
-SYSTEM_COLORS = {"stripefs": "#0072b2", "baseline": "#56b4e9", "ceph": "#d55e00", "moosefs": "#e69f00"}
-CASES = ["drain-growing", "drain-small", "drain", "segmented", "wide-strided", "small-strided"]
+SYSTEM_COLORS = {
+    "stripefs": "#0072b2",
+    "baseline": "#56b4e9",
+    "ceph": "#d55e00",
+    "moosefs": "#e69f00",
+}
+CASES = [
+    "drain-growing",
+    "drain-small",
+    "drain",
+    "segmented",
+    "wide-strided",
+    "small-strided",
+]
 BAR_HEIGHT, PLOT_LEFT, PLOT_WIDTH = 15, 180, 480
 
 Rates = dict[tuple[str, str, str], list[int]]
@@ -19,7 +31,9 @@ def load_rates(path: Path) -> Rates:
     rates: Rates = defaultdict(list)
     for row in csv.DictReader(path.read_text().splitlines()):
         if row["exit_status"] == "0" and row["case"] in CASES:
-            rates[row["medium"], row["case"], row["system"]].append(int(row["write_mib_s"]))
+            rates[row["medium"], row["case"], row["system"]].append(
+                int(row["write_mib_s"])
+            )
     return dict(rates)
 
 
@@ -34,21 +48,30 @@ def print_table(rates: Rates) -> None:
     print("|---|---|" + "--:|" * len(SYSTEM_COLORS))
     for medium in ("disk", "tmpfs"):
         for case in CASES:
-            cells = [format_rates(rates.get((medium, case, system), [])) for system in SYSTEM_COLORS]
+            cells = [
+                format_rates(rates.get((medium, case, system), []))
+                for system in SYSTEM_COLORS
+            ]
             if any(cells):
                 print(f"| {medium} | `{case}` | " + " | ".join(cells) + " |")
 
 
 def draw_plot(rates: Rates) -> str:
-    scale = PLOT_WIDTH / max(max(values) for key, values in rates.items() if key[0] == "disk")
-    elements = ['<text x="8" y="18">Write bandwidth on disk in MiB/s: median and range</text>']
+    scale = PLOT_WIDTH / max(
+        max(values) for key, values in rates.items() if key[0] == "disk"
+    )
+    elements = [
+        '<text x="8" y="18">Write bandwidth on disk in MiB/s: median and range</text>'
+    ]
     top = 30
     for case in CASES:
         elements.append(f'<text x="8" y="{top + 11}" font-weight="bold">{case}</text>')
         for system, color in SYSTEM_COLORS.items():
             if not (values := rates.get(("disk", case, system))):
                 continue
-            low, high = (PLOT_LEFT + round(value * scale) for value in (min(values), max(values)))
+            low, high = (
+                PLOT_LEFT + round(value * scale) for value in (min(values), max(values))
+            )
             width = round(median(values) * scale)
             elements += [
                 f'<text x="{PLOT_LEFT - 6}" y="{top + 11}" text-anchor="end">{system}</text>',

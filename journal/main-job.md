@@ -27,7 +27,7 @@ ran with `LAZYIO=1`. To save time, some peer cases ran once and the empty ones n
 slowest write took 4.5 s.
 
 The target is met for `drain-small` (3.2 x) and missed for `drain-growing` (1.8 x; 2.1, 1.8 and 1.6 by round). An earlier
-survey on another day had Ceph at 383 there, against which the target would have looked met.
+survey had Ceph at 383 there, against which the target would have looked met.
 
 `drain` is slower than in `baseline`. Its drain now takes 5.4 to 8.7 s instead of 2.4 to 4.2 s, so more of the run falls
 after the point at which the disk slows down. We did not isolate the change; the I/O classes are the likely one.
