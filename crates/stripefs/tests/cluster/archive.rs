@@ -141,6 +141,8 @@ fn check_damage(cluster: &TestCluster, tier: &Path) {
         (&last_chunk, 32 * MIB, &|_| None),
     ];
     for (index, (object, offset, damage)) in damages.into_iter().enumerate() {
+        // Any change recalls the mount's lease. Otherwise its cache would return the intact bytes.
+        file.set_permissions(file.metadata().unwrap().permissions()).unwrap();
         let original = fs::read(object).unwrap();
         damage(&original).map_or_else(|| fs::remove_file(object), |data| fs::write(object, data)).unwrap();
         assert_eq!(file.read_at(&mut [0; 100], offset as u64).unwrap_err().raw_os_error(), Some(libc::EIO));
@@ -162,6 +164,7 @@ fn check_damage(cluster: &TestCluster, tier: &Path) {
     fs::remove_file(&chunk).unwrap();
     assert_contains(&cluster.run_failing_command("release mnt/0/file"), "/1 is missing");
     cluster.archive_and_release("file");
+    file.set_permissions(file.metadata().unwrap().permissions()).unwrap();
     assert_content(&file, &expected);
 }
 
