@@ -147,10 +147,7 @@ fn large_directory_lists_each_entry_once() {
 
     let entry_count = std::env::var("STRIPEFS_ENTRY_COUNT").map_or(5000, |text| text.parse().unwrap());
     let directory = SharedDirectory::create();
-    let options = stripefs_client::ClientOptions {
-        wait_policy: stripefs_client::WaitPolicy::Forever,
-        ..load_client_options(directory.cluster.get_directory())
-    };
+    let options = load_client_options(directory.cluster.get_directory());
     let create_entries = async {
         let (client, user) = (Client::connect(&options).await?, get_current_user());
         let parent = client.resolve_path(&user, &directory.name).await?;
