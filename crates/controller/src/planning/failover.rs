@@ -174,6 +174,7 @@ impl FailoverPlanner<'_> {
     /// Adds standbys, and then new replicas, until the draft has `copy_count` copies.
     fn fill_write_set(&mut self, draft: &mut Draft, copy_count: u8, is_last_resort: bool) {
         let link_memory_ticks = if is_last_resort { LINK_RETRY_TICKS } else { LINK_MEMORY_TICKS };
+        let required_bytes = if is_last_resort { 0 } else { draft.symptoms.stored_bytes };
         while draft.count_copies() < copy_count.into() {
             let peers = draft.list_targets();
             let standbys = draft.object.list_standbys().filter(|standby| {
@@ -183,7 +184,9 @@ impl FailoverPlanner<'_> {
             });
             if let Some(standby) = standbys.min_by_key(|standby| standby.is_replacement) {
                 draft.kept.push(standby);
-            } else if let Some(target) = self.choose_replacement(draft, &peers, is_last_resort) {
+            } else if let Some(target) =
+                self.choose_replacement(draft, &peers, required_bytes, is_last_resort)
+            {
                 draft.replacements.push(target);
             } else {
                 return;
@@ -195,13 +198,13 @@ impl FailoverPlanner<'_> {
         &mut self,
         draft: &Draft,
         peers: &[TargetId],
+        required_bytes: u64,
         is_last_resort: bool,
     ) -> Option<TargetId> {
         let Draft { object, symptoms, .. } = draft;
         let cluster = self.cluster;
         let link_memory_ticks = if is_last_resort { LINK_RETRY_TICKS } else { LINK_MEMORY_TICKS };
         let placement = self.record.get_placement();
-        let required_bytes = if is_last_resort { 0 } else { symptoms.stored_bytes };
         let candidates = Candidates::new(cluster, &placement, required_bytes, is_last_resort);
         let mut load = self.load.take().unwrap_or_else(|| Load::from_objects(cluster, &self.record.objects));
         let target = candidates.choose_target(peers, self.seed, |target| {
@@ -229,7 +232,11 @@ impl FailoverPlanner<'_> {
         };
         let unfit = draft.kept.remove(index);
         let has_survivor = draft.kept.iter().any(|replica| draft.object.is_member(replica.id));
-        match has_survivor.then(|| self.choose_replacement(draft, &draft.list_targets(), false)).flatten() {
+        let (peers, required_bytes) = (draft.list_targets(), draft.symptoms.stored_bytes);
+        // Writes wait for a full member, so a draining server or a link that failed earlier is a last resort.
+        let mut choose_target =
+            |is_last_resort| self.choose_replacement(draft, &peers, required_bytes, is_last_resort);
+        match has_survivor.then(|| choose_target(false).or_else(|| choose_target(true))).flatten() {
             Some(target) => {
                 draft.replacements.push(target);
                 draft.abandoned.push(unfit.id);

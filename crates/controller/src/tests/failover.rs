@@ -184,6 +184,25 @@ fn a_full_member_is_replaced_only_by_a_target_with_room() {
 }
 
 #[test]
+fn a_full_member_is_replaced_by_a_draining_server_or_over_a_retried_link() {
+    for is_draining in [false, true] {
+        let (mut fixture, primary, backup) = create_object(3);
+        let spare = TargetId(3 - primary.0 - backup.0);
+        let unfit = vec![fixture.get_object().write_set.members[1]];
+        let symptoms = Symptoms { unfit, ..Symptoms::default() };
+        if is_draining {
+            fixture.set_server_state(spare, ServerState::Draining);
+        } else {
+            fixture.cluster.record_link_failure(primary, spare);
+            assert_eq!(fixture.plan_reconfiguration(&symptoms), None);
+            fixture.advance_ticks(20);
+        }
+        fixture.reconfigure_object(&symptoms);
+        assert_eq!(fixture.list_member_targets(), [primary, spare]);
+    }
+}
+
+#[test]
 fn a_draining_server_takes_a_replacement_only_as_a_last_resort() {
     for (server_count, expects_draining_member) in [(4, false), (3, true)] {
         let (mut fixture, primary, backup) = create_object(server_count);
