@@ -98,6 +98,7 @@ impl SealedFile<'_> {
         let Some((first, last)) = data_ranges.first().zip(data_ranges.last()) else { return Ok(Vec::new()) };
         let (start, end) = (first.start, last.end);
         self.target.scheduler.admit_bytes(IoClass::Copy(CopyPriority::Rebalance), end - start).await;
+        let _permit = self.target.scheduler.acquire_upload_permit(end - start).await;
         let payload = self.call_primary(object, |access| Read { access, range: start..end }).await?.data;
         if !payload.is_intact() {
             return Err(SourceFailure(object, StorageError::ChecksumMismatch));

@@ -92,9 +92,10 @@ impl BackedObject {
         // These are the first of `cursor.chunks`.
         let mut running = VecDeque::<Arc<Chunk>>::new();
         let mut running_bytes = 0;
+        let max_running_bytes = self.target.scheduler.get_max_prefetch_bytes().min(MAX_RUNNING_BYTES);
         loop {
             let now = runtime.get_boot_time();
-            if now < deadline && running_bytes < MAX_RUNNING_BYTES && running.len() < MAX_RUNNING_CHUNK_COUNT
+            if now < deadline && running_bytes < max_running_bytes && running.len() < MAX_RUNNING_CHUNK_COUNT
             {
                 match cursor.chunks.get(running.len()).cloned() {
                     Some((range, size)) => match cursor.take_credit(call, now, size) {

@@ -99,9 +99,10 @@ impl BackedObject {
         let streams = &mut self.read_streams.lock().0;
         let index = streams.iter().position(|(expected, _)| expected.contains(&first.start));
         let consumed_bytes = index.and_then(|index| streams.remove(index)).map_or(0, |stream| stream.1);
+        let max_planned_bytes = self.target.scheduler.get_max_prefetch_bytes().min(MAX_READ_AHEAD_BYTES);
         let (mut planned, mut planned_bytes) = (Vec::new(), 0);
         for chunk in self.list_chunks(last.end..MAX_FILE_SIZE) {
-            if planned_bytes >= consumed_bytes.min(MAX_READ_AHEAD_BYTES) {
+            if planned_bytes >= consumed_bytes.min(max_planned_bytes) {
                 let faulted_bytes: u64 = faulted.iter().map(|range| range.end - range.start).sum();
                 streams.push_front((last.end..chunk.end, consumed_bytes + faulted_bytes + planned_bytes));
                 streams.truncate(MAX_STREAM_COUNT);

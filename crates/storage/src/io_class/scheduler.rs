@@ -10,7 +10,7 @@ use stripefs_layout::{BootTime, KIB, MIB};
 use stripefs_protocol::storage::CopyPriority;
 use stripefs_replication::TICK_INTERVAL;
 use stripefs_runtime::Runtime;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
 use super::feedback::{FLOOR_RATE, Feedback, Sample};
 use super::link::WaitTotal;
@@ -22,6 +22,10 @@ const MAX_CHUNK_BYTES: u64 = 8 * MIB;
 /// Beside applications, a chunk is at least this many seconds of the spare rate.
 const CHUNK_SECONDS: f64 = 0.005;
 const MAX_CONCURRENCY: u64 = 8;
+/// How long the chunks that one object fetches before they are read may occupy a limited link.
+const MAX_PREFETCH_SECONDS: f64 = 0.25;
+/// A shorter read of a backed object still fetches and replicates this much.
+const MIN_UPLOAD_READ_BYTES: u64 = 256 * KIB;
 /// A class saves up for this many chunks.
 const BURST_CHUNK_COUNT: u64 = 4;
 /// The part of the spare capacity that a class gets while a higher one runs.
@@ -96,6 +100,9 @@ struct ClassQueue {
 pub(crate) struct IoScheduler {
     runtime: Runtime,
     max_chunk_bytes: u64,
+    max_prefetch_bytes: u64,
+    /// Has one permit for each of `max_prefetch_bytes`.
+    upload_read_bytes: Semaphore,
     state: Mutex<State>,
     queues: [ClassQueue; CLASS_COUNT],
     // The applications' totals since the last tick.
@@ -107,11 +114,15 @@ pub(crate) struct IoScheduler {
 
 impl IoScheduler {
     pub fn new(runtime: Runtime, link_rate: Option<NonZeroU64>) -> Arc<Self> {
+        let max_prefetch_bytes =
+            link_rate.map_or(u32::MAX, |rate| (rate.get() as f64 * MAX_PREFETCH_SECONDS).ceil() as u32);
         Arc::new(Self {
             // A chunk occupies the link for at most 100 ms.
             max_chunk_bytes: link_rate
                 .map_or(u64::MAX, |rate| rate.get() / 10)
                 .clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES),
+            max_prefetch_bytes: max_prefetch_bytes.into(),
+            upload_read_bytes: Semaphore::new(max_prefetch_bytes as usize),
             state: Mutex::new(State { tick_time: runtime.get_boot_time(), ..State::default() }),
             runtime,
             queues: Default::default(),
@@ -120,6 +131,19 @@ impl IoScheduler {
             request_count: AtomicU64::new(0),
             latency_nanoseconds: AtomicU64::new(0),
         })
+    }
+
+    /// Returns the limit on one object's fill or read-ahead bytes in flight. Fills are replicated through the
+    /// link's application queue, so replies and activations wait behind all of them.
+    pub fn get_max_prefetch_bytes(&self) -> u64 {
+        self.max_prefetch_bytes
+    }
+
+    /// Waits until an upload may read `size` bytes. Primaries serve that read as an application's, so
+    /// unbounded reads would fault a whole backed object in at once.
+    pub async fn acquire_upload_permit(&self, size: u64) -> Option<SemaphorePermit<'_>> {
+        let permit_count = size.max(MIN_UPLOAD_READ_BYTES).min(self.max_prefetch_bytes);
+        self.upload_read_bytes.acquire_many(permit_count as u32).await.ok()
     }
 
     /// Counts an application's read or write that has spent `latency` on this target's disk.

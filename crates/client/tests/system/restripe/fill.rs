@@ -1,6 +1,7 @@
 //! Files between the swap and the end of the fill.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -8,9 +9,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use stripefs_client::*;
 use stripefs_engine::Store;
-use stripefs_layout::ServerId;
+use stripefs_layout::{MIB, ServerId};
 use stripefs_protocol::metadata::{CancelMigration, MigrationPhase, ServerState, SetServerState};
 use stripefs_protocol::storage::StorageRequest;
+use tokio::time::Instant;
 
 use super::{STOPPED, Setup, wait_until};
 use crate::fixture::*;
@@ -53,6 +55,26 @@ async fn a_restripe_changes_nothing_that_stat_seek_or_read_reports() {
         sum_stored_bytes(&setup.cluster) == 2 * (6 * UNIT + 3)
     })
     .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fill_over_a_limited_link_does_not_stall_reads() {
+    let cluster =
+        Cluster::start_with(Default::default(), |_, server| server.bandwidth_limit = NonZeroU64::new(MIB))
+            .await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let file = open_striped(&client, 3).await;
+    for index in 0..128 {
+        file.write_at(index * UNIT, create_data(1, UNIT)).await.unwrap();
+    }
+    let setup = Setup { cluster, client, file };
+    let id = setup.queue_restripe(&[(None, 4, 1)], None).await;
+    while setup.get_phase(id).await != MigrationPhase::Finished {
+        let start_time = Instant::now();
+        assert_eq!(setup.file.read_at(127 * UNIT, 8).await.unwrap(), [1; 8][..]);
+        assert!(start_time.elapsed() < Duration::from_secs(2), "a read took {:?}", start_time.elapsed());
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
