@@ -107,6 +107,7 @@ fn get_metadata_errno(error: &MetadataError) -> i32 {
         MetadataError::RoleDenied => libc::EPERM,
         MetadataError::Striping(_)
         | MetadataError::UnknownServer(_)
+        | MetadataError::StaleRegistration { .. }
         | MetadataError::UnknownMigration(_)
         | MetadataError::InvalidRequest(_) => libc::EINVAL,
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use stripefs_engine::Store;
-use stripefs_layout::{MAX_FILE_SIZE, MAX_STRIPE_SIZE, ServerId, TargetId};
+use stripefs_layout::{Epoch, MAX_FILE_SIZE, MAX_STRIPE_SIZE, ServerId, TargetId};
 use stripefs_protocol::archive::UploadChunk;
 use stripefs_protocol::backing::{FillObject, MapReplica};
 use stripefs_protocol::history::Entry;
@@ -53,15 +53,23 @@ impl StorageServer {
         options: StorageOptions,
         stores: Vec<Arc<dyn Store>>,
     ) -> Result<Arc<Self>, StartError> {
-        let request = RegisterServer {
+        let mut request = RegisterServer {
             name: options.name.clone(),
             incarnation: runtime.get_random(),
+            previous_registration: Epoch::default(),
             address: options.address,
             failure_domain: options.failure_domain.clone(),
             pool: options.pool.clone(),
             disks: stores.iter().map(|store| (store.get_identity(), store.get_usage())).collect(),
         };
-        let registration = metadata.call(request, None).await?;
+        let registration = loop {
+            match metadata.call(request.clone(), None).await {
+                Err(CallError::Service(MetadataError::StaleRegistration { current })) => {
+                    request.previous_registration = current;
+                }
+                result => break result?,
+            }
+        };
         tracing::info!(server = %registration.server, epoch = %registration.epoch, "registered");
         let problems = ProblemQueue::default();
         let node = Arc::new(Node {

@@ -40,12 +40,14 @@ pub(super) fn store_membership_change(transaction: &mut dyn Transaction, mut cou
 
 pub fn register_server(transaction: &mut dyn Transaction, register: Register) -> Result<(), UpdateError> {
     let Register { request, observed_counters } = register;
-    let RegisterServer { name, incarnation, address, failure_domain, pool, disks } = request;
+    let RegisterServer { name, incarnation, previous_registration, address, failure_domain, pool, disks } =
+        request;
     let servers = SERVERS.scan_rows(transaction, &(), None, usize::MAX)?;
-    let (server, state, mut incarnations) = match servers.iter().find(|(_, server)| server.name == name) {
-        Some((id, server)) => (*id, server.state, server.incarnations.clone()),
-        None => (ServerId(servers.len() as u32), ServerState::Active, Vec::new()),
-    };
+    let (server, state, current, mut incarnations) =
+        match servers.iter().find(|(_, server)| server.name == name) {
+            Some((id, server)) => (*id, server.state, server.registration, server.incarnations.clone()),
+            None => (ServerId(servers.len() as u32), ServerState::Active, Epoch::default(), Vec::new()),
+        };
     if state == ServerState::Removed {
         return refuse_request(format!(
             "storage server {name:?} was removed; use another name and empty disks"
@@ -54,6 +56,8 @@ pub fn register_server(transaction: &mut dyn Transaction, register: Register) ->
         return Ok(());
     } else if incarnations.contains(&incarnation) {
         return refuse_request(format!("a later process has registered as storage server {name:?}"));
+    } else if previous_registration != current {
+        return Err(MetadataError::StaleRegistration { current }.into());
     }
     incarnations.push(incarnation);
     incarnations.drain(..incarnations.len().saturating_sub(MAX_INCARNATION_COUNT));

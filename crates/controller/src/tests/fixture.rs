@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefs_consensus::{MemoryView, StateMachine, StoreError, Transaction, decode_value, encode_value};
-use stripefs_layout::{FileId, GIB, MIB, ReplicaId, ServerId, StripeCount, Striping, TargetId, Timestamp};
+use stripefs_layout::{
+    Epoch, FileId, GIB, MIB, ReplicaId, ServerId, StripeCount, Striping, TargetId, Timestamp,
+};
 use stripefs_protocol::metadata::*;
 
 use crate::cluster::ClusterMap;
@@ -39,6 +41,7 @@ pub fn build_registration(index: u32, incarnation: u64, durable_counter: u64) ->
     RegisterServer {
         name: format!("server-{index}"),
         incarnation,
+        previous_registration: Epoch::default(),
         address: SocketAddr::from(([127, 0, 0, 1], 1000 + index as u16)),
         failure_domain: format!("domain-{index}"),
         pool: None,
@@ -113,7 +116,17 @@ impl Fixture {
         }))
     }
 
+    /// Repeats a stale `request`, as a running process does.
     pub fn register_server(&mut self, request: RegisterServer) -> Result<(), MetadataError> {
+        match self.apply_registration(request.clone()) {
+            Err(MetadataError::StaleRegistration { current }) => {
+                self.apply_registration(RegisterServer { previous_registration: current, ..request })
+            }
+            result => result,
+        }
+    }
+
+    pub fn apply_registration(&mut self, request: RegisterServer) -> Result<(), MetadataError> {
         let observed_counters = vec![0; request.disks.len()];
         self.apply_command(&Command::RegisterServer(Register { request, observed_counters }))
     }

@@ -1,5 +1,5 @@
 use stripefs_layout::{Epoch, ReplicaId, TargetId};
-use stripefs_protocol::metadata::ServerState;
+use stripefs_protocol::metadata::{MetadataError, RegisterServer, ServerState};
 
 use super::fixture::*;
 use crate::command::Command;
@@ -29,7 +29,9 @@ fn a_counter_below_the_recorded_or_observed_one_is_a_rollback() {
         "a sample of an earlier process counts for nothing"
     );
 
-    let register = Register { request: build_registration(0, 3, 25), observed_counters: vec![26] };
+    let previous_registration = fixture.cluster.get_registration(FIRST);
+    let request = RegisterServer { previous_registration, ..build_registration(0, 3, 25) };
+    let register = Register { request, observed_counters: vec![26] };
     fixture.apply_command(&Command::RegisterServer(register)).unwrap();
     assert_eq!(get_rollback_epoch(&fixture), fixture.cluster.get_registration(FIRST));
 }
@@ -41,6 +43,19 @@ fn a_repeated_or_delayed_registration_changes_nothing() {
     let counters = fixture.get_counters();
     assert_eq!(fixture.register_server(build_registration(0, 1, 50)), Ok(()));
     assert!(fixture.register_server(build_registration(0, 0, 10)).is_err());
+    assert_eq!(fixture.get_counters(), counters);
+}
+
+#[test]
+fn a_delayed_request_of_a_process_that_never_registered_changes_nothing() {
+    let mut fixture = Fixture::new(1);
+    let known_registrations = [Epoch::default(), fixture.cluster.get_registration(FIRST)];
+    fixture.register_server(build_registration(0, 2, 50)).unwrap();
+    let (current, counters) = (fixture.cluster.get_registration(FIRST), fixture.get_counters());
+    for previous_registration in known_registrations {
+        let delayed = RegisterServer { previous_registration, ..build_registration(0, 1, 10) };
+        assert_eq!(fixture.apply_registration(delayed), Err(MetadataError::StaleRegistration { current }));
+    }
     assert_eq!(fixture.get_counters(), counters);
 }
 

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{MigrationId, ServerId, SessionId, StripingError};
+use stripefs_layout::{Epoch, MigrationId, ServerId, SessionId, StripingError};
 
 /// A refusal that POSIX defines. Each variant has one errno.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error, Serialize, Deserialize)]
@@ -74,4 +74,7 @@ pub enum MetadataError {
     InvalidRequest(String),
     #[error("the metadata store failed: {0}")]
     StoreFailed(String),
+    /// Repeat `RegisterServer` with `current` as its `previous_registration`.
+    #[error("previous_registration differs from the server's registration in epoch {current}")]
+    StaleRegistration { current: Epoch },
 }

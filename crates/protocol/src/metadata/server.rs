@@ -45,6 +45,9 @@ pub struct RegisterServer {
     pub name: String,
     /// Chosen at random at each start. A repeated or delayed request is then not a new registration.
     pub incarnation: u64,
+    /// The epoch of the registration that this one replaces, or zero for a new server. A process learns it from
+    /// `MetadataError::StaleRegistration`, so a dead process's delayed request cannot replace a later registration.
+    pub previous_registration: Epoch,
     pub address: SocketAddr,
     pub failure_domain: String,
     pub pool: Option<String>,
