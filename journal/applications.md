@@ -9,7 +9,8 @@ durations say nothing about speed.
 ## What the programs revealed
 
 MPI-IO on OMPIO and ROMIO, HDF5, PnetCDF, gfortran, the netCDF tools and the example model passed on their first
-run, with 7 to 54 layout swaps in each case. Every failure of the suite was in a test:
+run, with 7 to 54 layout swaps in each case. One failure of the suite was in the mount (see
+[below](#stale-sizes-and-pages)). The others were in tests:
 
 | Failure | Cause |
 |---|---|
@@ -18,7 +19,8 @@ run, with 7 to 54 layout swaps in each case. Every failure of the suite was in a
 | 40 pjdfstest cases with sockets | The temporary path exceeded the 108 bytes of `sun_path`. |
 
 The kernel serializes a mount's changes of one directory: three mounts created and removed 3,000 entries in 34 s.
-So the mount tests fill a large directory through the library.
+So the mount tests fill a large directory through the library. That reached 720,947 entries before the fixture's
+timeout of 300 s. After a restart, a mount listed each of them once, in 4.5 s.
 
 ## The kernel's own truncate
 
@@ -55,6 +57,12 @@ For mappings, `sendfile` and asynchronous reads the kernel sends no request. Mak
 to wait for every mount that has the file open, so that was not built. The mount polls twice a second instead. A
 sealed file costs no request, and mounts that only have plain writable handles do not poll. The cost of the
 invalidations for a program that writes through a mapping was not measured.
+
+The first version of the poll raised the size by storing the file's last byte, as the refresh for a lock already did.
+fsx found that this loses data: of 40 seeds of 25,000 operations, 37 passed, 2 read a zero in place of one byte, and
+the runner then stopped the last. In the seed that was traced, the byte was the file's last, stored through a mapping
+just after an extending truncate, which the poll had taken for a remote change. Both refreshes now use `stat`, which
+writes to no page.
 
 ## Found by the security and lock tests
 

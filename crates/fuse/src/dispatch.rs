@@ -220,8 +220,7 @@ impl Filesystem for Dispatcher {
     ) {
         let (parent, name) = (to_file_id(parent), copy_name(name));
         run!(self, request, reply, |file_system, caller| {
-            let user = caller.get_user();
-            file_system.create_file(&user, parent, &name, mode.bits(), flags, clears_privileges).await
+            file_system.create_file(caller, parent, &name, mode.bits(), flags, clears_privileges).await
         });
     }
 

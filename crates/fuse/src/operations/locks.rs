@@ -5,7 +5,7 @@ use std::ops::Range;
 use fuser::{Errno, FileHandle};
 use stripefs_client::{FileLock, LockKind, LockRequest};
 
-use super::refresh::refresh_kernel_cache;
+use super::refresh::{DescriptorOwner, refresh_kernel_cache};
 use super::{FileSystem, Result};
 use crate::convert::to_errno;
 use crate::handles::OpenFile;
@@ -66,7 +66,9 @@ impl FileSystem {
             stripefs_client::Error::Unreachable { .. } => Errno::ENOLCK,
             error => to_errno(error),
         })?;
-        if !is_unlock && let Err(error) = refresh_for_holder(&open_file).await {
+        if !is_unlock
+            && let Err(error) = refresh_for_holder(&open_file, self.get_descriptor_owner(caller)).await
+        {
             tracing::warn!(file = %open_file.file.get_id(), "the kernel's size may be stale under a lock: {error}");
         }
         Ok(())
@@ -74,11 +76,12 @@ impl FileSystem {
 }
 
 /// Lets mappings, `sendfile` and asynchronous reads see what the lock's previous holder wrote.
-async fn refresh_for_holder(open_file: &OpenFile) -> stripefs_client::Result<()> {
+async fn refresh_for_holder(open_file: &OpenFile, holder: DescriptorOwner) -> stripefs_client::Result<()> {
     if !open_file.inode.has_cache_dependent_readers() {
         return Ok(());
     }
-    refresh_kernel_cache(open_file, open_file.file.get_size().await?).await
+    refresh_kernel_cache(open_file, open_file.file.get_size().await?, holder).await;
+    Ok(())
 }
 
 #[cfg(test)]

@@ -69,18 +69,19 @@ impl FileSystem {
         if is_writable(flags) && !is_appending(flags) {
             inode.prepare_write_open(caller.thread_id).await;
         }
-        Ok(self.insert_file(file, flags))
+        Ok(self.insert_file(caller, file, flags))
     }
 
     pub(crate) async fn create_file(
         &self,
-        user: &User,
+        caller: &Caller,
         parent: FileId,
         name: &[u8],
         mode: u16,
         flags: OpenFlags,
         clears_privileges: bool,
     ) -> Result<(FileAttr, FileHandle)> {
+        let user = &caller.get_user();
         let access = if is_writable(flags) { AccessMode::ReadWrite } else { AccessMode::Read };
         let (file, attributes) = loop {
             match self.client.create_file(user, parent, name, mode, None, access).await {
@@ -96,7 +97,7 @@ impl FileSystem {
                 Err(error) => return Err(to_errno(error)),
             }
         };
-        let handle = self.insert_file(file, flags);
+        let handle = self.insert_file(caller, file, flags);
         Ok((self.report_attributes(Ok(attributes))?, handle))
     }
 
@@ -121,7 +122,7 @@ impl FileSystem {
         Ok(Some((file, attributes)))
     }
 
-    fn insert_file(&self, file: File, flags: OpenFlags) -> FileHandle {
+    fn insert_file(&self, caller: &Caller, file: File, flags: OpenFlags) -> FileHandle {
         let (inode, appends) = (self.acquire_inode(file.get_id()), is_appending(flags));
         inode.record_open(appends, flags.0 & libc::O_DIRECT != 0);
         let is_writable = is_writable(flags);
@@ -133,7 +134,7 @@ impl FileSystem {
             has_checked_capabilities: Default::default(),
         });
         if let Ok(open_file) = self.files.get(handle) {
-            tokio::spawn(poll_for_changes(Arc::downgrade(&open_file)));
+            tokio::spawn(poll_for_changes(Arc::downgrade(&open_file), self.get_descriptor_owner(caller)));
         }
         handle
     }

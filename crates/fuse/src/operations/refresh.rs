@@ -8,22 +8,30 @@ use stripefs_layout::MAX_FILE_SIZE;
 
 use super::{FileSystem, Result};
 use crate::convert::{to_errno, to_fuse_attributes};
-use crate::descriptor::Descriptor;
+use crate::descriptor::{Descriptor, Device};
 use crate::freshness::REFRESH_INTERVAL;
 use crate::handles::OpenFile;
 use crate::request::Caller;
 
-impl FileSystem {
-    /// Runs `refresh` on the caller's descriptor of `file`, and returns whether it succeeded.
-    async fn refresh_through_descriptor(
-        &self,
-        caller: &Caller,
-        file: FileId,
-        refresh: fn(&Descriptor) -> Option<()>,
-    ) -> bool {
-        let (thread_id, device) = (caller.thread_id, *self.device.wait());
+/// A thread that has a descriptor of a file in this mount.
+#[derive(Clone, Copy)]
+pub(super) struct DescriptorOwner {
+    thread_id: u32,
+    device: Device,
+}
+
+impl DescriptorOwner {
+    /// Runs `refresh` on the thread's descriptor of `file`, and returns whether it succeeded.
+    async fn run_refresh(self, file: FileId, refresh: fn(&Descriptor) -> Option<()>) -> bool {
+        let Self { thread_id, device } = self;
         let task = tokio::task::spawn_blocking(move || refresh(&Descriptor::find(thread_id, device, file)?));
         matches!(task.await, Ok(Some(())))
+    }
+}
+
+impl FileSystem {
+    pub(super) fn get_descriptor_owner(&self, caller: &Caller) -> DescriptorOwner {
+        DescriptorOwner { thread_id: caller.thread_id, device: *self.device.wait() }
     }
 
     /// Answers the attribute request of `lseek(SEEK_END)`, the only one with a handle. That call returns the
@@ -36,7 +44,7 @@ impl FileSystem {
         let OpenFile { file, inode, .. } = &*self.files.get(handle)?;
         let mut attributes = file.get_attributes().await.map_err(to_errno)?;
         if inode.freshness.record_seek(attributes.size, inode.get_size() == attributes.size)
-            && self.refresh_through_descriptor(caller, file.get_id(), Descriptor::refresh_size).await
+            && self.get_descriptor_owner(caller).run_refresh(file.get_id(), Descriptor::refresh_size).await
         {
             // The kernel has applied a later reply, so it discards this one.
             attributes.size = inode.get_size();
@@ -56,7 +64,7 @@ impl FileSystem {
         let OpenFile { file, inode, .. } = open_file;
         if inode.begin_cached_read().await {
             let deflate = |descriptor: &Descriptor| descriptor.refresh_size_until_below(MAX_FILE_SIZE);
-            if self.refresh_through_descriptor(caller, file.get_id(), deflate).await {
+            if self.get_descriptor_owner(caller).run_refresh(file.get_id(), deflate).await {
                 inode.record_deflation();
             }
         }
@@ -72,30 +80,29 @@ impl FileSystem {
     }
 }
 
-/// Drops the cached pages, and raises the cached size to `size`.
-pub(super) async fn refresh_kernel_cache(open_file: &OpenFile, size: u64) -> stripefs_client::Result<()> {
+/// Drops the cached pages, and refreshes a cached size that is not `size`.
+///
+/// Storing the last byte would raise the size too, but could overwrite a concurrent store through a mapping.
+pub(super) async fn refresh_kernel_cache(open_file: &OpenFile, size: u64, owner: DescriptorOwner) {
     let OpenFile { file, inode, .. } = open_file;
     inode.invalidate_pages().await;
-    if inode.get_size() < size
-        && let Some(last_byte) = file.read_at(size - 1, 1).await?.first()
-    {
-        inode.push_size(size, *last_byte).await;
+    if inode.get_size() != size {
+        owner.run_refresh(file.get_id(), Descriptor::refresh_size).await;
     }
-    Ok(())
 }
 
 /// Pushes other mounts' changes into the kernel's cache for as long as the handle exists.
-pub(super) async fn poll_for_changes(open_file: Weak<OpenFile>) {
+pub(super) async fn poll_for_changes(open_file: Weak<OpenFile>, opener: DescriptorOwner) {
     loop {
         tokio::time::sleep(REFRESH_INTERVAL).await;
         let Some(open_file) = open_file.upgrade() else { return };
-        if let Err(error) = poll_once(&open_file).await {
+        if let Err(error) = poll_once(&open_file, opener).await {
             tracing::debug!(file = %open_file.file.get_id(), "cannot refresh the kernel's cache: {error}");
         }
     }
 }
 
-async fn poll_once(open_file: &Arc<OpenFile>) -> stripefs_client::Result<()> {
+async fn poll_once(open_file: &Arc<OpenFile>, opener: DescriptorOwner) -> stripefs_client::Result<()> {
     let OpenFile { file, inode, is_writable, .. } = &**open_file;
     // The writers of a checkpoint would query all its objects from every node, for a cache that they never use.
     let is_used = !is_writable || inode.has_cache_dependent_readers();
@@ -105,7 +112,7 @@ async fn poll_once(open_file: &Arc<OpenFile>) -> stripefs_client::Result<()> {
     }
     let content_version = file.poll_size_and_modification_time().await?;
     if !inode.freshness.is_current(content_version) {
-        refresh_kernel_cache(open_file, content_version.0).await?;
+        refresh_kernel_cache(open_file, content_version.0, opener).await;
         inode.freshness.record_refresh(content_version);
     }
     Ok(())

@@ -230,3 +230,26 @@ fn seek_to_the_end_is_current_beside_concurrent_stats() {
         });
     });
 }
+
+#[test]
+fn refresh_never_overwrites_a_store_through_a_mapping() {
+    let directory = SharedDirectory::create();
+    let file = open_file(&directory.get_path(0, "file"));
+    let mapping = Mapping::new(&file, 4096);
+    thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for size in 1..=200 {
+                file.set_len(size as u64).unwrap();
+                mapping.store_byte(size - 1, 1);
+            }
+        });
+        // Each lock refreshes the cache.
+        run_in_parallel(4, |_| {
+            while !writer.is_finished() {
+                control_lock(&file, libc::F_SETLK, libc::F_RDLCK, 0..1).unwrap();
+            }
+        });
+    });
+    mapping.sync_pages();
+    assert_eq!(read_content(&file), [1; 200]);
+}

@@ -116,6 +116,9 @@ pub struct Mapping {
     length: usize,
 }
 
+// SAFETY: every access to the mapping is a volatile one of a single byte, and one thread makes them at a time.
+unsafe impl Sync for Mapping {}
+
 impl Mapping {
     pub fn new(file: &File, length: usize) -> Self {
         use rustix::mm::{MapFlags, ProtFlags, mmap};
