@@ -345,3 +345,30 @@ impl<D: Data + Clone> Entry<D> {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_watermark_bounds_the_write_table_and_refuses_what_it_forgot() {
+        let create_id =
+            |number: u64| WriteId { client: ClientId(1), number, watermark: number.saturating_sub(2) };
+        let mut table = WriteTable::default();
+        for number in 1..=1000 {
+            table.apply_entry(&Entry::<Payload> {
+                version: Version { epoch: Epoch(1), sequence: Sequence(number) },
+                write_id: Some(create_id(number)),
+                modification_time: None,
+                mutation: Mutation::Punch { range: number..number + 1 },
+            });
+        }
+        assert_eq!(table.0[&ClientId(1)].writes.len(), 3);
+        assert!(matches!(table.get_status(create_id(997)), WriteStatus::Obsolete));
+        assert!(matches!(
+            table.get_status(create_id(998)),
+            WriteStatus::Applied(AppliedWrite { offset: 998, .. })
+        ));
+        assert!(matches!(table.get_status(create_id(1001)), WriteStatus::Unknown));
+    }
+}

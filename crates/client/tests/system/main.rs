@@ -11,4 +11,5 @@ mod fixture;
 mod hot_files;
 mod paths;
 mod restripe;
+mod scrub;
 mod sessions;
