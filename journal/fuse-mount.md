@@ -82,7 +82,7 @@ buffer remained indistinguishable, until the guard in [applications.md](applicat
 The metadata service checks every request, and leaving out `default_permissions` would save one attribute request
 per path component and per open. But the kernel opens FIFOs and sockets without any request, so a user could open
 another user's FIFO of mode 0600. The option is on. An `open` at depth d costs 2d + 2 metadata requests, and two size
-queries if the file is unsealed. A cache under leases in the mount would remove most of them.
+queries if the file is unsealed. [A cache under leases](client-caching.md) later removed most of them.
 
 `READDIRPLUS` is off: with zero timeouts the kernel repeats each lookup, so the attributes would be fetched twice.
 
