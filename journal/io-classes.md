@@ -30,6 +30,31 @@ Then 2 of 8 servers drain during a growing checkpoint of 512 writers, over the s
 A faster copy costs the checkpoint almost nothing in total, because every write during the copy is also forwarded. In one
 trace, the two reconfigurations took 1.8 s of the drain, since their messages queue behind file data.
 
+## Overwrites on one shared disk
+
+`bench/run`'s `drain` fell from 667 MiB/s at `baseline` to 387, and its drain took three times as long. We suspected the
+drain's guarantee and the hot-file policy. These are medians and ranges of three rounds in varying order, at `bd7b370`
+without LTO, on an otherwise idle 32-vCPU virtual machine. Its host was busy (the vCPUs waited 46 to 203 s per round), so
+the rates compare only with each other. No run read a wrong byte.
+
+| Guarantee per application byte | `drain` on disk: MiB/s | p99 (ms) | Drain (s) | `drain-growing` on tmpfs: MiB/s | Drain ended first |
+|---|--:|--:|--:|--:|--:|
+| 0.5 (kept) | 248 (161–348) | 905 (788–1,308) | 10.7 (7.0–15.9) | 1,411 (1,155–1,623) | 2 of 3 |
+| 2 | 325 (296–526) | 1,023 (310–1,140) | 5.2 (3.8–6.6) | 1,102 (1,057–1,176) | 3 of 3 |
+| Unlimited (one fetch in flight) | 417 (390–575) | 318 (293–352) | 2.5 (1.9–2.6) | 1,157 (1,062–1,755) | 1 of 3 |
+| 1,000 (up to eight fetches), mirroring after the first pass | 353 (305–396) | 536 (411–671) | 2.3 (1.4–2.6) | 1,126 and 1,183 | 2 of 2 |
+
+- The throttle causes the regression. Unlimited, the drain is as short as `baseline`'s (2.4 to 4.2 s), and the writers are
+  faster too. We suspect that a long drain writes enough to exhaust the host's cache ([write-path.md](write-path.md)).
+- The hot-file policy recorded no change of verdict in any run. The variant that mirrors early was no better for the writers.
+- No variant clearly helps `drain-growing` on tmpfs, where the drain and the remaining writes both take 2 to 3 s.
+
+We kept 0.5. Here the only application writes the file that moves, so it gains from a short copy. An unlimited drain
+would also stop yielding to applications on other files, which these cases do not measure; in the first table, no throttle
+cost the writers 22%. A ratio of 2 halves the drain, but its bandwidth overlaps both of its neighbours', and it would
+guarantee a drain four times a repair's share. A much higher guarantee per forwarded byte would affect only servers that
+move a file while it is written. We have not measured that.
+
 ## What went wrong
 
 - **Chunks of 5 ms of the spare rate.** With one fetch in flight and fetches that took longer, a copy could not reach its
