@@ -47,7 +47,7 @@ the rates compare only with each other. No run read a wrong byte.
 - The throttle causes the regression. Unlimited, the drain is as short as `baseline`'s (2.4 to 4.2 s), and the writers are
   faster too. We suspect that a long drain writes enough to exhaust the host's cache ([write-path.md](write-path.md)).
 - The hot-file policy recorded no change of verdict in any run. The variant that mirrors early was no better for the writers.
-- No variant clearly helps `drain-growing` on tmpfs, where the drain and the remaining writes both take 2 to 3 s.
+- No variant clearly helps `drain-growing` on tmpfs, where the drain takes 1.5 to 2.8 s, about as long as the remaining writes.
 
 We kept 0.5. Here the only application writes the file that moves, so it gains from a short copy. An unlimited drain
 would also stop yielding to applications on other files, which these cases do not measure; in the first table, no throttle
