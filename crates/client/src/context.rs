@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefs_layout::{BootTime, ClientId, FileId};
 use stripefs_protocol::Call;
-use stripefs_protocol::metadata::{GetAttributes, MetadataError, RequestId};
+use stripefs_protocol::metadata::{Attributes, GetAttributes, MetadataError, RequestId, SetAttributes};
 use stripefs_protocol::timing::{SILENCE_TIMEOUT, UNREACHABLE_TIMEOUT};
 use stripefs_rpc::{MetadataClient, Transport};
 use stripefs_runtime::Runtime;
@@ -139,6 +139,24 @@ impl Context {
     ) -> Result<C::Response> {
         let (id, _in_flight) = self.allocate_request_id();
         self.call_metadata(build_call(id)).await
+    }
+
+    /// Like [`Self::change_metadata`], but a change of size waits for its outcome under any wait policy.
+    ///
+    /// Writes continue through a metadata outage. A truncate that failed and was committed afterwards would
+    /// erase them, and no deadline can withdraw an entry from a deposed leader's log.
+    pub(crate) async fn change_attributes(
+        &self,
+        build_call: impl FnOnce(RequestId) -> SetAttributes,
+    ) -> Result<Attributes> {
+        let (id, _in_flight) = self.allocate_request_id();
+        let call = build_call(id);
+        loop {
+            match self.call_metadata(call.clone()).await {
+                Err(error) if error.is_retryable() && call.changes.size.is_some() => self.log_wait(|| error),
+                result => return result,
+            }
+        }
     }
 
     /// Repeats `call` until the leader answers it, or the wait policy gives up.

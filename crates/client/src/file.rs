@@ -153,7 +153,7 @@ impl File {
         handle.file.check_locks(handle.lock_epoch).map(drop)
     }
 
-    /// Truncates or extends the file.
+    /// Truncates or extends the file. It has no timeout, since a failed truncate could take effect later.
     pub async fn set_size(&self, size: u64) -> Result<()> {
         let handle = self.get_writable_handle()?;
         handle.file.check_locks(handle.lock_epoch)?;
@@ -165,7 +165,7 @@ impl File {
             changes,
             has_write_handle: true,
         };
-        handle.file.context.change_metadata(build_call).await.map(drop)
+        handle.file.context.change_attributes(build_call).await.map(drop)
     }
 
     /// Replaces `range` with a hole, and keeps the size.

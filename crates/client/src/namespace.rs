@@ -47,7 +47,7 @@ impl Client {
         has_write_handle: bool,
     ) -> Result<Attributes> {
         let build_call = |id| SetAttributes { id, user: user.clone(), file, changes, has_write_handle };
-        self.complete_attributes(self.context.change_metadata(build_call).await?).await
+        self.complete_attributes(self.context.change_attributes(build_call).await?).await
     }
 
     /// `mask` has the bits of `access(2)`: 4 read, 2 write, 1 execute.

@@ -168,3 +168,32 @@ async fn a_metadata_change_with_a_lost_reply_takes_effect_once() {
     client.open_path(ROOT, "/file", &options).await.unwrap();
     assert_eq!(client.remove_path(ROOT, "/file").await, Ok(()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_truncate_does_not_fail_while_it_can_still_erase_later_writes() {
+    let cluster = Cluster::start().await;
+    let (file, link) = cluster.open_file().await;
+    file.write_at(0, create_data(1, 10)).await.unwrap();
+    let mut first_fault = Some(Fault::LoseReply(Duration::from_secs(12)));
+    link.set_interceptor(move |request| match request {
+        Request::Metadata(MetadataRequest::Namespace(NamespaceRequest::SetAttributes(_))) => {
+            first_fault.take().unwrap_or(Fault::Refuse)
+        }
+        Request::Metadata(_) => Fault::Refuse,
+        Request::Storage(_) => Fault::None,
+    });
+    let calls = async {
+        let result = file.set_size(3).await;
+        file.write_at(3, create_data(2, 5)).await.unwrap();
+        result
+    };
+    let heal = async {
+        sleep_seconds(10).await;
+        link.clear_interceptor();
+        // The first attempt arrives now.
+        sleep_seconds(5).await;
+    };
+    let (result, ()) = tokio::join!(calls, heal);
+    assert_eq!(read_runs(&file).await, [(1, 3), (2, 5)]);
+    assert_eq!(result, Ok(()));
+}
