@@ -22,6 +22,8 @@ records every POSIX call on real mounts while nodes fail, and checks the record.
 | 3, one machine | with fix 2 and restripes | 28 min, 240 faults | No violation before the injector crashed on a drained server without segment files. The open files' last verification and the leak check did not run. |
 | 4, 13 machines | 906755e with fix 1 (9508846) | 30 min, 69 faults, 4.6 million calls, 7,990 finished migrations and restripes, 129 drains | Clean; slowest call under a single fault 1.72 s |
 | 5, one machine | ba9dbf8 with releases (1fe85da) | 30 min, 243 faults | Eight migrations stayed queued (finding 3). No wrong result, error or stall; the leak check did not run. |
+| 6, one machine | bcd4e5c with fix 3, and the seed of run 5 | 30 min, 250 faults, 2.8 million calls | Clean, with full redundancy and no leak; slowest call under a single fault 1.41 s |
+| 7, 13 machines | c364981, with read leases | 9 min, 22 faults, 1.3 million calls | Clean; slowest 1.51 s. The leak check was not run. |
 
 ## Findings
 

@@ -25,7 +25,7 @@ The first 1,500 seeds had 13 failures. Later runs found the last three rows, abo
 | One broken link stalled `stat` for over 5 s | Each migration put another primary on the unreachable server | Move all of the file's primaries off it |
 | A read failed after the damage was repaired | A report from before a catch-up, and a cached route | Report whether the source was complete; fetch the route again |
 | An object never activated | A complaint about a standby outlived its server's restart | Complaints end with the registration |
-| Two appends overlapped | An append with an outdated size ran into a concurrent write past the end of the file | None: its primary cannot know the other objects' sizes. Documented as a limit |
+| Two appends overlapped | An append with an outdated size ran into a concurrent write past the end of the file | At first none, and the checker excused it. Now an appender first fills the earlier units, which refuses or reveals such an append, and the excuse is gone |
 
 ## Sensitivity
 
@@ -46,3 +46,17 @@ At those rates the simulator's tests took 370 s of CPU time, much of it in the s
 kind of fault raised the missing read confirmation to 17 of 250 seeds (`--fault stale-route`), but none of
 nine kinds raised the missing fence above 1 of 250. So that defect now makes a replica accept every epoch that
 it has fenced, which gives a wrong answer in 15 of 250 seeds with the same fault.
+
+## Runs of 100,000 seeds
+
+Each takes about 5 core-hours. Every bug below appeared in at most 11 seeds of 100,000, so runs of a few thousand had
+missed most of them.
+
+| Commit | Failed | Causes |
+|---|--:|---|
+| cb5096e | 20 | 3 lost data: a copy's source was rolled back during the pass ([replication-protocol.md](replication-protocol.md)). 11 fills never ended, because an idle primary was unloaded between two calls. 4 stalls behind a fill on a slow link, and 1 on a full disk. 1 dead process's delayed registration replaced its successor's. |
+| c364981 | 1 | A stall over 5 s, not analysed; the fixes for the earlier stalls were not in yet. |
+| 3e94f16 | 4 | 1 truncate failed in a metadata outage and took effect 4 s later, on newer data; a truncate now waits for its outcome. 3 reads waited because one copy was corrupt, not yet detected, and the other copy's server crashed. |
+
+The last three are two failures at once, and waiting is the right answer. The simulator counts them as one, because
+it ends a corruption fault when it injects it. We left the checker as it is.
