@@ -62,7 +62,7 @@ The first version of the poll raised the size by storing the file's last byte, a
 fsx found that this loses data: of 40 seeds of 25,000 operations, 37 passed, 2 read a zero in place of one byte, and
 the runner then stopped the last. In the seed that was traced, the byte was the file's last, stored through a mapping
 just after an extending truncate, which the poll had taken for a remote change. Both refreshes now use `stat`, which
-writes to no page.
+writes to no page. After that, all 40 seeds passed (1,000,000 operations, 643 s, 20,080 layout swaps).
 
 ## Found by the security and lock tests
 

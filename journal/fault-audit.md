@@ -22,8 +22,9 @@ records every POSIX call on real mounts while nodes fail, and checks the record.
 | 3, one machine | with fix 2 and restripes | 28 min, 240 faults | No violation before the injector crashed on a drained server without segment files. The open files' last verification and the leak check did not run. |
 | 4, 13 machines | 906755e with fix 1 (9508846) | 30 min, 69 faults, 4.6 million calls, 7,990 finished migrations and restripes, 129 drains | Clean; slowest call under a single fault 1.72 s |
 | 5, one machine | ba9dbf8 with releases (1fe85da) | 30 min, 243 faults | Eight migrations stayed queued (finding 3). No wrong result, error or stall; the leak check did not run. |
-| 6, one machine | bcd4e5c with fix 3, and the seed of run 5 | 30 min, 250 faults, 2.8 million calls | Clean, with full redundancy and no leak; slowest call under a single fault 1.41 s |
+| 6, one machine | bcd4e5c with fix 3, and the seed of run 5 | 30 min, 251 faults, 2.8 million calls | Clean, with full redundancy and no leak; slowest call under a single fault 1.41 s |
 | 7, 13 machines | c364981, with read leases | 9 min, 22 faults, 1.3 million calls | Clean; slowest 1.51 s. The leak check was not run. |
+| 8, 13 machines | 3e94f16 | 10 min, 23 faults, 1.5 million calls | 24 calls stalled for up to 7.5 s (finding 4). No wrong result or error; full redundancy and no leak. Every other single fault stalled at most 1.42 s. |
 
 ## Findings
 
@@ -45,6 +46,11 @@ second. It now reports a server that has just been silent after 100 ms. Writing 
 counted a session's silence from zero, and no leader lasted the 36 s that expiry takes: killed mounts' sessions
 lived for about 4 minutes. Meanwhile nothing was freed, and a restriped file cannot migrate again before its old objects
 are. The leader now commits the silence in steps of 3 s, and commits its end before it grants another lease.
+
+**4. A leader that cannot reach any storage server stays the leader. Not fixed.** The partition between all storage
+servers and one metadata replica had hit followers until run 8. The leader kept its quorum, declared the servers down,
+and calls waited until the partition ended. The intended fix: a leader that loses all servers that it has heard from
+in its term hands over leadership once, so that a real outage of all servers costs one election and no more.
 
 ## Not covered
 

@@ -57,6 +57,7 @@ missed most of them.
 | cb5096e | 20 | 3 lost data: a copy's source was rolled back during the pass ([replication-protocol.md](replication-protocol.md)). 11 fills never ended, because an idle primary was unloaded between two calls. 4 stalls behind a fill on a slow link, and 1 on a full disk. 1 dead process's delayed registration replaced its successor's. |
 | c364981 | 1 | A stall over 5 s, not analysed; the fixes for the earlier stalls were not in yet. |
 | 3e94f16 | 4 | 1 truncate failed in a metadata outage and took effect 4 s later, on newer data; a truncate now waits for its outcome. 3 reads waited because one copy was corrupt, not yet detected, and the other copy's server crashed. |
+| 36e8d44 | 3 of 99,000 | The same three reads. The last 1,000 seeds had not finished when the run was stopped. |
 
-The last three are two failures at once, and waiting is the right answer. The simulator counts them as one, because
+Those three reads are two failures at once, and waiting is the right answer. The simulator counts them as one, because
 it ends a corruption fault when it injects it. We left the checker as it is.
