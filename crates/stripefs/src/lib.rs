@@ -13,3 +13,4 @@ mod output;
 mod pid_file;
 mod signals;
 mod size;
+pub mod workload;

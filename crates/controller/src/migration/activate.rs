@@ -26,5 +26,9 @@ pub fn update_phase(update: &mut FileUpdate, now: Timestamp) -> Result<(), Store
         None if list_unmirrored_destinations(record).next().is_some() => MigrationPhase::Copying,
         None => MigrationPhase::Mirroring,
     };
-    update_report(update, id, |report| report.phase = phase).map(drop)
+    let swap_time = migration.swap_generation.map(|_| now);
+    update_report(update, id, |report| {
+        (report.phase, report.swap_time) = (phase, report.swap_time.or(swap_time))
+    })
+    .map(drop)
 }

@@ -142,7 +142,7 @@ pub(crate) fn end_migration(
     phase: MigrationPhase,
     now: Timestamp,
 ) -> Result<(), StoreError> {
-    let report = update_report(update, id, |report| report.phase = phase)?;
+    let report = update_report(update, id, |report| (report.phase, report.end_time) = (phase, Some(now)))?;
     if !dequeue_migration(update, id)? {
         update.record.migration.take_if(|migration| migration.id == id);
         update

@@ -57,6 +57,8 @@ pub(super) fn create_migration(update: &mut FileUpdate, intent: MigrationIntent)
         moved_bytes: 0,
         old_generation: update.record.generation,
         new_generation: None,
+        swap_time: None,
+        end_time: None,
     };
     MIGRATIONS.put_row(update.transaction, &id, &report);
     id

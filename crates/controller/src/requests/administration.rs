@@ -197,6 +197,8 @@ impl Controller {
             total_bytes,
             old_generation: record.old_generation,
             new_generation: record.new_generation,
+            swap_time: record.swap_time,
+            end_time: record.end_time,
             wait_reason,
             archive_action: record.intent.archive_job.map(|job| job.get_action()),
             time_left,

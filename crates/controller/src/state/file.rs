@@ -74,6 +74,8 @@ pub struct MigrationRecord {
     pub moved_bytes: u64,
     pub old_generation: Generation,
     pub new_generation: Option<Generation>,
+    pub swap_time: Option<Timestamp>,
+    pub end_time: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

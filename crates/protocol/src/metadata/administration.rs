@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{
     ComponentChange, FileId, Generation, MetadataNodeId, MigrationId, Placement, ServerId, TargetId,
+    Timestamp,
 };
 
 use super::scheduling::*;
@@ -159,6 +160,10 @@ pub struct MigrationReport {
     pub total_bytes: u64,
     pub old_generation: Generation,
     pub new_generation: Option<Generation>,
+    /// When the leader proposed the swap of the moved replicas, by its clock.
+    pub swap_time: Option<Timestamp>,
+    /// When the leader proposed the migration's end. After a swap, every object then refuses the old generation.
+    pub end_time: Option<Timestamp>,
     pub wait_reason: Option<WaitReason>,
     pub archive_action: Option<ArchiveAction>,
     /// The remaining bytes at the recent copy rate.

@@ -7,22 +7,13 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+pub use stripefs::workload::generate_block;
 use stripefs_client::File;
 use stripefs_layout::MIB;
 use tokio::task::JoinSet;
 
 const FILL_CONCURRENCY: usize = 32;
-
-pub fn generate_block(seed: u64, size: u64) -> Bytes {
-    let mut data = vec![0; size as usize];
-    for (word, index) in data.as_chunks_mut::<8>().0.iter_mut().zip(0..) {
-        let value = seed.wrapping_add(index).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        *word = (value ^ (value >> 29)).to_le_bytes();
-    }
-    data.into()
-}
 
 #[derive(Default)]
 struct Blocks {

@@ -89,6 +89,10 @@ impl FileAccess {
         Self { selector: selector.prefer_directory(directory), client: OnceCell::new() }
     }
 
+    pub fn get_selector(&self) -> &ClusterSelector {
+        &self.selector
+    }
+
     pub async fn get_client(&self) -> Result<&Client> {
         self.client.get_or_try_init(|| self.selector.connect_client()).await
     }

@@ -1,6 +1,7 @@
 //! The command line. Each subcommand has its own module.
 
 mod archive;
+mod bench;
 mod budget;
 mod cluster;
 mod components;
@@ -77,6 +78,7 @@ enum Command {
     Demo(demo::DemoArguments),
     #[command(hide = true)]
     DemoRank(demo::RankArguments),
+    Bench(bench::BenchArguments),
     /// Create a cluster, or run a whole one on this machine
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
@@ -124,6 +126,7 @@ fn run_command(matches: &ArgMatches) -> Result<()> {
     match command {
         Command::Demo(arguments) => run_async(arguments.run()),
         Command::DemoRank(arguments) => run_async(arguments.run(&selector)),
+        Command::Bench(arguments) => arguments.run(&selector),
         Command::Cluster(command) => command.run(&selector),
         Command::Credential(command) => command.run(&selector),
         Command::Metadata(command) => command.run(&selector),
