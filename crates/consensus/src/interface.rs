@@ -67,6 +67,9 @@ pub trait ReplicatedStore: Send + Sync + 'static {
     /// Completes when `get_leader_term().ok()` differs from `known_term`.
     fn wait_for_leader_change(&self, known_term: Option<u64>) -> BoxFuture<'static, ()>;
 
+    /// Asks another replica to lead, if this one leads and a follower can take over.
+    fn transfer_leadership(&self) -> BoxFuture<'static, ()>;
+
     fn list_replicas(&self) -> Vec<MetadataReplicaStatus>;
 
     fn change_membership(

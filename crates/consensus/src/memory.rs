@@ -117,6 +117,13 @@ impl ClusterState {
         ConsensusError::NotLeader { leader: self.leader_index.map(|index| self.replicas[index].address) }
     }
 
+    /// Returns the member that follows `index` cyclically.
+    fn find_successor(&self, index: usize) -> Option<usize> {
+        let members =
+            (0..self.replicas.len()).filter(|other| *other != index && self.replicas[*other].is_member);
+        members.min_by_key(|other| other.wrapping_sub(index))
+    }
+
     fn check_leader(&self, replica_index: usize) -> Result<u64, ConsensusError> {
         if self.leader_index == Some(replica_index) {
             Ok(self.term)
@@ -274,6 +281,17 @@ impl ReplicatedStore for MemoryStore {
         receiver.map(drop).boxed()
     }
 
+    fn transfer_leadership(&self) -> BoxFuture<'static, ()> {
+        let state = self.cluster.state.lock();
+        let successor =
+            state.check_leader(self.replica_index).ok().and(state.find_successor(self.replica_index));
+        drop(state);
+        if successor.is_some() {
+            self.cluster.set_leader(successor, LeaderChange::default());
+        }
+        ready(()).boxed()
+    }
+
     fn list_replicas(&self) -> Vec<MetadataReplicaStatus> {
         let state = self.cluster.state.lock();
         let members = state.replicas.iter().enumerate().filter(|(_, replica)| replica.is_member);
@@ -309,11 +327,9 @@ impl MemoryStore {
             }
             ChangeMetadataMembership::Remove { id } => {
                 let index = id.0.wrapping_sub(1) as usize;
-                let successor = (0..state.replicas.len())
-                    .find(|other| *other != index && state.replicas[*other].is_member)
-                    .ok_or_else(|| {
-                        ConsensusError::InvalidMembership(format!("replica {id} is the last voter"))
-                    })?;
+                let successor = state.find_successor(index).ok_or_else(|| {
+                    ConsensusError::InvalidMembership(format!("replica {id} is the last voter"))
+                })?;
                 if let Some(replica) = state.replicas.get_mut(index) {
                     replica.is_member = false;
                 }

@@ -39,6 +39,8 @@ pub struct Server {
     pub record: ServerRecord,
     /// `None` until this leader hears from the server.
     pub last_heartbeat_tick: Option<u64>,
+    /// The last heartbeat that came through a follower, because the server could not reach this leader.
+    last_relay_tick: Option<u64>,
     /// Tells whether a heartbeat has arrived since some event.
     pub heartbeat_count: u64,
     regular_since_tick: u64,
@@ -106,6 +108,7 @@ impl ClusterMap {
                         is_up: record.state != ServerState::Removed,
                         record,
                         last_heartbeat_tick: (self.tick > 0).then_some(self.tick),
+                        last_relay_tick: None,
                         heartbeat_count: 0,
                         regular_since_tick: self.tick,
                     };
@@ -142,6 +145,27 @@ impl ClusterMap {
         }
         self.has_unannounced_change |= has_changed;
         true
+    }
+
+    pub fn record_relayed_heartbeat(&mut self, heartbeat: &Heartbeat) {
+        if let Some(server) = self.servers.get_mut(&heartbeat.server) {
+            server.last_relay_tick = Some(self.tick);
+        }
+    }
+
+    /// Returns whether more servers reach only a follower than reach this leader. Silence alone proves
+    /// nothing: an election does not help when the servers are down, and harms when the leader is overloaded.
+    pub fn is_leader_isolated(&self) -> bool {
+        let is_recent = |tick: Option<u64>| tick.is_some_and(|tick| self.tick - tick < SUSPECT_TICKS);
+        let (mut relayed_count, mut direct_count) = (0, 0);
+        for server in self.servers.values() {
+            if server.is_up && !self.is_suspect(server) {
+                direct_count += 1;
+            } else if is_recent(server.last_relay_tick) {
+                relayed_count += 1;
+            }
+        }
+        relayed_count > direct_count.max(1)
     }
 
     pub fn advance_tick(&mut self) {

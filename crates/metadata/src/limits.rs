@@ -74,7 +74,7 @@ fn check_namespace_request(request: &NamespaceRequest) -> Result {
 }
 
 pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
-    use MetadataRequest::{Administration, Layout, Lease, Namespace, Server, Session};
+    use MetadataRequest::{Administration, Layout, Lease, Namespace, Relay, Server, Session};
     match request {
         Namespace(request) => check_namespace_request(request),
         Session(SessionRequest::OpenSession(request)) => {
@@ -130,6 +130,6 @@ pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
         Lease(LeaseRequest::LeaseFiles(LeaseFiles { query: LeaseQuery::Lookup(request), .. })) => {
             check_name(&request.name)
         }
-        Session(_) | Layout(_) | Lease(_) | Administration(_) => Ok(()),
+        Session(_) | Layout(_) | Lease(_) | Administration(_) | Relay(_) => Ok(()),
     }
 }

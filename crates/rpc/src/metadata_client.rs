@@ -2,16 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use stripefs_protocol::Call;
-use stripefs_protocol::metadata::{CheckLeader, MetadataError};
+use stripefs_protocol::metadata::{CheckLeader, MetadataError, MetadataRequest, RelayRequest};
+use stripefs_protocol::{Call, Frame};
 use stripefs_runtime::Runtime;
 
+use crate::transport::decode_reply;
 use crate::{CallError, Lane, RpcError, Transport};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -34,23 +35,45 @@ struct Shared {
 struct State {
     addresses: Vec<SocketAddr>,
     leader: Option<Leader>,
+    /// The last leader, if a connection to it failed.
+    unreachable_leader: Option<SocketAddr>,
     discovery_count: u64,
     /// Why the latest discovery has not found a leader.
     discovery_error: Error,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-struct Leader {
+struct Route {
     address: SocketAddr,
+    /// The follower that relays the calls, while the link to `address` does not work.
+    relay: Option<SocketAddr>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Leader {
+    route: Route,
     /// Keeps the late failure of an old call from invalidating a newer discovery of the same address.
     discovery_index: u64,
+}
+
+impl State {
+    fn forget_leader(&mut self, leader: Leader, is_unreachable: bool) {
+        if self.leader.take_if(|current| *current == leader).is_some() {
+            self.unreachable_leader = is_unreachable.then_some(leader.route.address);
+        }
+    }
 }
 
 impl MetadataClient {
     pub fn new(runtime: Runtime, transport: Arc<dyn Transport>, addresses: Vec<SocketAddr>) -> Self {
         let discovery_error = CallError::Service(MetadataError::NotLeader { leader: None });
-        let state =
-            Mutex::new(State { addresses: Vec::new(), leader: None, discovery_count: 0, discovery_error });
+        let state = Mutex::new(State {
+            addresses: Vec::new(),
+            leader: None,
+            unreachable_leader: None,
+            discovery_count: 0,
+            discovery_error,
+        });
         let client = Self(Arc::new(Shared { runtime, transport, state, discovery: Default::default() }));
         client.add_addresses(addresses);
         client
@@ -102,19 +125,34 @@ impl MetadataClient {
         let mut delay = Duration::ZERO;
         loop {
             let leader = self.find_leader().await?;
-            *last_address = Some(leader.address);
-            let reply = self.0.transport.call(leader.address, Lane::Control, call.clone());
-            match reply.await {
-                Err(CallError::Service(MetadataError::NotLeader { leader })) => self.add_addresses(leader),
-                Err(CallError::Rpc(RpcError::ConnectFailed { .. } | RpcError::ConnectionLost { .. })) => {}
+            *last_address = Some(leader.route.address);
+            let is_unreachable = match self.call_route(leader.route, call.clone()).await {
+                Err(CallError::Service(MetadataError::NotLeader { leader })) => {
+                    self.add_addresses(leader);
+                    false
+                }
+                Err(error) if is_connection_error(&error) => true,
                 result => return result,
-            }
-            self.0.state.lock().leader.take_if(|current| *current == leader);
+            };
+            self.0.state.lock().forget_leader(leader, is_unreachable);
             if !delay.is_zero() {
                 self.0.runtime.sleep(delay).await;
             }
             delay = increase_delay(delay);
         }
+    }
+
+    async fn call_route<C: Call<Error = MetadataError>>(
+        &self,
+        route: Route,
+        call: C,
+    ) -> Result<C::Response, Error> {
+        let Some(relay) = route.relay else {
+            return self.0.transport.call(route.address, Lane::Control, call).await;
+        };
+        let request = Frame::encode::<C::Request>(&call.into()).header;
+        let request = MetadataRequest::Relay(RelayRequest::Forward { leader: route.address, request });
+        decode_reply::<C>(self.0.transport.call_frame(relay, Lane::Control, Frame::encode(&request)).await?)
     }
 
     async fn find_leader(&self) -> Result<Leader, Error> {
@@ -125,38 +163,78 @@ impl MetadataClient {
         if let Some(leader) = self.0.state.lock().leader {
             return Ok(leader);
         }
-        let address = self.probe_replicas().await?;
+        let route = self.probe_replicas().await?;
         let mut state = self.0.state.lock();
         state.discovery_count += 1;
-        let leader = Leader { address, discovery_index: state.discovery_count };
+        let leader = Leader { route, discovery_index: state.discovery_count };
         state.leader = Some(leader);
+        drop(state);
+        if let Some(relay) = route.relay {
+            tracing::warn!(leader = %route.address, %relay, "cannot reach the metadata leader; a follower relays the calls");
+            self.0.runtime.spawn(Self::restore_direct_route(Arc::downgrade(&self.0), leader));
+        }
         Ok(leader)
     }
 
+    /// Probes the link to a relayed `leader`, until it works or the route changes.
+    async fn restore_direct_route(shared: Weak<Shared>, leader: Leader) {
+        let route = Route { relay: None, ..leader.route };
+        let mut delay = Duration::ZERO;
+        while let Some(client) = shared.upgrade().map(Self)
+            && client.0.state.lock().leader == Some(leader)
+        {
+            if client.probe_route(route, delay).await.2.is_ok()
+                && let Some(current) = &mut client.0.state.lock().leader
+                && *current == leader
+            {
+                current.route = route;
+            }
+            delay = increase_delay(delay);
+        }
+    }
+
     /// Probes every replica independently, so that a silent one, or a hint to it, delays nothing.
-    async fn probe_replicas(&self) -> Result<SocketAddr, Error> {
+    async fn probe_replicas(&self) -> Result<Route, Error> {
         let mut probes = FuturesUnordered::new();
         let mut errors: BTreeMap<SocketAddr, Option<Error>> = BTreeMap::new();
+        let unreachable_leader = self.0.state.lock().unreachable_leader;
+        let mut is_probing_relay = false;
         loop {
             for address in self.get_addresses() {
                 errors.entry(address).or_insert_with(|| {
-                    probes.push(self.probe_replica(address, Duration::ZERO));
+                    probes.push(self.probe_route(Route { address, relay: None }, Duration::ZERO));
                     None
                 });
             }
-            let Some((address, delay, result)) = probes.next().await else {
+            let Some((route, delay, result)) = probes.next().await else {
                 let reason = "the list of metadata addresses is empty".to_owned();
                 return Err(CallError::Service(MetadataError::InvalidRequest(reason)));
             };
+            if route.relay.is_some() && result.is_err() {
+                is_probing_relay = false;
+                continue;
+            }
             let error = match result {
                 Err(error @ CallError::Service(MetadataError::NotLeader { leader })) => {
                     self.add_addresses(leader);
+                    let is_unreachable = |address: &SocketAddr| match errors.get(address) {
+                        Some(Some(error)) => is_connection_error(error),
+                        _ => unreachable_leader == Some(*address),
+                    };
+                    if let Some(address) = leader.filter(is_unreachable)
+                        && !std::mem::replace(&mut is_probing_relay, true)
+                    {
+                        probes.push(
+                            self.probe_route(Route { address, relay: Some(route.address) }, Duration::ZERO),
+                        );
+                    }
+
                     error
                 }
                 Err(error @ CallError::Rpc(_)) => error,
-                Ok(()) | Err(CallError::Service(_)) => return Ok(address),
+                Ok(()) | Err(CallError::Service(_)) => return Ok(route),
             };
-            errors.insert(address, Some(error));
+            errors.insert(route.address, Some(error));
             if let Some(error) = errors.values().flatten().max_by_key(|error| get_relevance(error)) {
                 // One refusal can come from an address that another cluster reuses, so it is final only
                 // if no replica accepts the credential.
@@ -165,24 +243,24 @@ impl MetadataClient {
                 }
                 self.0.state.lock().discovery_error = error.clone();
             }
-            probes.push(self.probe_replica(address, increase_delay(delay)));
+            probes.push(self.probe_route(route, increase_delay(delay)));
         }
     }
 
-    async fn probe_replica(
-        &self,
-        address: SocketAddr,
-        delay: Duration,
-    ) -> (SocketAddr, Duration, Result<(), Error>) {
+    async fn probe_route(&self, route: Route, delay: Duration) -> (Route, Duration, Result<(), Error>) {
         if !delay.is_zero() {
             self.0.runtime.sleep(delay).await;
         }
-        (address, delay, self.0.transport.call(address, Lane::Control, CheckLeader).await)
+        (route, delay, self.call_route(route, CheckLeader).await)
     }
 }
 
 fn increase_delay(delay: Duration) -> Duration {
     (delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)
+}
+
+fn is_connection_error(error: &Error) -> bool {
+    matches!(error, CallError::Rpc(RpcError::ConnectFailed { .. } | RpcError::ConnectionLost { .. }))
 }
 
 fn is_permanent(error: &Error) -> bool {

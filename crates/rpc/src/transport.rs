@@ -79,11 +79,13 @@ impl dyn Transport {
         call: C,
     ) -> impl Future<Output = Result<C::Response, CallError<C::Error>>> + Send + use<C> {
         let reply = self.call_frame(address, lane, Frame::encode::<C::Request>(&call.into()));
-        async move {
-            let result: Result<C::Response, C::Error> = reply.await?.decode().map_err(RpcError::from)?;
-            result.map_err(CallError::Service)
-        }
+        async move { decode_reply::<C>(reply.await?) }
     }
+}
+
+pub(crate) fn decode_reply<C: Call>(reply: Frame) -> Result<C::Response, CallError<C::Error>> {
+    let result: Result<C::Response, C::Error> = reply.decode().map_err(RpcError::from)?;
+    result.map_err(CallError::Service)
 }
 
 /// Answers one call, from any thread. Dropping it fails the call with [`RpcError::ConnectionLost`].

@@ -33,6 +33,8 @@ pub enum Fault {
     BrokenLink,
     /// A storage server loses only the metadata service, which then declares it down while it still serves.
     LostHeartbeats,
+    /// The metadata leader keeps its followers, but loses all storage servers, all clients, or both.
+    IsolatedLeader,
     LeaderChange,
     StalledDisk,
     FailedFlush,
@@ -52,13 +54,14 @@ pub enum Fault {
 }
 
 /// Each of these is a single failure, which must cause no error and no stall over 5 s.
-const SINGLE_FAULT_WEIGHTS: [(Fault, u32); 14] = [
+const SINGLE_FAULT_WEIGHTS: [(Fault, u32); 15] = [
     (Fault::Crash, 10),
     (Fault::PowerLoss, 6),
     (Fault::Pause, 10),
     (Fault::Isolation, 6),
     (Fault::BrokenLink, 10),
     (Fault::LostHeartbeats, 8),
+    (Fault::IsolatedLeader, 4),
     (Fault::LeaderChange, 4),
     (Fault::StalledDisk, 4),
     (Fault::FailedFlush, 3),
@@ -132,6 +135,7 @@ impl<'a> FaultInjector<'a> {
             let hosts = match fault {
                 Fault::ClusterPowerLoss => cluster.list_servers(),
                 Fault::BrokenLink
+                | Fault::IsolatedLeader
                 | Fault::LeaderChange
                 | Fault::Partition
                 | Fault::StaleRoute
@@ -200,11 +204,7 @@ impl<'a> FaultInjector<'a> {
             }
             Fault::Isolation => self.block_links(list_links(&[host], &others, random.draw_bool(0.3))).await,
             Fault::BrokenLink => {
-                // Raft cannot work around a broken link between its leader and another kind of node.
-                let is_metadata = |host: &Host| matches!(host, Host::Metadata(_));
-                let is_allowed =
-                    |other: &&Host| !self.is_single_fault || is_metadata(other) == is_metadata(&host);
-                let other = **random.choose_item(&others.iter().filter(is_allowed).collect::<Vec<_>>());
+                let other = *random.choose_item(&others);
                 self.block_links(list_links(&[host], &[other], random.draw_bool(0.5))).await;
             }
             Fault::Partition => {
@@ -216,6 +216,13 @@ impl<'a> FaultInjector<'a> {
                 self.block_links(list_links(&near, &far, random.draw_bool(0.3))).await;
             }
             Fault::LostHeartbeats => self.block_links(list_links(&[host], &metadata, false)).await,
+            Fault::IsolatedLeader => {
+                let leader = Host::Metadata(cluster.consensus.get_leader_index().unwrap_or_default());
+                let storage: Vec<_> = (0..cluster.storage_count).map(Host::Storage).collect();
+                let clients: Vec<_> = (0..cluster.client_count).map(Host::Client).collect();
+                let far = random.choose_item(&[[&storage[..], &clients].concat(), storage, clients]).clone();
+                self.block_links(list_links(&[leader], &far, random.draw_bool(0.3))).await;
+            }
             Fault::StaleRoute => {
                 let client = Host::Client(random.draw_number(0..cluster.client_count));
                 let mut servers = cluster.list_servers();

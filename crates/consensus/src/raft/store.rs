@@ -419,6 +419,16 @@ impl ReplicatedStore for RaftStore {
         self.0.wait_for_leader_change(known_term)
     }
 
+    fn transfer_leadership(&self) -> BoxFuture<'static, ()> {
+        let replica = self.0.clone();
+        async move {
+            if let Some(raft) = replica.raft.get() {
+                hand_over_leadership(raft).await;
+            }
+        }
+        .boxed()
+    }
+
     /// Only the leader knows which other replicas are reachable and how far they lag.
     fn list_replicas(&self) -> Vec<MetadataReplicaStatus> {
         let metrics = self.0.raft.get().map(|raft| raft.metrics().borrow_watched().clone());

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use stripefs_protocol::timing::HEARTBEAT_INTERVAL;
+use stripefs_protocol::timing::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT};
 
 use super::log_failure;
 use crate::Controller;
@@ -14,6 +14,20 @@ pub async fn run_ticks(controller: Arc<Controller>) {
         controller.runtime.sleep(TICK_INTERVAL).await;
         controller.cluster.write().advance_tick();
         controller.announce_topology_change();
+    }
+}
+
+/// The controller must send to the storage servers, which a follower does not relay.
+pub async fn leave_isolation(controller: Arc<Controller>) {
+    loop {
+        controller.runtime.sleep(TICK_INTERVAL).await;
+        if controller.cluster.read().is_leader_isolated() {
+            tracing::warn!(
+                "most storage servers reach only other metadata replicas; transferring leadership"
+            );
+            controller.store.transfer_leadership().await;
+            controller.runtime.sleep(SILENCE_TIMEOUT).await;
+        }
     }
 }
 

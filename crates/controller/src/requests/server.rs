@@ -88,6 +88,10 @@ impl Controller {
         Ok(HeartbeatResponse { is_registered: cluster.record_heartbeat(&heartbeat), tier })
     }
 
+    pub fn record_relayed_heartbeat(&self, heartbeat: &Heartbeat) {
+        self.cluster.write().record_relayed_heartbeat(heartbeat);
+    }
+
     pub fn report_problems(self: &Arc<Self>, request: ReportProblems) -> Result<(), MetadataError> {
         for report in request.reports {
             self.submit_demands(report.identity.file, [Demand::Problem(report)], None);

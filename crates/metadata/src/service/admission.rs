@@ -10,14 +10,17 @@ const NOBODY: u32 = 65_534;
 
 fn is_permitted(role: Role, request: &MetadataRequest) -> bool {
     match request {
-        MetadataRequest::Session(SessionRequest::CheckLeader(_)) => true,
+        MetadataRequest::Session(SessionRequest::CheckLeader(_))
+        | MetadataRequest::Relay(RelayRequest::Forward { .. }) => true,
         MetadataRequest::Namespace(_)
         | MetadataRequest::Session(_)
         | MetadataRequest::Layout(_)
         | MetadataRequest::Lease(_) => {
             matches!(role, Role::Client | Role::Administrator)
         }
-        MetadataRequest::Server(_) => role == Role::Server,
+        MetadataRequest::Server(_) | MetadataRequest::Relay(RelayRequest::Deliver { .. }) => {
+            role == Role::Server
+        }
         MetadataRequest::Administration(_) => role == Role::Administrator,
     }
 }
@@ -57,8 +60,16 @@ fn get_user(request: &mut MetadataRequest) -> Option<&mut User> {
         | MetadataRequest::Lease(LeaseRequest::RenewLeases(_))
         | MetadataRequest::Session(_)
         | MetadataRequest::Server(_)
+        | MetadataRequest::Relay(_)
         | MetadataRequest::Administration(_) => None,
     }
+}
+
+pub(super) fn decode_request(frame: Frame) -> Result<MetadataRequest, MetadataError> {
+    check_limit("request size", frame.get_size(), MAX_REQUEST_SIZE)?;
+    let request = frame.decode().map_err(|error| MetadataError::InvalidRequest(error.to_string()))?;
+    check_request_limits(&request)?;
+    Ok(request)
 }
 
 pub(super) fn admit_request(
@@ -66,12 +77,10 @@ pub(super) fn admit_request(
     frame: Frame,
     squashes_root: bool,
 ) -> Result<MetadataRequest, MetadataError> {
-    check_limit("request size", frame.get_size(), MAX_REQUEST_SIZE)?;
-    let mut request = frame.decode().map_err(|error| MetadataError::InvalidRequest(error.to_string()))?;
+    let mut request = decode_request(frame)?;
     if !is_permitted(role, &request) {
         return Err(MetadataError::RoleDenied);
     }
-    check_request_limits(&request)?;
     if let Some(User { uid, gid, supplementary_groups }) = get_user(&mut request) {
         check_limit("supplementary group count", supplementary_groups.len(), MAX_GROUP_COUNT)?;
         if squashes_root && role == Role::Client {

@@ -37,6 +37,9 @@ impl Leader {
             MetadataRequest::Lease(LeaseRequest::LeaseFiles(request)) => {
                 self.lease_files(request).await.map(encode_response::<LeaseFiles>)
             }
+            MetadataRequest::Relay(_) => {
+                Err(MetadataError::InvalidRequest("a request is relayed at most once".into()).into())
+            }
         }
     }
 

@@ -7,6 +7,7 @@ mod grants;
 mod leader;
 mod leases;
 mod maintenance;
+mod relay;
 mod sessions;
 
 use std::pin::pin;
@@ -18,7 +19,7 @@ use leader::Leader;
 use parking_lot::Mutex;
 use stripefs_consensus::ReplicatedStore;
 use stripefs_protocol::Frame;
-use stripefs_protocol::metadata::MetadataError;
+use stripefs_protocol::metadata::{MetadataError, MetadataRequest};
 use stripefs_rpc::{Peer, Responder, Role, Service, Transport};
 use stripefs_runtime::Runtime;
 use tokio::sync::Notify;
@@ -137,8 +138,10 @@ impl Replica {
     }
 
     async fn answer_frame(&self, role: Role, frame: Frame) -> Result<Frame> {
-        let request = admission::admit_request(role, frame, self.options.squashes_root)?;
-        self.get_leader().await?.answer_request(request).await
+        match admission::admit_request(role, frame, self.options.squashes_root)? {
+            MetadataRequest::Relay(request) => self.answer_relay_request(role, request).await,
+            request => self.get_leader().await?.answer_request(request).await,
+        }
     }
 }
 

@@ -67,3 +67,25 @@ fn a_command_of_an_unknown_schema_version_is_refused() {
     let error = MemoryView::default().apply_command(&MetadataStateMachine, &[2, 0]).unwrap_err();
     assert!(error.to_string().contains("schema version 2 is not supported"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_relayed_request_gains_no_permission() {
+    let fixture = Fixture::start();
+    let request = Frame::encode(&MetadataRequest::from(GetStatus)).header;
+    for relay in [
+        RelayRequest::Forward { leader: get_address(0), request: request.clone() },
+        RelayRequest::Deliver { request },
+    ] {
+        let reply = fixture.call_frame(1, Role::Client, Frame::encode(&MetadataRequest::Relay(relay))).await;
+        assert_eq!(reply.decode(), Ok(Err::<(), _>(MetadataError::RoleDenied)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_relays_only_to_its_leader() {
+    let fixture = Fixture::start();
+    let request = Frame::encode(&MetadataRequest::from(CheckLeader)).header;
+    let relay = MetadataRequest::Relay(RelayRequest::Forward { leader: get_address(2), request });
+    let reply = fixture.call_frame(1, Role::Client, Frame::encode(&relay)).await;
+    assert_eq!(reply.decode(), Ok(Err::<(), _>(MetadataError::NotLeader { leader: Some(get_address(0)) })));
+}

@@ -6,6 +6,7 @@ mod error;
 mod layout;
 mod lease;
 mod namespace;
+mod relay;
 mod scheduling;
 mod server;
 mod session;
@@ -17,6 +18,7 @@ pub use error::*;
 pub use layout::*;
 pub use lease::*;
 pub use namespace::*;
+pub use relay::*;
 pub use scheduling::*;
 use serde::{Deserialize, Serialize};
 pub use server::*;
@@ -31,4 +33,5 @@ pub enum MetadataRequest {
     Server(ServerRequest),
     Administration(AdministrationRequest),
     Lease(LeaseRequest),
+    Relay(RelayRequest),
 }

@@ -1,0 +1,56 @@
+//! Carries the requests of a node that cannot reach the leader. Raft keeps a leader that reaches its
+//! followers, so one failed link would otherwise stall that node for as long as it lasts.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use stripefs_consensus::ConsensusError;
+use stripefs_protocol::Frame;
+use stripefs_protocol::metadata::{
+    HeartbeatResponse, MetadataError, MetadataRequest, RelayRequest, ServerRequest,
+};
+use stripefs_rpc::{Lane, Role};
+
+use super::Replica;
+use super::admission::{admit_request, decode_request};
+use crate::failure::Result;
+
+impl Replica {
+    pub(super) async fn answer_relay_request(&self, role: Role, request: RelayRequest) -> Result<Frame> {
+        let create_frame = |header: Bytes| Frame { header, attachments: Vec::new() };
+        match request {
+            RelayRequest::Forward { leader, request } => {
+                let request = admit_request(role, create_frame(request), self.options.squashes_root)?;
+                self.forward_request(leader, request).await
+            }
+            RelayRequest::Deliver { request } => {
+                let leader = self.get_leader().await?;
+                match decode_request(create_frame(request))? {
+                    // The leader cannot send to this server either, so it does not count as up.
+                    MetadataRequest::Server(ServerRequest::Heartbeat(heartbeat)) => {
+                        leader.controller.record_relayed_heartbeat(&heartbeat);
+                        let response = HeartbeatResponse { is_registered: true, tier: None };
+                        Ok(Frame::encode(&Ok::<_, MetadataError>(response)))
+                    }
+                    request => leader.answer_request(request).await,
+                }
+            }
+        }
+    }
+
+    async fn forward_request(&self, address: SocketAddr, request: MetadataRequest) -> Result<Frame> {
+        match self.store.get_leader_term() {
+            Err(ConsensusError::NotLeader { leader }) if leader == Some(address) => {}
+            Err(error) => return Err(error.into()),
+            Ok(_) => return Err(MetadataError::NotLeader { leader: None }.into()),
+        }
+        let request = RelayRequest::Deliver { request: Frame::encode(&request).header };
+        // Raft's heartbeats do not queue behind this lane.
+        let reply = self.transport.call_frame(
+            address,
+            Lane::Data(0),
+            Frame::encode(&MetadataRequest::Relay(request)),
+        );
+        reply.await.map_err(|_| MetadataError::NotLeader { leader: None }.into())
+    }
+}
