@@ -10,7 +10,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stripefs_archive::TierFaults;
 use stripefs_client::Client;
-use stripefs_engine::Store;
+use stripefs_engine::{Store, StoreError};
+use stripefs_layout::MAX_FILE_SIZE;
 use stripefs_protocol::metadata::{DiskHealth, ServerState};
 use stripefs_protocol::timing::{HEARTBEAT_INTERVAL, SESSION_TIMEOUT};
 
@@ -395,6 +396,7 @@ impl<'a> FaultInjector<'a> {
                         .iter()
                         .all(|server| server.is_up || server.state == ServerState::Removed)
                     && status.data.degraded_object_count == 0
+                    && !cluster.has_corrupt_data()
                 {
                     return;
                 }
@@ -407,6 +409,19 @@ impl<'a> FaultInjector<'a> {
                 recovery,
             )
             .await
+    }
+}
+
+impl Cluster {
+    /// `status` cannot report corruption that nothing has read yet, but redundancy is not full until it is repaired.
+    fn has_corrupt_data(&self) -> bool {
+        let machines = self.machines.lock();
+        machines.iter().flat_map(|machine| &machine.disks).any(|disk| {
+            let replicas = disk.list_replicas(None, usize::MAX).unwrap_or_default();
+            replicas.iter().any(|stored| {
+                matches!(disk.read_range(stored.replica, 0..MAX_FILE_SIZE), Err(StoreError::Corrupt { .. }))
+            })
+        })
     }
 }
 
