@@ -9,7 +9,9 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefs_layout::{BootTime, ClientId, FileId};
 use stripefs_protocol::Call;
-use stripefs_protocol::metadata::{Attributes, GetAttributes, MetadataError, RequestId, SetAttributes};
+use stripefs_protocol::metadata::{
+    AttributeChanges, Attributes, GetAttributes, MetadataError, RequestId, SetAttributes, User,
+};
 use stripefs_protocol::timing::{SILENCE_TIMEOUT, UNREACHABLE_TIMEOUT};
 use stripefs_rpc::{MetadataClient, Transport};
 use stripefs_runtime::Runtime;
@@ -18,7 +20,7 @@ use crate::cache::Cache;
 use crate::numbers::{InFlightNumber, InFlightNumbers};
 use crate::retry::Retry;
 use crate::server::ServerView;
-use crate::session::Sessions;
+use crate::session::{Session, Sessions, detect_expiry};
 use crate::{Error, Result, SessionOptions, WaitPolicy};
 
 /// The metadata service keeps a bounded number of results above a client's watermark.
@@ -144,16 +146,26 @@ impl Context {
     /// Like [`Self::change_metadata`], but a change of size waits for its outcome under any wait policy.
     ///
     /// Writes continue through a metadata outage. A truncate that failed and was committed afterwards would
-    /// erase them, and no deadline can withdraw an entry from a deposed leader's log.
+    /// erase them, and no deadline can withdraw an entry from a deposed leader's log. The wait can outlast
+    /// the caller's file locks, so the change fails once their `lock_session` has ended.
     pub(crate) async fn change_attributes(
         &self,
-        build_call: impl FnOnce(RequestId) -> SetAttributes,
+        user: &User,
+        file: FileId,
+        changes: AttributeChanges,
+        has_write_handle: bool,
+        lock_session: Option<Arc<Session>>,
     ) -> Result<Attributes> {
         let (id, _in_flight) = self.allocate_request_id();
-        let call = build_call(id);
+        let session = lock_session.filter(|_| changes.size.is_some());
+        let lock_session = session.as_ref().map(|session| session.id);
+        let call = SetAttributes { id, user: user.clone(), file, changes, has_write_handle, lock_session };
         loop {
             match self.call_metadata(call.clone()).await {
                 Err(error) if error.is_retryable() && call.changes.size.is_some() => self.log_wait(|| error),
+                result if session.as_ref().is_some_and(|session| detect_expiry(session, &result)) => {
+                    return Err(Error::LockLost(file));
+                }
                 result => return result,
             }
         }

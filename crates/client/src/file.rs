@@ -9,9 +9,7 @@ use futures::FutureExt;
 use parking_lot::RwLock;
 use stripefs_layout::{FileId, Generation, MAX_FILE_SIZE, MAX_STRIPE_SIZE};
 use stripefs_protocol::AccessMode;
-use stripefs_protocol::metadata::{
-    AttributeChanges, Attributes, FileError, FileLock, LockFamily, SetAttributes, User,
-};
+use stripefs_protocol::metadata::{AttributeChanges, Attributes, FileError, FileLock, LockFamily, User};
 use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 
 use crate::open_file::{LockEpoch, LockRequest, OpenFile, ReadPattern, SeekTarget};
@@ -155,17 +153,27 @@ impl File {
 
     /// Truncates or extends the file. It has no timeout, since a failed truncate could take effect later.
     pub async fn set_size(&self, size: u64) -> Result<()> {
-        let handle = self.get_writable_handle()?;
-        handle.file.check_locks(handle.lock_epoch)?;
+        self.get_writable_handle()?;
         let changes = AttributeChanges { size: Some(size), ..AttributeChanges::default() };
-        let build_call = |id| SetAttributes {
-            id,
-            user: self.user.clone(),
-            file: self.id,
-            changes,
-            has_write_handle: true,
-        };
-        handle.file.context.change_attributes(build_call).await.map(drop)
+        self.change_attributes(&self.user, changes).await.map(drop)
+    }
+
+    /// Like [`Client::set_attributes`], but a new size fails with [`Error::LockLost`] if this handle was open
+    /// when the session lost its locks on the file.
+    pub async fn set_attributes(&self, user: &User, changes: AttributeChanges) -> Result<Attributes> {
+        let client = Client { context: self.get_handle()?.file.context.clone() };
+        client.complete_attributes(self.change_attributes(user, changes).await?).await
+    }
+
+    async fn change_attributes(&self, user: &User, changes: AttributeChanges) -> Result<Attributes> {
+        let handle = self.get_handle()?;
+        // In this order, a session that ends in between fails the check.
+        let lock_session = handle.file.get_lock_session();
+        if changes.size.is_some() {
+            self.check_locks()?;
+        }
+        let is_writable = handle.layout_lock.mode == AccessMode::ReadWrite;
+        handle.file.context.change_attributes(user, self.id, changes, is_writable, lock_session).await
     }
 
     /// Replaces `range` with a hole, and keeps the size.

@@ -46,8 +46,12 @@ impl Client {
         changes: AttributeChanges,
         has_write_handle: bool,
     ) -> Result<Attributes> {
-        let build_call = |id| SetAttributes { id, user: user.clone(), file, changes, has_write_handle };
-        self.complete_attributes(self.context.change_attributes(build_call).await?).await
+        let open_file = self.context.sessions.layout_locks.lock().get_file(file);
+        let lock_session = open_file.and_then(|open_file| open_file.get_lock_session());
+        self.complete_attributes(
+            self.context.change_attributes(user, file, changes, has_write_handle, lock_session).await?,
+        )
+        .await
     }
 
     /// `mask` has the bits of `access(2)`: 4 read, 2 write, 1 execute.

@@ -123,6 +123,12 @@ impl OpenFile {
         if locks.epoch == epoch { Ok(lease_end) } else { Err(Error::LockLost(self.id)) }
     }
 
+    /// Returns the session under which this client holds locks on the file, if it holds any.
+    pub(crate) fn get_lock_session(&self) -> Option<Arc<Session>> {
+        let mut locks = self.locks.lock();
+        locks.get_lease_end().and(locks.session.clone())
+    }
+
     /// With `waits`, the leader waits up to a second before it reports a conflict.
     pub(crate) async fn set_lock(&self, handle: u64, request: &LockRequest, waits: bool) -> Result<()> {
         if request.range.is_empty() {

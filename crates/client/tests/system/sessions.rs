@@ -74,6 +74,33 @@ async fn a_holder_that_is_cut_off_stops_writing_before_its_lock_moves() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_waiting_truncate_fails_once_its_lock_has_moved() {
+    for uses_handle in [true, false] {
+        let cluster = Cluster::start().await;
+        let (client, link) = cluster.start_client(WaitPolicy::Forever);
+        let (holder, (successor, _)) = (open_striped(&client, 3).await, cluster.open_file().await);
+        holder.set_lock(create_lock(LockKind::Exclusive)).await.unwrap();
+        link.set_interceptor(refuse_metadata);
+        let truncate = async {
+            let changes = AttributeChanges { size: Some(0), ..Default::default() };
+            if uses_handle {
+                holder.set_size(0).await
+            } else {
+                client.set_attributes(ROOT, holder.get_id(), changes, false).await.map(drop)
+            }
+        };
+        let take_over = async {
+            successor.wait_for_lock(create_lock(LockKind::Exclusive), pending()).await.unwrap();
+            successor.write_at(0, create_data(2, 10)).await.unwrap();
+            link.clear_interceptor();
+        };
+        let (result, ()) = tokio::join!(truncate, take_over);
+        assert_eq!(read_runs(&successor).await, [(2, 10)]);
+        assert_eq!(result, Err(Error::LockLost(holder.get_id())));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_open_file_without_locks_survives_an_expiry_and_an_unlink() {
     let cluster = Cluster::start().await;
     let (file, link) = cluster.open_file().await;

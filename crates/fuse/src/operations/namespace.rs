@@ -31,13 +31,11 @@ impl FileSystem {
             }
             return self.report_attributes(Ok(attributes));
         }
-        if let Some(open_file) = open_file.as_ref().filter(|_| changes.size.is_some()) {
-            open_file.file.check_locks().map_err(to_errno)?;
-        }
-        let has_write_handle = open_file.is_some_and(|open_file| open_file.is_writable);
-        self.report_attributes(
-            self.client.set_attributes(&caller.get_user(), file, changes, has_write_handle).await,
-        )
+        let user = caller.get_user();
+        self.report_attributes(match open_file {
+            Some(open_file) => open_file.file.set_attributes(&user, changes).await,
+            None => self.client.set_attributes(&user, file, changes, false).await,
+        })
     }
 
     pub(crate) async fn rename(

@@ -2,7 +2,7 @@
 
 use stripefs_consensus::{StoreError, Transaction, View};
 use stripefs_layout::FileId;
-use stripefs_protocol::metadata::{FileError, FileLock, LockFamily, LockKind, MetadataError};
+use stripefs_protocol::metadata::{FileError, FileLock, LockFamily, LockKind};
 
 use super::tables::{FILE_LOCKS, LOCKED_FILES, SESSIONS};
 use crate::failure::{Result, require_condition};
@@ -66,8 +66,7 @@ fn replace_range(locks: &mut Vec<FileLock>, mut requested: FileLock) {
 /// Returns false if another owner holds a conflicting lock.
 pub(crate) fn set_file_lock(transaction: &mut dyn Transaction, file: FileId, lock: FileLock) -> Result<bool> {
     let session = lock.session;
-    let mut record =
-        SESSIONS.get_row(transaction, &session)?.ok_or(MetadataError::SessionExpired(session))?;
+    let mut record = super::sessions::get_session(transaction, session)?;
     if lock.kind != LockKind::Unlock {
         get_inode(transaction, file)?;
     }

@@ -156,6 +156,9 @@ fn apply_change(
         Change::Unlink(request) => encode_response(namespace::unlink_file(transaction, &request, now)),
         Change::Rename(request) => encode_response(namespace::rename_file(transaction, &request, now)),
         Change::SetAttributes(request) => {
+            if let Some(session) = request.lock_session {
+                sessions::get_session(transaction, session)?;
+            }
             encode_response(namespace::set_attributes(transaction, &request, now))
         }
         Change::SetExtendedAttribute(request) => {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stripefs_consensus::Transaction;
+use stripefs_consensus::{Transaction, View};
 use stripefs_layout::{ClientId, FileId, SessionId};
 use stripefs_protocol::metadata::{MetadataError, OpenSession};
 
@@ -20,6 +20,10 @@ pub(crate) struct SessionRecord {
     pub locked_file_count: u32,
     /// No lease was granted for at least this long. It is zero before the next one is.
     pub silence: Duration,
+}
+
+pub(crate) fn get_session(view: &dyn View, session: SessionId) -> Result<SessionRecord> {
+    Ok(SESSIONS.get_row(view, &session)?.ok_or(MetadataError::SessionExpired(session))?)
 }
 
 pub(crate) fn open_session(transaction: &mut dyn Transaction, request: OpenSession) -> Result<SessionId> {

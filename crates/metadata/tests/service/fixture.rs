@@ -203,7 +203,8 @@ impl Fixture {
         changes: AttributeChanges,
     ) -> Result<Attributes> {
         let (id, user) = (self.allocate_id(), user.clone());
-        self.call(SetAttributes { id, user, file, changes, has_write_handle: false }).await
+        self.call(SetAttributes { id, user, file, changes, has_write_handle: false, lock_session: None })
+            .await
     }
 
     pub async fn open_session(&self, client: u64) -> SessionId {

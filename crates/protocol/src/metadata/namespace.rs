@@ -140,6 +140,8 @@ pub struct SetAttributes {
     pub changes: AttributeChanges,
     /// The caller has the file open for writing, so a new size needs no write permission.
     pub has_write_handle: bool,
+    /// The session whose file locks protect a new size. The change is refused once that session has ended.
+    pub lock_session: Option<SessionId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
