@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use stripefs_layout::{FileId, Striping};
+use stripefs_layout::{FileId, SessionId, Striping};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{Attributes, Create, FileKind, GetLayout, NewFile, Open, User};
 use stripefs_rpc::{Credential, TlsTransport, Transport};
@@ -12,7 +12,7 @@ use stripefs_runtime::Runtime;
 use crate::context::Context;
 use crate::open_file::OpenFile;
 use crate::session::LayoutLockReference;
-use crate::{ClientOptions, Error, File, Result, SessionOptions};
+use crate::{ClientDescription, ClientOptions, Error, File, Result, SessionOptions, find_slurm_job};
 
 const WRITE_MASK: u8 = 2;
 
@@ -38,12 +38,18 @@ impl Client {
     pub async fn connect(options: &ClientOptions) -> Result<Self> {
         let credential = Credential::load(&options.credential_path)
             .map_err(|error| Error::Credential(error.to_string()))?;
-        let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let description = ClientDescription {
+            host_name: rustix::system::uname().nodename().to_string_lossy().into_owned(),
+            mount_point: options.mount_point.as_ref().map(|path| path.to_string_lossy().into_owned()),
+            pid: std::process::id(),
+        };
+        let uid = options.mount_point.is_none().then(|| rustix::process::geteuid().as_raw());
+        let job = uid.and_then(|_| find_slurm_job("/proc/self".as_ref()));
         Ok(Self::start(
             Runtime::from_tokio(tokio::runtime::Handle::current()),
             TlsTransport::new(&credential),
             options.metadata_addresses.clone(),
-            SessionOptions { wait_policy: options.wait_policy, host_name },
+            SessionOptions { wait_policy: options.wait_policy, description, uid, job },
         ))
     }
 
@@ -69,6 +75,17 @@ impl Client {
     /// Returns the addresses of the metadata replicas that the client knows.
     pub fn get_metadata_addresses(&self) -> Vec<SocketAddr> {
         self.context.metadata.get_addresses()
+    }
+
+    /// Opens the session, if there is none, and returns its ID, which `stripefs client list` shows.
+    pub async fn open_session(&self) -> Result<SessionId> {
+        Ok(self.context.get_session().await?.id)
+    }
+
+    /// Returns whether the client has a session whose lease has not ended.
+    pub fn has_lease(&self) -> bool {
+        let now = self.context.runtime.get_boot_time();
+        self.context.sessions.get_current().is_some_and(|session| now < session.get_lease_end())
     }
 
     /// Opens a regular file. `mask` has the bits of `access(2)`: 4 read, 2 write, 1 execute.

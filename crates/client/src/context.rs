@@ -16,6 +16,7 @@ use stripefs_protocol::timing::{SILENCE_TIMEOUT, UNREACHABLE_TIMEOUT};
 use stripefs_rpc::{MetadataClient, Transport};
 use stripefs_runtime::Runtime;
 
+use crate::activity::{Account, Meter};
 use crate::cache::Cache;
 use crate::numbers::{InFlightNumber, InFlightNumbers};
 use crate::retry::Retry;
@@ -47,6 +48,9 @@ pub(crate) struct Context {
     pub(crate) options: SessionOptions,
     pub(crate) sessions: Sessions,
     pub(crate) cache: Cache,
+    pub(crate) meter: Arc<Meter>,
+    /// Counts the requests to the metadata service.
+    account: Option<Account>,
     pub(crate) write_counter: AtomicU64,
     pub(crate) is_closed: AtomicBool,
     requests: Mutex<RequestSeries>,
@@ -63,8 +67,10 @@ impl Context {
         metadata_addresses: Vec<SocketAddr>,
         options: SessionOptions,
     ) -> Self {
-        let id = ClientId(runtime.get_random());
+        let (id, meter) = (ClientId(runtime.get_random()), Arc::default());
         Self {
+            account: options.uid.map(|uid| Account::new(&meter, uid, options.job, None)),
+            meter,
             metadata: MetadataClient::new(runtime.clone(), transport.clone(), metadata_addresses),
             runtime,
             transport,
@@ -174,6 +180,7 @@ impl Context {
     /// Repeats `call` until the leader answers it, or the wait policy gives up.
     pub(crate) async fn call_metadata<C: Call<Error = MetadataError>>(&self, call: C) -> Result<C::Response> {
         self.check_open()?;
+        self.account.iter().for_each(Account::record_metadata_call);
         let mut retry = self.start_retry();
         loop {
             let result = tokio::select! {

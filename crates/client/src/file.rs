@@ -14,7 +14,7 @@ use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 
 use crate::open_file::{LockEpoch, LockRequest, OpenFile, ReadPattern, SeekTarget};
 use crate::session::LayoutLockReference;
-use crate::{Client, Error, Result};
+use crate::{Account, Client, Error, Result};
 
 /// The longest append. It is stored as one record.
 pub const MAX_APPEND_SIZE: u64 = MAX_STRIPE_SIZE;
@@ -42,6 +42,7 @@ pub struct File {
     user: User,
     state: RwLock<State>,
     write_error: OnceLock<Error>,
+    account: Account,
 }
 
 fn check_range(offset: u64, length: u64) -> Result<()> {
@@ -54,9 +55,10 @@ fn check_range(offset: u64, length: u64) -> Result<()> {
 impl File {
     pub(crate) fn new(file: Arc<OpenFile>, layout_lock: LayoutLockReference, user: User) -> Self {
         let (id, number, lock_epoch) = (file.id, file.context.runtime.get_random(), file.get_lock_epoch());
+        let account = Account::new(&file.context.meter, user.uid, file.context.options.job, Some(id));
         let handle =
             Arc::new(Handle { file, number, layout_lock, lock_epoch, read_pattern: ReadPattern::default() });
-        Self { id, user, state: RwLock::new(State::Open(handle)), write_error: OnceLock::new() }
+        Self { id, user, state: RwLock::new(State::Open(handle)), write_error: OnceLock::new(), account }
     }
 
     fn get_handle(&self) -> Result<Arc<Handle>> {
@@ -85,6 +87,11 @@ impl File {
         self.id
     }
 
+    /// Attributes this handle's reads and writes to the Slurm job of `opener`.
+    pub fn set_opener(&self, opener: &Account) {
+        self.account.set_opener(opener);
+    }
+
     /// Returns the generation of the cached layout.
     pub fn get_generation(&self) -> Generation {
         match &*self.state.read() {
@@ -97,10 +104,12 @@ impl File {
     pub async fn read_at(&self, offset: u64, length: usize) -> Result<Bytes> {
         let handle = self.get_handle()?;
         let range = offset..offset.saturating_add(length as u64).min(MAX_FILE_SIZE);
-        match handle.file.read_through_cache(range.clone(), &handle.read_pattern).await? {
-            Some(data) => Ok(data),
-            None => handle.file.read_at(range).await,
-        }
+        let data = match handle.file.read_through_cache(range.clone(), &handle.read_pattern).await? {
+            Some(data) => data,
+            None => handle.file.read_at(range).await?,
+        };
+        self.account.record_read(data.len());
+        Ok(data)
     }
 
     /// Returns once all of `data` is durable.
@@ -109,8 +118,10 @@ impl File {
         if data.is_empty() {
             return Ok(());
         }
-        check_range(offset, data.len() as u64)?;
+        let length = data.len();
+        check_range(offset, length as u64)?;
         self.record_write(handle.file.write_at(offset, data, handle.lock_epoch).await)
+            .inspect(|()| self.account.record_write(length))
     }
 
     /// Writes `data` at the end of the file, atomically across clients, and returns its offset.
@@ -121,9 +132,9 @@ impl File {
         let handle = self.get_writable_handle()?;
         match data.len() as u64 {
             0 => handle.file.query_size().await,
-            1..=MAX_APPEND_SIZE => {
-                self.record_write(Box::pin(handle.file.append(data, handle.lock_epoch)).await)
-            }
+            length @ 1..=MAX_APPEND_SIZE => self
+                .record_write(Box::pin(handle.file.append(data, handle.lock_epoch)).await)
+                .inspect(|_| self.account.record_write(length as usize)),
             length => Err(Error::AppendTooLarge(length)),
         }
     }

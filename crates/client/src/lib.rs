@@ -30,6 +30,7 @@
 
 #![warn(missing_docs)]
 
+mod activity;
 mod administration;
 mod archive;
 mod cache;
@@ -39,6 +40,7 @@ mod context;
 mod error;
 mod file;
 mod file_system;
+mod job;
 mod namespace;
 mod numbers;
 mod open_file;
@@ -49,18 +51,20 @@ mod rounds;
 mod server;
 mod session;
 
+pub use activity::Account;
 pub use administration::Administration;
 pub use bytes::Bytes;
 pub use client::Client;
 pub use error::{Error, Result};
 pub use file::{File, MAX_APPEND_SIZE};
 pub use file_system::FileSystem;
+pub use job::find_slurm_job;
 pub use open_file::LockRequest;
 pub use options::{ClientOptions, OpenOptions, SessionOptions, WaitPolicy, get_current_user};
 pub use stripefs_layout::{FileId, Generation, Placement, StripeCount, Striping, Timestamp};
 pub use stripefs_protocol::AccessMode;
 pub use stripefs_protocol::metadata::{
-    AttributeChanges, Attributes, Capacity, DirectoryEntry, DirectoryPage, ExtendedAttributeChange,
-    FileError, FileKind, FileLock, LockFamily, LockKind, Name, NewFile, RenameMode, StripingReport,
-    TimeChange, User,
+    Activity, AttributeChanges, Attributes, Capacity, ClientDescription, DirectoryEntry, DirectoryPage,
+    ExtendedAttributeChange, FileError, FileKind, FileLock, LockFamily, LockKind, Name, NewFile, RenameMode,
+    StripingReport, TimeChange, User,
 };

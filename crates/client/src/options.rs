@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use stripefs_layout::Striping;
 use stripefs_protocol::AccessMode;
-use stripefs_protocol::metadata::User;
+use stripefs_protocol::metadata::{ClientDescription, User};
 
 /// What a call does while its data or the metadata service is unreachable. Queueing at a live server is
 /// not unreachability.
@@ -24,7 +24,12 @@ pub struct SessionOptions {
     /// Applies to every call.
     pub wait_policy: WaitPolicy,
     /// Identifies the client to administrators.
-    pub host_name: String,
+    pub description: ClientDescription,
+    /// The user to whom the client's requests to the metadata service are attributed. A service that acts for others
+    /// has none, and counts its callers' calls in an [`crate::Account`].
+    pub uid: Option<u32>,
+    /// The Slurm job to which the client's calls are attributed.
+    pub job: Option<u32>,
 }
 
 /// How [`crate::Client::connect`] reaches a cluster.
@@ -36,6 +41,8 @@ pub struct ClientOptions {
     pub credential_path: PathBuf,
     /// Applies to every call.
     pub wait_policy: WaitPolicy,
+    /// Set if the client serves a mount. Its calls are then not attributed to this process's user and Slurm job.
+    pub mount_point: Option<PathBuf>,
 }
 
 impl ClientOptions {
@@ -45,6 +52,7 @@ impl ClientOptions {
             metadata_addresses,
             credential_path: credential_path.into(),
             wait_policy: WaitPolicy::default(),
+            mount_point: None,
         }
     }
 }

@@ -9,10 +9,11 @@ use std::sync::Arc;
 use fuser::*;
 use stripefs_client::{Bytes, ExtendedAttributeChange, LockFamily, LockRequest, NewFile};
 
+use crate::accounting::RequestClass;
 use crate::convert::*;
 use crate::operations::{FileSystem, WriteRequest, to_lock_range};
 use crate::reply::{ExtendedAttributeReply, Respond};
-use crate::request::{Effect, RequestRunner};
+use crate::request::RequestRunner;
 use crate::size_changes::SizeChangeGuard;
 
 /// The kernel lowers this to `fs.fuse.max_pages_limit`, which is 1 MiB unless an administrator raises it.
@@ -27,18 +28,18 @@ pub(crate) struct Dispatcher {
 
 impl Dispatcher {
     pub(crate) fn new(file_system: Arc<FileSystem>) -> Self {
-        Self { file_system, runner: RequestRunner::new() }
+        Self { runner: RequestRunner::new(file_system.accounting.clone()), file_system }
     }
 }
 
 /// Runs `$body`, with the file system and the caller in scope, as the task of a request.
 macro_rules! run {
     ($self:ident, $request:ident, $reply:expr, |$file_system:ident, $caller:pat_param| $body:expr) => {
-        run!($self, $request, $reply, Effect::None, |$file_system, $caller| $body)
+        run!($self, $request, $reply, RequestClass::Metadata, |$file_system, $caller| $body)
     };
-    ($self:ident, $request:ident, $reply:expr, $effect:path, |$file_system:ident, $caller:pat_param| $body:expr) => {{
+    ($self:ident, $request:ident, $reply:expr, $class:path, |$file_system:ident, $caller:pat_param| $body:expr) => {{
         let $file_system = $self.file_system.clone();
-        $self.runner.start($request, $effect, $reply, |caller| async move {
+        $self.runner.start($request, $class, $reply, |caller| async move {
             let $caller = &caller;
             $body
         })
@@ -230,7 +231,7 @@ impl Filesystem for Dispatcher {
     ) {
         // The kernel names a lock owner in every direct read.
         let fills_page_cache = lock_owner.is_none();
-        run!(self, request, reply, |file_system, caller| {
+        run!(self, request, reply, RequestClass::Read, |file_system, caller| {
             file_system.read(caller, handle, offset, length as usize, fills_page_cache).await
         });
     }
@@ -241,7 +242,7 @@ impl Filesystem for Dispatcher {
     ) {
         let (length, appends) = (data.len() as u32, open_flags.0 & libc::O_APPEND != 0);
         let write = WriteRequest { handle, offset, data: Bytes::copy_from_slice(data), flags, appends };
-        run!(self, request, reply, Effect::WritesData, |file_system, caller| {
+        run!(self, request, reply, RequestClass::Write, |file_system, caller| {
             file_system.write(caller, write).await.map(|()| length)
         });
     }
@@ -333,7 +334,9 @@ impl Filesystem for Dispatcher {
     ) {
         let (kind, range) = (to_lock_kind(lock_type), to_lock_range(first_offset, last_offset));
         let lock = LockRequest { owner: owner.0, pid, family: LockFamily::Fcntl, kind, range };
-        run!(self, request, reply, |file_system, caller| file_system.set_lock(caller, handle, lock, waits).await);
+        run!(self, request, reply, RequestClass::Lock, |file_system, caller| {
+            file_system.set_lock(caller, handle, lock, waits).await
+        });
     }
 
     fn flock(
@@ -343,7 +346,9 @@ impl Filesystem for Dispatcher {
         // The kernel's owner is an address, which a new open can reuse before the old one's release has run.
         let (owner, kind) = (handle.0, to_lock_kind(lock_type));
         let lock = LockRequest { owner, pid, family: LockFamily::Flock, kind, range: 0..u64::MAX };
-        run!(self, request, reply, |file_system, caller| file_system.set_lock(caller, handle, lock, waits).await);
+        run!(self, request, reply, RequestClass::Lock, |file_system, caller| {
+            file_system.set_lock(caller, handle, lock, waits).await
+        });
     }
 
     fn fallocate(
@@ -351,7 +356,7 @@ impl Filesystem for Dispatcher {
         mode: FallocateFlags, reply: ReplyEmpty,
     ) {
         let size_change = self.begin_size_change(request, node);
-        run!(self, request, reply, Effect::WritesData, |file_system, caller| {
+        run!(self, request, reply, RequestClass::Write, |file_system, caller| {
             let _size_change = size_change;
             file_system.allocate(caller, handle, offset..offset.saturating_add(length), mode).await
         });
@@ -369,7 +374,7 @@ impl Filesystem for Dispatcher {
         reply: ReplyCopyFileRange,
     ) {
         let size_change = self.begin_size_change(request, node);
-        run!(self, request, reply, Effect::WritesData, |file_system, caller| {
+        run!(self, request, reply, RequestClass::Write, |file_system, caller| {
             let _size_change = size_change;
             file_system.copy_range(caller, (source, source_offset), (destination, destination_offset), length).await
         });

@@ -7,6 +7,7 @@
 //! (library calls) and `reply`. `kernel_inode` handles the size and the pages that the kernel caches
 //! despite direct I/O.
 
+mod accounting;
 pub mod control;
 mod convert;
 mod descriptor;
@@ -25,5 +26,6 @@ mod size_changes;
 mod task;
 mod truncate_origin;
 
+pub use accounting::RequestMetrics;
 pub use mount::{Mount, MountError, mount_file_system};
 pub use options::{MountOptions, UnknownMountOption};

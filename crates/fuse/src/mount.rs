@@ -11,6 +11,7 @@ use stripefs_client::Client;
 use tokio::sync::SetOnce;
 
 use crate::MountOptions;
+use crate::accounting::{Accounting, RequestMetrics};
 use crate::descriptor::get_device;
 use crate::dispatch::Dispatcher;
 use crate::operations::FileSystem;
@@ -45,6 +46,7 @@ impl MountError {
 
 /// A running mount. Dropping it detaches the mount point.
 pub struct Mount {
+    metrics: RequestMetrics,
     mount_point: PathBuf,
     unmounter: Mutex<SessionUnmounter>,
     session_result: Arc<SetOnce<io::Result<()>>>,
@@ -65,7 +67,9 @@ pub fn mount_file_system(
     }
     let config = options.build_session_config();
     client.enable_cache();
-    let file_system = Arc::new(FileSystem::new(client));
+    let accounting = Arc::new(Accounting::start(client.clone()).map_err(to_mount_error)?);
+    let metrics = accounting.metrics.clone();
+    let file_system = Arc::new(FileSystem::new(client, accounting));
     let mut session =
         Session::new(Dispatcher::new(file_system.clone()), mount_point, &config).map_err(|error| {
             let has_device = std::fs::File::options().read(true).write(true).open(DEVICE_PATH).is_ok();
@@ -80,6 +84,7 @@ pub fn mount_file_system(
         })?;
     file_system.set_connection(session.notifier(), get_device(mount_point).map_err(to_mount_error)?);
     let mount = Mount {
+        metrics,
         mount_point: mount_point.into(),
         unmounter: Mutex::new(session.unmount_callable()),
         session_result: Arc::default(),
@@ -93,6 +98,10 @@ pub fn mount_file_system(
 }
 
 impl Mount {
+    pub fn get_metrics(&self) -> RequestMetrics {
+        self.metrics.clone()
+    }
+
     /// Returns once anyone has unmounted the file system and its last file is closed.
     pub async fn wait_for_unmount(&self) -> Result<(), MountError> {
         self.session_result.wait().await.as_ref().copied().map_err(|error| MountError::SessionFailed {

@@ -12,6 +12,7 @@ use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
 use tokio::time::sleep;
 
+use crate::accounting::{Accounting, RequestClass};
 use crate::process::ThreadStatus;
 use crate::reply::Respond;
 use crate::task::start_task;
@@ -56,22 +57,15 @@ impl Caller {
     }
 }
 
-/// What an abandoned request can still do.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Effect {
-    None,
-    /// An attempt that was sent may be applied until its deadline.
-    WritesData,
-}
-
 pub(crate) struct RequestRunner {
+    accounting: Arc<Accounting>,
     runtime: Handle,
     interrupts: Arc<Mutex<FxHashMap<RequestId, Arc<SetOnce<()>>>>>,
 }
 
 impl RequestRunner {
-    pub(crate) fn new() -> Self {
-        Self { runtime: Handle::current(), interrupts: Arc::default() }
+    pub(crate) fn new(accounting: Arc<Accounting>) -> Self {
+        Self { accounting, runtime: Handle::current(), interrupts: Arc::default() }
     }
 
     pub(crate) fn interrupt(&self, id: RequestId) {
@@ -85,7 +79,7 @@ impl RequestRunner {
     pub(crate) fn start<R: Respond, F: Future<Output = Result<R::Value, Errno>> + Send + 'static>(
         &self,
         request: &Request,
-        effect: Effect,
+        class: RequestClass,
         reply: R,
         operation: impl FnOnce(Caller) -> F,
     ) {
@@ -95,6 +89,8 @@ impl RequestRunner {
             thread_id: request.pid(),
             interrupt: Arc::default(),
         };
+        let accounting = self.accounting.clone();
+        let start_time = accounting.begin_request(class, caller.thread_id, caller.uid);
         let (id, interrupts) = (request.request_id(), self.interrupts.clone());
         interrupts.lock().insert(id, caller.interrupt.clone());
         let operation = operation(caller.clone());
@@ -104,11 +100,12 @@ impl RequestRunner {
                 result = operation => Some(result),
                 () = caller.wait_for_kill() => None,
             };
-            if result.is_none() && effect == Effect::WritesData {
+            if result.is_none() && class == RequestClass::Write {
                 // Once the process is gone, its write must not land on its successor's data.
                 sleep(WRITE_ATTEMPT_LIFETIME.mul_f64(1.0 + 2.0 * MAX_CLOCK_RATE_ERROR)).await;
             }
             reply.respond(result.unwrap_or(Err(Errno::EINTR)));
+            accounting.end_request(class, start_time);
             interrupts.lock().remove(&id);
         });
         // The first poll checksums a write while it is in this core's cache, and sends it without a thread hop.

@@ -9,6 +9,9 @@ pub(crate) const MAX_LAYOUT_LOCK_COUNT: usize = 1 << 18;
 pub(crate) const MAX_GROUP_COUNT: usize = 65_536;
 /// For host, server, pool and failure domain names.
 const MAX_LABEL_LENGTH: usize = 255;
+/// Linux's `PATH_MAX`, with each byte replaced by U+FFFD.
+const MAX_MOUNT_POINT_LENGTH: usize = 3 * 4096;
+const MAX_MIGRATION_OFFSET: usize = 1_000_000;
 const MAX_DISK_COUNT: usize = 1024;
 const MAX_LIST_LENGTH: usize = 65_536;
 
@@ -78,7 +81,23 @@ pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
     match request {
         Namespace(request) => check_namespace_request(request),
         Session(SessionRequest::OpenSession(request)) => {
-            check_limit("host name length", request.host_name.len(), MAX_LABEL_LENGTH)
+            let ClientDescription { host_name, mount_point, .. } = &request.description;
+            check_limit("host name length", host_name.len(), MAX_LABEL_LENGTH)?;
+            check_limit(
+                "mount point length",
+                mount_point.as_ref().map_or(0, String::len),
+                MAX_MOUNT_POINT_LENGTH,
+            )
+        }
+        Session(SessionRequest::ReportActivity(request)) => {
+            check_limit("row count", request.rows.len(), ReportActivity::MAX_ROW_COUNT)
+        }
+        Administration(
+            AdministrationRequest::ListClients(ListClients { sessions })
+            | AdministrationRequest::ListLocks(ListLocks { sessions, .. }),
+        ) => check_limit("session count", sessions.as_ref().map_or(0, Vec::len), MAX_LIST_LENGTH),
+        Administration(AdministrationRequest::ListMigrations(request)) => {
+            check_limit("offset", request.offset as usize, MAX_MIGRATION_OFFSET)
         }
         Session(SessionRequest::RenewSession(request)) => {
             check_limit("update count", request.updates.len(), 2 * MAX_LAYOUT_LOCK_COUNT)
@@ -130,6 +149,6 @@ pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
         Lease(LeaseRequest::LeaseFiles(LeaseFiles { query: LeaseQuery::Lookup(request), .. })) => {
             check_name(&request.name)
         }
-        Session(_) | Layout(_) | Lease(_) | Administration(_) | Relay(_) => Ok(()),
+        Session(_) | Server(_) | Layout(_) | Lease(_) | Administration(_) | Relay(_) => Ok(()),
     }
 }

@@ -15,11 +15,12 @@ pub struct MetadataOptions {
     pub lease_defect: Option<LeaseDefect>,
 }
 
-/// A wait for read leases to omit, which makes clients return stale answers. It tests the checkers.
+/// A wait for leases to omit, which breaks a guarantee. It tests the checkers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LeaseDefect {
     SkipRecallWait,
     SkipGracePeriod,
+    SkipEvictionWait,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,5 +13,6 @@ pub use credential::{Authority, Credential, CredentialError};
 pub use metadata_client::MetadataClient;
 pub use tls::{
     Listener, MAX_CLIENT_FRAME_SIZE, MAX_FRAME_SIZE, MAX_HEADER_SIZE, TlsTransport, TransportOptions,
+    get_network_usage,
 };
 pub use transport::{CallError, Lane, Peer, Responder, Role, RpcError, Service, Transport};

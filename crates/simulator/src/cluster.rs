@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefs_archive::{MemoryTier, TierOpener};
-use stripefs_client::{Client, SessionOptions, WaitPolicy};
+use stripefs_client::{Client, ClientDescription, SessionOptions, WaitPolicy};
 use stripefs_consensus::MemoryCluster;
 use stripefs_engine::{MemoryStore, Store};
 use stripefs_layout::MIB;
@@ -149,6 +149,7 @@ impl Cluster {
         let lease_defect = match self.defect {
             Some(Defect::SkipLeaseRecallWait) => Some(LeaseDefect::SkipRecallWait),
             Some(Defect::SkipLeaseGracePeriod) => Some(LeaseDefect::SkipGracePeriod),
+            Some(Defect::SkipEvictionWait) => Some(LeaseDefect::SkipEvictionWait),
             _ => None,
         };
         let options = MetadataOptions {
@@ -206,7 +207,9 @@ impl Cluster {
     pub fn start_client(&self, host: Host, wait_policy: WaitPolicy) -> Client {
         let process = self.start_process(host);
         let transport = self.network.create_transport(host, &process);
-        let options = SessionOptions { wait_policy, host_name: format!("{host:?}") };
+        let description =
+            ClientDescription { host_name: format!("{host:?}"), ..ClientDescription::default() };
+        let options = SessionOptions { wait_policy, description, uid: Some(0), job: None };
         let client = Client::start(
             process.get_runtime(),
             transport,

@@ -18,6 +18,7 @@ mod archive;
 mod checks;
 mod cluster;
 mod election;
+mod eviction;
 mod faults;
 mod history;
 mod namespace;
@@ -47,6 +48,7 @@ pub enum Defect {
     SkipSwapEpochCheck,
     SkipLeaseRecallWait,
     SkipLeaseGracePeriod,
+    SkipEvictionWait,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

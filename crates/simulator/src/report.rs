@@ -18,6 +18,8 @@ pub enum Violation {
     WrongSize(String),
     #[error("stale metadata: {0}")]
     StaleMetadata(String),
+    #[error("a lock did not exclude another writer: {0}")]
+    LockNotExclusive(String),
     #[error("torn data: {0}")]
     TornData(String),
     #[error("acknowledged before it was durable on two servers: {0}")]

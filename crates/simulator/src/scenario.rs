@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 use stripefs_client::{Client, Error, FileId, WaitPolicy};
 use stripefs_protocol::metadata::{ArchiveAction, Attributes, ServerState};
@@ -11,6 +12,7 @@ use stripefs_protocol::metadata::{ArchiveAction, Attributes, ServerState};
 use crate::administration::Administrator;
 use crate::checks::{check_convergence, check_history};
 use crate::cluster::Cluster;
+use crate::eviction::LockedCounter;
 use crate::faults::FaultInjector;
 use crate::namespace::TestDirectory;
 use crate::platform::{Executor, Host};
@@ -89,6 +91,13 @@ impl Scenario {
         tracing::warn!(is_single_fault, "a round starts");
         workload.is_single_fault.store(is_single_fault, Relaxed);
         workload.is_stopping.store(false, Relaxed);
+        // An eviction is a fault of its own.
+        let counter = if !is_single_fault && random.draw_bool(0.3) {
+            Some(self.require_success("a create", LockedCounter::create(&self.client)).await?)
+        } else {
+            None
+        };
+        workload.counter.lock().clone_from(&counter);
         (0..cluster.client_count).for_each(|index| workload.start_client(index));
 
         let injector = FaultInjector::new(workload, &self.client, self.options.fault);
@@ -105,7 +114,15 @@ impl Scenario {
             .get()
             .expect("the directory was created at the start")
             .run_writer(workload, &self.client);
-        let round = futures::future::try_join3(faults, administrator.run_commands(), changes);
+        let evictions = async {
+            let Some(counter) = counter else { return Ok(()) };
+            let result = counter
+                .evict_holders(workload, &self.client)
+                .and_then(|()| LockedCounter::delete(&self.client))
+                .await;
+            result.map_err(|error| Violation::UnexpectedError(format!("an eviction: {error:?}")))
+        };
+        let round = futures::future::try_join4(faults, administrator.run_commands(), changes, evictions);
         cluster.require_progress("the administrator's commands", 3 * PROGRESS_TIMEOUT, round).await?.map(drop)
     }
 

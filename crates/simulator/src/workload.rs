@@ -12,6 +12,7 @@ use stripefs_protocol::timing::{MAX_CLOCK_RATE_ERROR, UNREACHABLE_TIMEOUT, WRITE
 
 use crate::Violation;
 use crate::cluster::Cluster;
+use crate::eviction::LockedCounter;
 use crate::history::{
     CELL_SIZE, CELLS_PER_UNIT, Cell, Event, Operation, STRIPE_SIZE, decode_cells, encode_cells,
 };
@@ -72,6 +73,8 @@ pub(crate) struct Workload {
     /// Includes the unlinked ones.
     pub files: Mutex<Vec<Arc<TestFile>>>,
     pub directory: OnceLock<Arc<TestDirectory>>,
+    /// Set during the rounds that evict clients.
+    pub counter: Mutex<Option<Arc<LockedCounter>>>,
     /// While set, every call must succeed within 5 s.
     pub is_single_fault: AtomicBool,
     pub is_stopping: AtomicBool,
@@ -104,6 +107,7 @@ impl Workload {
             cluster,
             files,
             directory: OnceLock::new(),
+            counter: Mutex::default(),
             is_single_fault,
             is_stopping,
             worker_count,
@@ -168,12 +172,18 @@ impl Workload {
         let client = self.cluster.start_client(Host::Client(index), wait_policy);
         let process = self.cluster.get_process(Host::Client(index));
         let session = Arc::new(client);
-        for worker_index in 0..=random.draw_number(1..=2) {
+        let counter = self.counter.lock().clone();
+        let last_index = random.draw_number(1..=2) + usize::from(counter.is_some());
+        for worker_index in 0..=last_index {
+            let counter = counter.clone().filter(|_| worker_index == last_index);
             let (workload, session, worker_count) =
                 (self.clone(), session.clone(), self.worker_count.clone());
             process.spawn_task(async move {
                 if let Some(directory) = workload.directory.get().filter(|_| worker_index == 0) {
                     directory.run_reader(&workload, &session).await;
+                }
+                if let Some(counter) = counter {
+                    counter.run_writer(&workload, &session).await;
                 }
                 while !workload.is_stopping.load(Relaxed) {
                     workload.use_file(&session, &workload.choose_file(), wait_policy).await;

@@ -14,7 +14,9 @@ fn the_fixed_seeds_keep_every_guarantee() {
         ControlFlow::Continue(())
     });
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    for kind in ["migration Finished", "migration Aborted", "fault EmptyDisk", "expected error in Write"] {
+    for kind in
+        ["migration Finished", "migration Aborted", "fault EmptyDisk", "lock Lost", "expected error in Write"]
+    {
         assert!(event_kinds.contains(kind), "no seed had the event {kind:?}");
     }
 }
@@ -81,4 +83,11 @@ fn a_change_that_does_not_wait_for_leases_gives_stale_data_and_metadata() {
 #[test]
 fn a_new_leader_that_does_not_wait_for_old_leases_gives_stale_metadata() {
     assert_defect_is_found(Defect::SkipLeaseGracePeriod, Some(Fault::LeaderChange), is_stale_metadata);
+}
+
+#[test]
+fn an_eviction_that_releases_locks_at_once_lets_two_holders_write() {
+    assert_defect_is_found(Defect::SkipEvictionWait, Some(Fault::StaleRoute), |violation| {
+        matches!(violation, Violation::LockNotExclusive(_))
+    });
 }

@@ -162,7 +162,9 @@ fn serve_read(
     let start_time = target.node.runtime.get_boot_time();
     let result = target.store.read_range(replica, range.clone());
     let size = result.as_ref().map_or(0, |output| output.data.get_length());
-    target.scheduler.record_request(size, target.node.runtime.get_boot_time() - start_time);
+    let latency = target.node.runtime.get_boot_time() - start_time;
+    target.scheduler.record_request(size, latency);
+    target.traffic.reads.record_request(size, latency);
     match result {
         Err(StoreError::Corrupt { range: corrupt_range, sequence }) => {
             let target = target.clone();

@@ -17,6 +17,7 @@ mod repair;
 mod scrub;
 mod server;
 mod target;
+mod traffic;
 
 pub use options::StorageOptions;
 pub use server::{StartError, StorageServer};

@@ -7,7 +7,7 @@ use stripefs_layout::{Epoch, MAX_FILE_SIZE, MAX_STRIPE_SIZE, ServerId, TargetId}
 use stripefs_protocol::archive::UploadChunk;
 use stripefs_protocol::backing::{FillObject, MapReplica};
 use stripefs_protocol::history::Entry;
-use stripefs_protocol::metadata::{MetadataError, RegisterServer};
+use stripefs_protocol::metadata::{MetadataError, RegisterServer, Traffic};
 use stripefs_protocol::peer::{MemberMessage, PeerBody, PeerMessage, PrimaryMessage, Refusal};
 use stripefs_protocol::storage::{
     CatchUp, CompareReplicas, Configure, DeleteReplicas, Fetch, Forward, ListReplicas, MeasureLoad, Mutate,
@@ -109,6 +109,18 @@ impl StorageServer {
 
     pub fn get_id(&self) -> ServerId {
         self.id
+    }
+
+    /// Returns the totals of all targets since the server started.
+    pub fn get_traffic(&self) -> Traffic {
+        let mut sum = Traffic::default();
+        self.targets.iter().for_each(|target| target.traffic.add_to(&mut sum));
+        sum
+    }
+
+    /// Returns each target's ID and disk.
+    pub fn list_stores(&self) -> impl Iterator<Item = (TargetId, &dyn Store)> {
+        self.targets.iter().map(|target| (target.id, &*target.store))
     }
 
     /// Completes when the server was removed, or another process has registered under its name.

@@ -19,6 +19,7 @@ use crate::driver::Driver;
 use crate::io_class::IoScheduler;
 use crate::node::Node;
 use crate::read_queue::ReadQueue;
+use crate::traffic::TrafficCounters;
 
 /// A deleted ID is remembered this long. After that only its epoch is, which makes the controller renew
 /// any permission to create a replica that is equally old.
@@ -58,6 +59,7 @@ pub(crate) struct Target {
     pub scheduler: Arc<IoScheduler>,
     /// The file data that has become durable since the server started.
     pub written_bytes: AtomicU64,
+    pub traffic: TrafficCounters,
     table: RwLock<ReplicaTable>,
     /// The slots whose replica has asked for the next tick.
     pub ticking: Mutex<Vec<Slot>>,
@@ -76,6 +78,7 @@ impl Target {
             node,
             scheduler,
             written_bytes: AtomicU64::new(0),
+            traffic: TrafficCounters::default(),
             table: RwLock::new(table),
             ticking: Mutex::default(),
         }

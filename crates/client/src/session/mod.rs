@@ -88,8 +88,9 @@ impl Context {
                 return Ok(session);
             }
             let send_time = self.runtime.get_boot_time();
-            let call = OpenSession { client: self.id, host_name: self.options.host_name.clone() };
+            let call = OpenSession { client: self.id, description: self.options.description.clone() };
             let session = Arc::new(Session::new(self.call_metadata(call).await?, send_time));
+            tracing::info!(session = %session.id, "opened a session");
             *self.sessions.current.lock() = Some(session.clone());
             self.runtime.spawn(self.clone().maintain_session(session.clone()));
             Ok(session)
@@ -127,6 +128,7 @@ impl Context {
                 biased;
                 () = self.renew_until_end(&session) => {}
                 () = self.renew_leases(&session) => {}
+                () = self.report_activity(&session) => {}
             }
             // The open files need their layout locks again, or an unlink would free them.
             while self.check_open().is_ok()
@@ -159,7 +161,7 @@ impl Context {
             let result = self.call_metadata_once(call, Some(SESSION_TIMEOUT / 3)).await;
             if detect_expiry(session, &result) {
                 if self.check_open().is_ok() {
-                    tracing::warn!(session = %session.id, "the session has expired, and its file locks are lost");
+                    tracing::warn!(session = %session.id, "the session has expired or was evicted, and its file locks are lost");
                 }
                 return;
             }

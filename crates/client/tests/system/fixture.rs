@@ -239,7 +239,7 @@ impl Cluster {
 
     pub fn start_client(&self, wait_policy: WaitPolicy) -> (Client, Arc<Link>) {
         let link = self.create_link(Role::Administrator, 200);
-        let options = SessionOptions { wait_policy, host_name: "test".into() };
+        let options = SessionOptions { wait_policy, uid: Some(0), ..SessionOptions::default() };
         (Client::start(self.runtime.clone(), link.clone(), vec![get_address(METADATA_HOST)], options), link)
     }
 

@@ -4,6 +4,11 @@ use std::future::pending;
 use std::time::Duration;
 
 use stripefs_client::*;
+use stripefs_protocol::metadata::{
+    ActivityGrouping, ActivityOrder, EvictSession, GetActivity, ListClients, MetadataRequest, SessionRequest,
+    SessionState,
+};
+use stripefs_protocol::storage::StorageRequest;
 use tokio::time::{Instant, timeout};
 
 use crate::fixture::*;
@@ -146,4 +151,91 @@ async fn dropping_the_last_handle_closes_the_session() {
     drop(file);
     sleep_seconds(2).await;
     assert_eq!(administration.get_status().await.unwrap().session_count, 0);
+}
+
+/// The holder keeps writing, and its last write is delayed in the network until just before its deadline.
+async fn evict_writing_holder(is_cut_off: bool) {
+    let cluster = Cluster::start().await;
+    let (client, link) = cluster.start_client(WaitPolicy::Timeout);
+    let (holder, (successor, _)) = (open_striped(&client, 3).await, cluster.open_file().await);
+    let administration = cluster.start_client(WaitPolicy::Timeout).0.get_administration();
+    holder.write_at(0, create_data(1, 10)).await.unwrap();
+    holder.set_lock(create_lock(LockKind::Exclusive)).await.unwrap();
+    let session = client.open_session().await.unwrap();
+    link.set_interceptor(move |request| match request {
+        Request::Metadata(_) if is_cut_off => Fault::Refuse,
+        Request::Storage(StorageRequest::Mutate(_)) => Fault::Delay(Duration::from_millis(1500)),
+        _ => Fault::None,
+    });
+    let write_until_error = async {
+        loop {
+            if let Err(error) = holder.write_at(0, create_data(1, 10)).await {
+                return error;
+            }
+        }
+    };
+    let take_over = async {
+        administration.call(EvictSession { session }).await.unwrap();
+        let list_clients = || administration.call(ListClients { sessions: Some(vec![session]) });
+        assert_eq!(list_clients().await.unwrap()[0].state, SessionState::Evicted);
+        successor.wait_for_lock(create_lock(LockKind::Exclusive), pending()).await.unwrap();
+        successor.write_at(0, create_data(2, 10)).await.unwrap();
+        assert!(list_clients().await.unwrap().is_empty());
+        sleep_seconds(10).await;
+        link.clear_interceptor();
+    };
+    let (error, ()) = tokio::join!(write_until_error, take_over);
+    assert_eq!(error, Error::LockLost(holder.get_id()));
+    assert_eq!(holder.check_locks(), Err(error));
+    assert_eq!(read_runs(&holder).await, [(2, 10)]);
+    assert_eq!(open_striped(&client, 3).await.write_at(0, create_data(3, 1)).await, Ok(()));
+    assert_ne!(client.open_session().await.unwrap(), session);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_evicted_holder_keeps_its_lock_until_its_writes_cannot_land() {
+    evict_writing_holder(false).await;
+    evict_writing_holder(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_evicted_client_keeps_its_unlocked_handles_and_unlinked_files() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let file = open_striped(&client, 3).await;
+    file.write_at(0, create_data(1, 10)).await.unwrap();
+    client.remove_path(ROOT, "/file").await.unwrap();
+    let session = client.open_session().await.unwrap();
+    client.get_administration().call(EvictSession { session }).await.unwrap();
+    sleep_seconds(90).await;
+    file.write_at(10, create_data(2, 10)).await.unwrap();
+    assert_eq!(read_runs(&file).await, [(1, 10), (2, 10)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_reports_its_rate_and_stops_reporting_when_it_is_idle() {
+    let cluster = Cluster::start().await;
+    let (file, link) = cluster.open_file().await;
+    let administration = cluster.start_client(WaitPolicy::Timeout).0.get_administration();
+    let request = GetActivity { grouping: ActivityGrouping::File, order: ActivityOrder::Bytes, limit: 1 };
+    let mut ticker = tokio::time::interval(Duration::from_millis(100));
+    for _ in 0..70 {
+        ticker.tick().await;
+        file.write_at(0, create_data(1, 1000)).await.unwrap();
+    }
+    let group = administration.call(request.clone()).await.unwrap().groups.remove(0);
+    assert_eq!((group.id, group.rate.write_count), (Some(file.get_id().0), 10));
+    assert!((9500..=10_500).contains(&group.rate.written_bytes), "{group:?}");
+
+    sleep_seconds(5).await;
+    assert_eq!(administration.call(request).await.unwrap().group_count, 0);
+    let (sender, reports) = std::sync::mpsc::channel();
+    link.set_interceptor(move |request| {
+        if let Request::Metadata(MetadataRequest::Session(SessionRequest::ReportActivity(report))) = request {
+            sender.send(report.clone()).unwrap();
+        }
+        Fault::None
+    });
+    sleep_seconds(60).await;
+    assert_eq!(reports.try_iter().count(), 0);
 }

@@ -7,8 +7,8 @@ use std::time::Duration;
 use stripefs_consensus::{StoreError, View};
 use stripefs_layout::{DEFAULT_COPY_COUNT, MigrationId};
 use stripefs_protocol::metadata::{
-    Capacity, DataStatus, DiskHealth, GetMigrations, MetadataError, MigrationPhase, MigrationReport,
-    ServerState, ServerStatus, SetServerState, TargetStatus, WaitReason,
+    Capacity, DataStatus, DiskHealth, GetMigrations, ListMigrations, MetadataError, MigrationPhase,
+    MigrationReport, ServerState, ServerStatus, SetServerState, TargetStatus, WaitReason,
 };
 
 use crate::Controller;
@@ -129,22 +129,38 @@ impl Controller {
             let wait = self.runtime.run_with_timeout(MIGRATION_WAIT, self.wait_for_migration(first));
             self.run_until_stopped(wait).await?.ok();
         }
-        let (controller, mut ids) = (self.clone(), request.ids.clone());
+        if request.ids.is_empty() {
+            let limit = GetMigrations::MAX_LISTED_COUNT as u16;
+            return self.list_migrations(ListMigrations { offset: 0, limit }).await;
+        }
+        let ids = request.ids.clone();
+        self.build_migration_reports(move |_| Ok(ids)).await
+    }
+
+    pub async fn list_migrations(
+        self: &Arc<Self>,
+        request: ListMigrations,
+    ) -> Result<Vec<MigrationReport>, MetadataError> {
+        let (offset, end) = (request.offset as usize, request.offset as usize + usize::from(request.limit));
+        let list_ids = move |view: &dyn View| {
+            let running = RUNNING_MIGRATIONS.scan_rows(view, &(), None, end)?;
+            let queued = QUEUED_MIGRATIONS.scan_rows(view, &(), None, end - running.len())?;
+            let ids = running.into_iter().map(|(id, _)| id).chain(queued.into_iter().map(|((_, id), _)| id));
+            Ok(ids.skip(offset).collect())
+        };
+        self.build_migration_reports(list_ids).await
+    }
+
+    async fn build_migration_reports(
+        self: &Arc<Self>,
+        list_ids: impl FnOnce(&dyn View) -> Result<Vec<MigrationId>, StoreError> + Send + 'static,
+    ) -> Result<Vec<MigrationReport>, MetadataError> {
+        let controller = self.clone();
         let reports = self.read_state_in_background(move |view, counters| {
-            if ids.is_empty() {
-                let running =
-                    RUNNING_MIGRATIONS.scan_rows(view, &(), None, GetMigrations::MAX_LISTED_COUNT)?;
-                let queued = QUEUED_MIGRATIONS.scan_rows(
-                    view,
-                    &(),
-                    None,
-                    GetMigrations::MAX_LISTED_COUNT - running.len(),
-                )?;
-                ids.extend(
-                    running.into_iter().map(|(id, _)| id).chain(queued.into_iter().map(|((_, id), _)| id)),
-                );
-            }
-            ids.into_iter().map(|id| controller.build_migration_report(view, &counters, id)).collect()
+            list_ids(view)?
+                .into_iter()
+                .map(|id| controller.build_migration_report(view, &counters, id))
+                .collect()
         });
         Vec::into_iter(reports.await?).collect()
     }

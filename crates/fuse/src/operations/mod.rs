@@ -18,6 +18,7 @@ use stripefs_client::{Attributes, Client, FileId};
 pub(crate) use self::data::WriteRequest;
 pub(crate) use self::directory::Listing;
 pub(crate) use self::locks::{to_fuse_lock_range, to_lock_range};
+use crate::accounting::Accounting;
 use crate::convert::{to_errno, to_fuse_attributes};
 use crate::descriptor::Device;
 use crate::handles::{HandleTable, OpenFile};
@@ -30,6 +31,7 @@ type Result<T> = std::result::Result<T, Errno>;
 
 pub(crate) struct FileSystem {
     pub(crate) client: Client,
+    pub(crate) accounting: Arc<Accounting>,
     pub(crate) size_changes: SizeChanges,
     notifier: OnceLock<Notifier>,
     device: OnceLock<Device>,
@@ -39,9 +41,10 @@ pub(crate) struct FileSystem {
 }
 
 impl FileSystem {
-    pub(crate) fn new(client: Client) -> Self {
+    pub(crate) fn new(client: Client, accounting: Arc<Accounting>) -> Self {
         Self {
             client,
+            accounting,
             size_changes: SizeChanges::default(),
             notifier: OnceLock::new(),
             device: OnceLock::new(),

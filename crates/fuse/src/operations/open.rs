@@ -123,6 +123,7 @@ impl FileSystem {
     }
 
     fn insert_file(&self, caller: &Caller, file: File, flags: OpenFlags) -> FileHandle {
+        file.set_opener(&self.accounting.get_account(caller.thread_id, caller.uid));
         let (inode, appends) = (self.acquire_inode(file.get_id()), is_appending(flags));
         inode.record_open(appends, flags.0 & libc::O_DIRECT != 0);
         let is_writable = is_writable(flags);

@@ -110,6 +110,10 @@ impl Leader {
             Request::SetFileLock(request) => {
                 encode_response::<SetFileLock>(self.set_file_lock(request).await?)
             }
+            Request::ReportActivity(report) => {
+                self.record_activity(report);
+                encode_response::<ReportActivity>(())
+            }
             Request::TestFileLock(request) => {
                 encode_response::<TestFileLock>(self.test_file_lock(request).await?)
             }
@@ -162,6 +166,10 @@ impl Leader {
             }
             ServerRequest::Heartbeat(request) => {
                 encode_response::<Heartbeat>(controller.record_heartbeat(request)?)
+            }
+            ServerRequest::ReportNode(report) => {
+                self.reports.lock().record_node(report, self.runtime.get_boot_time());
+                encode_response::<ReportNode>(())
             }
             ServerRequest::ReportProblems(request) => {
                 encode_response::<ReportProblems>(controller.report_problems(request)?)
@@ -230,6 +238,20 @@ impl Leader {
                 controller.notify_file_changed(file);
                 encode_response::<StartArchiveAction>(migration)
             }
+            Request::GetActivity(request) => encode_response::<GetActivity>(self.get_activity(request).await),
+            Request::ListNodes(_) => {
+                encode_response::<ListNodes>(self.reports.lock().list_nodes(self.runtime.get_boot_time()))
+            }
+            Request::ListClients(request) => {
+                encode_response::<ListClients>(self.list_clients(request).await?)
+            }
+            Request::ListLocks(request) => encode_response::<ListLocks>(self.list_locks(request).await?),
+            Request::EvictSession(request) => {
+                encode_response::<EvictSession>(self.evict_session(request).await?)
+            }
+            Request::ListMigrations(request) => {
+                encode_response::<ListMigrations>(controller.list_migrations(request).await?)
+            }
             Request::ConfigureTier(request) => {
                 encode_response::<ConfigureTier>(controller.configure_tier(request).await?)
             }
@@ -269,7 +291,7 @@ impl Leader {
         Ok(migration)
     }
 
-    async fn get_status(&self) -> Result<ClusterStatus> {
+    pub async fn get_status(&self) -> Result<ClusterStatus> {
         let (controller, metadata_replicas) = (self.controller.clone(), self.store.list_replicas());
         let read = move |view: &dyn View| {
             let counters = get_counters(view)?;

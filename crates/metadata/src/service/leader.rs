@@ -14,7 +14,7 @@ use stripefs_runtime::Runtime;
 use super::Replica;
 use super::leases::{Conflicts, Leases};
 use crate::failure::{Failure, Result};
-use crate::session::{LockWaiters, SessionTable};
+use crate::session::{LockWaiters, ReportTable, SessionTable};
 use crate::state::tables::SESSIONS;
 use crate::state::{Change, Command, Reply, check_schema};
 
@@ -26,6 +26,7 @@ pub(super) struct Leader {
     sessions: Arc<SharedSessions>,
     pub lock_waiters: Mutex<LockWaiters>,
     pub leases: Leases,
+    pub reports: Mutex<ReportTable>,
 }
 
 /// The controller's view of the sessions. It may hold its own locks during these calls, so nothing calls
@@ -73,6 +74,7 @@ impl Leader {
         let inherited: Vec<_> = rows.iter().map(|(id, record)| (*id, record.client)).collect();
         let mut table = SessionTable::new(term, &inherited, runtime.get_boot_time());
         rows.iter().for_each(|(id, record)| table.inherit_silence(*id, record.silence));
+        rows.iter().filter(|(_, record)| record.is_evicted).for_each(|(id, _)| table.evict_session(*id));
         let sessions = Arc::new(SharedSessions(Mutex::new(table)));
         let controller = Controller::start(
             runtime.clone(),
@@ -91,6 +93,7 @@ impl Leader {
             controller,
             sessions,
             lock_waiters: Mutex::default(),
+            reports: Mutex::default(),
             leases,
         }))
     }

@@ -29,7 +29,7 @@ pub(super) struct Leases {
     /// Selected by a name's hash. A removal excludes other changes of the name, so that it removes the file
     /// whose leases it has recalled.
     name_locks: Vec<RwLock<()>>,
-    defect: Option<LeaseDefect>,
+    pub defect: Option<LeaseDefect>,
 }
 
 impl Leases {
@@ -74,7 +74,7 @@ impl Conflicts {
             | Change::StartArchiveAction(_)
             | Change::SetFileLock { .. }
             | Change::OpenSession(_)
-            | Change::EndSession(_)
+            | Change::EndSession(_) | Change::EvictSession(_)
             | Change::RecordSilences(_)
             // An orphan gets no lease.
             | Change::DeleteOrphans(_)

@@ -7,6 +7,7 @@ mod grants;
 mod leader;
 mod leases;
 mod maintenance;
+mod monitoring;
 mod relay;
 mod sessions;
 
@@ -19,7 +20,7 @@ use leader::Leader;
 use parking_lot::Mutex;
 use stripefs_consensus::ReplicatedStore;
 use stripefs_protocol::Frame;
-use stripefs_protocol::metadata::{MetadataError, MetadataRequest};
+use stripefs_protocol::metadata::{ClusterStatus, MetadataError, MetadataRequest};
 use stripefs_rpc::{Peer, Responder, Role, Service, Transport};
 use stripefs_runtime::Runtime;
 use tokio::sync::Notify;
@@ -72,6 +73,13 @@ impl MetadataService {
         let (task, supervisor) = abortable(replica.clone().follow_leadership());
         replica.runtime.spawn(async { task.await.unwrap_or_default() });
         Arc::new(Self { replica, supervisor })
+    }
+
+    /// Returns the cluster's status for this process's own monitoring. Fails unless this replica leads.
+    pub async fn get_status(&self) -> Result<ClusterStatus, MetadataError> {
+        let leader = self.replica.get_leader().await?;
+        leader.confirm_term().await?;
+        Ok(leader.get_status().await?)
     }
 
     /// Ends the background tasks, as dropping the service does.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use stripefs_consensus::View;
 use stripefs_controller::get_file_summary;
 use stripefs_layout::{FileId, SessionId};
-use stripefs_protocol::metadata::{CloseSession, OpenSession, RenewSession, Renewal};
+use stripefs_protocol::metadata::{ClientDescription, CloseSession, OpenSession, RenewSession, Renewal};
 use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 
 use super::Leader;
@@ -36,7 +36,9 @@ impl Leader {
                 return Ok(session);
             }
         }
-        let session = self.commit_change(Change::OpenSession(request)).await?;
+        let ClientDescription { host_name, mount_point, pid } = request.description.clone();
+        let session: SessionId = self.commit_change(Change::OpenSession(request)).await?;
+        tracing::info!(%session, host_name, mount_point, pid, "a client has opened a session");
         self.with_sessions(|table| table.add_session(session, client, self.runtime.get_boot_time()));
         Ok(session)
     }
@@ -96,6 +98,7 @@ impl Leader {
         let unlocked_files: Vec<FileId> = self.commit_change(Change::EndSession(session)).await?;
         self.with_sessions(|table| table.remove_session(session));
         self.leases.table.lock().remove_session(session);
+        self.reports.lock().remove_session(session);
         for file in unlocked_files {
             self.wake_lock_waiters(file).await?;
         }

@@ -3,8 +3,10 @@
 mod layout_locks;
 mod leases;
 mod lock_waiters;
+mod reports;
 mod table;
 
 pub(crate) use leases::LeaseTable;
 pub(crate) use lock_waiters::{LockWaiters, WaiterId};
+pub(crate) use reports::{ReportTable, summarize_activity};
 pub(crate) use table::{SessionTable, WriteAccess};

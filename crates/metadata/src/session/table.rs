@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use stripefs_layout::{BootTime, ClientId, FileId, Generation, SessionId};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{
-    FileError, LayoutLock, LayoutLockUpdate, MetadataError, RenewSession, Renewal, RenewalId,
+    FileError, LayoutLock, LayoutLockUpdate, MetadataError, RenewSession, Renewal, RenewalId, SessionState,
 };
 use stripefs_protocol::timing::{MAX_CLOCK_RATE_ERROR, SESSION_TIMEOUT, WRITE_ATTEMPT_LIFETIME};
 use tokio::sync::Notify;
@@ -26,6 +26,9 @@ const MIN_RECOVERY_TIME: Duration = Duration::from_secs(3);
 const SILENCE_RECORD_STEP: Duration = Duration::from_secs(3);
 /// The least time that a session which has not expired gets to find a new leader.
 const INHERITANCE_GRACE_PERIOD: Duration = Duration::from_secs(5);
+
+/// A session that has missed renewals for this long is listed as silent.
+const SILENT_STATE_THRESHOLD: Duration = Duration::from_secs(5);
 
 /// Returns the silence after which a session's lease, and the last write sent under it, have ended on
 /// every clock.
@@ -45,6 +48,7 @@ struct Session {
     /// The client has not acknowledged a renewal of this term, so it may use an earlier leader's read leases.
     is_of_earlier_term: bool,
     has_renewed: bool,
+    is_evicted: bool,
     answered_number: u64,
     acknowledged_number: u64,
     /// Each locked file, with the value of `answered_number` at its last grant.
@@ -59,6 +63,10 @@ struct Session {
 }
 
 impl Session {
+    fn is_live(&self) -> bool {
+        self.silence < SESSION_TIMEOUT && !self.is_evicted
+    }
+
     fn announce_news(&mut self) {
         self.has_news = true;
         self.signal.notify_waiters();
@@ -101,7 +109,7 @@ fn get_live_session(
     sessions: &mut BTreeMap<SessionId, Session>,
     id: SessionId,
 ) -> Result<&mut Session, MetadataError> {
-    let session = sessions.get_mut(&id).filter(|session| session.silence < SESSION_TIMEOUT);
+    let session = sessions.get_mut(&id).filter(|session| session.is_live());
     session.ok_or(MetadataError::SessionExpired(id))
 }
 
@@ -153,11 +161,10 @@ impl SessionTable {
     /// Returns a session that an earlier attempt of the same `OpenSession` may have opened, and renews it.
     pub fn find_unused_session(&mut self, client: ClientId, now: BootTime) -> Option<SessionId> {
         let (&id, session) = self.sessions.iter_mut().rev().find(|(_, session)| session.client == client)?;
-        (!session.has_renewed && session.silence < SESSION_TIMEOUT && session.recorded_silence.is_zero())
-            .then(|| {
-                (session.heard_at, session.silence) = (now, Duration::ZERO);
-                id
-            })
+        (!session.has_renewed && session.is_live() && session.recorded_silence.is_zero()).then(|| {
+            (session.heard_at, session.silence) = (now, Duration::ZERO);
+            id
+        })
     }
 
     pub fn remove_session(&mut self, id: SessionId) {
@@ -167,6 +174,43 @@ impl SessionTable {
             self.locks.set_lock(file, Holder::Session(id), None);
         }
         session.signal.notify_waiters();
+    }
+
+    /// Refuses all later requests of the session, so its silence grows until its locks are released.
+    pub fn evict_session(&mut self, id: SessionId) {
+        if let Some(session) = self.sessions.get_mut(&id) {
+            session.is_evicted = true;
+            session.announce_news();
+        }
+    }
+
+    /// Returns the session's state, its silence, and the number of its layout locks.
+    pub fn describe_session(&self, id: SessionId) -> Option<(SessionState, Duration, u64)> {
+        let session = self.sessions.get(&id)?;
+        let state = match session {
+            Session { is_evicted: true, .. } => SessionState::Evicted,
+            _ if !session.is_live() => SessionState::Expired,
+            _ if session.silence >= SILENT_STATE_THRESHOLD => SessionState::Silent,
+            Session { has_unknown_locks: true, .. } => SessionState::Recovering,
+            _ => SessionState::Active,
+        };
+        Some((state, session.silence, session.locked_files.len() as u64))
+    }
+
+    /// Returns up to `limit` locks that match both filters.
+    pub fn list_layout_locks(
+        &self,
+        ids: Option<&BTreeSet<SessionId>>,
+        file: Option<FileId>,
+        limit: usize,
+    ) -> Vec<(FileId, SessionId, LayoutLock)> {
+        let sessions = self.sessions.iter().filter(|(id, _)| ids.is_none_or(|ids| ids.contains(id)));
+        let locks = sessions.flat_map(|(&id, session)| {
+            let all_files = file.is_none().then(|| session.locked_files.keys().copied());
+            let files = file.into_iter().chain(all_files.into_iter().flatten());
+            files.filter_map(move |file| Some((file, id, self.locks.get_lock(file, Holder::Session(id))?)))
+        });
+        locks.take(limit).collect()
     }
 
     pub fn inherit_silence(&mut self, id: SessionId, silence: Duration) {

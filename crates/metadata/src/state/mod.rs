@@ -62,6 +62,7 @@ pub(crate) enum Change {
     },
     OpenSession(OpenSession),
     EndSession(SessionId),
+    EvictSession(SessionId),
     RecordSilences(Vec<(SessionId, Duration)>),
     DeleteOrphans(Vec<FileId>),
     SweepClients {
@@ -101,6 +102,7 @@ impl Change {
             Self::BeginTerm { .. }
             | Self::OpenSession(_)
             | Self::EndSession(_)
+            | Self::EvictSession(_)
             | Self::RecordSilences(_)
             | Self::DeleteOrphans(_)
             | Self::SweepClients { .. } => None,
@@ -189,6 +191,7 @@ fn apply_change(
         }
         Change::OpenSession(request) => encode_response(sessions::open_session(transaction, request)),
         Change::EndSession(session) => encode_response(sessions::end_session(transaction, session)),
+        Change::EvictSession(session) => encode_response(sessions::evict_session(transaction, session)),
         Change::RecordSilences(silences) => encode_response(sessions::record_silences(transaction, silences)),
         Change::DeleteOrphans(files) => encode_response(
             files.into_iter().try_for_each(|file| namespace::delete_orphan(transaction, file, now)),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{Transaction, View};
 use stripefs_layout::{ClientId, FileId, SessionId};
-use stripefs_protocol::metadata::{MetadataError, OpenSession};
+use stripefs_protocol::metadata::{ClientDescription, MetadataError, OpenSession};
 
 use super::file_locks::{get_file_locks, put_file_locks};
 use super::tables::{LOCKED_FILES, SESSIONS, update_counters};
@@ -16,7 +16,9 @@ const MAX_SESSION_COUNT: u64 = 100_000;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SessionRecord {
     pub client: ClientId,
-    pub host_name: String,
+    pub description: ClientDescription,
+    /// It gets no further lease.
+    pub is_evicted: bool,
     pub locked_file_count: u32,
     /// No lease was granted for at least this long. It is zero before the next one is.
     pub silence: Duration,
@@ -37,7 +39,8 @@ pub(crate) fn open_session(transaction: &mut dyn Transaction, request: OpenSessi
     }
     let record = SessionRecord {
         client: request.client,
-        host_name: request.host_name,
+        description: request.description,
+        is_evicted: false,
         locked_file_count: 0,
         silence: Duration::ZERO,
     };
@@ -55,6 +58,17 @@ pub(crate) fn record_silences(
         }
     }
     Ok(())
+}
+
+/// Returns the client, or `None` if the session has ended.
+pub(crate) fn evict_session(
+    transaction: &mut dyn Transaction,
+    session: SessionId,
+) -> Result<Option<ClientDescription>> {
+    let Some(mut record) = SESSIONS.get_row(transaction, &session)? else { return Ok(None) };
+    record.is_evicted = true;
+    SESSIONS.put_row(transaction, &session, &record);
+    Ok(Some(record.description))
 }
 
 /// Deletes the session if it exists, and returns the files on which it held file locks.

@@ -208,7 +208,7 @@ impl Fixture {
     }
 
     pub async fn open_session(&self, client: u64) -> SessionId {
-        self.call(OpenSession { client: ClientId(client), host_name: "node".into() }).await.unwrap()
+        self.call(OpenSession { client: ClientId(client), description: Default::default() }).await.unwrap()
     }
 
     /// Sends a renewal that lists all of the session's layout locks.

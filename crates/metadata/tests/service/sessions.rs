@@ -204,3 +204,34 @@ async fn a_writable_layout_needs_a_session_that_opened_the_file_for_writing() {
     fixture.change_leader();
     get_layout(Some(session)).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_eviction_survives_a_leader_change_and_keeps_the_locks_for_a_whole_lease() {
+    let fixture = Fixture::start();
+    let (session, file) = (fixture.open_session(1).await, fixture.create_file(FileId::ROOT, "file").await);
+    let update = open_file(&fixture, session, file, 6).await;
+    let (family, kind) = (LockFamily::Flock, LockKind::Exclusive);
+    let lock = FileLock { session, owner: 1, pid: 2, family, kind, range: 0..u64::MAX };
+    fixture
+        .call(SetFileLock { id: fixture.allocate_id(), file, lock: lock.clone(), waits: false })
+        .await
+        .unwrap();
+    let lease_start = Instant::now();
+    fixture.reassert_locks(session, &[update]).await.unwrap();
+    for (sessions, file_filter) in [(None, None), (Some(vec![session]), None), (None, Some(file))] {
+        let locks = fixture.call(ListLocks { sessions, file: file_filter }).await.unwrap();
+        assert_eq!(locks.file_locks, [(file, lock.clone())]);
+        assert_eq!(locks.layout_locks, [(file, session, update.lock.unwrap())]);
+    }
+
+    fixture.call(EvictSession { session }).await.unwrap();
+    sleep(10 * SECOND).await;
+    fixture.change_leader();
+    while !fixture.call(ListLocks { sessions: None, file: None }).await.unwrap().file_locks.is_empty() {
+        let result = fixture.reassert_locks(session, &[update]).await;
+        assert_eq!(result.unwrap_err(), MetadataError::SessionExpired(session));
+        sleep(SECOND / 4).await;
+    }
+    assert!((35..40).contains(&lease_start.elapsed().as_secs()), "{:?}", lease_start.elapsed());
+    fixture.call(EvictSession { session }).await.unwrap();
+}

@@ -10,6 +10,7 @@ use stripefs_layout::{
     Timestamp,
 };
 
+use super::monitoring::*;
 use super::scheduling::*;
 use super::{DiskHealth, MetadataError, MetadataRequest, RequestId, SetSlowdownBudget, TargetUsage};
 use crate::define_requests;
@@ -36,6 +37,12 @@ define_requests! {
         ChangeMetadataMembership => (),
         ConfigureTier => (),
         StartArchiveAction => MigrationId,
+        GetActivity => ActivitySummary,
+        ListNodes => Vec<NodeStatus>,
+        ListClients => Vec<ClientStatus>,
+        ListLocks => LockList,
+        EvictSession => (),
+        ListMigrations => Vec<MigrationReport>,
     }
 }
 

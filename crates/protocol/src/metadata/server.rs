@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{Epoch, ReplicaId, ServerId, TargetId};
 
-use super::{MetadataError, MetadataRequest};
+use super::{MetadataError, MetadataRequest, ReportNode};
 use crate::archive::TierConfiguration;
 use crate::object::{ObjectIdentity, ReplicaLocation};
 use crate::{CapabilityKey, define_requests};
@@ -16,6 +16,7 @@ define_requests! {
         RegisterServer => Registration,
         Heartbeat => HeartbeatResponse,
         ReportProblems => (),
+        ReportNode => (),
     }
 }
 

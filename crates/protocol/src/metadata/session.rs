@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{ClientId, FileId, Generation, SessionId};
 
-use super::{MetadataError, MetadataRequest, RequestId};
+use super::{ClientDescription, MetadataError, MetadataRequest, ReportActivity, RequestId};
 use crate::{AccessMode, define_requests};
 
 define_requests! {
@@ -16,6 +16,7 @@ define_requests! {
         CloseSession => (),
         SetFileLock => (),
         TestFileLock => Option<FileLock>,
+        ReportActivity => (),
     }
 }
 
@@ -26,7 +27,7 @@ pub struct CheckLeader;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenSession {
     pub client: ClientId,
-    pub host_name: String,
+    pub description: ClientDescription,
 }
 
 /// Keeps the file's objects of `generation` and later, and the file itself once it is unlinked.

@@ -9,6 +9,7 @@ mod outbox;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod usage;
 mod wire;
 
 use std::time::Duration;
@@ -16,6 +17,7 @@ use std::time::Duration;
 pub use connector::{TlsTransport, TransportOptions};
 pub use listener::Listener;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
+pub use usage::get_network_usage;
 pub use wire::{MAX_CLIENT_FRAME_SIZE, MAX_FRAME_SIZE, MAX_HEADER_SIZE};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);

@@ -10,6 +10,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 
+use super::usage::{ConnectionGuard, Counter};
+
 /// rustls reads 4 KiB at a time, which would make system calls the main cost.
 const READ_BLOCK_SIZE: usize = 120 << 10;
 
@@ -49,12 +51,13 @@ pub(super) struct Socket {
     progress: Arc<Progress>,
     block: Vec<u8>,
     block_offset: usize,
+    _connection: ConnectionGuard,
 }
 
 impl Socket {
     pub fn new(stream: TcpStream, progress: Arc<Progress>) -> io::Result<Self> {
         stream.set_nodelay(true)?;
-        Ok(Self { stream, progress, block: Vec::new(), block_offset: 0 })
+        Ok(Self { stream, progress, block: Vec::new(), block_offset: 0, _connection: ConnectionGuard::new() })
     }
 
     fn poll_read_block(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
@@ -80,6 +83,7 @@ impl AsyncRead for Socket {
                 return Poll::Pending;
             }
             socket.progress.received.set();
+            Counter::ReceivedBytes.add_count(socket.block.len());
         }
         let unread = &socket.block[socket.block_offset..];
         let length = unread.len().min(output.remaining());
@@ -101,6 +105,7 @@ impl AsyncWrite for Socket {
     ) -> Poll<io::Result<usize>> {
         let length = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, slices))?;
         self.progress.sent.set();
+        Counter::SentBytes.add_count(length);
         Poll::Ready(Ok(length))
     }
 

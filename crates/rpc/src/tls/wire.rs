@@ -12,6 +12,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::Role;
 
+use super::usage::Counter;
+
 pub const MAX_HEADER_SIZE: usize = 16 << 20;
 /// The limit for replies, and for what servers and administrators send.
 pub const MAX_FRAME_SIZE: usize = 160 << 20;
@@ -105,6 +107,7 @@ pub(super) async fn read_packet(
     for size in sizes {
         attachments.push(read_bytes(stream, size).await?);
     }
+    Counter::ReceivedMessages.add_count(1);
     Ok(Packet { kind, id, frame: Frame { header, attachments } })
 }
 
@@ -126,6 +129,7 @@ pub(super) async fn write_packets(
 ) -> io::Result<()> {
     let mut batch = Batch::default();
     for Packet { kind, id, frame } in packets {
+        Counter::SentMessages.add_count(1);
         batch.copied.put_u8(kind as u8);
         batch.copied.put_u64(id);
         batch.copied.put_u32(frame.header.len() as u32);

@@ -37,6 +37,9 @@ impl RecordLoad {
         target.written_bytes.fetch_add(self.size, Ordering::Relaxed);
         if let Some(start_time) = self.write_start {
             target.scheduler.record_request(self.size, now - start_time);
+            target.traffic.writes.record_request(self.size, now - start_time);
+        } else {
+            target.traffic.record_copy(self.size);
         }
         self.size
     }

@@ -39,8 +39,11 @@ pub fn run_mount(configuration: &Configuration) -> Result<()> {
         "the option fsname is not supported, because a mount's source identifies its cluster"
     );
     options.source_name = format_source(configuration.load_credential()?.get_cluster_id());
-    let client_options =
-        ClientOptions { wait_policy: options.get_wait_policy(), ..configuration.get_client_options()? };
+    let client_options = ClientOptions {
+        wait_policy: options.get_wait_policy(),
+        mount_point: Some(std::path::absolute(path)?),
+        ..configuration.get_client_options()?
+    };
     run_node(&configuration.process, async |context| {
         let mount_point = prepare_mount_point(path).with_context(|| format!("cannot mount on {path:?}"))?;
         let client = Client::connect(&client_options).await?;

@@ -201,8 +201,10 @@ async fn write_with_an_old_generation_is_refused_by_old_new_and_unmoved_objects(
     let transport: Arc<dyn Transport> =
         TlsTransport::new(&Credential::load(&options.credential_path).unwrap());
     let mut writer = DirectWriter { transport, write_count: 0 };
-    let session =
-        administration.call(OpenSession { client: ClientId(1), host_name: "test".into() }).await.unwrap();
+    let session = administration
+        .call(OpenSession { client: ClientId(1), description: Default::default() })
+        .await
+        .unwrap();
     administration.call(Open { user: get_current_user(), session, file, mask: 6 }).await.unwrap();
     let get_grant = async || -> LayoutGrant {
         let call = GetLayout {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Result;
 use futures::future::BoxFuture;
-use stripefs_client::{Client, ClientOptions, FileSystem, Generation, SessionOptions};
+use stripefs_client::{Client, ClientDescription, ClientOptions, FileSystem, Generation, SessionOptions};
 use stripefs_protocol::Frame;
 use stripefs_protocol::storage::{StorageError, StorageRequest};
 use stripefs_rpc::{Credential, Lane, RpcError, TlsTransport, Transport};
@@ -96,7 +96,11 @@ impl SimulatedClient {
             Runtime::from_tokio(tokio::runtime::Handle::current()),
             transport.clone(),
             options.metadata_addresses.clone(),
-            SessionOptions { wait_policy: options.wait_policy, host_name: format!("bench-{index}") },
+            SessionOptions {
+                wait_policy: options.wait_policy,
+                description: ClientDescription { host_name: format!("bench-{index}"), ..Default::default() },
+                ..Default::default()
+            },
         );
         Ok(Self { index, file_system: client.get_file_system(), client, transport })
     }

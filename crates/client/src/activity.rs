@@ -1,0 +1,246 @@
+//! Counts calls by user, Slurm job and file, and reports them to the metadata leader for `stripefs top`.
+//!
+//! A call only adds to the counters of its own [`Account`]. The account's first call after a collection also
+//! lists it with the [`Meter`], so an idle account costs nothing.
+
+use std::cmp::Reverse;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use stripefs_layout::FileId;
+use stripefs_protocol::metadata::{Activity, ActivitySource, REPORT_INTERVAL, ReportActivity};
+
+use crate::Client;
+use crate::context::Context;
+use crate::session::Session;
+
+/// Bounds the memory between two reports.
+const MAX_PENDING_COUNT: usize = 2048;
+/// A report has this many rows with a file, as many without one, and one for the remainder.
+const MAX_DETAILED_ROW_COUNT: usize = ReportActivity::MAX_ROW_COUNT / 2;
+
+type Row = (ActivitySource, Activity);
+
+struct AccountState {
+    meter: Weak<Meter>,
+    uid: u32,
+    file: Option<FileId>,
+    job: OnceLock<u32>,
+    /// Supplies the job, which may become known after the file is opened.
+    opener: OnceLock<Account>,
+    /// In the order of [`Activity::to_array`].
+    counters: [AtomicU64; 5],
+    is_listed: AtomicBool,
+}
+
+/// The calls of one user and job. A service that acts for others creates one for each of its callers.
+#[derive(Clone)]
+pub struct Account(Arc<AccountState>);
+
+impl Account {
+    pub(crate) fn new(meter: &Arc<Meter>, uid: u32, job: Option<u32>, file: Option<FileId>) -> Self {
+        let (opener, counters, is_listed) = Default::default();
+        let job = job.map(OnceLock::from).unwrap_or_default();
+        Self(Arc::new(AccountState {
+            meter: Arc::downgrade(meter),
+            uid,
+            file,
+            job,
+            opener,
+            counters,
+            is_listed,
+        }))
+    }
+
+    /// Attributes all calls that are not yet reported, and all later ones, to the Slurm job with the ID `job`.
+    pub fn set_job(&self, job: u32) {
+        _ = self.0.job.set(job);
+    }
+
+    pub(crate) fn set_opener(&self, opener: &Account) {
+        _ = self.0.opener.set(opener.clone());
+    }
+
+    /// Counts a call other than a read or a write, which a [`crate::File`] counts itself.
+    pub fn record_metadata_call(&self) {
+        self.record_activity(Activity { metadata_count: 1, ..Activity::default() });
+    }
+
+    pub(crate) fn record_read(&self, length: usize) {
+        self.record_activity(Activity { read_bytes: length as u64, read_count: 1, ..Activity::default() });
+    }
+
+    pub(crate) fn record_write(&self, length: usize) {
+        self.record_activity(Activity {
+            written_bytes: length as u64,
+            write_count: 1,
+            ..Activity::default()
+        });
+    }
+
+    #[inline]
+    fn record_activity(&self, activity: Activity) {
+        // With sequential consistency, a collection either sees these counts or has cleared `is_listed`.
+        for (counter, value) in self.0.counters.iter().zip(activity.to_array()) {
+            if value > 0 {
+                counter.fetch_add(value, Ordering::SeqCst);
+            }
+        }
+        if !self.0.is_listed.load(Ordering::SeqCst)
+            && !self.0.is_listed.swap(true, Ordering::SeqCst)
+            && let Some(meter) = self.0.meter.upgrade()
+        {
+            meter.list_account(self.clone());
+        }
+    }
+
+    fn take_row(&self) -> Row {
+        let state = &*self.0;
+        state.is_listed.store(false, Ordering::SeqCst);
+        let job = state.opener.get().map_or(state, |opener| &opener.0).job.get().copied();
+        let counts = state.counters.each_ref().map(|counter| counter.swap(0, Ordering::SeqCst));
+        (ActivitySource { uid: Some(state.uid), job, file: state.file }, Activity::from_array(counts))
+    }
+}
+
+#[derive(Default)]
+struct MeterState {
+    accounts: Vec<Account>,
+    rows: FxHashMap<ActivitySource, Activity>,
+    total: Activity,
+}
+
+#[derive(Default)]
+pub(crate) struct Meter(Mutex<MeterState>);
+
+/// Keeps `count` rows, half for their bytes and half for their calls, and returns the others.
+fn split_off_least_active(rows: &mut Vec<Row>, count: usize) -> Vec<Row> {
+    if rows.len() <= count {
+        return Vec::new();
+    }
+    rows.select_nth_unstable_by_key(count / 2, |(source, row)| (Reverse(row.get_total_bytes()), *source));
+    rows[count / 2..].sort_unstable_by_key(|(source, row)| (Reverse(row.get_call_count()), *source));
+    rows.split_off(count)
+}
+
+impl MeterState {
+    fn collect_accounts(&mut self) {
+        for (source, activity) in self.accounts.drain(..).map(|account| account.take_row()) {
+            self.total += activity;
+            *self.rows.entry(source).or_default() += activity;
+        }
+        if self.rows.len() > MAX_PENDING_COUNT {
+            self.rows = self.take_rows(MAX_PENDING_COUNT / 4).into_iter().collect();
+        }
+    }
+
+    /// Returns at most `2 * count + 1` rows with the same sum. The least active ones lose their file first,
+    /// and then their user and job.
+    fn take_rows(&mut self, count: usize) -> Vec<Row> {
+        let mut rows: Vec<Row> = self.rows.extract_if(|source, _| source.file.is_some()).collect();
+        for (source, activity) in split_off_least_active(&mut rows, count) {
+            *self.rows.entry(ActivitySource { file: None, ..source }).or_default() += activity;
+        }
+        let mut remainder = self.rows.remove(&ActivitySource::default()).unwrap_or_default();
+        let mut user_rows: Vec<Row> = self.rows.drain().collect();
+        split_off_least_active(&mut user_rows, count).into_iter().for_each(|(_, row)| remainder += row);
+        rows.extend(user_rows.into_iter().chain([(ActivitySource::default(), remainder)]));
+        rows.retain(|(_, activity)| activity.get_call_count() > 0 || activity.get_total_bytes() > 0);
+        rows
+    }
+}
+
+impl Meter {
+    fn list_account(&self, account: Account) {
+        let mut state = self.0.lock();
+        state.accounts.push(account);
+        if state.accounts.len() >= MAX_PENDING_COUNT {
+            state.collect_accounts();
+        }
+    }
+
+    fn take_report_rows(&self) -> Vec<Row> {
+        let mut state = self.0.lock();
+        state.collect_accounts();
+        state.take_rows(MAX_DETAILED_ROW_COUNT)
+    }
+
+    fn get_total(&self) -> Activity {
+        let mut state = self.0.lock();
+        state.collect_accounts();
+        state.total
+    }
+}
+
+impl Context {
+    /// Runs until it is dropped. An idle client sends nothing.
+    pub(crate) async fn report_activity(&self, session: &Session) {
+        let (mut start_time, mut was_idle) = (self.runtime.get_boot_time(), true);
+        loop {
+            self.runtime.sleep(REPORT_INTERVAL).await;
+            let (rows, now) = (self.meter.take_report_rows(), self.runtime.get_boot_time());
+            let duration = now - std::mem::replace(&mut start_time, now);
+            if std::mem::replace(&mut was_idle, rows.is_empty()) && rows.is_empty() {
+                continue;
+            }
+            let report = ReportActivity { session: session.id, duration, rows };
+            if let Err(error) = self.metadata.call(report, Some(REPORT_INTERVAL / 2)).await {
+                tracing::debug!(%error, "cannot report the activity");
+            }
+        }
+    }
+}
+
+impl Client {
+    /// Returns an account for one caller. [`crate::File::set_opener`] gives its job to a handle.
+    pub fn create_account(&self, uid: u32) -> Account {
+        Account::new(&self.context.meter, uid, None, None)
+    }
+
+    /// Returns the calls of all accounts since the client was created.
+    pub fn get_total_activity(&self) -> Activity {
+        self.context.meter.get_total()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_files_and_users_keep_the_sum_the_busiest_rows_and_the_memory_bound() {
+        let meter = Arc::<Meter>::default();
+        let (large_writer, frequent_caller) =
+            (Account::new(&meter, 1, Some(7), Some(FileId(1))), Account::new(&meter, 2, None, None));
+        for index in 0..100_000 {
+            large_writer.record_write(1000);
+            frequent_caller.record_metadata_call();
+            Account::new(&meter, 10 + index % 5000, None, Some(FileId(10 + u64::from(index))))
+                .record_read(10);
+            let state = meter.0.lock();
+            assert!(state.accounts.len().max(state.rows.len()) <= MAX_PENDING_COUNT);
+        }
+        let rows = meter.take_report_rows();
+        assert_eq!(rows.len(), ReportActivity::MAX_ROW_COUNT);
+        let mut sum = Activity::default();
+        rows.iter().for_each(|(_, activity)| sum += *activity);
+        assert_eq!(sum.to_array(), [1_000_000, 100_000_000, 100_000, 100_000, 100_000]);
+        assert_eq!(meter.get_total(), sum);
+        let find_row = |uid| rows.iter().find(|(source, _)| source.uid == Some(uid)).unwrap();
+        assert_eq!(find_row(1).0, ActivitySource { uid: Some(1), job: Some(7), file: Some(FileId(1)) });
+        assert_eq!((find_row(1).1.written_bytes, find_row(2).1.metadata_count), (100_000_000, 100_000));
+        assert!(meter.take_report_rows().is_empty());
+    }
+
+    #[test]
+    fn a_job_that_becomes_known_late_covers_the_earlier_calls_of_its_files() {
+        let meter = Arc::<Meter>::default();
+        let [caller, file] = [None, Some(FileId(2))].map(|file| Account::new(&meter, 1, None, file));
+        file.set_opener(&caller);
+        file.record_write(5);
+        caller.set_job(9);
+        assert_eq!(meter.take_report_rows()[0].0.job, Some(9));
+    }
+}

@@ -1,0 +1,129 @@
+//! Load reports, the lists of clients and locks, and eviction.
+
+use std::collections::BTreeSet;
+
+use stripefs_consensus::View;
+use stripefs_layout::{FileId, SessionId};
+use stripefs_protocol::metadata::*;
+
+use super::Leader;
+use crate::LeaseDefect;
+use crate::failure::Result;
+use crate::session::summarize_activity;
+use crate::state::Change;
+use crate::state::file_locks::get_file_locks;
+use crate::state::tables::{FILE_LOCKS, LOCKED_FILES, SESSIONS};
+
+/// One more than a reply holds, which reveals a truncation.
+const LOCK_SCAN_LIMIT: usize = ListLocks::MAX_LISTED_COUNT + 1;
+
+fn list_file_locks(
+    view: &dyn View,
+    sessions: Option<&BTreeSet<SessionId>>,
+    file: Option<FileId>,
+) -> Result<Vec<(FileId, FileLock)>> {
+    let mut files = BTreeSet::from_iter(file);
+    match (file, sessions) {
+        (Some(_), _) => {}
+        (None, Some(sessions)) => {
+            for session in sessions {
+                let rows = LOCKED_FILES.scan_rows(view, session, None, LOCK_SCAN_LIMIT)?;
+                files.extend(rows.into_iter().map(|((_, file), ())| file));
+                if files.len() >= LOCK_SCAN_LIMIT {
+                    break;
+                }
+            }
+        }
+        (None, None) => {
+            let (mut last_file, mut lock_count) = (None, 0);
+            // One row can hold thousands of locks.
+            while lock_count < LOCK_SCAN_LIMIT
+                && let Some((file, locks)) = FILE_LOCKS.scan_rows(view, &(), last_file.as_ref(), 1)?.pop()
+            {
+                (last_file, lock_count) = (Some(file), lock_count + locks.len());
+                files.insert(file);
+            }
+        }
+    }
+    let mut listed = Vec::new();
+    for file in files {
+        let locks = get_file_locks(view, file)?.into_iter();
+        let locks = locks.filter(|lock| sessions.is_none_or(|sessions| sessions.contains(&lock.session)));
+        listed.extend(locks.map(|lock| (file, lock)));
+        if listed.len() >= LOCK_SCAN_LIMIT {
+            break;
+        }
+    }
+    Ok(listed)
+}
+
+impl Leader {
+    /// Needs no quorum, because nothing depends on a report.
+    pub fn record_activity(&self, report: ReportActivity) {
+        if self.with_sessions(|table| table.check_session(report.session)).is_ok() {
+            self.reports.lock().record_activity(report, self.runtime.get_boot_time());
+        }
+    }
+
+    pub async fn get_activity(&self, request: GetActivity) -> ActivitySummary {
+        let reports = self.reports.lock().list_activity(self.runtime.get_boot_time());
+        self.runtime.run_blocking(move || summarize_activity(&reports, &request)).await
+    }
+
+    pub async fn list_clients(&self, ListClients { sessions }: ListClients) -> Result<Vec<ClientStatus>> {
+        let read = move |view: &dyn View| match sessions {
+            None => Ok(SESSIONS.scan_rows(view, &(), None, usize::MAX)?),
+            Some(sessions) => {
+                let mut rows = Vec::new();
+                for session in BTreeSet::from_iter(sessions) {
+                    rows.extend(SESSIONS.get_row(view, &session)?.map(|record| (session, record)));
+                }
+                Ok(rows)
+            }
+        };
+        let rows = self.read_applied_state(read).await?;
+        Ok(self.with_sessions(|table| {
+            let clients = rows.into_iter().filter_map(|(session, record)| {
+                let (state, silence, layout_lock_count) = table.describe_session(session)?;
+                let (description, locked_file_count) = (record.description, record.locked_file_count.into());
+                Some(ClientStatus {
+                    session,
+                    description,
+                    state,
+                    silence,
+                    layout_lock_count,
+                    locked_file_count,
+                })
+            });
+            clients.collect()
+        }))
+    }
+
+    pub async fn list_locks(&self, ListLocks { sessions, file }: ListLocks) -> Result<LockList> {
+        let sessions = sessions.map(BTreeSet::from_iter);
+        let mut layout_locks =
+            self.with_sessions(|table| table.list_layout_locks(sessions.as_ref(), file, LOCK_SCAN_LIMIT));
+        let mut file_locks =
+            self.read_applied_state(move |view| list_file_locks(view, sessions.as_ref(), file)).await?;
+        let is_truncated = file_locks.len().max(layout_locks.len()) >= LOCK_SCAN_LIMIT;
+        file_locks.truncate(ListLocks::MAX_LISTED_COUNT);
+        layout_locks.truncate(ListLocks::MAX_LISTED_COUNT);
+        Ok(LockList { file_locks, layout_locks, is_truncated })
+    }
+
+    /// Only stops the leases. The client may be cut off and still write under its current one, so the locks
+    /// remain for as long after the last lease as those of a session that expires.
+    pub async fn evict_session(&self, EvictSession { session }: EvictSession) -> Result<()> {
+        if let Some(client) =
+            self.commit_change::<Option<ClientDescription>>(Change::EvictSession(session)).await?
+        {
+            let ClientDescription { host_name, mount_point, pid } = client;
+            tracing::warn!(%session, host_name, mount_point, pid, "evicted a client");
+            self.with_sessions(|table| table.evict_session(session));
+            if self.leases.defect == Some(LeaseDefect::SkipEvictionWait) {
+                self.end_session(session).await?;
+            }
+        }
+        Ok(())
+    }
+}
