@@ -39,6 +39,8 @@ pub struct ClientOptions {
     pub metadata_addresses: Vec<SocketAddr>,
     /// A client or administrator credential, with mode 0600.
     pub credential_path: PathBuf,
+    /// A file in which the client records the replicas' addresses when they change.
+    pub address_file: Option<stripefs_rpc::AddressFile>,
     /// Applies to every call.
     pub wait_policy: WaitPolicy,
     /// Set if the client serves a mount. Its calls are then not attributed to this process's user and Slurm job.
@@ -51,6 +53,7 @@ impl ClientOptions {
         Self {
             metadata_addresses,
             credential_path: credential_path.into(),
+            address_file: None,
             wait_policy: WaitPolicy::default(),
             mount_point: None,
         }

@@ -62,7 +62,9 @@ impl FromStr for MountOptions {
                 // Every mount already behaves as these request.
                 "" | "defaults" | "default_permissions" | "noatime" | "nodiratime" | "sync" | "dirsync" => {}
                 // These are addressed to mount(8), or only permit a weaker behaviour.
-                "auto" | "noauto" | "nofail" | "_netdev" | "async" | "relatime" => {}
+                "auto" | "noauto" | "nofail" | "_netdev" | "async" | "relatime" | "atime" | "diratime"
+                | "lazytime" | "nolazytime" | "nouser" => {}
+                _ if ["x-", "X-", "comment="].iter().any(|prefix| option.starts_with(prefix)) => {}
                 _ => match option.strip_prefix("fsname=") {
                     Some(name) => options.source_name = name.into(),
                     None => return Err(UnknownMountOption(option.into())),

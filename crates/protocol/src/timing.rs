@@ -20,3 +20,5 @@ pub const SESSION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 pub const LEASE_DURATION: Duration = Duration::from_millis(1500);
 /// The longest time for which the leader holds a renewal of read leases that has no recall to report.
 pub const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(400);
+/// The interval at which clients and storage servers ask for the addresses of the metadata replicas.
+pub const MEMBERSHIP_POLL_INTERVAL: Duration = Duration::from_secs(5);

@@ -5,11 +5,13 @@
 //! cluster's [`Authority`]. A [`MetadataClient`] finds the metadata leader over any transport.
 
 mod credential;
+mod membership;
 mod metadata_client;
 mod tls;
 mod transport;
 
 pub use credential::{Authority, Credential, CredentialError};
+pub use membership::{AddressFile, follow_membership};
 pub use metadata_client::MetadataClient;
 pub use tls::{
     Listener, MAX_CLIENT_FRAME_SIZE, MAX_FRAME_SIZE, MAX_HEADER_SIZE, TlsTransport, TransportOptions,

@@ -9,12 +9,15 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use stripefs_client::ClientOptions;
-use stripefs_rpc::Credential;
+use stripefs_rpc::{AddressFile, Credential};
 
 pub use crate::bandwidth::Bandwidth;
 use crate::output::print_diagnostic;
 
 pub const CONFIGURATION_FILE_NAME: &str = "stripefs.toml";
+pub const ADDRESS_FILE_NAME: &str = "metadata-addresses";
+pub const DEFAULT_METADATA_PORT: u16 = 7400;
+pub const DEFAULT_SERVER_PORT: u16 = 7401;
 const FORMAT_VERSION: u32 = 1;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,6 +36,9 @@ pub struct Configuration {
     pub server: ServerSettings,
     #[serde(default, skip_serializing_if = "is_default")]
     pub mount: MountSettings,
+    /// The directory of the file, in which a node also keeps what it learns.
+    #[serde(skip)]
+    directory: PathBuf,
 }
 
 fn get_format_version() -> u32 {
@@ -111,8 +117,8 @@ define_settings!(ServerSettings {
     /// The address at which this server listens and other nodes reach it
     #[arg(long, value_name = "HOST:PORT")]
     address: Option<String>,
-    /// An existing directory on one disk; repeat for each disk
-    #[arg(long = "target", value_name = "DIR")]
+    /// An existing directory on one disk; list or repeat it for each disk
+    #[arg(long = "target", value_name = "DIR", num_args = 1..)]
     targets: Vec<PathBuf>,
     /// Identifies the server across restarts [default: the name in its credential]
     #[arg(long)]
@@ -122,6 +128,7 @@ define_settings!(ServerSettings {
     failure_domain: Option<String>,
     /// The most space that each target may use [default: its file system]
     #[arg(long = "capacity", value_name = "SIZE", value_parser = crate::size::parse_size)]
+    #[serde(deserialize_with = "crate::size::deserialize_size")]
     capacity_bytes: Option<u64>,
     /// The pool that `setstripe -p` and `migrate -p` select
     #[arg(long, value_name = "NAME")]
@@ -150,6 +157,7 @@ impl Configuration {
             metadata: MetadataSettings::default(),
             server: ServerSettings::default(),
             mount: MountSettings::default(),
+            directory: PathBuf::new(),
         }
     }
 
@@ -157,7 +165,14 @@ impl Configuration {
     pub fn load(path: &Path) -> Result<Self> {
         let file = std::path::absolute(get_file_path(path))?;
         let mut configuration = Self::read(&file)?;
-        let Self { credential, process, metadata, server, mount, .. } = &mut configuration;
+        configuration.directory = file.with_file_name("");
+        configuration.resolve_paths(&file.with_file_name(""))?;
+        Ok(configuration)
+    }
+
+    /// Makes the relative paths, which start at `base`, absolute.
+    pub fn resolve_paths(&mut self, base: &Path) -> Result<()> {
+        let Self { credential, process, metadata, server, mount, .. } = self;
         let optional_paths = [
             &mut process.pid_file,
             &mut metadata.directory,
@@ -165,9 +180,17 @@ impl Configuration {
             &mut mount.mount_point,
         ];
         for path in optional_paths.into_iter().flatten().chain(&mut server.targets).chain([credential]) {
-            *path = file.with_file_name("").join(&path);
+            *path = std::path::absolute(base.join(&path))?.components().collect();
         }
-        Ok(configuration)
+        Ok(())
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
+    pub fn has_same_settings(&self, other: &Self) -> bool {
+        *self == Self { directory: self.directory.clone(), ..other.clone() }
     }
 
     /// Reads `path`, or `stripefs.toml` in it, and leaves relative paths as they are.
@@ -185,23 +208,59 @@ impl Configuration {
             ensure!(is_supported, "version = {version} is not supported; expected {FORMAT_VERSION}");
         }
         let configuration: Self = toml::from_str(text)?;
-        ensure!(!configuration.metadata_addresses.is_empty(), "metadata_addresses is empty");
-        for address in &configuration.metadata_addresses {
-            validate_address(address).context("metadata_addresses")?;
-        }
+        configuration.validate_settings()?;
         Ok(configuration)
+    }
+
+    /// Checks the values that their types do not restrict. An error starts with the key.
+    pub fn validate_settings(&self) -> Result<()> {
+        let Self { metadata_addresses, process, metadata, server, mount, .. } = self;
+        ensure!(!metadata_addresses.is_empty(), "metadata_addresses is empty");
+        let addresses = [
+            ("metadata_addresses", metadata_addresses.as_slice()),
+            ("metadata.address", metadata.address.as_slice()),
+            ("server.address", server.address.as_slice()),
+        ];
+        for (key, values) in addresses {
+            values.iter().try_for_each(|address| validate_address(address)).context(key)?;
+        }
+        let labels = [
+            ("server.name", &server.name),
+            ("server.failure_domain", &server.failure_domain),
+            ("server.pool", &server.pool),
+        ];
+        for (key, label) in labels.into_iter().filter_map(|(key, label)| Some((key, label.as_ref()?))) {
+            // "rack3 " beside "rack3" would put both copies in one rack.
+            ensure!(
+                (1..=255).contains(&label.len()) && label.trim() == label,
+                "{key}: {label:?} must have 1 to 255 bytes, and no white space at its ends"
+            );
+        }
+        let paths = [
+            ("credential", std::slice::from_ref(&self.credential)),
+            ("metadata.directory", metadata.directory.as_slice()),
+            ("metadata.default_tier", metadata.default_tier.as_slice()),
+            ("server.targets", &server.targets),
+            ("mount.mount_point", mount.mount_point.as_slice()),
+        ];
+        for (key, values) in paths {
+            for (index, path) in values.iter().enumerate() {
+                ensure!(!path.as_os_str().is_empty(), "{key}: a path is empty");
+                ensure!(!values[..index].contains(path), "{key}: {path:?} is listed twice");
+            }
+        }
+        ensure!(server.capacity_bytes != Some(0), "server.capacity_bytes: the capacity must be above 0");
+        if let Some(filter) = &process.log_filter {
+            tracing_subscriber::EnvFilter::try_new(filter)
+                .with_context(|| format!("process.log_filter: {filter:?}"))?;
+        }
+        mount.options.join(",").parse::<stripefs_fuse::MountOptions>().context("mount.options")?;
+        Ok(())
     }
 
     /// Atomically replaces `stripefs.toml` in `directory`.
     pub fn save(&self, directory: &Path) -> Result<()> {
-        let save = || -> Result<()> {
-            let mut file = tempfile::NamedTempFile::new_in(directory)?;
-            file.write_all(toml::to_string(self)?.as_bytes())?;
-            file.as_file().sync_all()?;
-            file.persist(directory.join(CONFIGURATION_FILE_NAME))?;
-            Ok(fs::File::open(directory)?.sync_all()?)
-        };
-        save().with_context(|| format!("cannot write {CONFIGURATION_FILE_NAME} in {directory:?}"))
+        write_file_atomically(&directory.join(CONFIGURATION_FILE_NAME), &toml::to_string(self)?)
     }
 
     pub fn load_credential(&self) -> Result<Credential> {
@@ -209,9 +268,25 @@ impl Configuration {
     }
 
     pub fn get_client_options(&self) -> Result<ClientOptions> {
-        Ok(ClientOptions::new(self.resolve_metadata_addresses()?, &self.credential))
+        let options = ClientOptions::new(self.resolve_metadata_addresses()?, &self.credential);
+        Ok(ClientOptions { address_file: Some(self.get_address_file()), ..options })
     }
 
+    pub fn get_address_file(&self) -> AddressFile {
+        AddressFile(self.directory.join(ADDRESS_FILE_NAME))
+    }
+
+    /// Gives `directory` the metadata addresses that were learned here, unless it has learned its own.
+    pub fn copy_address_file(&self, directory: &Path) -> Result<()> {
+        let (source, destination) = (self.get_address_file().0, directory.join(ADDRESS_FILE_NAME));
+        if source.exists() && !destination.exists() {
+            write_file_atomically(&destination, &fs::read_to_string(source)?)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the configured addresses, and those learned from the cluster.
+    ///
     /// Skips names that do not resolve, because a lost replica must not keep other nodes from starting.
     pub fn resolve_metadata_addresses(&self) -> Result<Vec<SocketAddr>> {
         let mut addresses = Vec::new();
@@ -221,9 +296,30 @@ impl Configuration {
                 Err(error) => print_diagnostic(format_args!("stripefs: {error:#}")),
             }
         }
+        let file = self.get_address_file();
+        match file.load_addresses() {
+            Ok(learned) => addresses.extend(learned),
+            Err(error) => print_diagnostic(format_args!("stripefs: cannot read {:?}: {error}", file.0)),
+        }
+        addresses.sort();
+        addresses.dedup();
         ensure!(!addresses.is_empty(), "none of metadata_addresses resolves");
         Ok(addresses)
     }
+}
+
+/// Replaces `path` durably with a file that all users can read.
+pub(crate) fn write_file_atomically(path: &Path, text: &str) -> Result<()> {
+    let write = || -> Result<()> {
+        let directory = std::path::absolute(path)?.with_file_name("");
+        let mut file = tempfile::NamedTempFile::new_in(&directory)?;
+        file.write_all(text.as_bytes())?;
+        rustix::fs::fchmod(&file, 0o644.into())?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        Ok(fs::File::open(directory)?.sync_all()?)
+    };
+    write().with_context(|| format!("cannot write {path:?}"))
 }
 
 fn get_file_path(path: &Path) -> PathBuf {
@@ -233,7 +329,7 @@ fn get_file_path(path: &Path) -> PathBuf {
 /// Checks the syntax of `HOST:PORT` without resolving it.
 pub fn validate_address(address: &str) -> Result<()> {
     match address.rsplit_once(':').map(|(host, port)| (host, port.parse::<u16>())) {
-        Some((host, Ok(1..))) if !host.is_empty() => Ok(()),
+        Some((host, Ok(1..))) if !host.is_empty() && !host.contains([' ', '\t', ',', '/']) => Ok(()),
         _ => Err(anyhow!("address {address:?} is not HOST:PORT with a port in 1..=65535")),
     }
 }
@@ -275,6 +371,18 @@ mod tests {
             (format!("{MINIMAL}[process]\nlog_format = \"xml\""), "xml"),
             (format!("version = 2\nnew_key = 1\n{MINIMAL}"), "version = 2 is not supported"),
             (MINIMAL.replace(":7400", ""), "metadata_addresses: address \"localhost\""),
+            (format!("{MINIMAL}[server]\naddress = \"s0\""), "server.address: address \"s0\""),
+            (
+                format!("{MINIMAL}[server]\ntargets = [\"a\", \"a/\"]"),
+                "server.targets: \"a/\" is listed twice",
+            ),
+            (format!("{MINIMAL}[server]\nfailure_domain = \"r1 \""), "server.failure_domain: \"r1 \""),
+            (format!("{MINIMAL}[server]\ncapacity_bytes = \"1X\""), "size \"1X\""),
+            (
+                format!("{MINIMAL}[mount]\noptions = [\"sotf\"]"),
+                "mount.options: unknown mount option \"sotf\"",
+            ),
+            (MINIMAL.replace(":7400", ":7400,b:7400"), "is not HOST:PORT"),
             ("credential = \"a\"".to_owned(), "metadata_addresses"),
         ];
         for (text, expected) in cases {

@@ -6,6 +6,8 @@ mod bandwidth;
 pub mod cluster_directory;
 pub mod commands;
 pub mod configuration;
+mod disk_record;
+mod host_list;
 pub mod local;
 mod mount_table;
 mod node;

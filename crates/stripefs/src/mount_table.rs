@@ -55,6 +55,21 @@ pub fn find_mount(path: &Path) -> Result<MountEntry> {
     list_mounts()?.into_iter().find(|entry| entry.id == id).context("not in a stripefs mount")
 }
 
+/// Returns the mount point of the file system, of any type, that contains `path`.
+pub fn find_mount_point(path: &Path) -> std::io::Result<PathBuf> {
+    let get_mount_id = |path: &Path| {
+        Ok::<_, std::io::Error>(statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::MNT_ID)?.stx_mnt_id)
+    };
+    let mut path = path.canonicalize()?;
+    let id = get_mount_id(&path)?;
+    while let Some(parent) = path.parent()
+        && get_mount_id(parent)? == id
+    {
+        path.pop();
+    }
+    Ok(path)
+}
+
 /// `path` must be canonical.
 pub fn is_mount_point(path: &Path) -> Result<bool> {
     Ok(list_mounts()?.iter().any(|entry| entry.mount_point == path))

@@ -10,7 +10,9 @@ const NOBODY: u32 = 65_534;
 
 fn is_permitted(role: Role, request: &MetadataRequest) -> bool {
     match request {
-        MetadataRequest::Session(SessionRequest::CheckLeader(_))
+        MetadataRequest::Session(
+            SessionRequest::CheckLeader(_) | SessionRequest::ListMetadataAddresses(_),
+        )
         | MetadataRequest::Relay(RelayRequest::Forward { .. }) => true,
         MetadataRequest::Namespace(_)
         | MetadataRequest::Session(_)

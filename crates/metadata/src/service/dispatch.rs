@@ -98,6 +98,12 @@ impl Leader {
         use SessionRequest as Request;
         Ok(match request {
             Request::CheckLeader(_) => encode_response::<CheckLeader>(()),
+            Request::ListMetadataAddresses(_) => {
+                let addresses = self.store.list_replicas().into_iter().map(|replica| replica.address);
+                encode_response::<ListMetadataAddresses>(
+                    std::collections::BTreeSet::from_iter(addresses).into_iter().collect(),
+                )
+            }
             Request::OpenSession(request) => {
                 encode_response::<OpenSession>(self.open_session(request).await?)
             }

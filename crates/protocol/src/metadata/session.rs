@@ -11,6 +11,7 @@ use crate::{AccessMode, define_requests};
 define_requests! {
     SessionRequest within MetadataRequest::Session, MetadataError {
         CheckLeader => (),
+ListMetadataAddresses => Vec<std::net::SocketAddr>,
         OpenSession => SessionId,
         RenewSession => Renewal,
         CloseSession => (),
@@ -23,6 +24,10 @@ define_requests! {
 /// Succeeds on the replica that believes it is the leader. Every role may send it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckLeader;
+
+/// Returns the addresses of all metadata replicas, in ascending order. Every role may send it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListMetadataAddresses;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenSession {

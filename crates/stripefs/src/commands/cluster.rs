@@ -9,19 +9,20 @@ use serde_json::json;
 
 use super::connection::ClusterSelector;
 use crate::cluster_directory::create_cluster_directory;
-use crate::configuration::Bandwidth;
+use crate::configuration::{Bandwidth, DEFAULT_METADATA_PORT};
+use crate::host_list::parse_host_list;
 use crate::local::{ClusterOptions, Launcher, LocalCluster, NodeKind, NodeName, ServerOptions};
 use crate::output::{escape_path, format_table, print_json, print_line};
 
 #[derive(Subcommand)]
 pub enum ClusterCommand {
     /// Generate the authority and the administrator's credential of a cluster that spans machines
-    #[command(after_help = "Example:\n  stripefs cluster create ./admin --metadata m0:7400,m1:7400,m2:7400")]
+    #[command(after_help = "Example:\n  stripefs cluster create ./admin --metadata m[0-4]")]
     Create {
         #[command(flatten)]
         directory: DirectoryArgument,
-        /// The addresses of the 3 or 5 initial metadata replicas
-        #[arg(long, required = true, value_name = "HOST:PORT", value_delimiter = ',')]
+        /// The 3 or 5 initial metadata replicas, as a host list; the default port is 7400
+        #[arg(long, required = true, value_name = "HOST[:PORT],...")]
         metadata: Vec<String>,
     },
     Up(UpArguments),
@@ -44,6 +45,8 @@ pub enum ClusterCommand {
     },
     /// Start nodes of a local cluster on their existing disks
     Start(NodeArguments),
+    /// Stop nodes of a local cluster with SIGTERM, as systemd does
+    Stop(NodeArguments),
     /// Send SIGKILL to nodes of a local cluster
     #[command(after_help = "Example:\n  stripefs --cluster ./cluster cluster kill storage-2 meta-0")]
     Kill(NodeArguments),
@@ -213,9 +216,15 @@ impl ClusterCommand {
         match self {
             Self::Create { directory, metadata } => {
                 let directory = directory.get_path(selector)?;
-                create_cluster_directory(directory, metadata)?;
+                let add_port = |host: String| {
+                    let has_port = host.contains(':') && !host.ends_with(']');
+                    if has_port { host } else { format!("{host}:{DEFAULT_METADATA_PORT}") }
+                };
+                let addresses = parse_host_list(&metadata.join(","))?.into_iter().map(add_port).collect();
+                let verb =
+                    if create_cluster_directory(directory, addresses)? { "created a" } else { "kept the" };
                 print_line(format_args!(
-                    "created a cluster in {}; `stripefs credential issue` prepares each node",
+                    "{verb} cluster in {}; `stripefs credential issue` prepares each node",
                     escape_path(directory)
                 ))
             }
@@ -224,6 +233,7 @@ impl ClusterCommand {
             Self::Down { directory, delete_data: false } => directory.open_cluster(selector)?.stop(),
             Self::List { directory, json } => print_processes(&directory.open_cluster(selector)?, json),
             Self::Start(arguments) => apply(arguments, LocalCluster::start_node),
+            Self::Stop(arguments) => selector.open_local_cluster()?.stop_nodes(&arguments.nodes),
             Self::Kill(arguments) => selector.open_local_cluster()?.kill_nodes(&arguments.nodes),
             Self::Pause(arguments) => apply(arguments, LocalCluster::pause_node),
             Self::Resume(arguments) => apply(arguments, LocalCluster::resume_node),

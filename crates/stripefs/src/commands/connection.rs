@@ -11,7 +11,7 @@ use crate::local::{Launcher, LocalCluster};
 use crate::output::print_diagnostic;
 
 const CLUSTER_VARIABLE: &str = "STRIPEFS_CLUSTER";
-const DEFAULT_DIRECTORY: &str = "/etc/stripefs";
+pub const DEFAULT_DIRECTORY: &str = "/etc/stripefs";
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct ClusterSelector {

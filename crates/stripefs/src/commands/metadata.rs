@@ -2,7 +2,9 @@
 
 use anyhow::{Context, Result};
 use clap::Subcommand;
-use stripefs_protocol::metadata::ChangeMetadataMembership;
+use stripefs_client::Administration;
+use stripefs_protocol::metadata::{ChangeMetadataMembership, ListMetadataAddresses};
+use stripefs_protocol::timing::{MEMBERSHIP_POLL_INTERVAL, SILENCE_TIMEOUT};
 
 use super::connection::{ClusterSelector, retry_query};
 use super::run_async;
@@ -44,9 +46,18 @@ pub enum MetadataCommand {
     },
 }
 
+/// Records the members in the administrator's directory, which passes them on with each new credential.
+async fn record_addresses(selector: &ClusterSelector, administration: &Administration) -> Result<()> {
+    let addresses = retry_query(async || administration.call(ListMetadataAddresses).await).await?;
+    let file = selector.load_configuration()?.get_address_file();
+    file.save_addresses(&addresses)
+        .with_context(|| format!("the membership has changed, but {:?} cannot be written", file.0))
+}
+
 async fn add_replica(selector: &ClusterSelector, address: Option<String>) -> Result<()> {
     let administration = selector.connect_client().await?.get_administration();
     administration.get_status().await?;
+    let is_local = address.is_none();
     let address = match address {
         Some(address) => address,
         None => {
@@ -56,6 +67,11 @@ async fn add_replica(selector: &ClusterSelector, address: Option<String>) -> Res
     };
     let change = ChangeMetadataMembership::Add { address: resolve_address(&address)? };
     retry_query(async || administration.call(change.clone()).await).await?;
+    record_addresses(selector, &administration).await?;
+    if !is_local {
+        // Afterwards every running node knows the new replica, so any of the others may be removed.
+        tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL + SILENCE_TIMEOUT).await;
+    }
     print_line(format_args!("added the metadata replica at {address}"))
 }
 
@@ -82,6 +98,7 @@ async fn remove_replica(selector: &ClusterSelector, name: &str) -> Result<()> {
             }
         }
     }
+    record_addresses(selector, &administration).await?;
     print_line(format_args!("removed the metadata replica at {}", replica.address))
 }
 

@@ -8,14 +8,17 @@ mod components;
 mod connection;
 mod credential;
 mod demo;
+mod generate;
 mod getstripe;
 mod health;
+mod join;
 mod location;
 mod metadata;
 mod migrate;
 mod migration;
 mod mirror;
 mod mount;
+mod mount_helper;
 mod path_list;
 mod rebalance;
 mod restore;
@@ -25,6 +28,7 @@ mod server_list;
 mod setstripe;
 mod status;
 mod tier;
+mod wait;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -85,6 +89,9 @@ enum Command {
     /// Issue credentials for nodes and administrators
     #[command(subcommand)]
     Credential(credential::CredentialCommand),
+    /// Install this machine's credential and configuration; safe to repeat
+    #[command(subcommand)]
+    Join(join::JoinCommand),
     /// Run, add and remove metadata replicas
     #[command(subcommand)]
     Metadata(metadata::MetadataCommand),
@@ -93,6 +100,7 @@ enum Command {
     Server(server::ServerCommand),
     Mount(mount::MountArguments),
     Status(status::StatusArguments),
+    Wait(wait::WaitArguments),
     Setstripe(setstripe::SetstripeArguments),
     Getstripe(getstripe::GetstripeArguments),
     Migrate(migrate::MigrateArguments),
@@ -110,6 +118,9 @@ enum Command {
     /// Configure the archive tier, or read it while no cluster runs
     #[command(subcommand)]
     Tier(tier::TierCommand),
+    /// Generate man pages and shell completions
+    #[command(subcommand)]
+    Generate(generate::GenerateCommand),
 }
 
 /// Runs a command that needs few threads. Nodes build their own runtime.
@@ -129,6 +140,9 @@ fn run_command(matches: &ArgMatches) -> Result<()> {
         Command::Bench(arguments) => arguments.run(&selector),
         Command::Cluster(command) => command.run(&selector),
         Command::Credential(command) => command.run(&selector),
+        Command::Join(command) => command.run(&selector),
+        Command::Wait(arguments) => run_async(arguments.run(&selector)),
+        Command::Generate(command) => command.run(Arguments::command()),
         Command::Metadata(command) => command.run(&selector),
         Command::Server(command) => command.run(&selector),
         Command::Mount(arguments) => arguments.run(&selector),
@@ -154,6 +168,10 @@ fn run_command(matches: &ArgMatches) -> Result<()> {
 
 /// Parses the process's arguments and runs the command.
 pub fn run_program() -> ExitCode {
+    let program = PathBuf::from(std::env::args_os().next().unwrap_or_default());
+    if program.ends_with(mount_helper::PROGRAM_NAME) {
+        return mount_helper::run_mount_helper();
+    }
     match run_command(&Arguments::command().get_matches()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<OutputClosed>() => EXIT_OUTPUT_CLOSED.into(),

@@ -13,7 +13,7 @@ use super::{
     DATA_DIRECTORY_NAME, LOG_DIRECTORY_NAME, Launcher, LocalCluster, MOUNTS_DIRECTORY_NAME,
     NODES_DIRECTORY_NAME, NodeKind, NodeName, PID_FILE_NAME, TIER_DIRECTORY_NAME, lock_directory,
 };
-use crate::cluster_directory::{create_cluster_directory, issue_credential};
+use crate::cluster_directory::{Issuer, create_cluster_directory};
 use crate::configuration::{Bandwidth, Configuration};
 use crate::node::{format_metadata_replica, get_default_thread_count};
 
@@ -203,7 +203,8 @@ impl LocalCluster {
         let nodes_directory = self.directory.join(NODES_DIRECTORY_NAME);
         let mut staging = tempfile::tempdir_in(&nodes_directory)?;
         let role = if kind == NodeKind::Mount { Role::Client } else { Role::Server };
-        let mut configuration = issue_credential(&self.directory, role, &node.to_string(), staging.path())?;
+        Issuer::open(&self.directory)?.issue_credential(role, &node.to_string(), staging.path())?;
+        let mut configuration = Configuration::read(staging.path())?;
         configuration.process.thread_count = NonZeroUsize::new(thread_count);
         configuration.process.pid_file = Some(PID_FILE_NAME.into());
         configure(node, staging.path(), &mut configuration)?;

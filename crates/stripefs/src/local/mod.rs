@@ -23,6 +23,7 @@ use anyhow::{Context, Result, ensure};
 pub use creation::{ClusterOptions, ServerOptions};
 pub use node_name::{NodeKind, NodeName};
 pub use processes::Launcher;
+pub(crate) use processes::spawn_in_new_session;
 use stripefs_client::ClientOptions;
 
 use crate::cluster_directory;
@@ -144,6 +145,8 @@ impl LocalCluster {
 
     fn delete_files(&self) -> io::Result<()> {
         fs::remove_dir_all(self.directory.join(NODES_DIRECTORY_NAME))?;
+        // It exists only after a change of the metadata replicas.
+        let _ = fs::remove_file(self.directory.join(crate::configuration::ADDRESS_FILE_NAME));
         cluster_directory::FILE_NAMES.iter().try_for_each(|name| fs::remove_file(self.directory.join(name)))
     }
 }

@@ -63,13 +63,18 @@ impl LocalCluster {
         // A mount needs the servers to complete its writes and to close its session.
         self.signal_nodes(&nodes, Signal::CONT)?;
         for group in nodes.chunk_by(|left, right| left.kind == right.kind).rev() {
-            let deadline = Instant::now() + STOP_TIMEOUT;
-            for process in self.signal_nodes(group, Signal::TERM)? {
-                process.wait_for_exit(deadline.saturating_duration_since(Instant::now()))?;
-            }
-            self.kill_nodes(group)?;
+            self.stop_nodes(group)?;
         }
         self.detach_mounts(&nodes)
+    }
+
+    /// Sends SIGTERM, and waits for the exits.
+    pub fn stop_nodes(&self, nodes: &[NodeName]) -> Result<()> {
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        for process in self.signal_nodes(nodes, Signal::TERM)? {
+            process.wait_for_exit(deadline.saturating_duration_since(Instant::now()))?;
+        }
+        self.kill_nodes(nodes)
     }
 
     /// Starts `node` on its existing disk, unless it is running. Only a mount is waited for until it is
@@ -212,7 +217,10 @@ impl LocalCluster {
 
 /// Returns a thread that waits for the process. The same thread starts it, because the kernel sends the
 /// parent-death signal when the starting *thread* exits.
-fn spawn_in_new_session(mut command: Command, stops_with_parent: bool) -> io::Result<JoinHandle<()>> {
+pub(crate) fn spawn_in_new_session(
+    mut command: Command,
+    stops_with_parent: bool,
+) -> io::Result<JoinHandle<()>> {
     let prepare_child = move || {
         setsid()?;
         // A node must not keep its caller's pipes, locks or files under a mount open.

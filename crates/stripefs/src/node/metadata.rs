@@ -21,6 +21,7 @@ use super::{
     run_node,
 };
 use crate::configuration::{Configuration, resolve_address};
+use crate::disk_record::{DiskRecord, record_directories};
 
 /// Bounds the transfer of leadership, which saves the other replicas an election timeout.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -50,6 +51,9 @@ pub fn format_metadata_replica(configuration: &Configuration) -> Result<()> {
 
 pub fn run_metadata_replica(configuration: &Configuration, override_startup_probe: bool) -> Result<()> {
     let (address, directory) = (get_address(configuration)?, get_directory(configuration)?);
+    DiskRecord::load(configuration.get_directory())?
+        .check_mounted(directory)
+        .with_context(|| format!("cannot use directory {directory:?}"))?;
     ensure!(directory.is_dir(), "directory {directory:?} does not exist");
     let credential = load_server_credential(configuration)?;
     let seed_addresses = configuration.resolve_metadata_addresses()?;
@@ -82,6 +86,7 @@ pub fn run_metadata_replica(configuration: &Configuration, override_startup_prob
     let service_tokio = ManuallyDrop::new(build_tokio_runtime(&configuration.process)?);
     let service_runtime = Runtime::from_tokio(service_tokio.handle().clone());
     run_node(&configuration.process, async |context| {
+        record_directories(configuration.get_directory(), [directory].into_iter());
         let listener =
             Listener::bind(address, &credential).with_context(|| format!("cannot listen on {address}"))?;
         let transport = TlsTransport::new(&credential);

@@ -39,7 +39,9 @@ struct NodeContext {
 
 impl NodeContext {
     fn report_ready(&self) -> Result<()> {
-        self.pid_file.iter().try_for_each(PidFile::report_ready).context("cannot write pid_file")
+        self.pid_file.iter().try_for_each(PidFile::report_ready).context("cannot write pid_file")?;
+        report_ready_to_supervisor();
+        Ok(())
     }
 
     /// Returns `None` if a signal arrives first.
@@ -51,6 +53,13 @@ impl NodeContext {
                 None
             }
         }
+    }
+}
+
+/// Tells systemd or `mount.stripefs`, if one of them has started this process.
+pub fn report_ready_to_supervisor() {
+    if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
+        tracing::warn!(%error, "cannot write to $NOTIFY_SOCKET");
     }
 }
 
@@ -105,7 +114,7 @@ fn run_node(
 }
 
 /// Resolves the address at which a node listens, and which it reports to other nodes.
-fn resolve_own_address(name: &str, configuration: &Configuration) -> Result<SocketAddr> {
+pub fn resolve_own_address(name: &str, configuration: &Configuration) -> Result<SocketAddr> {
     let address = resolve_address(name)?;
     // Debian maps a machine's own name to 127.0.1.1.
     ensure!(

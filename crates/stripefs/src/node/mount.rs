@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::io::Errno;
 use stripefs_client::{Client, ClientOptions};
 use stripefs_fuse::{MountOptions, mount_file_system};
+use stripefs_layout::FileId;
 
 use super::run_node;
 use crate::configuration::Configuration;
@@ -16,6 +17,7 @@ use crate::mount_table::{detach_mounts, format_source, is_mount_point};
 pub const FUSE_UNAVAILABLE_MESSAGE: &str = "FUSE is unavailable";
 /// A session that is not closed in time expires by itself.
 const SESSION_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Detaches what a killed mount process has left, and returns the canonical path.
 fn prepare_mount_point(path: &Path) -> Result<PathBuf> {
@@ -47,6 +49,12 @@ pub fn run_mount(configuration: &Configuration) -> Result<()> {
     run_node(&configuration.process, async |context| {
         let mount_point = prepare_mount_point(path).with_context(|| format!("cannot mount on {path:?}"))?;
         let client = Client::connect(&client_options).await?;
+        // With a refused credential, every call in the mount would fail. An outage only delays them.
+        match tokio::time::timeout(FIRST_CONTACT_TIMEOUT, client.get_attributes(FileId::ROOT)).await {
+            Ok(Ok(_)) => {}
+            Ok(Err(error)) if !error.is_retryable() => return Err(error.into()),
+            _ => tracing::warn!("the metadata service does not answer yet"),
+        }
         let mount = mount_file_system(client.clone(), &mount_point, options)?;
         tracing::info!(?mount_point, "the mount is ready");
         context.report_ready()?;

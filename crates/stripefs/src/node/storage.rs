@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use stripefs_engine::{DiskOptions, DiskStore, OpenError, Store};
-use stripefs_rpc::{Listener, MetadataClient, TlsTransport};
+use stripefs_rpc::{Listener, MetadataClient, TlsTransport, follow_membership};
 use stripefs_storage::{StorageOptions, StorageServer};
 
 use super::{load_server_credential, resolve_own_address, restrict_directory, restrict_new_files, run_node};
 use crate::configuration::Configuration;
+use crate::disk_record::{DiskRecord, record_directories};
 
 /// Recovers all targets in parallel, and leaves out those whose disk is damaged, unless all are.
 ///
@@ -38,15 +39,39 @@ fn open_targets(directories: &[PathBuf], capacity_bytes: Option<u64>) -> Result<
     Ok(stores)
 }
 
+/// Leaves out the targets whose disk is not mounted, unless all are. A server whose disk has died then still
+/// serves its other disks after a reboot, and the empty mount point is never formatted.
+fn list_mounted_targets(configuration: &Configuration) -> Result<Vec<PathBuf>> {
+    let (record, targets) = (DiskRecord::load(configuration.get_directory())?, &configuration.server.targets);
+    let has_mounted_target = targets.iter().any(|target| record.check_mounted(target).is_ok());
+    let mut mounted = Vec::new();
+    for target in targets {
+        match record.check_mounted(target) {
+            Err(error) if has_mounted_target => {
+                tracing::error!(directory = ?target, %error, "cannot open a target; starting without it");
+            }
+            result => {
+                result.with_context(|| format!("cannot open target {target:?}"))?;
+                // Creating it would put the data on the parent's disk when the intended disk is not mounted.
+                let is_absent = std::fs::metadata(target).map_or_else(
+                    |error| error.raw_os_error() != Some(libc::EIO),
+                    |metadata| !metadata.is_dir(),
+                );
+                ensure!(!is_absent, "target {target:?} is not an existing directory");
+                mounted.push(target.clone());
+            }
+        }
+    }
+    record_directories(configuration.get_directory(), mounted.iter().map(PathBuf::as_path));
+    Ok(mounted)
+}
+
 pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
     let settings = &configuration.server;
     let address = settings.address.as_ref().context("--address or server.address is missing")?;
     let address = resolve_own_address(address, configuration)?;
     ensure!(!settings.targets.is_empty(), "--target or server.targets is missing");
-    for target in &settings.targets {
-        // Creating it would put the data on the parent's disk when the intended disk is not mounted.
-        ensure!(target.is_dir(), "target {target:?} is not an existing directory");
-    }
+    configuration.validate_settings()?;
     let credential = load_server_credential(configuration)?;
     let name = settings.name.clone().unwrap_or_else(|| credential.get_name().into());
     let options = StorageOptions {
@@ -60,7 +85,8 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
     run_node(&configuration.process, async |context| {
         let runtime = context.runtime.clone();
         let start = async {
-            let (directories, capacity_bytes) = (settings.targets.clone(), settings.capacity_bytes);
+            let (directories, capacity_bytes) =
+                (list_mounted_targets(configuration)?, settings.capacity_bytes);
             let stores = runtime.run_blocking(move || open_targets(&directories, capacity_bytes)).await?;
             let listener = Listener::bind(address, &credential)
                 .with_context(|| format!("cannot listen on {address}"))?;
@@ -68,6 +94,11 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
             let metadata_addresses = configuration.resolve_metadata_addresses()?;
             tracing::info!(name, ?metadata_addresses, "registering");
             let metadata = MetadataClient::new(runtime.clone(), transport.clone(), metadata_addresses);
+            runtime.spawn(follow_membership(
+                metadata.clone(),
+                Some(configuration.get_address_file()),
+                || true,
+            ));
             let server = StorageServer::start(runtime.clone(), transport, metadata, options, stores).await?;
             runtime.spawn(listener.serve(server.clone()));
             anyhow::Ok(server)

@@ -1,0 +1,135 @@
+//! The program that mount(8) runs for the type `stripefs`: this binary under the name `mount.stripefs`.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Seek};
+use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::net::UnixDatagram;
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitCode, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::{CommandFactory, Parser};
+use stripefs_fuse::MountOptions;
+
+use crate::configuration::Configuration;
+use crate::local::spawn_in_new_session;
+use crate::mount_table::find_mount;
+use crate::output::{print_diagnostic, print_line};
+
+pub const PROGRAM_NAME: &str = "mount.stripefs";
+const LOG_DIRECTORY: &str = "/var/log/stripefs";
+const EXIT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// What mount(8) calls a mount failure.
+const EXIT_MOUNT_FAILURE: u8 = 32;
+
+/// Mount a stripefs cluster, and return once it is mounted; umount ends the process that serves it
+#[derive(Parser)]
+#[command(
+    name = PROGRAM_NAME,
+    version,
+    after_help = "Examples:
+  mount -t stripefs /etc/stripefs /mnt/scratch
+  /etc/stripefs /mnt/scratch stripefs _netdev 0 0    # in /etc/fstab"
+)]
+struct HelperArguments {
+    /// The directory that holds stripefs.toml, or the file itself
+    #[arg(value_name = "CONFIGURATION")]
+    configuration: PathBuf,
+    /// An existing directory
+    mount_point: PathBuf,
+    /// Separated by commas: soft, ro, noexec, suid, dev, allow_other, their opposites, the options of
+    /// fstab(5), and log=FILE [default: /var/log/stripefs/mount-MOUNT_POINT.log]
+    #[arg(short, value_name = "OPTIONS", value_delimiter = ',')]
+    options: Vec<String>,
+    /// Ignore unknown options
+    #[arg(short = 's')]
+    is_sloppy: bool,
+    /// Check the arguments, but do not mount
+    #[arg(short = 'f')]
+    is_fake: bool,
+    /// Print the log's path
+    #[arg(short = 'v')]
+    is_verbose: bool,
+    /// No effect
+    #[arg(short = 'n')]
+    _skips_mtab: bool,
+}
+
+pub fn build_command() -> clap::Command {
+    HelperArguments::command()
+}
+
+fn open_log(path: &Path) -> io::Result<File> {
+    fs::create_dir_all(path.with_file_name(""))?;
+    File::options().create(true).read(true).append(true).mode(0o640).open(path)
+}
+
+/// Starts `command`, and waits until it reports that it is ready in the protocol of sd_notify(3).
+fn start_daemon(mut command: Command, log_path: &Path) -> Result<()> {
+    let mut log = open_log(log_path).with_context(|| format!("cannot open the log {log_path:?}"))?;
+    let log_offset = log.metadata()?.len();
+    let socket_directory = tempfile::tempdir()?;
+    let socket_path = socket_directory.path().join("notify");
+    let socket = UnixDatagram::bind(&socket_path)?;
+    socket.set_read_timeout(Some(EXIT_CHECK_INTERVAL))?;
+    command.env("NOTIFY_SOCKET", socket_path).current_dir("/");
+    command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log.try_clone()?);
+    let reaper = spawn_in_new_session(command, false)?;
+    while socket.recv(&mut [0; 64]).is_err() {
+        if reaper.is_finished() {
+            let mut output = Vec::new();
+            log.seek(io::SeekFrom::Start(log_offset))?;
+            log.read_to_end(&mut output)?;
+            bail!("the mount process has exited:\n{}", String::from_utf8_lossy(&output).trim_end());
+        }
+    }
+    Ok(())
+}
+
+impl HelperArguments {
+    fn run(self) -> Result<()> {
+        let configuration = Configuration::load(&self.configuration)?;
+        let mount_point: PathBuf = std::path::absolute(&self.mount_point)?.components().collect();
+        let log_name = format!("mount{}.log", mount_point.to_string_lossy().replace('/', "-"));
+        let mut log_path = Path::new(LOG_DIRECTORY).join(log_name);
+        let mut options = configuration.mount.options.clone();
+        for option in self.options {
+            ensure!(option != "remount", "remount is not supported; unmount and mount again");
+            match option.strip_prefix("log=") {
+                Some(path) => log_path = std::path::absolute(path)?,
+                None if self.is_sloppy && option.parse::<MountOptions>().is_err() => {}
+                None => options.push(option),
+            }
+        }
+        let options = options.join(",");
+        options.parse::<MountOptions>()?;
+        // `mount -a` does not recognize the mount, whose source is the cluster's ID.
+        let cluster_id = configuration.load_credential()?.get_cluster_id().to_owned();
+        let is_mounted = find_mount(&mount_point)
+            .is_ok_and(|mount| mount.mount_point == mount_point && mount.cluster_id == cluster_id)
+            && rustix::fs::statfs(&mount_point).err() != Some(rustix::io::Errno::NOTCONN);
+        if self.is_fake || is_mounted {
+            return Ok(());
+        }
+        let mut command = Command::new(std::env::current_exe()?);
+        std::os::unix::process::CommandExt::arg0(&mut command, "stripefs");
+        command.arg("mount").arg("--config").arg(std::path::absolute(&self.configuration)?);
+        command.arg(format!("--options={options}")).arg(&mount_point);
+        start_daemon(command, &log_path)?;
+        if self.is_verbose {
+            print_line(format_args!("mounted {mount_point:?}; the log is {log_path:?}"))?;
+        }
+        Ok(())
+    }
+}
+
+pub fn run_mount_helper() -> ExitCode {
+    match HelperArguments::parse().run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            print_diagnostic(format_args!("{PROGRAM_NAME}: {error:#}"));
+            EXIT_MOUNT_FAILURE.into()
+        }
+    }
+}

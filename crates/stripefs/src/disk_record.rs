@@ -1,0 +1,92 @@
+//! What a machine remembers about its disks, beside its configuration.
+//!
+//! An empty directory is either a new disk, or the mount point of one that is not mounted. Only the file
+//! system on which the directory was last seen tells them apart.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::configuration::write_file_atomically;
+use crate::mount_table::find_mount_point;
+
+pub const DISK_RECORD_FILE_NAME: &str = "disks.toml";
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DiskRecord {
+    version: u32,
+    /// This machine was one of a new cluster's replicas, so an empty metadata directory is a replacement.
+    pub has_formatted_metadata: bool,
+    /// The mount point of the file system of each target and metadata directory.
+    mount_points: BTreeMap<PathBuf, PathBuf>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("its disk is not mounted at {0:?}")]
+pub struct DiskNotMounted(PathBuf);
+
+impl DiskRecord {
+    pub fn load(configuration_directory: &Path) -> Result<Self> {
+        let path = configuration_directory.join(DISK_RECORD_FILE_NAME);
+        let text = match fs::read_to_string(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                let mount_points = BTreeMap::new();
+                return Ok(Self { version: FORMAT_VERSION, has_formatted_metadata: false, mount_points });
+            }
+            result => result.with_context(|| format!("cannot read {path:?}"))?,
+        };
+        let record: Self = toml::from_str(&text).with_context(|| format!("invalid content in {path:?}"))?;
+        let version = record.version;
+        ensure!(version == FORMAT_VERSION, "{path:?} has version {version}; expected {FORMAT_VERSION}");
+        Ok(record)
+    }
+
+    /// Applies `change` under a lock, because several nodes may share one configuration.
+    pub fn update(configuration_directory: &Path, change: impl FnOnce(&mut Self)) -> Result<()> {
+        let lock = File::open(configuration_directory)?;
+        lock.lock()?;
+        let previous = Self::load(configuration_directory)?;
+        let mut record = previous.clone();
+        change(&mut record);
+        if record == previous {
+            return Ok(());
+        }
+        let path = configuration_directory.join(DISK_RECORD_FILE_NAME);
+        write_file_atomically(&path, &toml::to_string(&record)?)
+    }
+
+    /// Fails if `directory` holds nothing, and lies below a former mount point that now has no file system.
+    pub fn check_mounted(&self, directory: &Path) -> Result<(), DiskNotMounted> {
+        let recorded = std::path::absolute(directory).ok().and_then(|path| self.mount_points.get(&path));
+        let Some(recorded) = recorded else { return Ok(()) };
+        let has_content = fs::read_dir(directory).is_ok_and(|mut entries| entries.next().is_some());
+        if has_content || find_mount_point(recorded).is_ok_and(|current| current == *recorded) {
+            return Ok(());
+        }
+        Err(DiskNotMounted(recorded.clone()))
+    }
+
+    pub fn record_directory(&mut self, directory: &Path) {
+        let entry = std::path::absolute(directory).ok().zip(find_mount_point(directory).ok());
+        self.mount_points.extend(entry);
+    }
+
+    pub fn forget_directory(&mut self, directory: &Path) {
+        self.mount_points.remove(directory);
+    }
+}
+
+/// Records the directories that a node uses. A read-only configuration does not keep the node from running.
+pub fn record_directories<'a>(configuration_directory: &Path, directories: impl Iterator<Item = &'a Path>) {
+    let change = |record: &mut DiskRecord| directories.for_each(|path| record.record_directory(path));
+    if let Err(error) = DiskRecord::update(configuration_directory, change) {
+        let error = format!("{error:#}");
+        tracing::warn!(error, "cannot record the mount points, so an unmounted disk will not be detected");
+    }
+}
