@@ -67,6 +67,13 @@ pub(crate) fn convert_store_error(error: StoreError) -> MetadataError {
     MetadataError::StoreFailed(error.0)
 }
 
+fn convert_consensus_error(error: ConsensusError) -> MetadataError {
+    match error {
+        ConsensusError::NotLeader { leader } => MetadataError::NotLeader { leader },
+        error => MetadataError::StoreFailed(error.to_string()),
+    }
+}
+
 impl Controller {
     /// Starts the controller of one leadership term. `store` must have applied all earlier terms.
     pub fn start(
@@ -151,6 +158,16 @@ impl Controller {
         self.runtime.run_blocking(move || controller.read_state(read)).await
     }
 
+    /// Returns a snapshot that may be kept across a wait.
+    pub(crate) fn get_view(&self) -> Arc<dyn View> {
+        self.store.get_view()
+    }
+
+    /// Afterwards the state includes every command that any leader committed before this call.
+    pub(crate) async fn confirm_leadership(&self) -> Result<(), MetadataError> {
+        self.store.confirm_leadership().await.map(drop).map_err(convert_consensus_error)
+    }
+
     pub(crate) fn load_file(&self, file: FileId) -> Result<FileRecord, MetadataError> {
         self.read_state(|view, _| FILES.get_row(view, &file))?.ok_or(FileError::StaleHandle.into())
     }
@@ -160,13 +177,7 @@ impl Controller {
         command: &Command,
     ) -> impl Future<Output = Result<(), MetadataError>> + Send + use<> {
         let reply = self.store.propose_command(command.encode_command());
-        async move {
-            match reply.await {
-                Ok(reply) => decode_value(&reply).map_err(convert_store_error)?,
-                Err(ConsensusError::NotLeader { leader }) => Err(MetadataError::NotLeader { leader }),
-                Err(error) => Err(MetadataError::StoreFailed(error.to_string())),
-            }
-        }
+        async move { decode_value(&reply.await.map_err(convert_consensus_error)?).map_err(convert_store_error)? }
     }
 
     pub(crate) fn call_storage<C: Call<Error = StorageError>>(

@@ -28,6 +28,7 @@ define_requests! {
         CompareReplicas => crate::metadata::Comparison,
         DeleteReplicas => (),
         ListReplicas => Vec<StoredReplica>,
+        FindAbsentReplicas => Vec<ReplicaId>,
         ProbeTier => (),
         UploadChunk => UploadOutcome,
         AccessTier => (),
@@ -294,6 +295,13 @@ pub struct DeleteReplicas {
     pub replicas: Vec<ReplicaId>,
     /// Above the epoch of every request that permitted creating one of `replicas`.
     pub epoch: Epoch,
+}
+
+/// Returns those of `replicas` that the target's disk does not hold.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindAbsentReplicas {
+    pub target: TargetId,
+    pub replicas: Vec<ReplicaId>,
 }
 
 /// Returns one page of a target's replicas in ascending order; an empty page is the last.

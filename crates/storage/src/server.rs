@@ -10,8 +10,8 @@ use stripefs_protocol::history::Entry;
 use stripefs_protocol::metadata::{MetadataError, RegisterServer, Traffic};
 use stripefs_protocol::peer::{MemberMessage, PeerBody, PeerMessage, PrimaryMessage, Refusal};
 use stripefs_protocol::storage::{
-    CatchUp, CompareReplicas, Configure, DeleteReplicas, Fetch, Forward, ListReplicas, MeasureLoad, Mutate,
-    ObjectAccess, ReadClock, StorageError, StorageRequest,
+    CatchUp, CompareReplicas, Configure, DeleteReplicas, Fetch, FindAbsentReplicas, Forward, ListReplicas,
+    MeasureLoad, Mutate, ObjectAccess, ReadClock, StorageError, StorageRequest,
 };
 use stripefs_protocol::{AccessMode, Call, CapabilityKey, Frame, Payload};
 use stripefs_replication::{MutationRequest, RequestKind};
@@ -288,6 +288,11 @@ impl Service for StorageServer {
             StorageRequest::DeleteReplicas(call) => {
                 self.spawn_call::<DeleteReplicas, _>(call.target, responder, |target| async move {
                     target.delete_replicas(call.replicas, call.epoch).await
+                });
+            }
+            StorageRequest::FindAbsentReplicas(call) => {
+                self.spawn_call::<FindAbsentReplicas, _>(call.target, responder, |target| async move {
+                    target.find_absent_replicas(call.replicas).await
                 });
             }
             StorageRequest::ListReplicas(call) => {

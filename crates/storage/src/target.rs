@@ -270,6 +270,23 @@ impl Target {
         Ok(())
     }
 
+    pub async fn find_absent_replicas(
+        &self,
+        replicas: Vec<ReplicaId>,
+    ) -> Result<Vec<ReplicaId>, StorageError> {
+        let find = move |store: &dyn Store| {
+            let mut absent = Vec::new();
+            for replica in replicas {
+                match store.get_replica_info(replica) {
+                    Err(StoreError::MissingReplica(_)) => absent.push(replica),
+                    result => drop(result?),
+                }
+            }
+            Ok(absent)
+        };
+        self.read_store(find).await.map_err(|error| self.convert_error(error))
+    }
+
     /// Delivers ticks, unloads idle replicas and forgets old deletions.
     pub async fn run_timers(&self) {
         let (runtime, idle_timeout) = (&self.node.runtime, self.node.options.idle_timeout);

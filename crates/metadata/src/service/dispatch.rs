@@ -231,6 +231,9 @@ impl Leader {
             Request::CheckServerStop(request) => {
                 encode_response::<CheckServerStop>(controller.check_server_stop(request).await?)
             }
+            Request::CheckTarget(request) => {
+                encode_response::<CheckTarget>(controller.check_target(request).await?)
+            }
             Request::SetSlowdownBudget(request) => {
                 encode_response::<SetSlowdownBudget>(controller.set_slowdown_budget(request).await?)
             }

@@ -10,6 +10,7 @@ use stripefs_layout::{
     Timestamp,
 };
 
+use super::consistency::*;
 use super::monitoring::*;
 use super::scheduling::*;
 use super::{DiskHealth, MetadataError, MetadataRequest, RequestId, SetSlowdownBudget, TargetUsage};
@@ -32,6 +33,7 @@ define_requests! {
         SetCopyCount => (),
         VerifyReplica => Option<Comparison>,
         CheckServerStop => StopCheck,
+        CheckTarget => Result<CheckedPage, CheckFailure>,
         SetServerState => (),
         SetSlowdownBudget => (),
         ChangeMetadataMembership => (),

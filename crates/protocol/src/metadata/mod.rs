@@ -2,6 +2,7 @@
 
 mod administration;
 mod archive;
+mod consistency;
 mod error;
 mod layout;
 mod lease;
@@ -15,6 +16,7 @@ mod slowdown;
 
 pub use administration::*;
 pub use archive::*;
+pub use consistency::*;
 pub use error::*;
 pub use layout::*;
 pub use lease::*;

@@ -8,6 +8,7 @@ mod components;
 mod connection;
 mod credential;
 mod demo;
+mod fsck;
 mod generate;
 mod getstripe;
 mod health;
@@ -49,6 +50,11 @@ const EXIT_OUTPUT_CLOSED: u8 = 141;
 #[derive(Debug, thiserror::Error)]
 #[error("the command failed")]
 struct AlreadyReported;
+
+/// The command has printed its result, for which it documents this status.
+#[derive(Debug, thiserror::Error)]
+#[error("exit status {0}")]
+struct ExitStatus(u8);
 
 /// A striped parallel file store whose files move between servers while programs keep writing
 #[derive(Parser)]
@@ -101,6 +107,7 @@ enum Command {
     Mount(mount::MountArguments),
     Status(status::StatusArguments),
     Wait(wait::WaitArguments),
+    Fsck(fsck::FsckArguments),
     Setstripe(setstripe::SetstripeArguments),
     Getstripe(getstripe::GetstripeArguments),
     Migrate(migrate::MigrateArguments),
@@ -141,6 +148,7 @@ fn run_command(matches: &ArgMatches) -> Result<()> {
         Command::Cluster(command) => command.run(&selector),
         Command::Credential(command) => command.run(&selector),
         Command::Join(command) => command.run(&selector),
+        Command::Fsck(arguments) => run_async(arguments.run(&selector)),
         Command::Wait(arguments) => run_async(arguments.run(&selector)),
         Command::Generate(command) => command.run(Arguments::command()),
         Command::Metadata(command) => command.run(&selector),
@@ -176,6 +184,7 @@ pub fn run_program() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<OutputClosed>() => EXIT_OUTPUT_CLOSED.into(),
         Err(error) if error.is::<AlreadyReported>() => ExitCode::FAILURE,
+        Err(ref error) if let Some(&ExitStatus(status)) = error.downcast_ref() => status.into(),
         Err(error) => {
             print_diagnostic(format_args!("stripefs: {error:#}"));
             if error.is::<Interrupted>() { EXIT_INTERRUPTED.into() } else { ExitCode::FAILURE }

@@ -14,11 +14,11 @@ use crate::fixture::{
 };
 use crate::workload::{MIB, assert_content, send_signal};
 
-fn is_mounted_below(directory: &Path) -> bool {
+pub fn is_mounted_below(directory: &Path) -> bool {
     fs::read_to_string("/proc/self/mounts").unwrap().contains(directory.to_str().unwrap())
 }
 
-fn count_processes_using(directory: &Path) -> usize {
+pub fn count_processes_using(directory: &Path) -> usize {
     let processes = fs::read_dir("/proc").unwrap().flatten();
     let commands = processes.filter_map(|process| fs::read_to_string(process.path().join("cmdline")).ok());
     commands.filter(|command| command.contains(directory.to_str().unwrap())).count()
@@ -83,7 +83,7 @@ fn idle_storage_server_uses_less_than_64_mib() {
     assert!(resident_kib.parse::<usize>().unwrap() < 64 * 1024, "{resident_kib} KiB are resident");
 }
 
-struct ChildGuard(Child);
+pub struct ChildGuard(pub Child);
 
 impl Drop for ChildGuard {
     fn drop(&mut self) {

@@ -1,0 +1,173 @@
+//! Compares the layouts with what a target holds, while both change.
+//!
+//! A replica's life has a fixed order, and its ID is never reused: referenced, created, seen to exist,
+//! retired, deleted, forgotten. Each report rests on three observations whose order excludes every
+//! point of that life:
+//!
+//! - Missing: seen to exist in one state, then absent from the target, then still referenced.
+//! - Orphaned: on the target, then neither referenced nor retired, then still on the target.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use stripefs_consensus::{StoreError, View};
+use stripefs_layout::{FileId, ReplicaId, TargetId};
+use stripefs_protocol::Call;
+use stripefs_protocol::metadata::*;
+use stripefs_protocol::object::ReplicaLocation;
+use stripefs_protocol::storage::{FindAbsentReplicas, ListReplicas, StorageError};
+use stripefs_rpc::Lane;
+
+use crate::Controller;
+use crate::command::Command;
+use crate::state::ObjectRecord;
+use crate::state::tables::{FILES, RETIRED_REPLICAS, TARGET_REPLICAS};
+
+const PAGE_SIZE: usize = 1024;
+
+#[derive(Debug, thiserror::Error)]
+enum CheckError {
+    #[error(transparent)]
+    Metadata(#[from] MetadataError),
+    #[error("{0}")]
+    Target(CheckFailure),
+}
+
+/// Returns the object, if the replica is in its write set and has been seen to exist. Other replicas are
+/// not created yet, or are known not to count as a copy.
+fn find_member_object(
+    view: &dyn View,
+    (file, replica): (FileId, ReplicaId),
+) -> Result<Option<ObjectRecord>, StoreError> {
+    let objects = FILES.get_row(view, &file)?.map(|record| record.objects).unwrap_or_default();
+    Ok(objects
+        .into_iter()
+        .find(|object| object.list_members().any(|member| member.id == replica && !member.is_new)))
+}
+
+impl Controller {
+    pub async fn check_target(
+        self: &Arc<Self>,
+        request: CheckTarget,
+    ) -> Result<Result<CheckedPage, CheckFailure>, MetadataError> {
+        let CheckTarget { target, cursor, repairs } = request;
+        if !self.read_state(|_, _| Ok(self.cluster.read().targets.contains_key(&target)))? {
+            return Err(MetadataError::InvalidRequest(format!("target {target} does not exist")));
+        }
+        let result = match cursor {
+            CheckCursor::Referenced { after } => self.find_missing_replicas(target, after, repairs).await,
+            CheckCursor::Stored { after } => self.find_orphaned_replicas(target, after, repairs).await,
+        };
+        match result {
+            Ok(page) => Ok(Ok(page)),
+            Err(CheckError::Target(failure)) => Ok(Err(failure)),
+            Err(CheckError::Metadata(error)) => Err(error),
+        }
+    }
+
+    async fn call_target<C: Call<Error = StorageError>>(
+        &self,
+        target: TargetId,
+        call: C,
+    ) -> Result<C::Response, CheckError> {
+        let address = self.cluster.read().get_server(target).record.address;
+        let result = self.call_storage(address, Lane::Background, call).await;
+        result.map_err(|error| CheckError::Target(error.to_string()))
+    }
+
+    async fn find_absent_replicas(
+        &self,
+        target: TargetId,
+        replicas: Vec<ReplicaId>,
+    ) -> Result<BTreeSet<ReplicaId>, CheckError> {
+        if replicas.is_empty() || self.cluster.read().is_lost(target) {
+            return Ok(replicas.into_iter().collect());
+        }
+        Ok(self.call_target(target, FindAbsentReplicas { target, replicas }).await?.into_iter().collect())
+    }
+
+    async fn find_missing_replicas(
+        self: &Arc<Self>,
+        target: TargetId,
+        after: Option<(FileId, ReplicaId)>,
+        repairs: bool,
+    ) -> Result<CheckedPage, CheckError> {
+        let view = self.get_view();
+        let earlier_view = view.clone();
+        let rows = self.read_state_in_background(move |_, _| {
+            TARGET_REPLICAS.scan_rows(&*view, &target, after.map(|key| (target, key)).as_ref(), PAGE_SIZE)
+        });
+        let mut keys: Vec<_> = rows.await?.into_iter().map(|((_, key), ())| key).collect();
+        let replica_count = keys.len() as u64;
+        let next = match keys.get(PAGE_SIZE - 1) {
+            Some(&last) => Some(CheckCursor::Referenced { after: Some(last) }),
+            None if self.cluster.read().is_lost(target) => None,
+            None => Some(CheckCursor::Stored { after: None }),
+        };
+        let absent = self.find_absent_replicas(target, keys.iter().map(|key| key.1).collect()).await?;
+        keys.retain(|(_, replica)| absent.contains(replica));
+        if !keys.is_empty() {
+            self.confirm_leadership().await?;
+        }
+        let missing = self.read_state_in_background(move |view, _| {
+            let mut missing = Vec::new();
+            for key in keys {
+                if find_member_object(&*earlier_view, key)?.is_some() {
+                    missing.extend(find_member_object(view, key)?.map(|object| (key, object)));
+                }
+            }
+            Ok(missing)
+        });
+        let mut inconsistencies = Vec::new();
+        for ((file, replica), object) in missing.await? {
+            let kind = InconsistencyKind::Missing;
+            inconsistencies.push(Inconsistency { kind, file, object: object.id, replica });
+            if repairs {
+                let address = self.cluster.read().get_server(target).record.address;
+                // A complaint is void if the server has restarted since the object's epoch. The activation
+                // of a new epoch then finds the replica missing.
+                let problems = [
+                    Problem::MemberMissing(ReplicaLocation { replica, target, address }),
+                    Problem::EpochTooOld,
+                ];
+                let (identity, epoch) = (object.get_identity(file), object.get_epoch());
+                let reports = problems.map(|problem| ProblemReport { identity, epoch, problem }).into();
+                self.report_problems(ReportProblems { reports })?;
+            }
+        }
+        Ok(CheckedPage { replica_count, inconsistencies, next })
+    }
+
+    async fn find_orphaned_replicas(
+        self: &Arc<Self>,
+        target: TargetId,
+        after: Option<ReplicaId>,
+        repairs: bool,
+    ) -> Result<CheckedPage, CheckError> {
+        let page = self.call_target(target, ListReplicas { target, after }).await?;
+        let replica_count = page.len() as u64;
+        let next = page.last().map(|last| CheckCursor::Stored { after: Some(last.replica) });
+        self.confirm_leadership().await?;
+        let unknown = self.read_state_in_background(move |view, _| {
+            let mut unknown = Vec::new();
+            for stored in page {
+                let (file, object, replica) = (stored.identity.file, stored.identity.object, stored.replica);
+                if TARGET_REPLICAS.get_row(view, &(target, (file, replica)))?.is_none()
+                    && RETIRED_REPLICAS.get_row(view, &(target, replica))?.is_none()
+                {
+                    unknown.push(Inconsistency { kind: InconsistencyKind::Orphaned, file, object, replica });
+                }
+            }
+            Ok(unknown)
+        });
+        let mut inconsistencies = unknown.await?;
+        let replicas = inconsistencies.iter().map(|orphan| orphan.replica).collect();
+        let absent = self.find_absent_replicas(target, replicas).await?;
+        inconsistencies.retain(|orphan| !absent.contains(&orphan.replica));
+        if repairs && !inconsistencies.is_empty() {
+            let replicas = inconsistencies.iter().map(|orphan| (orphan.file, orphan.replica)).collect();
+            self.propose_command(&Command::RetireOrphans { target, replicas }).await?;
+        }
+        Ok(CheckedPage { replica_count, inconsistencies, next })
+    }
+}

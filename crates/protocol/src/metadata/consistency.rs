@@ -1,0 +1,53 @@
+//! The comparison of layouts with what targets hold.
+
+use serde::{Deserialize, Serialize};
+use stripefs_layout::{FileId, ObjectId, ReplicaId, TargetId};
+
+/// Where the check of a target continues.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CheckCursor {
+    /// Looks on the target for the replicas that layouts reference.
+    Referenced { after: Option<(FileId, ReplicaId)> },
+    /// Looks in the layouts for the replicas that the target holds.
+    Stored { after: Option<ReplicaId> },
+}
+
+impl CheckCursor {
+    pub const START: Self = Self::Referenced { after: None };
+}
+
+/// Checks one page of a target's replicas. The leader keeps no state between pages.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckTarget {
+    pub target: TargetId,
+    pub cursor: CheckCursor,
+    /// Starts the rebuild of missing replicas and the deletion of orphaned ones.
+    pub repairs: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum InconsistencyKind {
+    /// A member of a write set has existed, and no longer does.
+    Missing,
+    /// No layout references the replica, and it does not await deletion.
+    Orphaned,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inconsistency {
+    pub kind: InconsistencyKind,
+    pub file: FileId,
+    pub object: ObjectId,
+    pub replica: ReplicaId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckedPage {
+    pub replica_count: u64,
+    pub inconsistencies: Vec<Inconsistency>,
+    /// `None` after the last page.
+    pub next: Option<CheckCursor>,
+}
+
+/// Why the target gave no answer. It is not a `MetadataError`, which a client would retry.
+pub type CheckFailure = String;

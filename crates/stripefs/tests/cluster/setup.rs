@@ -1,0 +1,199 @@
+//! Joining machines, the mount helper, and replacing replicas and disks.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
+
+use crate::fixture::{assert_contains, build_command, expect_success, wait_until};
+use crate::lifecycle::{count_processes_using, is_mounted_below};
+use crate::machines::Machines;
+use crate::workload::{MIB, generate_data};
+
+/// Returns what changes when a file below `directory` is written or replaced.
+fn list_file_versions(directory: &Path) -> Vec<(PathBuf, u64, i64)> {
+    let mut versions = Vec::new();
+    for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
+        let metadata = entry.metadata().unwrap();
+        if metadata.is_file() {
+            versions.push((entry.path(), metadata.ino(), metadata.mtime_nsec()));
+        }
+    }
+    versions.sort();
+    versions
+}
+
+#[test]
+fn set_up_commands_are_safe_to_repeat_and_refuse_mix_ups() {
+    let mut machines = Machines::start();
+    machines.start_server(11, &["disk11"]);
+    let list_versions = |machines: &Machines| {
+        ["admin", "issued/s11", "m1", "s11"].map(|name| list_file_versions(&machines.get_path(name)))
+    };
+    let versions = list_versions(&machines);
+    let addresses = [1, 2, 3].map(|index| machines.get_address(index)).join(" ");
+    assert_contains(
+        &machines.run_command(&format!("cluster create admin --metadata {}", addresses.replace(' ', ","))),
+        "kept",
+    );
+    let output = machines.run_command("credential issue --role server --hosts s[11-14] issued");
+    assert_contains(&output, "wrote 1 and kept 3");
+    machines.stop_node("s11");
+    machines.start_server(11, &["disk11"]);
+
+    // A replacement disk must rejoin as a new replica, even if a script repeats the first command.
+    machines.stop_node("m1");
+    fs::remove_dir_all(machines.get_path("m1/data")).unwrap();
+    machines.start_metadata_replica(1, "--new-cluster");
+    machines.wait_for_log("m1", "this metadata replica is empty");
+
+    machines.run_command("cluster create other --metadata a,b,c");
+    machines.run_command("--cluster other credential issue --role server --name s11 other/s11");
+    let cases = [
+        ("cluster create admin --metadata a,b,c", "already exists"),
+        ("credential issue --role client --hosts s11 issued", "with the role Server"),
+        ("--cluster s11 join server --from issued/s12", "the name \"s11\""),
+        ("--cluster s11 join server --from other/s11", "another cluster"),
+        ("--cluster s11 join client", "expected Client"),
+        ("--cluster s11 join server --target absent", "not an existing directory"),
+        ("--cluster s11 join server --target /", "on the root file system"),
+        ("--cluster s11 join server --target disk11 disk11/", "listed twice"),
+        ("--cluster new join server --target disk11", "--from is missing"),
+    ];
+    for (arguments, expected) in cases {
+        assert_contains(&machines.run_failing_command(arguments), expected);
+    }
+    assert_eq!(list_versions(&machines), versions);
+}
+
+#[test]
+fn mount_helper_returns_once_mounted_and_its_process_ends_with_the_mount() {
+    let mut machines = Machines::start();
+    machines.start_server(11, &["disk11"]);
+    machines.start_server(12, &["disk12"]);
+    machines.mount();
+    assert!(is_mounted_below(&machines.get_path("mnt")));
+    fs::write(machines.get_path("mnt/file"), "content").unwrap();
+    machines.mount();
+    assert_eq!(count_processes_using(&machines.get_path("client")), 1, "`mount -a` repeats the call");
+    machines.unmount();
+    wait_until("the mount's process has exited", || count_processes_using(&machines.get_path("client")) == 0);
+
+    expect_success(machines.build_helper_command("client", "ro,unknown").arg("-s").output().unwrap());
+    assert_eq!(fs::read(machines.get_path("mnt/file")).unwrap(), b"content");
+    assert_eq!(fs::write(machines.get_path("mnt/file"), "").unwrap_err().raw_os_error(), Some(libc::EROFS));
+    machines.unmount();
+
+    let cases = [("client", "sotf", "\"sotf\""), ("absent", "rw", "absent"), ("s11", "rw", "role may not")];
+    for (configuration, options, expected) in cases {
+        let output = machines.build_helper_command(configuration, options).output().unwrap();
+        assert_eq!(output.status.code(), Some(32));
+        assert_contains(&String::from_utf8_lossy(&output.stderr), expected);
+        assert!(!is_mounted_below(&machines.get_path("mnt")));
+    }
+}
+
+#[test]
+fn nodes_follow_the_replacement_of_all_metadata_replicas() {
+    let mut machines = Machines::start();
+    machines.start_server(11, &["disk11"]);
+    machines.start_server(12, &["disk12"]);
+    machines.mount();
+    (4..=6).for_each(|index| machines.start_metadata_replica(index, ""));
+    let add = |index| {
+        machines.build_command(&format!("metadata add {}", machines.get_address(index))).spawn().unwrap()
+    };
+    for child in [4, 5, 6].map(add) {
+        expect_success(child.wait_with_output().unwrap());
+    }
+    for index in 1..=3 {
+        machines.run_command(&format!("metadata remove {}", machines.get_address(index)));
+        machines.stop_node(&format!("m{index}"));
+    }
+    fs::write(machines.get_path("mnt/file"), "content").unwrap();
+
+    // Every configuration still lists only the old replicas.
+    machines.unmount();
+    machines.stop_node("s11");
+    machines.start_node("s11");
+    machines.run_command("credential issue --role server --hosts s14 issued");
+    machines.start_server(14, &["disk14"]);
+    machines.mount();
+    machines.run_command("wait");
+    assert_eq!(fs::read(machines.get_path("mnt/file")).unwrap(), b"content");
+}
+
+/// A file system that is unmounted when it is dropped.
+struct Disk(PathBuf);
+
+impl Disk {
+    fn mount_new(mount_point: PathBuf) -> Self {
+        fs::create_dir_all(&mount_point).unwrap();
+        mount("disk", &mount_point, "tmpfs", MountFlags::empty(), c"size=2g").unwrap();
+        Self(mount_point)
+    }
+}
+
+impl Drop for Disk {
+    fn drop(&mut self) {
+        unmount(&self.0, UnmountFlags::DETACH).unwrap();
+    }
+}
+
+#[test]
+fn failed_disk_is_replaced_and_its_empty_mount_point_is_never_formatted() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: mounting a tmpfs needs root");
+    }
+    let mut machines = Machines::start();
+    let [failing, intact] = ["disk0", "disk1"].map(|name| Disk::mount_new(machines.get_path(name)));
+    machines.start_server(11, &["disk0", "disk1/target"]);
+    machines.start_server(12, &["disk2", "disk3"]);
+    machines.mount();
+    machines.run_command("setstripe -c -1 -S 64K mnt/file");
+    let expected = generate_data(1, MIB);
+    fs::write(machines.get_path("mnt/file"), &expected).unwrap();
+    let count_targets =
+        |machines: &Machines| machines.query_json("server list")[0]["targets"].as_array().unwrap().len();
+
+    // The machine reboots, and one disk does not come back.
+    machines.stop_node("s11");
+    drop(failing);
+    machines.start_node("s11");
+    machines.wait_for_log("s11", "its disk is not mounted");
+    wait_until("the lost replicas are rebuilt", || count_targets(&machines) == 1);
+    machines.run_command("wait");
+    assert_eq!(fs::read_dir(machines.get_path("disk0")).unwrap().count(), 0);
+
+    machines.stop_node("s11");
+    let replacement = Disk::mount_new(machines.get_path("disk0"));
+    machines.start_node("s11");
+    machines.run_command("wait");
+    assert_eq!(count_targets(&machines), 2);
+    machines.run_command("fsck");
+    machines.run_command("mirror verify stripefs:/file");
+    assert!(fs::read(machines.get_path("mnt/file")).unwrap() == expected);
+
+    machines.stop_node("s11");
+    drop((replacement, intact));
+    assert_contains(&machines.run_failing_command("--cluster s11 server run"), "its disk is not mounted");
+}
+
+#[test]
+fn man_pages_and_completions_cover_the_commands() {
+    let directory = tempfile::tempdir().unwrap();
+    expect_success(build_command(["generate", "man"]).arg(directory.path()).output().unwrap());
+    let read_page = |name| fs::read_to_string(directory.path().join(name)).unwrap();
+    assert_contains(&read_page("stripefs-server-drain.1"), "\nstripefs server drain \\-\\-cancel s7\n");
+    assert_contains(&read_page("mount.stripefs.8"), "_netdev");
+    let script = directory.path().join("completions");
+    fs::write(&script, expect_success(build_command(["generate", "completions", "bash"]).output().unwrap()))
+        .unwrap();
+    let complete = r#". "$0"; COMP_WORDS=(stripefs server dr); COMP_CWORD=2; _stripefs stripefs dr server; echo $COMPREPLY"#;
+    assert_eq!(
+        expect_success(Command::new("bash").args(["-c", complete]).arg(script).output().unwrap()),
+        "drain\n"
+    );
+}
