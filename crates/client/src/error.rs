@@ -103,7 +103,9 @@ fn get_metadata_errno(error: &MetadataError) -> i32 {
     match error {
         MetadataError::File(error) => get_file_errno(*error),
         MetadataError::NotLeader { .. } | MetadataError::Unavailable(_) => libc::EAGAIN,
-        MetadataError::SessionExpired(_) | MetadataError::StoreFailed(_) => libc::EIO,
+        MetadataError::SessionExpired(_)
+        | MetadataError::ObjectLost { .. }
+        | MetadataError::StoreFailed(_) => libc::EIO,
         MetadataError::RoleDenied => libc::EPERM,
         MetadataError::Striping(_)
         | MetadataError::UnknownServer(_)

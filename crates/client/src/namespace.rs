@@ -12,10 +12,13 @@ const MAX_CONCURRENT_STAT_COUNT: usize = 32;
 const DIRECTORY_PAGE_ENTRY_COUNT: u32 = 1024;
 
 impl Client {
-    /// Returns the attributes of the entry `name`, which may be `.` or `..`.
+    /// Returns the attributes of the entry `name`, which may be `.` or `..`. They are exact, unless the file
+    /// has lost an object: its name must still resolve, so that it can be deleted.
     pub async fn lookup(&self, user: &User, parent: FileId, name: &[u8]) -> Result<Attributes> {
         loop {
-            match self.complete_attributes(self.lookup_inexact(user, parent, name).await?).await {
+            let stored = self.lookup_inexact(user, parent, name).await?;
+            match self.complete_attributes(stored.clone()).await {
+                Err(Error::Metadata(MetadataError::ObjectLost { .. })) => return Ok(stored),
                 // The entry was removed or replaced between the two steps.
                 Err(Error::File(FileError::StaleHandle)) => {}
                 result => return result,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use stripefs_layout::{BootTime, Epoch, ObjectId};
 use stripefs_protocol::Call;
 use stripefs_protocol::archive::ArchiveError;
-use stripefs_protocol::metadata::{FileError, Route, RouteFailure};
+use stripefs_protocol::metadata::{FileError, MetadataError, Route, RouteFailure};
 use stripefs_protocol::storage::{ObjectAccess, StorageError};
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
 use stripefs_rpc::{CallError, Lane, RpcError};
@@ -178,6 +178,7 @@ impl OpenFile {
                 retry.reset(self.context.runtime.get_boot_time());
                 return Ok(());
             }
+            self.check_object_loss(object).await?;
             self.record_failure(retry, object, &error)?;
             let has_changed = |current: &LayoutView| {
                 if is_stale {
@@ -200,6 +201,18 @@ impl OpenFile {
                 return Ok(());
             }
         }
+    }
+
+    /// Fails if no wait can end, because `object` or one that a layout change needs has no copy left.
+    async fn check_object_loss(self: &Arc<Self>, object: ObjectId) -> Result<()> {
+        let is_lost = |view: &LayoutView| view.get_object(object).is_ok_and(|object| object.route.is_lost);
+        let has_failed =
+            matches!(self.refresh.lock().error, Some(Error::Metadata(MetadataError::ObjectLost { .. })));
+        // A lost disk can return, so only a new answer counts.
+        if (has_failed || is_lost(&self.get_view())) && is_lost(&*self.fetch_view(None).await?) {
+            return Err(Error::Metadata(MetadataError::ObjectLost { file: self.id, object }));
+        }
+        Ok(())
     }
 
     fn record_failure(&self, retry: &mut Retry, object: ObjectId, error: &AttemptError) -> Result<()> {

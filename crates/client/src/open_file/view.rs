@@ -144,7 +144,13 @@ mod tests {
         let grant = LayoutGrant {
             capability: CapabilityKey([0; 32]).sign_capability(FileId(2), Generation(generation), mode),
             layout,
-            routes: vec![Route { object: ObjectId(1), epoch: Epoch(epoch), primary, is_damaged: false }],
+            routes: vec![Route {
+                object: ObjectId(1),
+                epoch: Epoch(epoch),
+                primary,
+                is_damaged: false,
+                is_lost: false,
+            }],
             is_sealed: false,
             is_released: false,
             size: 10,

@@ -77,6 +77,15 @@ pub fn list_unfenced_write_sets<'a>(
     })
 }
 
+/// Returns whether no epoch can be activated, because a write set has only lost or rolled-back disks.
+pub fn is_object_lost(cluster: &ClusterMap, object: &ObjectRecord) -> bool {
+    list_unfenced_write_sets(cluster, object).any(|write_set| {
+        object.list_replicas(write_set).all(|member| {
+            cluster.is_lost(member.target) || !cluster.is_reliable(member.target, write_set.epoch)
+        })
+    })
+}
+
 impl FailoverPlanner<'_> {
     /// Returns `None` if the write set is right, or no better one could be activated.
     pub fn plan_reconfiguration(

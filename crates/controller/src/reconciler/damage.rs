@@ -11,7 +11,7 @@ use stripefs_rpc::Lane;
 use super::{Event, ObjectTracker, Reconciler, Step};
 use crate::cluster::ClusterMap;
 use crate::command::object::{MAX_DAMAGED_RANGE_COUNT, ObjectChange};
-use crate::planning::failover::list_unfenced_write_sets;
+use crate::planning::failover::is_object_lost;
 use crate::state::ObjectRecord;
 
 /// Stands for an object that serves no read at all, so that any successful read disproves it.
@@ -46,19 +46,13 @@ impl DamageState {
 
 /// Returns whether some of the object's history exists only on disks that are lost.
 fn is_unrecoverable(cluster: &ClusterMap, object: &ObjectRecord, tracker: &ObjectTracker) -> bool {
-    let lacks_witness = list_unfenced_write_sets(cluster, object).any(|write_set| {
-        let mut members = object.list_replicas(write_set);
-        members.all(|member| {
-            cluster.is_lost(member.target) || !cluster.is_reliable(member.target, write_set.epoch)
-        })
-    });
     let primary_copy = tracker.copies.get(&object.get_primary().id);
     let lacks_source = primary_copy.is_some_and(|copy| copy.fruitless_pass_count >= MAX_FRUITLESS_PASS_COUNT)
         && object
             .replicas
             .iter()
             .all(|replica| cluster.is_reachable(replica.target) || cluster.is_lost(replica.target));
-    lacks_witness || lacks_source
+    is_object_lost(cluster, object) || lacks_source
 }
 
 impl Reconciler {

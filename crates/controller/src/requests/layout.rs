@@ -10,7 +10,7 @@ use stripefs_protocol::metadata::{
 };
 
 use crate::Controller;
-use crate::planning::failover::is_epoch_stale;
+use crate::planning::failover::{is_epoch_stale, is_object_lost};
 use crate::reconciler::{Demand, Mailbox, Progress};
 use crate::state::{FileRecord, ObjectRecord, SealState};
 
@@ -83,7 +83,7 @@ impl Controller {
                 self.runtime.sleep(RETRY_DELAY).await;
                 return Err(error);
             } else if elapsed >= MAX_WAIT {
-                return Err(describe_obstacle(&record));
+                return Err(self.describe_obstacle(request.file, &record));
             } else if subscription.take_if(|current| current.progress.has_ended).is_some() {
                 self.runtime.sleep(RETRY_DELAY).await;
                 continue;
@@ -98,6 +98,17 @@ impl Controller {
             let timeout = if elapsed < ROUTE_WAIT { ROUTE_WAIT } else { MAX_WAIT } - elapsed;
             _ = self.runtime.run_with_timeout(timeout, subscription.wait_for_progress()).await;
         }
+    }
+
+    fn describe_obstacle(&self, file: FileId, record: &FileRecord) -> MetadataError {
+        let cluster = self.cluster.read();
+        if let Some(object) = record.objects.iter().find(|object| is_object_lost(&cluster, object)) {
+            return MetadataError::ObjectLost { file, object: object.id };
+        }
+        MetadataError::Unavailable(match record.objects.iter().find(|object| !object.is_activated) {
+            Some(object) => format!("object {} has not activated epoch {}", object.id, object.get_epoch()),
+            None => format!("not every object has committed generation {}", record.generation),
+        })
     }
 
     fn needs_reconciler(&self, record: &FileRecord, request: &GetLayout) -> bool {
@@ -123,6 +134,7 @@ impl Controller {
             epoch: object.get_epoch(),
             primary: cluster.get_location(object.get_primary()),
             is_damaged: !object.damaged_ranges.is_empty(),
+            is_lost: is_object_lost(&cluster, object),
         };
         LayoutGrant {
             capability: self.capability_key.sign_capability(request.file, record.generation, mode),
@@ -137,8 +149,15 @@ impl Controller {
     }
 
     /// Waits until the file's committed truncates and time changes are in effect on all of its objects.
-    /// The caller limits the wait.
+    /// After `MAX_WAIT` it fails with what they wait for.
     pub async fn wait_until_in_effect(self: &Arc<Self>, file: FileId) -> Result<(), MetadataError> {
+        match self.runtime.run_with_timeout(MAX_WAIT, self.wait_for_barrier(file)).await {
+            Ok(result) => result,
+            Err(_) => Err(self.describe_obstacle(file, &self.load_file(file)?)),
+        }
+    }
+
+    async fn wait_for_barrier(self: &Arc<Self>, file: FileId) -> Result<(), MetadataError> {
         let barrier = self.load_file(file)?.barrier_generation;
         let mut subscription: Option<Subscription> = None;
         loop {
@@ -210,11 +229,4 @@ impl Controller {
             migration: record.get_fill().or(record.migration.as_ref()).map(|migration| migration.id),
         })
     }
-}
-
-fn describe_obstacle(record: &FileRecord) -> MetadataError {
-    MetadataError::Unavailable(match record.objects.iter().find(|object| !object.is_activated) {
-        Some(object) => format!("object {} has not activated epoch {}", object.id, object.get_epoch()),
-        None => format!("not every object has committed generation {}", record.generation),
-    })
 }

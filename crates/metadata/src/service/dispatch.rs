@@ -7,7 +7,7 @@ use stripefs_layout::{FileId, MigrationId};
 use stripefs_protocol::metadata::*;
 use stripefs_protocol::{Call, Frame};
 
-use super::{Leader, MAX_WAIT};
+use super::Leader;
 use crate::failure::Result;
 use crate::namespace;
 use crate::state::Change;
@@ -285,11 +285,7 @@ impl Leader {
             return Ok(committed);
         }
         self.controller.notify_file_changed(file);
-        let result =
-            self.runtime.run_with_timeout(MAX_WAIT, self.controller.wait_until_in_effect(file)).await;
-        result.map_err(|_| {
-            MetadataError::Unavailable(format!("the change to file {file} is not in effect"))
-        })??;
+        self.controller.wait_until_in_effect(file).await?;
         self.read_applied_state(move |view| namespace::get_attributes(view, file)).await
     }
 

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{Epoch, MigrationId, ServerId, SessionId, StripingError};
+use stripefs_layout::{Epoch, FileId, MigrationId, ObjectId, ServerId, SessionId, StripingError};
 
 /// A refusal that POSIX defines. Each variant has one errno.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error, Serialize, Deserialize)]
@@ -58,6 +58,8 @@ pub enum MetadataError {
     /// The request waits for storage servers. Repeat it.
     #[error("the file's objects are not available yet: {0}")]
     Unavailable(String),
+    #[error("every copy of object {object} of file {file} is on a lost disk")]
+    ObjectLost { file: FileId, object: ObjectId },
     #[error("session {0} has expired")]
     SessionExpired(SessionId),
     #[error(transparent)]

@@ -31,6 +31,8 @@ pub struct Route {
     /// Some bytes have no intact copy on any replica. Until then, a `DataLost` from the primary only says
     /// that the write set has none.
     pub is_damaged: bool,
+    /// Every copy is on a disk that is gone, so the object serves nothing.
+    pub is_lost: bool,
 }
 
 /// A layout that is in effect: no object still accepts a generation from before its last seal, unseal,

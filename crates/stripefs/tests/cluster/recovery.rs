@@ -75,6 +75,31 @@ fn lost_server_is_reported_removed_and_its_copies_rebuilt() {
 }
 
 #[test]
+fn calls_on_a_file_without_any_copy_fail_and_it_can_be_deleted() {
+    let cluster = TestCluster::start(4, 2);
+    cluster.create_striped_file("file", "-c 1", MIB);
+    let (handle, path) = (cluster.open_file(0, "file"), cluster.get_path(1, "file"));
+    handle.write_all_at(b"unsealed", MIB as u64).unwrap();
+    let servers = cluster.list_file_servers("file");
+    let names: Vec<_> = servers.iter().map(|server| format!("storage-{server}")).collect();
+    cluster.run_command(&format!("cluster kill {}", names.join(" ")));
+    cluster.run_command(&format!("server remove --force {}", names.join(" ")));
+    let results = [
+        handle.read_exact_at(&mut [0], 0),
+        handle.write_all_at(b"x", 0),
+        std::fs::metadata(&path).map(drop),
+        std::fs::read(&path).map(drop),
+        handle.set_len(1),
+    ];
+    assert_eq!(results.map(|result| result.unwrap_err().raw_os_error()), [Some(libc::EIO); 5]);
+    wait_until("the file is reported", || cluster.list_health_codes().contains(&"DATA_DAMAGED".into()));
+    assert_contains(&cluster.run_command("status"), "/file");
+    drop(handle);
+    std::fs::remove_file(&path).unwrap();
+    wait_until("the report ends", || cluster.list_health_codes().is_empty());
+}
+
+#[test]
 fn metadata_replica_is_replaced_online() {
     let cluster = TestCluster::start(2, 1);
     let expected = cluster.create_striped_file("file", "-c 2", MIB);
