@@ -25,6 +25,7 @@ records every POSIX call on real mounts while nodes fail, and checks the record.
 | 6, one machine | bcd4e5c with fix 3, and the seed of run 5 | 30 min, 251 faults, 2.8 million calls | Clean, with full redundancy and no leak; slowest call under a single fault 1.41 s |
 | 7, 13 machines | c364981, with read leases | 9 min, 22 faults, 1.3 million calls | Clean; slowest 1.51 s. The leak check was not run. |
 | 8, 13 machines | 3e94f16 | 10 min, 23 faults, 1.5 million calls | 24 calls stalled for up to 7.5 s (finding 4). No wrong result or error; full redundancy and no leak. Every other single fault stalled at most 1.42 s. |
+| 9, 13 machines | b66dd93 with fix 4 | 2.5 min, 10 faults on the links of each metadata replica in turn | Clean, with full redundancy and no leak |
 
 ## Findings
 
@@ -47,10 +48,22 @@ counted a session's silence from zero, and no leader lasted the 36 s that expiry
 lived for about 4 minutes. Meanwhile nothing was freed, and a restriped file cannot migrate again before its old objects
 are. The leader now commits the silence in steps of 3 s, and commits its end before it grants another lease.
 
-**4. A leader that cannot reach any storage server stays the leader. Not fixed.** The partition between all storage
-servers and one metadata replica had hit followers until run 8. The leader kept its quorum, declared the servers down,
-and calls waited until the partition ended. The intended fix: a leader that loses all servers that it has heard from
-in its term hands over leadership once, so that a real outage of all servers costs one election and no more.
+**4. A failed link to the leader stalled calls for as long as it lasted.** The partition between all storage servers and
+one metadata replica had hit followers until run 8. The leader kept its quorum and declared the servers down. A client
+that lost only its link to the leader had the same problem; the simulator had excluded that link from its single faults.
+
+The first plan was a transfer of leadership when most servers fall silent. It does not help a client, it holds an
+election during every real outage of the servers, and an overloaded leader could start a series of them. Instead a
+follower relays calls, and relayed heartbeats are the evidence for a transfer. In run 9 the leader lost the storage
+servers three times, with stalls of at most 2.39 s, and a client's links cost at most 1.17 s.
+
+**5. A waiting truncate outlived its lock** (found by reading). A client that was cut off during `ftruncate` kept
+repeating it after its session had expired, and erased what the next lock holder had written. The request now names
+its session.
+
+**6. Calls on a file whose copies were all removed waited forever** (found by reading). `status` listed the path, but a
+mount could not even delete the file if it was unsealed. Those calls now fail with `EIO`, and the name still resolves.
+There is no override that revives an older copy: it would return old bytes as current ones.
 
 ## Not covered
 

@@ -58,6 +58,7 @@ missed most of them.
 | c364981 | 1 | A stall over 5 s, not analysed; the fixes for the earlier stalls were not in yet. |
 | 3e94f16 | 4 | 1 truncate failed in a metadata outage and took effect 4 s later, on newer data; a truncate now waits for its outcome. 3 reads waited because one copy was corrupt, not yet detected, and the other copy's server crashed. |
 | 36e8d44 | 3 of 99,000 | The same three reads. The last 1,000 seeds had not finished when the run was stopped. |
+| b66dd93 | 0 of 48,000 | With links to the leader as single faults, and the change below. |
 
-Those three reads are two failures at once, and waiting is the right answer. The simulator counts them as one, because
-it ends a corruption fault when it injects it. We left the checker as it is.
+Those three reads are two failures at once, and waiting is the right answer. The simulator counted them as one, because
+it ended a corruption fault when it injected it. That fault now lasts until the data is repaired, which it also requires.
