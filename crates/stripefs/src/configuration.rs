@@ -12,6 +12,7 @@ use stripefs_client::ClientOptions;
 use stripefs_rpc::{AddressFile, Credential};
 
 pub use crate::bandwidth::Bandwidth;
+pub use crate::monitoring::metrics::MetricsAddress;
 use crate::output::print_diagnostic;
 
 pub const CONFIGURATION_FILE_NAME: &str = "stripefs.toml";
@@ -90,6 +91,9 @@ define_settings!(ProcessSettings {
     /// The format of the log on standard error [default: text]
     #[arg(long, value_name = "FORMAT")]
     log_format: Option<LogFormat>,
+    /// Serve Prometheus metrics; without a port, on the first free one from 9740 (metadata), 9750 (storage) or 9760 (mount)
+    #[arg(long, value_name = "IP[:PORT]")]
+    metrics_address: Option<MetricsAddress>,
     /// A file that the process locks while it runs, and writes its ID to once it is ready
     #[arg(long, value_name = "FILE")]
     pid_file: Option<PathBuf>,

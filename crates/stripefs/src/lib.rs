@@ -9,6 +9,7 @@ pub mod configuration;
 mod disk_record;
 mod host_list;
 pub mod local;
+mod monitoring;
 mod mount_table;
 mod node;
 mod output;

@@ -24,7 +24,7 @@ pub fn print_line(text: impl Display) -> Result<()> {
 
 /// Prints `value` on one line, so that several values form JSON Lines.
 pub fn print_json(value: &impl Serialize) -> Result<()> {
-    print_line(serde_json::to_string(value)?)
+    print_line(escape_control_characters(&serde_json::to_string(value)?))
 }
 
 /// Writes to standard error. A failure is ignored, because there is nowhere to report it.
@@ -43,6 +43,19 @@ pub fn escape_text(bytes: impl AsRef<[u8]>) -> String {
         let _ = write!(text, "{}", chunk.invalid().escape_ascii());
     }
     text
+}
+
+/// Uses JSON's notation, so a JSON text keeps its meaning. Also escapes the characters that reorder text.
+pub fn escape_control_characters(text: &str) -> String {
+    let mut escaped = String::with_capacity(text.len() + 1);
+    for character in text.chars() {
+        if character.is_control() || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}') {
+            _ = write!(escaped, "\\u{:04x}", u32::from(character));
+        } else {
+            escaped.push(character);
+        }
+    }
+    escaped
 }
 
 pub fn escape_path(path: &Path) -> String {

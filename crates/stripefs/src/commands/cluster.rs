@@ -193,18 +193,30 @@ fn print_processes(cluster: &LocalCluster, is_json: bool) -> Result<()> {
                 NodeKind::Mount => escape_path(&cluster.get_mount_point(node.index)),
                 _ => cluster.get_address(node)?,
             };
-            rows.push((node.to_string(), cluster.find_process_id(node)?, endpoint));
+            rows.push((
+                node.to_string(),
+                cluster.find_process_id(node)?,
+                endpoint,
+                cluster.get_metrics_address(node)?,
+            ));
         }
     }
     if is_json {
         let nodes =
-            rows.iter().map(|(name, pid, endpoint)| json!({"name": name, "pid": pid, "endpoint": endpoint}));
+            rows.iter().map(|(name, pid, endpoint, metrics)| {
+json!({"name": name, "pid": pid, "endpoint": endpoint, "metrics_address": metrics})
+});
         return print_json(&nodes.collect::<Vec<_>>());
     }
-    let format_row = |(name, pid, endpoint): (_, Option<i32>, _)| {
-        [name, pid.map_or_else(|| "stopped".into(), |pid| pid.to_string()), endpoint]
+    let format_row = |(name, pid, endpoint, metrics): (_, Option<i32>, _, Option<std::net::SocketAddr>)| {
+        [
+            name,
+            pid.map_or_else(|| "stopped".into(), |pid| pid.to_string()),
+            metrics.map_or_else(|| "-".into(), |address| address.to_string()),
+            endpoint,
+        ]
     };
-    print_line(format_table(["NODE", "PID", "ENDPOINT"], rows.into_iter().map(format_row)))
+    print_line(format_table(["NODE", "PID", "METRICS", "ENDPOINT"], rows.into_iter().map(format_row)))
 }
 
 impl ClusterCommand {

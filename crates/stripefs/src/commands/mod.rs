@@ -3,15 +3,16 @@
 mod archive;
 mod bench;
 mod budget;
+mod client;
 mod cluster;
 mod components;
 mod connection;
 mod credential;
 mod demo;
+mod df;
 mod fsck;
 mod generate;
 mod getstripe;
-mod health;
 mod join;
 mod location;
 mod metadata;
@@ -25,11 +26,13 @@ mod rebalance;
 mod restore;
 mod server;
 mod server_checks;
-mod server_list;
+pub(crate) mod server_list;
 mod setstripe;
 mod status;
 mod tier;
+mod top;
 mod wait;
+mod web;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -108,6 +111,12 @@ enum Command {
     Status(status::StatusArguments),
     Wait(wait::WaitArguments),
     Fsck(fsck::FsckArguments),
+    Df(df::DfArguments),
+    Top(top::TopArguments),
+    /// List clients and their locks, and evict them
+    #[command(subcommand)]
+    Client(client::ClientCommand),
+    Web(web::WebArguments),
     Setstripe(setstripe::SetstripeArguments),
     Getstripe(getstripe::GetstripeArguments),
     Migrate(migrate::MigrateArguments),
@@ -155,6 +164,10 @@ fn run_command(matches: &ArgMatches) -> Result<()> {
         Command::Server(command) => command.run(&selector),
         Command::Mount(arguments) => arguments.run(&selector),
         Command::Status(arguments) => run_async(arguments.run(&selector)),
+        Command::Df(arguments) => run_async(arguments.run(&selector)),
+        Command::Top(arguments) => run_async(arguments.run(&selector)),
+        Command::Client(command) => run_async(command.run(&selector)),
+        Command::Web(arguments) => run_async(arguments.run(&selector)),
         Command::Setstripe(arguments) => {
             run_async(arguments.run(&selector, matches.subcommand_matches("setstripe").unwrap_or(matches)))
         }

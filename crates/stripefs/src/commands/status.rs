@@ -1,20 +1,30 @@
 //! `stripefs status`.
 
+use std::cmp::Reverse;
+
 use anyhow::{Result, bail};
 use clap::Args;
 use serde_json::{Value, json};
 use stripefs_client::Administration;
 use stripefs_layout::FileId;
-use stripefs_protocol::metadata::{ClusterStatus, GetPaths, MetadataReplicaStatus, ServerState, TierStatus};
+use stripefs_protocol::metadata::{
+    Activity, ActivityGrouping, ActivityOrder, ClusterStatus, DiskHealth, GetActivity, GetPaths, ListNodes,
+    MetadataReplicaStatus, NodeStatus, ServerState, ServerStatus, TierStatus,
+};
 
 use super::connection::ClusterSelector;
-use super::health::{HealthCheck, describe_metadata_outage, get_overall_severity, list_health_checks};
-use super::server_list::{convert_to_json, format_servers, sum_targets};
-use crate::output::{escape_text, format_table, print_json, print_line};
+use super::df::Space;
+use super::server_list::{convert_to_json, format_servers, get_state_name};
+use super::top::{convert_rate, format_rate};
+use crate::monitoring::health::{
+    HealthCheck, describe_metadata_outage, get_overall_severity, list_health_checks,
+};
+use crate::output::{escape_text, print_json, print_line};
 use crate::size::format_size;
 
-/// Keeps the status on one screen.
-const MAX_LISTED_SERVER_COUNT: usize = 16;
+/// A terminal's 24 lines, less the prompt.
+const SCREEN_LINE_COUNT: usize = 23;
+const MAX_LISTED_FILE_COUNT: usize = 3;
 
 /// Show the cluster's health, servers and data on one screen
 #[derive(Args)]
@@ -54,7 +64,7 @@ fn get_replica_role(replica: &MetadataReplicaStatus) -> &'static str {
     }
 }
 
-fn convert_health(checks: &[HealthCheck]) -> Value {
+pub fn convert_health(checks: &[HealthCheck]) -> Value {
     json!({"status": get_overall_severity(checks), "checks": checks})
 }
 
@@ -94,96 +104,184 @@ fn convert_status(status: &ClusterStatus, checks: &[HealthCheck], damaged_files:
     })
 }
 
-fn print_health(checks: &[HealthCheck]) -> Result<()> {
-    print_line(format!("health: {:?}", get_overall_severity(checks)).to_lowercase())?;
-    checks.iter().try_for_each(|HealthCheck { code, summary, action, .. }| {
-        print_line(format_args!("  {code}: {summary}\n    next: {action}"))
-    })
+/// Everything that `status` and the status page show, apart from single migrations.
+pub struct Overview {
+    pub status: ClusterStatus,
+    pub nodes: Vec<NodeStatus>,
+    pub damaged_files: Vec<NamedFile>,
+    client_rate: Activity,
 }
 
-fn print_status(status: &ClusterStatus, checks: &[HealthCheck], damaged_files: &[NamedFile]) -> Result<()> {
-    print_health(checks)?;
-    let replicas = &status.metadata_replicas;
-    let up_count = replicas.iter().filter(|replica| replica.is_reachable).count();
-    print_line(format_args!("metadata: {up_count} of {} replicas up", replicas.len()))?;
-    let format_replica = |replica: &MetadataReplicaStatus| {
-        let state =
-            format!("{}, {}", if replica.is_reachable { "up" } else { "down" }, get_replica_role(replica));
-        [replica.id.to_string(), replica.address.to_string(), state, replica.lag.to_string()]
-    };
-    print_line(format_table(["ID", "ADDRESS", "STATE", "LAG"], replicas.iter().map(format_replica)))?;
+fn format_health(checks: &[HealthCheck]) -> Vec<String> {
+    let details = checks.iter().flat_map(|HealthCheck { code, summary, action, .. }| {
+        [format!("  {code}: {summary}"), format!("    next: {action}")]
+    });
+    [format!("health: {}", get_overall_severity(checks).get_name())].into_iter().chain(details).collect()
+}
 
-    let mut servers: Vec<_> =
-        status.servers.iter().filter(|server| server.state != ServerState::Removed).collect();
-    let up_servers = || servers.iter().filter(|server| server.is_up);
-    print_line(format_args!(
-        "storage: {} of {} servers up, {} stored in all copies, {} available",
-        up_servers().count(),
-        servers.len(),
-        format_size(
-            servers.iter().map(|server| sum_targets(server, |target| target.usage.stored_bytes)).sum()
-        ),
-        format_size(
-            up_servers().map(|server| sum_targets(server, |target| target.usage.available_bytes)).sum()
-        ),
-    ))?;
-    let omitted_count = servers.len().saturating_sub(MAX_LISTED_SERVER_COUNT);
-    if omitted_count > 0 {
-        servers.sort_by_key(|server| (server.is_up, server.state == ServerState::Active));
+/// Lists all servers in `line_count` lines, or else those that need attention and the fullest ones.
+fn format_server_table(mut servers: Vec<&ServerStatus>, line_count: usize) -> Vec<String> {
+    let total_count = servers.len();
+    if total_count >= line_count {
+        servers.sort_by_cached_key(|server| {
+            let is_healthy = server.targets.iter().all(|target| target.health == DiskHealth::Healthy);
+            let used_percent = Space::sum_servers([*server]).get_used_percent();
+            let is_drained = get_state_name(server) == "drained";
+            (is_drained, server.is_up, is_healthy, server.state == ServerState::Active, Reverse(used_percent))
+        });
+        servers.truncate(line_count.saturating_sub(2));
     }
-    print_line(format_servers(servers.into_iter().take(MAX_LISTED_SERVER_COUNT)))?;
-    if omitted_count > 0 {
-        print_line(format_args!("  and {omitted_count} more; see `stripefs server list`"))?;
+    let (listed_count, mut lines) = (servers.len(), Vec::new());
+    if listed_count > 0 {
+        lines.extend(format_servers(servers).lines().map(String::from));
+    }
+    if (1..total_count).contains(&listed_count) {
+        lines.push(format!("  and {} more; see `stripefs server list`", total_count - listed_count));
+    }
+    lines
+}
+
+impl Overview {
+    pub async fn fetch(administration: &Administration) -> Result<Self> {
+        let request = GetActivity { grouping: ActivityGrouping::User, order: ActivityOrder::Bytes, limit: 0 };
+        let (status, nodes, activity) = tokio::try_join!(
+            administration.get_status(),
+            administration.call(ListNodes),
+            administration.call(request)
+        )?;
+        let damaged_files = NamedFile::look_up_all(administration, status.data.damaged_files.clone()).await?;
+        Ok(Self { status, nodes, damaged_files, client_rate: activity.total_rate })
     }
 
-    let data = &status.data;
-    print_line(format_args!(
-        "data: {} files, {} objects, {} degraded, {} replicas awaiting deletion",
-        status.file_count, data.object_count, data.degraded_object_count, data.retired_replica_count
-    ))?;
-    damaged_files
-        .iter()
-        .try_for_each(|file| print_line(format_args!("  damaged: {}", file.format_path())))?;
-    if let Some(TierStatus { location, totals, .. }) = &status.tier {
-        print_line(format_args!(
-            "archive: {} files archived, {} released ({}), in {}",
-            totals.archived_file_count,
-            totals.released_file_count,
-            format_size(totals.released_bytes),
-            escape_text(location)
-        ))?;
+    fn compute_copy_rate(&self) -> u64 {
+        self.nodes.iter().map(|node| node.compute_rate(|traffic| traffic.copied_bytes)).sum()
     }
-    print_line(format_args!(
-        "migrations: {} running, {} queued{}\nclients: {}",
-        data.running_migration_count,
-        data.queued_migration_count,
-        if data.are_migrations_paused { ", all paused" } else { "" },
-        status.session_count
-    ))
+
+    pub fn convert_to_json(&self) -> Value {
+        let mut document =
+            convert_status(&self.status, &list_health_checks(&self.status), &self.damaged_files);
+        document["space"] = json!(Space::sum_servers(&self.status.servers));
+        document["throughput"] = convert_rate(&self.client_rate);
+        document["throughput"]["copied_bytes_per_second"] = self.compute_copy_rate().into();
+        document
+    }
+
+    fn format_services(&self, servers: &[&ServerStatus]) -> [String; 2] {
+        let replicas = &self.status.metadata_replicas;
+        let leader = replicas.iter().find(|replica| replica.is_leader);
+        let count_servers = |state| servers.iter().filter(|server| get_state_name(server) == state).count();
+        let counts = ["draining", "drained"].map(|state| (count_servers(state), state));
+        let counts =
+            counts.iter().filter(|(count, _)| *count > 0).map(|(count, state)| format!(", {count} {state}"));
+        let space = Space::sum_servers(servers.iter().copied());
+        [
+            format!(
+                "metadata: {} of {} replicas up, leader {}",
+                replicas.iter().filter(|replica| replica.is_reachable).count(),
+                replicas.len(),
+                leader.map_or_else(|| "unknown".into(), |replica| replica.address.to_string())
+            ),
+            format!(
+                "storage: {} of {} servers up{}, {} stored in all copies, {} available",
+                servers.iter().filter(|server| server.is_up).count(),
+                servers.len(),
+                counts.collect::<String>(),
+                format_size(space.stored_bytes),
+                format_size(space.available_bytes),
+            ),
+        ]
+    }
+
+    fn format_data(&self) -> Vec<String> {
+        let (status, data) = (&self.status, &self.status.data);
+        let mut lines = vec![format!(
+            "data: {} files, {} objects, {} degraded, {} replicas awaiting deletion",
+            status.file_count, data.object_count, data.degraded_object_count, data.retired_replica_count
+        )];
+        let damaged_files = self.damaged_files.iter().take(MAX_LISTED_FILE_COUNT);
+        lines.extend(damaged_files.map(|file| format!("  damaged: {}", file.format_path())));
+        if self.damaged_files.len() > MAX_LISTED_FILE_COUNT {
+            lines.push("  and more; see `stripefs status --json`".into());
+        }
+        lines.extend(status.tier.iter().map(|TierStatus { location, totals, .. }| {
+            format!(
+                "archive: {} files archived, {} released ({}), in {}",
+                totals.archived_file_count,
+                totals.released_file_count,
+                format_size(totals.released_bytes),
+                escape_text(location)
+            )
+        }));
+        lines.push(format!(
+            "migrations: {} running, {} queued{}, copying {}/s",
+            data.running_migration_count,
+            data.queued_migration_count,
+            if data.are_migrations_paused { ", all paused" } else { "" },
+            format_size(self.compute_copy_rate())
+        ));
+        lines.push(format!("clients: {}, {}", status.session_count, format_rate(&self.client_rate)));
+        lines
+    }
+
+    /// The table of servers gets the lines that the rest leaves.
+    fn format_text(&self) -> String {
+        let servers: Vec<_> =
+            self.status.servers.iter().filter(|server| server.state != ServerState::Removed).collect();
+        let (mut lines, data_lines) = (format_health(&list_health_checks(&self.status)), self.format_data());
+        lines.extend(self.format_services(&servers));
+        lines.extend(format_server_table(
+            servers,
+            SCREEN_LINE_COUNT.saturating_sub(lines.len() + data_lines.len()),
+        ));
+        lines.extend(data_lines);
+        lines.join("\n")
+    }
 }
 
 impl StatusArguments {
     pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
         let administration = selector.connect_client().await?.get_administration();
-        let status = match administration.get_status().await {
-            Err(error) if error.is_retryable() => {
+        match Overview::fetch(&administration).await {
+            Ok(overview) if self.json => print_json(&overview.convert_to_json()),
+            Ok(overview) => print_line(overview.format_text()),
+            Err(error) if error.downcast_ref().is_some_and(stripefs_client::Error::is_retryable) => {
                 let checks = [describe_metadata_outage(error.to_string())];
                 if self.json {
                     print_json(&json!({"health": convert_health(&checks)}))
                 } else {
-                    print_health(&checks)
+                    print_line(format_health(&checks).join("\n"))
                 }?;
                 bail!("no metadata leader answered");
             }
-            result => result?,
-        };
-        let checks = list_health_checks(&status);
-        let damaged_files =
-            NamedFile::look_up_all(&administration, status.data.damaged_files.clone()).await?;
-        if self.json {
-            print_json(&convert_status(&status, &checks, &damaged_files))
-        } else {
-            print_status(&status, &checks, &damaged_files)
+            Err(error) => Err(error),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::monitoring::health::tests::create_status;
+
+    #[test]
+    fn any_number_of_servers_fits_one_screen_and_problems_come_first() {
+        for server_count in [3, 16, 17, 18, 19, 400] {
+            let mut overview = Overview {
+                status: create_status(server_count),
+                nodes: Vec::new(),
+                damaged_files: Vec::new(),
+                client_rate: Activity::default(),
+            };
+            assert!(overview.format_text().lines().count() <= SCREEN_LINE_COUNT);
+
+            let status = &mut overview.status;
+            status.servers.iter_mut().skip(2).step_by(2).for_each(|server| server.is_up = false);
+            status.servers[1].targets[0].health = DiskHealth::Stalled;
+            status.data.degraded_object_count = 1;
+            status.data.damaged_files = (0..100).map(FileId).collect();
+            overview.damaged_files = (0..100).map(|id| NamedFile { file: FileId(id), path: None }).collect();
+            let text = overview.format_text();
+            assert!(text.lines().count() <= SCREEN_LINE_COUNT && text.contains("down, active"), "{text}");
         }
     }
 }

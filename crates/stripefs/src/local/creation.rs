@@ -206,6 +206,7 @@ impl LocalCluster {
         Issuer::open(&self.directory)?.issue_credential(role, &node.to_string(), staging.path())?;
         let mut configuration = Configuration::read(staging.path())?;
         configuration.process.thread_count = NonZeroUsize::new(thread_count);
+        configuration.process.metrics_address = Some(allocate_address()?.parse()?);
         configuration.process.pid_file = Some(PID_FILE_NAME.into());
         configure(node, staging.path(), &mut configuration)?;
         configuration.save(staging.path())?;

@@ -28,6 +28,7 @@ use stripefs_client::ClientOptions;
 
 use crate::cluster_directory;
 use crate::configuration::Configuration;
+use crate::configuration::MetricsAddress;
 
 const NODES_DIRECTORY_NAME: &str = "nodes";
 const MOUNTS_DIRECTORY_NAME: &str = "mnt";
@@ -84,6 +85,14 @@ impl LocalCluster {
 
     pub fn get_mount_point(&self, index: usize) -> PathBuf {
         self.directory.join(MOUNTS_DIRECTORY_NAME).join(index.to_string())
+    }
+
+    /// Returns `None` if the node's configuration has no `IP:PORT` for its metrics.
+    pub fn get_metrics_address(&self, node: NodeName) -> Result<Option<std::net::SocketAddr>> {
+        Ok(match Configuration::read(&self.get_node_directory(node))?.process.metrics_address {
+            Some(MetricsAddress::Socket(address)) => Some(address),
+            _ => None,
+        })
     }
 
     pub fn get_log_path(&self, node: NodeName) -> PathBuf {

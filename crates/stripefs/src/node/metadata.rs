@@ -13,7 +13,7 @@ use stripefs_consensus::{RaftOptions, RaftStore};
 use stripefs_layout::MetadataNodeId;
 use stripefs_metadata::{MetadataOptions, MetadataService, MetadataStateMachine, RootDirectory};
 use stripefs_protocol::archive::TierLocation;
-use stripefs_rpc::{Listener, TlsTransport};
+use stripefs_rpc::{Listener, MetadataClient, TlsTransport};
 use stripefs_runtime::Runtime;
 
 use super::{
@@ -22,6 +22,9 @@ use super::{
 };
 use crate::configuration::{Configuration, resolve_address};
 use crate::disk_record::{DiskRecord, record_directories};
+use crate::local::NodeKind;
+use crate::monitoring::node_metrics::add_metadata_metrics;
+use crate::monitoring::{log_cluster_events, send_node_reports};
 
 /// Bounds the transfer of leadership, which saves the other replicas an election timeout.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -85,15 +88,23 @@ pub fn run_metadata_replica(configuration: &Configuration, override_startup_prob
     // Like the main runtime, this one lasts until the process exits.
     let service_tokio = ManuallyDrop::new(build_tokio_runtime(&configuration.process)?);
     let service_runtime = Runtime::from_tokio(service_tokio.handle().clone());
-    run_node(&configuration.process, async |context| {
+    run_node(NodeKind::Metadata, &configuration.process, async |context| {
         record_directories(configuration.get_directory(), [directory].into_iter());
         let listener =
             Listener::bind(address, &credential).with_context(|| format!("cannot listen on {address}"))?;
         let transport = TlsTransport::new(&credential);
         let start = RaftStore::start(raft_options, Arc::new(MetadataStateMachine), transport.clone());
         let Some(store) = context.run_until_signal(start).await.transpose()? else { return Ok(()) };
+        // This replica names the leader, whatever has become of the configured ones.
+        let reporter = MetadataClient::new(context.runtime.clone(), transport.clone(), vec![address]);
         let service = MetadataService::start(service_runtime, transport, store.clone(), options);
-        context.runtime.spawn(listener.serve(store.create_service(service)));
+        context.runtime.spawn(listener.serve(store.create_service(service.clone())));
+        context.runtime.spawn(send_node_reports(context.runtime.clone(), reporter, address, None));
+        context.runtime.spawn(log_cluster_events(service.clone()));
+        context.metrics.set_source(move |scrape| {
+            let service = service.clone();
+            async move { add_metadata_metrics(&scrape, &service).await }
+        });
         tracing::info!(%address, "the metadata replica is listening");
         context.report_ready()?;
         if let Some(error) = context.run_until_signal(store.wait_for_failure()).await {

@@ -7,6 +7,7 @@ mod storage;
 use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -15,16 +16,16 @@ pub use mount::{FUSE_UNAVAILABLE_MESSAGE, run_mount};
 pub use storage::run_storage_server;
 use stripefs_rpc::{Credential, Role};
 use stripefs_runtime::Runtime;
-use tracing_subscriber::EnvFilter;
 
-use crate::configuration::{Configuration, LogFormat, ProcessSettings, resolve_address};
+use crate::configuration::{Configuration, ProcessSettings, resolve_address};
+use crate::local::NodeKind;
+use crate::monitoring::logging::start_logging;
+use crate::monitoring::metrics::MetricsEndpoint;
 use crate::pid_file::PidFile;
 use crate::signals::StopSignals;
 
 const MAX_DEFAULT_THREAD_COUNT: usize = 16;
 const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(5);
-/// The libraries report routine events at the info level.
-const DEFAULT_LOG_FILTER: &str = "warn,stripefs=info";
 
 pub fn get_default_thread_count() -> usize {
     std::thread::available_parallelism().map_or(1, NonZeroUsize::get).min(MAX_DEFAULT_THREAD_COUNT)
@@ -33,6 +34,7 @@ pub fn get_default_thread_count() -> usize {
 /// What every kind of node gets from its process.
 struct NodeContext {
     runtime: Runtime,
+    metrics: Arc<MetricsEndpoint>,
     signals: StopSignals,
     pid_file: Option<PidFile>,
 }
@@ -63,19 +65,6 @@ pub fn report_ready_to_supervisor() {
     }
 }
 
-fn start_logging(settings: &ProcessSettings) -> Result<()> {
-    let text = settings.log_filter.as_deref().unwrap_or(DEFAULT_LOG_FILTER);
-    let filter = EnvFilter::try_new(text).with_context(|| format!("invalid log_filter {text:?}"))?;
-    // Reporting a failed write with `eprintln!` would panic when the log's disk is full.
-    let builder =
-        tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).log_internal_errors(false);
-    match settings.log_format.unwrap_or_default() {
-        LogFormat::Text => builder.with_ansi(false).init(),
-        LogFormat::Json => builder.json().flatten_event(true).init(),
-    }
-    Ok(())
-}
-
 fn build_tokio_runtime(settings: &ProcessSettings) -> io::Result<tokio::runtime::Runtime> {
     let thread_count = settings.thread_count.map_or_else(get_default_thread_count, NonZeroUsize::get);
     tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()
@@ -90,6 +79,7 @@ async fn release_free_memory() {
 }
 
 fn run_node(
+    kind: NodeKind,
     settings: &ProcessSettings,
     node: impl AsyncFnOnce(&mut NodeContext) -> Result<()>,
 ) -> Result<()> {
@@ -100,11 +90,17 @@ fn run_node(
         std::process::abort();
     }));
     let pid_file = settings.pid_file.as_deref().map(PidFile::lock).transpose()?;
-    start_logging(settings)?;
+    let log_counters = start_logging(settings)?;
     let tokio = build_tokio_runtime(settings)?;
     let runtime = Runtime::from_tokio(tokio.handle().clone());
-    let mut context =
-        NodeContext { runtime, signals: tokio.block_on(async { StopSignals::install() })?, pid_file };
+    tokio.spawn(log_counters.clone().run_refills());
+    let metrics = tokio.block_on(MetricsEndpoint::start(settings.metrics_address, kind, log_counters))?;
+    let mut context = NodeContext {
+        runtime,
+        metrics,
+        signals: tokio.block_on(async { StopSignals::install() })?,
+        pid_file,
+    };
     tokio.spawn(release_free_memory());
     let result = tokio.block_on(node(&mut context));
     // Everything acknowledged is durable, so a node stops as in a crash, without waiting for its tasks.

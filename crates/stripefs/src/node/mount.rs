@@ -11,6 +11,8 @@ use stripefs_layout::FileId;
 
 use super::run_node;
 use crate::configuration::Configuration;
+use crate::local::NodeKind;
+use crate::monitoring::node_metrics::add_mount_metrics;
 use crate::mount_table::{detach_mounts, format_source, is_mount_point};
 
 /// Starts the error of a mount that fails because this machine or user has no FUSE.
@@ -18,6 +20,7 @@ pub const FUSE_UNAVAILABLE_MESSAGE: &str = "FUSE is unavailable";
 /// A session that is not closed in time expires by itself.
 const SESSION_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(1);
+const SESSION_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Detaches what a killed mount process has left, and returns the canonical path.
 fn prepare_mount_point(path: &Path) -> Result<PathBuf> {
@@ -32,6 +35,16 @@ fn prepare_mount_point(path: &Path) -> Result<PathBuf> {
     Ok(path)
 }
 
+/// Without a session, an idle mount would be missing from `client list`.
+async fn keep_session_open(client: Client) {
+    loop {
+        if let Err(error) = client.open_session().await {
+            tracing::debug!(%error, "cannot open a session");
+        }
+        tokio::time::sleep(SESSION_CHECK_INTERVAL).await;
+    }
+}
+
 pub fn run_mount(configuration: &Configuration) -> Result<()> {
     let settings = &configuration.mount;
     let path = settings.mount_point.as_ref().context("MOUNT_POINT or mount.mount_point is missing")?;
@@ -41,14 +54,13 @@ pub fn run_mount(configuration: &Configuration) -> Result<()> {
         "the option fsname is not supported, because a mount's source identifies its cluster"
     );
     options.source_name = format_source(configuration.load_credential()?.get_cluster_id());
-    let client_options = ClientOptions {
-        wait_policy: options.get_wait_policy(),
-        mount_point: Some(std::path::absolute(path)?),
-        ..configuration.get_client_options()?
-    };
-    run_node(&configuration.process, async |context| {
+    let client_options =
+        ClientOptions { wait_policy: options.get_wait_policy(), ..configuration.get_client_options()? };
+    run_node(NodeKind::Mount, &configuration.process, async |context| {
         let mount_point = prepare_mount_point(path).with_context(|| format!("cannot mount on {path:?}"))?;
-        let client = Client::connect(&client_options).await?;
+        let client =
+            Client::connect(&ClientOptions { mount_point: Some(mount_point.clone()), ..client_options })
+                .await?;
         // With a refused credential, every call in the mount would fail. An outage only delays them.
         match tokio::time::timeout(FIRST_CONTACT_TIMEOUT, client.get_attributes(FileId::ROOT)).await {
             Ok(Ok(_)) => {}
@@ -56,6 +68,12 @@ pub fn run_mount(configuration: &Configuration) -> Result<()> {
             _ => tracing::warn!("the metadata service does not answer yet"),
         }
         let mount = mount_file_system(client.clone(), &mount_point, options)?;
+        let (source, requests) = (client.clone(), mount.get_metrics());
+        context.metrics.set_source(move |scrape| {
+            add_mount_metrics(&scrape, &source, requests.clone());
+            async {}
+        });
+        context.runtime.spawn(keep_session_open(client.clone()));
         tracing::info!(?mount_point, "the mount is ready");
         context.report_ready()?;
         let result = match context.run_until_signal(mount.wait_for_unmount()).await {

@@ -11,6 +11,9 @@ use stripefs_storage::{StorageOptions, StorageServer};
 use super::{load_server_credential, resolve_own_address, restrict_directory, restrict_new_files, run_node};
 use crate::configuration::Configuration;
 use crate::disk_record::{DiskRecord, record_directories};
+use crate::local::NodeKind;
+use crate::monitoring::node_metrics::add_storage_metrics;
+use crate::monitoring::send_node_reports;
 
 /// Recovers all targets in parallel, and leaves out those whose disk is damaged, unless all are.
 ///
@@ -82,7 +85,7 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
     };
     // Targets and a directory tier hold all users' data without their permissions.
     restrict_new_files();
-    run_node(&configuration.process, async |context| {
+    run_node(NodeKind::Storage, &configuration.process, async |context| {
         let runtime = context.runtime.clone();
         let start = async {
             let (directories, capacity_bytes) =
@@ -99,11 +102,18 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
                 Some(configuration.get_address_file()),
                 || true,
             ));
-            let server = StorageServer::start(runtime.clone(), transport, metadata, options, stores).await?;
+            let server =
+                StorageServer::start(runtime.clone(), transport, metadata.clone(), options, stores).await?;
+            runtime.spawn(send_node_reports(runtime.clone(), metadata, address, Some(server.clone())));
             runtime.spawn(listener.serve(server.clone()));
             anyhow::Ok(server)
         };
         let Some(server) = context.run_until_signal(start).await.transpose()? else { return Ok(()) };
+        let source = server.clone();
+        context.metrics.set_source(move |scrape| {
+            add_storage_metrics(&scrape, &source);
+            async {}
+        });
         tracing::info!(name, %address, target_count = settings.targets.len(), "the storage server is ready");
         context.report_ready()?;
         if context.run_until_signal(server.wait_for_shutdown()).await.is_some() {

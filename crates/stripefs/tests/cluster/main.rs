@@ -9,6 +9,7 @@ mod fsck;
 mod lifecycle;
 mod machines;
 mod migration;
+mod monitoring;
 mod recovery;
 mod restripe;
 mod rolling_restart;

@@ -8,7 +8,7 @@ use stripefs_protocol::metadata::{
     ClusterStatus, DiskHealth, MetadataReplicaStatus, ServerState, ServerStatus, TargetStatus,
 };
 
-use super::server_list::count_replicas;
+use crate::commands::server_list::count_replicas;
 use crate::output::{escape_text, join_items};
 
 const NEARLY_FULL_AVAILABLE_PERCENT: u64 = 5;
@@ -24,12 +24,29 @@ pub enum Severity {
     Error,
 }
 
+impl Severity {
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Ok => "ok",
+            Self::Warning => "warning",
+            Self::Error => "error",
+        }
+    }
+}
+
 #[derive(Debug, Serialize)]
 pub struct HealthCheck {
     pub code: &'static str,
     pub severity: Severity,
+    /// Empty if the check passes.
     pub summary: String,
     pub action: &'static str,
+}
+
+impl HealthCheck {
+    pub fn is_failing(&self) -> bool {
+        !self.summary.is_empty()
+    }
 }
 
 pub fn get_overall_severity(checks: &[HealthCheck]) -> Severity {
@@ -53,13 +70,18 @@ fn summarize_subjects(subjects: impl Iterator<Item = String>) -> Option<String> 
     }
 }
 
-fn is_nearly_full(target: &TargetStatus) -> bool {
+pub fn is_nearly_full(target: &TargetStatus) -> bool {
     target.health == DiskHealth::Healthy
         && target.usage.available_bytes < target.usage.capacity_bytes / 100 * NEARLY_FULL_AVAILABLE_PERCENT
 }
 
 /// Returns the failing checks, errors first.
 pub fn list_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
+    evaluate_health_checks(status).into_iter().filter(HealthCheck::is_failing).collect()
+}
+
+/// Returns all checks that the metadata leader can make.
+pub fn evaluate_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
     // A server that is drained or removed may be switched off.
     let list_needed_servers = || {
         status.servers.iter().filter(|server| {
@@ -90,12 +112,12 @@ pub fn list_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
 
     let mut checks = Vec::new();
     let mut add_check = |severity, code, summary: Option<String>, action| {
-        checks.extend(summary.map(|summary| HealthCheck { code, severity, summary, action }));
+        checks.push(HealthCheck { code, severity, summary: summary.unwrap_or_default(), action });
     };
     add_check(
         Severity::Error,
         "DATA_DAMAGED",
-        (!data.damaged_files.is_empty()).then(|| "some bytes of the files below have no intact copy".into()),
+        (!data.damaged_files.is_empty()).then(|| "some bytes of the listed files have no intact copy".into()),
         "restart the servers that are down; otherwise restore the files from a backup",
     );
     let failed_restores = status.tier.iter().flat_map(|tier| &tier.failed_restores);
@@ -148,13 +170,13 @@ pub fn list_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
         Severity::Warning,
         "TARGET_NEARLY_FULL",
         find_targets(is_nearly_full),
-        "delete files or add servers",
+        "run `df -h`; then `rebalance` if other targets have space, or else delete files or add servers",
     );
     add_check(
         Severity::Warning,
         "DRAIN_BLOCKED",
         summarize_subjects(list_needed_servers().filter_map(describe_obstacle)),
-        "add servers, or run `server drain --cancel`",
+        "remove the cause that `migration list` shows, add servers, or run `server drain --cancel`",
     );
     add_check(
         Severity::Warning,
@@ -174,13 +196,13 @@ pub fn list_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use stripefs_layout::{FileId, ServerId, TargetId};
     use stripefs_protocol::metadata::{DataStatus, TargetUsage};
 
     use super::*;
 
-    fn list_codes(change: impl FnOnce(&mut ClusterStatus)) -> Vec<&'static str> {
+    pub fn create_status(server_count: u32) -> ClusterStatus {
         let create_server = |index| ServerStatus {
             id: ServerId(index),
             name: format!("s{index}"),
@@ -197,14 +219,18 @@ mod tests {
             }],
             drain_obstacle: None,
         };
-        let mut status = ClusterStatus {
+        ClusterStatus {
             tier: None,
             metadata_replicas: Vec::new(),
-            servers: (0..3).map(create_server).collect(),
+            servers: (0..server_count).map(create_server).collect(),
             data: DataStatus::default(),
             file_count: 0,
             session_count: 0,
-        };
+        }
+    }
+
+    fn list_codes(change: impl FnOnce(&mut ClusterStatus)) -> Vec<&'static str> {
+        let mut status = create_status(3);
         change(&mut status);
         list_health_checks(&status).iter().map(|check| check.code).collect()
     }

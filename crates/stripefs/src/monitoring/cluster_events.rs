@@ -1,0 +1,62 @@
+//! Logs the changes of the cluster's health and of its servers, on the metadata leader.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stripefs_metadata::MetadataService;
+use stripefs_protocol::metadata::ClusterStatus;
+use tokio::time::{sleep, timeout};
+
+use super::health::{HealthCheck, Severity, list_health_checks};
+use crate::commands::server_list::get_state_name;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Returns `None` unless this replica leads.
+pub(super) async fn fetch_leader_status(service: &MetadataService) -> Option<ClusterStatus> {
+    timeout(STATUS_TIMEOUT, service.get_status()).await.ok()?.ok()
+}
+
+fn log_health_changes(previous: &[HealthCheck], current: &[HealthCheck]) {
+    let has_code = |checks: &[HealthCheck], code| checks.iter().any(|check| check.code == code);
+    for HealthCheck { code, severity, summary, action } in current {
+        match severity {
+            _ if has_code(previous, *code) => {}
+            Severity::Error => tracing::error!(code, summary, action, "a health check fails"),
+            _ => tracing::warn!(code, summary, action, "a health check fails"),
+        }
+    }
+    for check in previous.iter().filter(|check| !has_code(current, check.code)) {
+        tracing::info!(code = check.code, "a health check passes again");
+    }
+}
+
+/// The controller logs a failure itself, at the moment when it acts on it.
+fn log_server_changes(previous: &ClusterStatus, current: &ClusterStatus) {
+    let previous: BTreeMap<_, _> = previous.servers.iter().map(|server| (server.id, server)).collect();
+    for (old, new) in current.servers.iter().filter_map(|server| Some((previous.get(&server.id)?, server))) {
+        if new.is_up && !old.is_up {
+            tracing::info!(server = %new.id, name = new.name, "storage server is up");
+        }
+        if get_state_name(new) == "drained" && get_state_name(old) != "drained" {
+            tracing::info!(server = %new.id, name = new.name, "storage server is drained");
+        }
+    }
+}
+
+/// Runs until it is dropped. A new leader logs the failing checks again.
+pub async fn log_cluster_events(service: Arc<MetadataService>) {
+    let mut previous: Option<ClusterStatus> = None;
+    loop {
+        sleep(POLL_INTERVAL).await;
+        let current = fetch_leader_status(&service).await;
+        if let Some(current) = &current {
+            let previous_checks = previous.as_ref().map(list_health_checks).unwrap_or_default();
+            log_health_changes(&previous_checks, &list_health_checks(current));
+            previous.iter().for_each(|previous| log_server_changes(previous, current));
+        }
+        previous = current;
+    }
+}
