@@ -11,20 +11,18 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
-use rustls::pki_types::ServerName;
+use rustls::ClientConfig;
 use stripefs_protocol::Frame;
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, oneshot};
-use tokio_rustls::TlsConnector;
-use tokio_rustls::client::TlsStream;
 
+use super::handshake::connect_tls;
 use super::outbox::Outbox;
-use super::socket::{Progress, Socket};
+use super::socket::{Progress, SocketPair, TlsStream, split_socket};
 use super::wire::{self, Kind, MAX_FRAME_SIZE, Packet};
 use super::{TICK_INTERVAL, count_ticks, create_ticker, sleep_in_ticks};
-use crate::credential::SERVER_NAME;
 use crate::{Credential, Lane, RpcError, Transport};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(10);
@@ -53,7 +51,7 @@ impl Default for TransportOptions {
 pub struct TlsTransport(Arc<Shared>);
 
 struct Shared {
-    connector: TlsConnector,
+    config: Arc<ClientConfig>,
     options: TransportOptions,
     request_limit: usize,
     runtime: tokio::runtime::Handle,
@@ -95,7 +93,7 @@ impl TlsTransport {
 
     pub fn with_options(credential: &Credential, options: TransportOptions) -> Arc<Self> {
         Arc::new(Self(Arc::new(Shared {
-            connector: credential.client_config.clone().into(),
+            config: credential.client_config.clone(),
             options,
             request_limit: wire::get_request_limit(credential.get_role()),
             runtime: tokio::runtime::Handle::current(),
@@ -197,13 +195,13 @@ impl Shared {
         }
     }
 
-    async fn connect(&self, channel: &Channel, progress: &Arc<Progress>) -> io::Result<TlsStream<Socket>> {
+    async fn connect(&self, channel: &Channel, progress: &Arc<Progress>) -> io::Result<TlsStream> {
         let stream = tokio::select! {
             biased;
             stream = TcpStream::connect(channel.address) => stream?,
             () = sleep_in_ticks(SILENCE_TIMEOUT) => return Err(create_silence_error()),
         };
-        let mut handshake = pin!(self.run_handshake(Socket::new(stream, progress.clone())?));
+        let mut handshake = pin!(self.run_handshake(split_socket(stream, progress.clone())?));
         for _ in 0..HANDSHAKE_TIMEOUT_COUNT {
             tokio::select! {
                 biased;
@@ -215,15 +213,13 @@ impl Shared {
         Err(create_silence_error())
     }
 
-    async fn run_handshake(&self, socket: Socket) -> io::Result<TlsStream<Socket>> {
-        let server_name = ServerName::try_from(SERVER_NAME).map_err(io::Error::other)?;
-        let mut stream = self.connector.connect(server_name, socket).await?;
-        stream.get_mut().1.set_buffer_limit(Some(wire::WRITE_BATCH_SIZE));
+    async fn run_handshake(&self, socket: SocketPair) -> io::Result<TlsStream> {
+        let (mut reader, mut writer) = connect_tls(self.config.clone(), socket).await?;
         // In TLS 1.3, a refusal of this side's certificate arrives only here.
-        let version = stream.read_u32().await?;
-        wire::write_version(&mut stream).await?;
+        let version = reader.read_u32().await?;
+        wire::write_version(&mut writer).await?;
         wire::check_version(version)?;
-        Ok(stream)
+        Ok((reader, writer))
     }
 }
 
@@ -264,11 +260,10 @@ impl Channel {
     /// Returns `Ok` once the connection has been unused for `idle_timeout`.
     async fn run_connection(
         &self,
-        stream: TlsStream<Socket>,
+        (reader, writer): TlsStream,
         progress: &Progress,
         idle_timeout: Duration,
     ) -> Result<(), RpcError> {
-        let (reader, writer) = tokio::io::split(stream);
         let result = tokio::select! {
             Err(error) = self.receive_replies(reader) => Err(error),
             Err(error) = self.outbox.run_writer(writer) => Err(error),

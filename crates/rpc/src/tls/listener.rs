@@ -7,15 +7,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use rustls::ServerConfig;
 use stripefs_protocol::Frame;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
-use tokio_rustls::TlsAcceptor;
-use tokio_rustls::server::TlsStream;
 
+use super::handshake::accept_tls;
 use super::outbox::Outbox;
-use super::socket::{Progress, Socket};
+use super::socket::{Progress, SocketPair, TlsStream, split_socket};
 use super::wire::{self, Kind, MAX_FRAME_SIZE, Packet};
 use super::{TICK_INTERVAL, count_ticks, create_ticker, sleep_in_ticks};
 use crate::credential::parse_identity;
@@ -35,7 +35,7 @@ const CALL_OVERHEAD: usize = 32 << 10;
 pub struct Listener {
     socket: TcpListener,
     address: SocketAddr,
-    acceptor: TlsAcceptor,
+    config: Arc<ServerConfig>,
 }
 
 impl Listener {
@@ -50,7 +50,7 @@ impl Listener {
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         let socket = socket.listen(ACCEPT_BACKLOG)?;
-        Ok(Self { address: socket.local_addr()?, socket, acceptor: credential.server_config.clone().into() })
+        Ok(Self { address: socket.local_addr()?, socket, config: credential.server_config.clone() })
     }
 
     pub fn get_address(&self) -> SocketAddr {
@@ -64,7 +64,7 @@ impl Listener {
             match self.socket.accept().await {
                 Ok((stream, address)) => {
                     connections.spawn(serve_connection(
-                        self.acceptor.clone(),
+                        self.config.clone(),
                         stream,
                         address,
                         service.clone(),
@@ -81,21 +81,20 @@ impl Listener {
 }
 
 async fn serve_connection(
-    acceptor: TlsAcceptor,
+    config: Arc<ServerConfig>,
     stream: TcpStream,
     address: SocketAddr,
     service: Arc<dyn Service>,
 ) {
     let progress = Arc::new(Progress::default());
     let serve = async {
-        let socket = Socket::new(stream, progress.clone())?;
-        let (stream, peer) = tokio::select! {
+        let socket = split_socket(stream, progress.clone())?;
+        let ((reader, writer), peer) = tokio::select! {
             biased;
-            result = Box::pin(run_handshake(acceptor, socket, address)) => result?,
+            result = Box::pin(run_handshake(config, socket, address)) => result?,
             () = sleep_in_ticks(HANDSHAKE_TIMEOUT) => return Err(io::ErrorKind::TimedOut.into()),
         };
         let connection = Arc::new(Connection::default());
-        let (reader, writer) = tokio::io::split(stream);
         tokio::select! {
             result = connection.receive_requests(reader, &peer, service) => result,
             result = connection.outbox.run_writer(writer) => result,
@@ -112,21 +111,16 @@ async fn serve_connection(
 }
 
 async fn run_handshake(
-    acceptor: TlsAcceptor,
-    socket: Socket,
+    config: Arc<ServerConfig>,
+    socket: SocketPair,
     address: SocketAddr,
-) -> io::Result<(TlsStream<Socket>, Peer)> {
-    let mut stream = acceptor.accept(socket).await?;
-    let session = stream.get_mut().1;
-    session.set_buffer_limit(Some(wire::WRITE_BATCH_SIZE));
-    let certificate = session.peer_certificates().and_then(<[_]>::first);
-    let certificate =
-        certificate.ok_or_else(|| wire::create_protocol_error("the peer has no certificate"))?;
+) -> io::Result<(TlsStream, Peer)> {
+    let ((mut reader, mut writer), certificate) = accept_tls(config, socket).await?;
     let (role, name) =
-        parse_identity(certificate).map_err(|cause| wire::create_protocol_error(cause.to_string()))?;
-    wire::write_version(&mut stream).await?;
-    wire::check_version(stream.read_u32().await?)?;
-    Ok((stream, Peer { role, name, address }))
+        parse_identity(&certificate).map_err(|cause| wire::create_protocol_error(cause.to_string()))?;
+    wire::write_version(&mut writer).await?;
+    wire::check_version(reader.read_u32().await?)?;
+    Ok(((reader, writer), Peer { role, name, address }))
 }
 
 #[derive(Default)]

@@ -4,8 +4,10 @@
 //! back. One task runs each end of a connection.
 
 mod connector;
+mod handshake;
 mod listener;
 mod outbox;
+mod record;
 mod socket;
 #[cfg(test)]
 mod tests;

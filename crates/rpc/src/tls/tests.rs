@@ -120,3 +120,29 @@ async fn a_mutated_packet_is_refused_or_within_the_size_limit() {
         assert!(result.ok().is_none_or(|packet| packet.frame.get_size() < mutant.len()), "seed {seed}");
     }
 }
+
+#[tokio::test]
+async fn a_mutated_or_fragmented_handshake_fails_without_a_panic() {
+    let mut credential = Authority::generate().unwrap().issue_credential(Role::Server, "node").unwrap();
+    for fragment_size in [None, Some(32)] {
+        Arc::make_mut(&mut credential.client_config).max_fragment_size = fragment_size;
+        Arc::make_mut(&mut credential.server_config).max_fragment_size = fragment_size;
+        let (client, server) = tokio::io::duplex(1 << 20);
+        let connect = handshake::connect_tls(credential.client_config.clone(), tokio::io::split(client));
+        let accept = handshake::accept_tls(credential.server_config.clone(), tokio::io::split(server));
+        assert!(tokio::try_join!(connect, accept).is_ok());
+
+        // Each peer's first flight, which ends when it finds its input empty.
+        let (mut request, mut reply) = (Vec::new(), Vec::new());
+        _ = handshake::connect_tls(credential.client_config.clone(), (&[][..], &mut request)).await;
+        _ = handshake::accept_tls(credential.server_config.clone(), (&request[..], &mut reply)).await;
+        assert!(!reply.is_empty());
+        for seed in stripefs_fuzz::get_seeds(1000) {
+            let mut mutator = stripefs_fuzz::Mutator::new(seed);
+            let (request, reply) = (mutator.mutate_bytes(&request), mutator.mutate_bytes(&reply));
+            let accept = handshake::accept_tls(credential.server_config.clone(), (&request[..], Vec::new()));
+            let connect = handshake::connect_tls(credential.client_config.clone(), (&reply[..], Vec::new()));
+            assert!(accept.await.is_err() && connect.await.is_err(), "seed {seed}");
+        }
+    }
+}

@@ -4,15 +4,14 @@
 //! packet is `kind: u8, id: u64, header_size: u32, attachment_count: u32`, one `u32` size per attachment,
 //! the header, and the attachments.
 
-use std::io::{self, IoSlice};
+use std::io;
 
-use bytes::{Buf, BufMut, Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes};
 use stripefs_protocol::{Frame, WIRE_VERSION};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use crate::Role;
-
 use super::usage::Counter;
+use crate::Role;
 
 pub const MAX_HEADER_SIZE: usize = 16 << 20;
 /// The limit for replies, and for what servers and administrators send.
@@ -21,9 +20,9 @@ pub const MAX_FRAME_SIZE: usize = 160 << 20;
 pub const MAX_CLIENT_FRAME_SIZE: usize = 65 << 20;
 const MAX_ATTACHMENT_COUNT: usize = 1 << 20;
 const PREFIX_SIZE: usize = 17;
-/// How much is encrypted before a write to the socket. It fits the level 2 cache.
-pub(super) const WRITE_BATCH_SIZE: usize = 256 << 10;
-/// Smaller parts of a frame are copied together, which keeps the list of slices short.
+/// Holds most packets without file data.
+const INITIAL_COPY_CAPACITY: usize = 512;
+/// Smaller parts of a frame are copied together, so that they share a TLS record.
 const MIN_UNCOPIED_SIZE: usize = 8 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +50,10 @@ pub(super) struct Packet {
 
 pub(super) fn create_protocol_error(reason: impl Into<String>) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, reason.into())
+}
+
+pub(super) fn convert_tls_error(error: rustls::Error) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, error)
 }
 
 pub(super) fn get_request_limit(role: Role) -> usize {
@@ -122,63 +125,35 @@ async fn read_bytes(stream: &mut (impl AsyncRead + Unpin), size: usize) -> io::R
     Ok(buffer.into_inner().into())
 }
 
-/// Writes `packets`, which passed [`check_frame`], with few TLS records and system calls.
+/// Writes `packets`, which passed [`check_frame`], with few TLS records.
 pub(super) async fn write_packets(
     stream: &mut (impl AsyncWrite + Unpin),
     packets: impl IntoIterator<Item = Packet>,
 ) -> io::Result<()> {
-    let mut batch = Batch::default();
+    let mut copied = Vec::with_capacity(INITIAL_COPY_CAPACITY);
     for Packet { kind, id, frame } in packets {
         Counter::SentMessages.add_count(1);
-        batch.copied.put_u8(kind as u8);
-        batch.copied.put_u64(id);
-        batch.copied.put_u32(frame.header.len() as u32);
-        batch.copied.put_u32(frame.attachments.len() as u32);
+        copied.put_u8(kind as u8);
+        copied.put_u64(id);
+        copied.put_u32(frame.header.len() as u32);
+        copied.put_u32(frame.attachments.len() as u32);
         for attachment in &frame.attachments {
-            batch.copied.put_u32(attachment.len() as u32);
+            copied.put_u32(attachment.len() as u32);
         }
         for part in std::iter::once(frame.header).chain(frame.attachments) {
-            batch.append_part(part);
-            if batch.parts_size + batch.copied.len() >= WRITE_BATCH_SIZE {
-                batch.write_to(stream).await?;
+            let is_copied = part.len() < MIN_UNCOPIED_SIZE;
+            if is_copied {
+                copied.extend_from_slice(&part);
+            }
+            if !is_copied || copied.len() >= MIN_UNCOPIED_SIZE {
+                stream.write_all(&copied).await?;
+                copied.clear();
+            }
+            if !is_copied {
+                stream.write_all(&part).await?;
             }
         }
     }
-    batch.write_to(stream).await?;
+    stream.write_all(&copied).await?;
     stream.flush().await
-}
-
-/// The bytes to write: `parts`, then `copied`.
-#[derive(Default)]
-struct Batch {
-    parts: Vec<Bytes>,
-    parts_size: usize,
-    copied: BytesMut,
-}
-
-impl Batch {
-    fn append_part(&mut self, part: Bytes) {
-        if part.len() < MIN_UNCOPIED_SIZE {
-            self.copied.extend_from_slice(&part);
-        } else {
-            self.parts_size += self.copied.len() + part.len();
-            self.parts.extend([self.copied.split().freeze(), part]);
-        }
-    }
-
-    async fn write_to(&mut self, stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
-        let parts = self.parts.iter().map(|part| &part[..]).chain([&self.copied[..]]);
-        let mut slices: Vec<_> = parts.filter(|part| !part.is_empty()).map(IoSlice::new).collect();
-        let mut unwritten = &mut slices[..];
-        while !unwritten.is_empty() {
-            match stream.write_vectored(unwritten).await? {
-                0 => return Err(io::ErrorKind::WriteZero.into()),
-                length => IoSlice::advance_slices(&mut unwritten, length),
-            }
-        }
-        self.parts.clear();
-        self.parts_size = 0;
-        self.copied.clear();
-        Ok(())
-    }
 }
