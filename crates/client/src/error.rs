@@ -107,6 +107,7 @@ fn get_metadata_errno(error: &MetadataError) -> i32 {
         | MetadataError::ObjectLost { .. }
         | MetadataError::StoreFailed(_) => libc::EIO,
         MetadataError::RoleDenied => libc::EPERM,
+        MetadataError::Revoked => libc::EACCES,
         MetadataError::Striping(_)
         | MetadataError::UnknownServer(_)
         | MetadataError::StaleRegistration { .. }

@@ -45,6 +45,8 @@ pub struct Server {
     pub heartbeat_count: u64,
     regular_since_tick: u64,
     pub is_up: bool,
+    /// The registered process has announced its exit. Its last heartbeats may still arrive.
+    has_stopped: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -109,6 +111,7 @@ impl ClusterMap {
                         record,
                         last_heartbeat_tick: (self.tick > 0).then_some(self.tick),
                         last_relay_tick: None,
+                        has_stopped: false,
                         heartbeat_count: 0,
                         regular_since_tick: self.tick,
                     };
@@ -126,6 +129,9 @@ impl ClusterMap {
         let Some(server) = self.servers.get_mut(&heartbeat.server) else { return false };
         if server.record.registration != heartbeat.registration {
             return false;
+        }
+        if server.has_stopped {
+            return true;
         }
         if is_suspect {
             server.regular_since_tick = self.tick;
@@ -145,6 +151,15 @@ impl ClusterMap {
         }
         self.has_unannounced_change |= has_changed;
         true
+    }
+
+    pub fn record_stop(&mut self, id: ServerId, registration: Epoch) {
+        if let Some(server) = self.servers.get_mut(&id)
+            && server.record.registration == registration
+        {
+            tracing::info!(server = %id, name = ?server.record.name, "a storage server stops");
+            (server.is_up, server.has_stopped, self.has_unannounced_change) = (false, true, true);
+        }
     }
 
     pub fn record_relayed_heartbeat(&mut self, heartbeat: &Heartbeat) {
@@ -270,7 +285,7 @@ impl ClusterMap {
     }
 
     pub fn is_suspect(&self, server: &Server) -> bool {
-        server.count_silent_ticks(self.tick) >= SUSPECT_TICKS
+        server.has_stopped || server.count_silent_ticks(self.tick) >= SUSPECT_TICKS
     }
 
     /// Returns whether the target can be expected to answer, however slowly.

@@ -34,6 +34,7 @@ mod tests;
 pub use archive::requests::start_archive_action;
 pub use command::copies::set_copy_count;
 pub use command::namespace::*;
+pub use command::revocation::list_revoked_names;
 pub use command::{FIRST_COMMAND_TAG, UpdateError, apply_command};
 pub use controller::{Controller, LayoutLocks};
 pub use migration::queue::start_migration;

@@ -10,6 +10,8 @@ pub struct MetadataOptions {
     pub squashes_root: bool,
     /// Used once, when the cluster elects its first leader.
     pub root_directory: RootDirectory,
+    /// The name in this replica's own credential.
+    pub credential_name: String,
     pub controller: ControllerOptions,
     /// Has no effect without the feature `fault-injection`.
     pub lease_defect: Option<LeaseDefect>,

@@ -7,12 +7,14 @@
 mod credential;
 mod membership;
 mod metadata_client;
+mod revocation;
 mod tls;
 mod transport;
 
 pub use credential::{Authority, Credential, CredentialError};
 pub use membership::{AddressFile, follow_membership};
 pub use metadata_client::MetadataClient;
+pub use revocation::RevocationFilter;
 pub use tls::{
     Listener, MAX_CLIENT_FRAME_SIZE, MAX_FRAME_SIZE, MAX_HEADER_SIZE, TlsTransport, TransportOptions,
     get_network_usage,

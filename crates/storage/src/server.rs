@@ -7,7 +7,7 @@ use stripefs_layout::{Epoch, MAX_FILE_SIZE, MAX_STRIPE_SIZE, ServerId, TargetId}
 use stripefs_protocol::archive::UploadChunk;
 use stripefs_protocol::backing::{FillObject, MapReplica};
 use stripefs_protocol::history::Entry;
-use stripefs_protocol::metadata::{MetadataError, RegisterServer, Traffic};
+use stripefs_protocol::metadata::{MetadataError, RegisterServer, ReportStop, Traffic};
 use stripefs_protocol::peer::{MemberMessage, PeerBody, PeerMessage, PrimaryMessage, Refusal};
 use stripefs_protocol::storage::{
     CatchUp, CompareReplicas, Configure, DeleteReplicas, Fetch, FindAbsentReplicas, Forward, ListReplicas,
@@ -121,6 +121,12 @@ impl StorageServer {
     /// Returns each target's ID and disk.
     pub fn list_stores(&self) -> impl Iterator<Item = (TargetId, &dyn Store)> {
         self.targets.iter().map(|target| (target.id, &*target.store))
+    }
+
+    /// Starts the failover of this server's objects at once. Without an answer, the stop counts as a crash.
+    pub async fn report_stop(&self, metadata: &MetadataClient) {
+        let request = ReportStop { server: self.id, registration: self.node.registration };
+        _ = metadata.call(request, Some(stripefs_protocol::timing::SILENCE_TIMEOUT)).await;
     }
 
     /// Completes when the server was removed, or another process has registered under its name.

@@ -7,13 +7,16 @@ pub mod membership;
 pub mod namespace;
 pub mod object;
 mod retirement;
+pub mod revocation;
 
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{StoreError, Transaction, decode_value, encode_value};
 use stripefs_layout::{
     ArchiveCopyId, Epoch, FileId, MigrationId, ReplicaId, StripingError, TargetId, Timestamp,
 };
-use stripefs_protocol::metadata::{FileError, MetadataError, SetServerState, SetSlowdownBudget};
+use stripefs_protocol::metadata::{
+    FileError, MetadataError, SetRevocation, SetServerState, SetSlowdownBudget,
+};
 
 use crate::scheduler::rebalance;
 use crate::{archive, migration};
@@ -72,6 +75,7 @@ pub(crate) enum Command {
     ResumeRestore { file: FileId, migration: MigrationId, limit: Option<u64> },
     RetireCopies(Vec<ArchiveCopyId>),
     ForgetCopies(Vec<ArchiveCopyId>),
+    SetRevocation(SetRevocation),
 }
 
 impl Command {
@@ -109,6 +113,7 @@ pub fn apply_command(transaction: &mut dyn Transaction, command: &[u8]) -> Resul
         }
         Command::RetireCopies(copies) => archive::collection::retire_copies(transaction, &copies),
         Command::ForgetCopies(copies) => archive::collection::forget_copies(transaction, &copies),
+        Command::SetRevocation(request) => revocation::set_revocation(transaction, request),
         Command::SetTier(command) => archive::tier::set_tier(transaction, *command),
         Command::ForgetMigrations(keys) => migration::queue::forget_migrations(transaction, &keys),
     };

@@ -8,7 +8,7 @@ use stripefs_consensus::{StoreError, View};
 use stripefs_layout::{DEFAULT_COPY_COUNT, MigrationId};
 use stripefs_protocol::metadata::{
     Capacity, DataStatus, DiskHealth, GetMigrations, ListMigrations, MetadataError, MigrationPhase,
-    MigrationReport, ServerState, ServerStatus, SetServerState, TargetStatus, WaitReason,
+    MigrationReport, ServerState, ServerStatus, SetRevocation, SetServerState, TargetStatus, WaitReason,
 };
 
 use crate::Controller;
@@ -113,6 +113,10 @@ impl Controller {
         self.drain_obstacles.lock().clear();
         self.announce_topology_change();
         Ok(())
+    }
+
+    pub async fn set_revocation(&self, request: SetRevocation) -> Result<(), MetadataError> {
+        self.propose_command(&Command::SetRevocation(request)).await
     }
 
     pub async fn get_migrations(

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use stripefs_protocol::metadata::{
     DiskIdentity, Heartbeat, HeartbeatResponse, MetadataError, RegisterServer, Registration, ReportProblems,
-    TargetRegistration,
+    ReportStop, TargetRegistration,
 };
 
 use crate::Controller;
@@ -90,6 +90,11 @@ impl Controller {
 
     pub fn record_relayed_heartbeat(&self, heartbeat: &Heartbeat) {
         self.cluster.write().record_relayed_heartbeat(heartbeat);
+    }
+
+    pub fn record_stop(&self, request: &ReportStop) {
+        self.cluster.write().record_stop(request.server, request.registration);
+        self.announce_topology_change();
     }
 
     pub fn report_problems(self: &Arc<Self>, request: ReportProblems) -> Result<(), MetadataError> {

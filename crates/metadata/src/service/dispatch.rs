@@ -177,6 +177,10 @@ impl Leader {
                 self.reports.lock().record_node(report, self.runtime.get_boot_time());
                 encode_response::<ReportNode>(())
             }
+            ServerRequest::ReportStop(request) => {
+                controller.record_stop(&request);
+                encode_response::<ReportStop>(())
+            }
             ServerRequest::ReportProblems(request) => {
                 encode_response::<ReportProblems>(controller.report_problems(request)?)
             }
@@ -263,6 +267,17 @@ impl Leader {
             }
             Request::ConfigureTier(request) => {
                 encode_response::<ConfigureTier>(controller.configure_tier(request).await?)
+            }
+            Request::SetRevocation(request) => {
+                encode_response::<SetRevocation>(controller.set_revocation(request).await?)
+            }
+            Request::ListRevokedNames(_) => encode_response::<ListRevokedNames>(
+                self.read_applied_state(|view| Ok(stripefs_controller::list_revoked_names(view)?)).await?,
+            ),
+            Request::GetCredentialName(_) => {
+                return Err(
+                    MetadataError::InvalidRequest("GetCredentialName cannot be relayed".into()).into()
+                );
             }
             Request::ChangeMetadataMembership(change) => {
                 encode_response::<ChangeMetadataMembership>(self.store.change_membership(change).await?)

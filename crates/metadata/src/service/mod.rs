@@ -20,7 +20,7 @@ use leader::Leader;
 use parking_lot::Mutex;
 use stripefs_consensus::ReplicatedStore;
 use stripefs_protocol::Frame;
-use stripefs_protocol::metadata::{ClusterStatus, MetadataError, MetadataRequest};
+use stripefs_protocol::metadata::{AdministrationRequest, ClusterStatus, MetadataError, MetadataRequest};
 use stripefs_rpc::{Peer, Responder, Role, Service, Transport};
 use stripefs_runtime::Runtime;
 use tokio::sync::Notify;
@@ -148,6 +148,9 @@ impl Replica {
     async fn answer_frame(&self, role: Role, frame: Frame) -> Result<Frame> {
         match admission::admit_request(role, frame, self.options.squashes_root)? {
             MetadataRequest::Relay(request) => self.answer_relay_request(role, request).await,
+            MetadataRequest::Administration(AdministrationRequest::GetCredentialName(_)) => {
+                Ok(Frame::encode(&Ok::<_, MetadataError>(&self.options.credential_name)))
+            }
             request => self.get_leader().await?.answer_request(request).await,
         }
     }

@@ -37,6 +37,9 @@ define_requests! {
         SetServerState => (),
         SetSlowdownBudget => (),
         ChangeMetadataMembership => (),
+        SetRevocation => (),
+        ListRevokedNames => std::collections::BTreeSet<String>,
+        GetCredentialName => String,
         ConfigureTier => (),
         StartArchiveAction => MigrationId,
         GetActivity => ActivitySummary,
@@ -214,3 +217,18 @@ pub enum ChangeMetadataMembership {
         id: MetadataNodeId,
     },
 }
+
+/// Revokes all credentials that have one of `names`, or accepts them again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetRevocation {
+    pub names: Vec<String>,
+    pub is_revoked: bool,
+}
+
+/// Storage servers may send it too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListRevokedNames;
+
+/// Every metadata replica answers it, with the name in its own credential.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetCredentialName;

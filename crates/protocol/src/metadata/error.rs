@@ -79,4 +79,6 @@ pub enum MetadataError {
     /// Repeat `RegisterServer` with `current` as its `previous_registration`.
     #[error("previous_registration differs from the server's registration in epoch {current}")]
     StaleRegistration { current: Epoch },
+    #[error("this credential has been revoked")]
+    Revoked,
 }

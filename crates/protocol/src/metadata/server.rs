@@ -16,6 +16,7 @@ define_requests! {
         RegisterServer => Registration,
         Heartbeat => HeartbeatResponse,
         ReportProblems => (),
+        ReportStop => (),
         ReportNode => (),
     }
 }
@@ -138,4 +139,11 @@ pub struct ProblemReport {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportProblems {
     pub reports: Vec<ProblemReport>,
+}
+
+/// The process is about to exit, so the leader need not wait for its silence.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportStop {
+    pub server: ServerId,
+    pub registration: Epoch,
 }

@@ -7,6 +7,7 @@ use clap::{Args, Subcommand, ValueEnum};
 use stripefs_rpc::Role;
 
 use super::connection::ClusterSelector;
+use super::revocation::RevokeArguments;
 use crate::cluster_directory::Issuer;
 use crate::host_list::parse_host_list;
 use crate::output::{ProgressUnit, create_progress_bar, escape_path, escape_text, print_line};
@@ -85,11 +86,15 @@ pub enum CredentialCommand {
         #[arg(value_name = "OUTPUT_DIR")]
         output_directory: PathBuf,
     },
+    Revoke(RevokeArguments),
 }
 
 impl CredentialCommand {
     pub fn run(self, selector: &ClusterSelector) -> Result<()> {
-        let Self::Issue { role, holders, output_directory } = self;
+        let (role, holders, output_directory) = match self {
+            Self::Issue { role, holders, output_directory } => (role, holders, output_directory),
+            Self::Revoke(arguments) => return super::run_async(arguments.run(selector)),
+        };
         let (names, issuer) = (holders.list_names()?, Issuer::open(&selector.get_directory())?);
         let output = escape_path(&output_directory);
         if let Some(name) = &holders.name {

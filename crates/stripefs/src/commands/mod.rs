@@ -24,6 +24,7 @@ mod mount_helper;
 mod path_list;
 mod rebalance;
 mod restore;
+mod revocation;
 mod server;
 mod server_checks;
 pub(crate) mod server_list;
@@ -95,7 +96,7 @@ enum Command {
     /// Create a cluster, or run a whole one on this machine
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
-    /// Issue credentials for nodes and administrators
+    /// Issue and revoke credentials for nodes and administrators
     #[command(subcommand)]
     Credential(credential::CredentialCommand),
     /// Install this machine's credential and configuration; safe to repeat

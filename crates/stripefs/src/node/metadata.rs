@@ -9,11 +9,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{getegid, geteuid};
-use stripefs_consensus::{RaftOptions, RaftStore};
+use stripefs_consensus::{RaftOptions, RaftStore, ReplicatedStore};
 use stripefs_layout::MetadataNodeId;
-use stripefs_metadata::{MetadataOptions, MetadataService, MetadataStateMachine, RootDirectory};
+use stripefs_metadata::{
+    MetadataOptions, MetadataService, MetadataStateMachine, RootDirectory, list_revoked_names,
+};
+use stripefs_protocol::Frame;
 use stripefs_protocol::archive::TierLocation;
-use stripefs_rpc::{Listener, MetadataClient, TlsTransport};
+use stripefs_protocol::metadata::MetadataError;
+use stripefs_rpc::{Listener, MetadataClient, RevocationFilter, TlsTransport};
 use stripefs_runtime::Runtime;
 
 use super::{
@@ -28,6 +32,7 @@ use crate::monitoring::{log_cluster_events, send_node_reports};
 
 /// Bounds the transfer of leadership, which saves the other replicas an election timeout.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+const REVOCATION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 fn get_address(configuration: &Configuration) -> Result<SocketAddr> {
     let address =
@@ -52,6 +57,17 @@ pub fn format_metadata_replica(configuration: &Configuration) -> Result<()> {
     Ok(RaftStore::format(directory, *id, &members)?)
 }
 
+/// Each replica uses its own state, so that a follower refuses a revoked peer's Raft messages too.
+async fn follow_revocations(store: Arc<RaftStore>, filter: Arc<RevocationFilter>) {
+    loop {
+        let view = store.get_view();
+        if let Ok(Ok(names)) = tokio::task::spawn_blocking(move || list_revoked_names(&*view)).await {
+            filter.set_revoked_names(names);
+        }
+        tokio::time::sleep(REVOCATION_POLL_INTERVAL).await;
+    }
+}
+
 pub fn run_metadata_replica(configuration: &Configuration, override_startup_probe: bool) -> Result<()> {
     let (address, directory) = (get_address(configuration)?, get_directory(configuration)?);
     DiskRecord::load(configuration.get_directory())?
@@ -64,6 +80,7 @@ pub fn run_metadata_replica(configuration: &Configuration, override_startup_prob
     let squashes_root = configuration.metadata.squash_root.unwrap_or(true);
     let mut options = MetadataOptions {
         squashes_root,
+        credential_name: credential.get_name().into(),
         // A user who starts a cluster without being root can then write to it.
         root_directory: RootDirectory {
             uid: geteuid().as_raw(),
@@ -98,7 +115,10 @@ pub fn run_metadata_replica(configuration: &Configuration, override_startup_prob
         // This replica names the leader, whatever has become of the configured ones.
         let reporter = MetadataClient::new(context.runtime.clone(), transport.clone(), vec![address]);
         let service = MetadataService::start(service_runtime, transport, store.clone(), options);
-        context.runtime.spawn(listener.serve(store.create_service(service.clone())));
+        let refusal = Frame::encode(&Err::<(), _>(MetadataError::Revoked));
+        let filter = RevocationFilter::new(store.create_service(service.clone()), refusal);
+        context.runtime.spawn(follow_revocations(store.clone(), filter.clone()));
+        context.runtime.spawn(listener.serve(filter));
         context.runtime.spawn(send_node_reports(context.runtime.clone(), reporter, address, None));
         context.runtime.spawn(log_cluster_events(service.clone()));
         context.metrics.set_source(move |scrape| {

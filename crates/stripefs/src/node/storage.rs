@@ -5,7 +5,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use stripefs_engine::{DiskOptions, DiskStore, OpenError, Store};
-use stripefs_rpc::{Listener, MetadataClient, TlsTransport, follow_membership};
+use stripefs_protocol::Frame;
+use stripefs_protocol::metadata::ListRevokedNames;
+use stripefs_protocol::storage::StorageError;
+use stripefs_protocol::timing::MEMBERSHIP_POLL_INTERVAL;
+use stripefs_rpc::{Listener, MetadataClient, RevocationFilter, TlsTransport, follow_membership};
 use stripefs_storage::{StorageOptions, StorageServer};
 
 use super::{load_server_credential, resolve_own_address, restrict_directory, restrict_new_files, run_node};
@@ -42,39 +46,44 @@ fn open_targets(directories: &[PathBuf], capacity_bytes: Option<u64>) -> Result<
     Ok(stores)
 }
 
-/// Leaves out the targets whose disk is not mounted, unless all are. A server whose disk has died then still
-/// serves its other disks after a reboot, and the empty mount point is never formatted.
-fn list_mounted_targets(configuration: &Configuration) -> Result<Vec<PathBuf>> {
-    let (record, targets) = (DiskRecord::load(configuration.get_directory())?, &configuration.server.targets);
-    let has_mounted_target = targets.iter().any(|target| record.check_mounted(target).is_ok());
-    let mut mounted = Vec::new();
-    for target in targets {
-        match record.check_mounted(target) {
-            Err(error) if has_mounted_target => {
-                tracing::error!(directory = ?target, %error, "cannot open a target; starting without it");
-            }
-            result => {
-                result.with_context(|| format!("cannot open target {target:?}"))?;
-                // Creating it would put the data on the parent's disk when the intended disk is not mounted.
-                let is_absent = std::fs::metadata(target).map_or_else(
-                    |error| error.raw_os_error() != Some(libc::EIO),
-                    |metadata| !metadata.is_dir(),
-                );
-                ensure!(!is_absent, "target {target:?} is not an existing directory");
-                mounted.push(target.clone());
-            }
+/// Returns the targets whose disk is mounted, and the others with their cause, unless all are unmounted. A
+/// server whose disk has died then still serves its other disks, and never formats the empty mount point.
+fn partition_targets(configuration: &Configuration) -> Result<(Vec<PathBuf>, Vec<anyhow::Error>)> {
+    let record = DiskRecord::load(configuration.get_directory())?;
+    let (mut mounted, mut errors) = (Vec::new(), Vec::new());
+    for target in &configuration.server.targets {
+        if let Err(error) = record.check_mounted(target) {
+            errors.push(anyhow::Error::new(error).context(format!("cannot open target {target:?}")));
+            continue;
+        }
+        // Creating it would put the data on the parent's disk when the intended disk is not mounted.
+        let has_failed =
+            std::fs::metadata(target).is_err_and(|error| error.raw_os_error() == Some(libc::EIO));
+        ensure!(target.is_dir() || has_failed, "target {target:?} is not an existing directory");
+        mounted.push(target.clone());
+    }
+    if mounted.is_empty() {
+        return Err(errors.pop().context("--target or server.targets is missing")?);
+    }
+    Ok((mounted, errors))
+}
+
+async fn follow_revocations(metadata: MetadataClient, filter: Arc<RevocationFilter>) {
+    loop {
+        tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL).await;
+        if let Ok(names) = metadata.call(ListRevokedNames, None).await {
+            filter.set_revoked_names(names);
         }
     }
-    record_directories(configuration.get_directory(), mounted.iter().map(PathBuf::as_path));
-    Ok(mounted)
 }
 
 pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
     let settings = &configuration.server;
     let address = settings.address.as_ref().context("--address or server.address is missing")?;
     let address = resolve_own_address(address, configuration)?;
-    ensure!(!settings.targets.is_empty(), "--target or server.targets is missing");
     configuration.validate_settings()?;
+    let (directories, target_errors) = partition_targets(configuration)?;
+    let target_count = directories.len();
     let credential = load_server_credential(configuration)?;
     let name = settings.name.clone().unwrap_or_else(|| credential.get_name().into());
     let options = StorageOptions {
@@ -88,8 +97,11 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
     run_node(NodeKind::Storage, &configuration.process, async |context| {
         let runtime = context.runtime.clone();
         let start = async {
-            let (directories, capacity_bytes) =
-                (list_mounted_targets(configuration)?, settings.capacity_bytes);
+            for error in target_errors {
+                tracing::error!("{error:#}; starting without it");
+            }
+            record_directories(configuration.get_directory(), directories.iter().map(PathBuf::as_path));
+            let capacity_bytes = settings.capacity_bytes;
             let stores = runtime.run_blocking(move || open_targets(&directories, capacity_bytes)).await?;
             let listener = Listener::bind(address, &credential)
                 .with_context(|| format!("cannot listen on {address}"))?;
@@ -104,23 +116,35 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
             ));
             let server =
                 StorageServer::start(runtime.clone(), transport, metadata.clone(), options, stores).await?;
-            runtime.spawn(send_node_reports(runtime.clone(), metadata, address, Some(server.clone())));
-            runtime.spawn(listener.serve(server.clone()));
-            anyhow::Ok(server)
+            runtime.spawn(send_node_reports(
+                runtime.clone(),
+                metadata.clone(),
+                address,
+                Some(server.clone()),
+            ));
+            let refusal = Frame::encode(&Err::<(), _>(StorageError::PermissionDenied));
+            let filter = RevocationFilter::new(server.clone(), refusal);
+            filter.set_revoked_names(metadata.call(ListRevokedNames, None).await?);
+            runtime.spawn(follow_revocations(metadata.clone(), filter.clone()));
+            runtime.spawn(listener.serve(filter));
+            anyhow::Ok((server, metadata))
         };
-        let Some(server) = context.run_until_signal(start).await.transpose()? else { return Ok(()) };
+        let Some((server, metadata)) = context.run_until_signal(start).await.transpose()? else {
+            return Ok(());
+        };
         let source = server.clone();
         context.metrics.set_source(move |scrape| {
             add_storage_metrics(&scrape, &source);
             async {}
         });
-        tracing::info!(name, %address, target_count = settings.targets.len(), "the storage server is ready");
+        tracing::info!(name, %address, target_count, "the storage server is ready");
         context.report_ready()?;
         if context.run_until_signal(server.wait_for_shutdown()).await.is_some() {
             bail!(
                 "server {name:?} was removed from the cluster, or another process has registered under its name"
             );
         }
+        server.report_stop(&metadata).await;
         Ok(())
     })
 }

@@ -111,7 +111,7 @@ fn bad_arguments_are_named_and_overwrite_nothing() {
     let authority = fs::read(&authority_path).unwrap();
     assert_eq!(fs::metadata(&authority_path).unwrap().permissions().mode() & 0o077, 0);
     let cases = [
-        (CREATE, "already exists"),
+        ("cluster create admin --metadata 127.0.0.1:[2-4]", "already exists"),
         ("cluster up admin", "already exists"),
         ("cluster down admin --delete-data", "holds no local cluster"),
         ("--cluster admin credential issue --role client --name c admin", "already exists"),

@@ -69,6 +69,13 @@ impl TestCluster {
     }
 
     pub fn start_with_options(options: &ClusterOptions) -> Self {
+        let fixture = Self::create(options);
+        fixture.cluster.start().unwrap();
+        fixture
+    }
+
+    /// Starts no node.
+    pub fn create(options: &ClusterOptions) -> Self {
         let permit = ClusterPermit::acquire();
         let directory = tempfile::Builder::new().prefix("stripefs-test-").tempdir().unwrap();
         let cluster = LocalCluster::create(directory.path(), get_launcher(), options).unwrap();
@@ -80,9 +87,7 @@ impl TestCluster {
                 watched.kill_nodes(&list_all_nodes(&watched)).unwrap();
             }
         });
-        let fixture = Self { cluster, directory, _watchdog: watchdog, _permit: permit };
-        fixture.cluster.start().unwrap();
-        fixture
+        Self { cluster, directory, _watchdog: watchdog, _permit: permit }
     }
 
     /// Returns the path of `name` under a mount.

@@ -73,3 +73,14 @@ fn wait_fails_for_a_node_that_has_only_just_stopped() {
     cluster.run_command("cluster kill storage-1");
     assert_contains(&cluster.run_failing_command("wait --timeout 0"), "storage-1 is down");
 }
+
+#[test]
+fn server_that_is_stopped_counts_as_down_before_its_silence_is_noticed() {
+    let cluster = TestCluster::start(3, 1);
+    let expected = cluster.create_striped_file("file", "-c 3 -S 64K", 512 * KIB);
+    cluster.run_command("cluster stop storage-1");
+    assert_eq!(cluster.query_json("server list")[1]["is_up"], false);
+    assert_content(&cluster.open_file(0, "file"), &expected);
+    cluster.run_command("cluster start storage-1");
+    cluster.run_command("wait");
+}

@@ -4,8 +4,11 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
 
 use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
+use stripefs_protocol::storage::{ReadClock, StorageError};
+use stripefs_rpc::{CallError, Credential, Lane, TlsTransport, Transport};
 
 use crate::fixture::{assert_contains, build_command, expect_success, wait_until};
 use crate::lifecycle::{count_processes_using, is_mounted_below};
@@ -122,6 +125,40 @@ fn nodes_follow_the_replacement_of_all_metadata_replicas() {
     machines.start_server(14, &["disk14"]);
     machines.mount();
     machines.run_command("wait");
+    assert_eq!(fs::read(machines.get_path("mnt/file")).unwrap(), b"content");
+}
+
+#[test]
+fn revoked_credential_is_refused_on_open_connections_and_after_a_restart() {
+    let mut machines = Machines::start();
+    machines.start_server(11, &["disk11"]);
+    machines.start_server(12, &["disk12"]);
+    machines.mount();
+    fs::write(machines.get_path("mnt/file"), "content").unwrap();
+    for (name, expected) in
+        [("administrator", "own credential"), ("m[2-5]", "metadata remove"), ("s12", "server remove")]
+    {
+        assert_contains(&machines.run_failing_command(&format!("credential revoke {name}")), expected);
+    }
+    let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let _context = tokio.enter();
+    let transport: Arc<dyn Transport> =
+        TlsTransport::new(&Credential::load(machines.get_path("client/credential.pem")).unwrap());
+    let address = machines.get_address(11).parse().unwrap();
+    let call_server = || tokio.block_on(transport.call(address, Lane::Control, ReadClock)).map(drop);
+    let refusal = Err(CallError::Service(StorageError::PermissionDenied));
+    assert_eq!(call_server(), Ok(()));
+
+    assert_eq!(machines.run_command("credential revoke compute"), "revoked: compute\n");
+    assert_eq!(call_server(), refusal);
+    assert_eq!(fs::read(machines.get_path("mnt/file")).unwrap_err().raw_os_error(), Some(libc::EACCES));
+    assert_contains(&machines.run_failing_command("--cluster client getstripe stripefs:/file"), "revoked");
+    machines.stop_node("s11");
+    machines.start_node("s11");
+    wait_until("the restarted server answers", || !matches!(call_server(), Err(CallError::Rpc(_))));
+    assert_eq!(call_server(), refusal);
+
+    assert_eq!(machines.run_command("credential revoke --undo compute"), "");
     assert_eq!(fs::read(machines.get_path("mnt/file")).unwrap(), b"content");
 }
 

@@ -1,0 +1,55 @@
+//! Refuses the requests of revoked credentials, on new and on open connections.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::RwLock;
+use stripefs_protocol::Frame;
+
+use crate::{Peer, Responder, Service};
+
+/// Passes on the frames of all peers whose name is not revoked.
+pub struct RevocationFilter {
+    service: Arc<dyn Service>,
+    /// The error reply of `service`'s protocol.
+    refusal: Frame,
+    names: RwLock<BTreeSet<String>>,
+    /// Spares each request the lock in a cluster that has revoked nothing.
+    has_names: AtomicBool,
+}
+
+impl RevocationFilter {
+    pub fn new(service: Arc<dyn Service>, refusal: Frame) -> Arc<Self> {
+        Arc::new(Self { service, refusal, names: RwLock::default(), has_names: AtomicBool::new(false) })
+    }
+
+    pub fn set_revoked_names(&self, names: BTreeSet<String>) {
+        if *self.names.read() != names {
+            tracing::info!(count = names.len(), "the revoked credentials have changed");
+            let has_names = !names.is_empty();
+            *self.names.write() = names;
+            self.has_names.store(has_names, Ordering::Release);
+        }
+    }
+
+    fn is_revoked(&self, peer: &Peer) -> bool {
+        self.has_names.load(Ordering::Acquire) && self.names.read().contains(&*peer.name)
+    }
+}
+
+impl Service for RevocationFilter {
+    fn handle_call(self: Arc<Self>, peer: &Peer, request: Frame, responder: Responder) {
+        if self.is_revoked(peer) {
+            responder.respond_with_frame(self.refusal.clone());
+        } else {
+            self.service.clone().handle_call(peer, request, responder);
+        }
+    }
+
+    fn handle_message(self: Arc<Self>, peer: &Peer, message: Frame) {
+        if !self.is_revoked(peer) {
+            self.service.clone().handle_message(peer, message);
+        }
+    }
+}
