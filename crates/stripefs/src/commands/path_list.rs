@@ -96,7 +96,11 @@ pub fn walk_files(
     locations: Vec<Location>,
 ) -> impl Stream<Item = (Location, Result<FileId>)> {
     let lookups = stream::iter(locations).map(async |location| {
-        let entry = look_up_entry(access, &location).await;
+        let mut entry = look_up_entry(access, &location).await;
+        let path = location.get_argument().into_os_string().into_vec();
+        if path.trim_ascii() != path {
+            entry = entry.context("the path starts or ends with white space");
+        }
         (location, entry)
     });
     let roots = Box::pin(lookups.buffered(CONCURRENT_LOOKUP_COUNT));
