@@ -12,6 +12,7 @@ use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
 
 use crate::command::membership::HeartbeatSample;
+use crate::planning::placement::get_ring_position;
 use crate::state::{ObjectRecord, Replica, ServerRecord, TargetRecord};
 
 pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -72,6 +73,8 @@ pub struct ClusterMap {
     grace_ticks: u64,
     pub servers: BTreeMap<ServerId, Server>,
     pub targets: BTreeMap<TargetId, Target>,
+    /// All targets, in the order in which placement visits them.
+    pub ring: Vec<TargetId>,
     /// The tick of the last complaint about each pair of servers, lower ID first.
     failed_links: BTreeMap<(ServerId, ServerId), u64>,
 }
@@ -91,9 +94,9 @@ impl ClusterMap {
         if revision <= self.membership_revision {
             return;
         }
+        let servers = BTreeMap::from_iter(servers);
         for (id, record) in targets {
-            let registration =
-                servers.iter().find(|(id, _)| *id == record.server).map(|(_, server)| server.registration);
+            let registration = servers.get(&record.server).map(|server| server.registration);
             let known_registration =
                 self.servers.get(&record.server).map(|server| server.record.registration);
             match self.targets.get_mut(&id) {
@@ -119,6 +122,8 @@ impl ClusterMap {
                 }
             }
         }
+        self.ring = self.targets.keys().copied().collect();
+        self.ring.sort_by_key(|&target| get_ring_position(target));
         self.membership_revision = revision;
         self.has_unannounced_change = true;
     }

@@ -11,5 +11,6 @@ mod fixture;
 mod hot_files;
 mod paths;
 mod restripe;
+mod scale;
 mod scrub;
 mod sessions;

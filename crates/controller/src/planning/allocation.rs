@@ -47,7 +47,7 @@ fn choose_write_sets(
     let copy_count = write_sets.iter().map(Vec::len).min().unwrap_or(0);
     if copy_count >= usize::from(min_copies.max(1)) {
         Ok(write_sets)
-    } else if candidates.has_full_target {
+    } else if candidates.has_full_target() {
         Err(FileError::NoSpace.into())
     } else {
         Err(MetadataError::Unavailable(format!(
@@ -58,11 +58,11 @@ fn choose_write_sets(
 
 fn choose_primaries(candidates: &Candidates, requested_count: usize, seed: u64) -> Vec<TargetId> {
     let cluster = candidates.cluster;
-    let listed_count = candidates.targets.iter().filter(|&&target| candidates.is_listed(target)).count();
-    let usable_count = if listed_count > 0 { listed_count } else { candidates.targets.len() };
+    let listed = candidates.list_targets(0).filter(|&target| candidates.is_listed(target));
+    let listed_count = listed.take(requested_count).count();
     let mut load = Load::default();
     let choose_primary = |stripe_index| {
-        let primary = candidates.choose_target(&[], seed, |target| {
+        let primary = candidates.choose_target(&[], hash_pair(seed, stripe_index as u64), |target| {
             let counts = load.get_counts(cluster, target);
             let is_first =
                 stripe_index == 0 && candidates.placement.first_server == Some(cluster.get_server_id(target));
@@ -71,7 +71,7 @@ fn choose_primaries(candidates: &Candidates, requested_count: usize, seed: u64) 
         load.add_target(cluster, primary);
         Some(primary)
     };
-    (0..requested_count.min(usable_count)).map_while(choose_primary).collect()
+    (0..if listed_count > 0 { listed_count } else { requested_count }).map_while(choose_primary).collect()
 }
 
 fn add_backups(

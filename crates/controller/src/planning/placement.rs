@@ -14,6 +14,8 @@ use crate::state::ObjectRecord;
 
 /// How many targets may hold the second replica of one target's objects.
 pub const SCATTER_WIDTH: usize = 8;
+/// A choice ends after this many suitable targets of the ring, so its cost does not grow with the cluster.
+pub const SEARCH_WIDTH: usize = 8 * SCATTER_WIDTH;
 /// A target with less space gets no new replicas.
 const MIN_AVAILABLE_BYTES: u64 = MIB;
 
@@ -25,7 +27,7 @@ pub fn hash_pair(seed: u64, value: u64) -> u64 {
     bits ^ (bits >> 31)
 }
 
-fn get_ring_position(target: TargetId) -> u64 {
+pub fn get_ring_position(target: TargetId) -> u64 {
     hash_pair(0, target.0.into())
 }
 
@@ -72,34 +74,46 @@ impl Load {
 pub struct Candidates<'a> {
     pub cluster: &'a ClusterMap,
     pub placement: &'a Placement,
-    /// In ring order.
-    pub targets: Vec<TargetId>,
-    /// Some target was left out only for its lack of space.
-    pub has_full_target: bool,
+    required_bytes: u64,
+    includes_draining: bool,
 }
 
 impl<'a> Candidates<'a> {
-    /// Lists the available targets of the placement's pool that have room for `required_bytes`.
+    /// Selects the available targets of the placement's pool that have room for `required_bytes`.
     pub fn new(
         cluster: &'a ClusterMap,
         placement: &'a Placement,
         required_bytes: u64,
         includes_draining: bool,
     ) -> Self {
-        let is_eligible = |&target: &TargetId| {
-            let server = &cluster.get_server(target).record;
-            cluster.is_available(target)
-                && (includes_draining || server.state == ServerState::Active)
-                && (placement.pool.is_none() || placement.pool == server.pool)
-        };
-        let has_space = |&target: &TargetId| {
-            cluster.get_target(target).usage.available_bytes
-                >= required_bytes.saturating_add(MIN_AVAILABLE_BYTES)
-        };
-        let (mut targets, full_targets): (Vec<_>, Vec<_>) =
-            cluster.targets.keys().copied().filter(is_eligible).partition(has_space);
-        targets.sort_by_key(|&target| get_ring_position(target));
-        Self { cluster, placement, targets, has_full_target: !full_targets.is_empty() }
+        Self { cluster, placement, required_bytes, includes_draining }
+    }
+
+    fn is_eligible(&self, target: TargetId) -> bool {
+        let server = &self.cluster.get_server(target).record;
+        self.cluster.is_available(target)
+            && (self.includes_draining || server.state == ServerState::Active)
+            && (self.placement.pool.is_none() || self.placement.pool == server.pool)
+    }
+
+    fn has_space(&self, target: TargetId) -> bool {
+        self.cluster.get_target(target).usage.available_bytes
+            >= self.required_bytes.saturating_add(MIN_AVAILABLE_BYTES)
+    }
+
+    /// Lists the candidates in ring order, from index `start` of the ring.
+    pub fn list_targets(&self, start: usize) -> impl Iterator<Item = TargetId> {
+        let (before, after) = self.cluster.ring.split_at(start);
+        after
+            .iter()
+            .chain(before)
+            .copied()
+            .filter(|&target| self.is_eligible(target) && self.has_space(target))
+    }
+
+    /// Returns whether some target is left out only for its lack of space.
+    pub fn has_full_target(&self) -> bool {
+        self.cluster.ring.iter().any(|&target| self.is_eligible(target) && !self.has_space(target))
     }
 
     /// Returns whether the placement's list of servers admits `target`.
@@ -122,26 +136,35 @@ impl<'a> Candidates<'a> {
     ) -> Option<TargetId> {
         let cluster = self.cluster;
         let domains: Vec<_> = peers.iter().map(|&peer| cluster.get_domain(peer)).collect();
-        let start = peers.first().map_or(0, |&peer| {
-            self.targets.partition_point(|&target| get_ring_position(target) <= get_ring_position(peer))
-        });
-        let (before, after) = self.targets.split_at(start);
-        let ring =
-            after.iter().chain(before).filter(|&&target| !domains.contains(&cluster.get_domain(target)));
-        let ranked = ring.enumerate().filter_map(|(distance, &target)| {
-            let preference = (
+        let start = match peers.first() {
+            Some(&peer) => {
+                cluster.ring.partition_point(|&target| get_ring_position(target) <= get_ring_position(peer))
+            }
+            None => hash_pair(!seed, 0).checked_rem(cluster.ring.len() as u64)? as usize,
+        };
+        let ring = self.list_targets(start).filter(|&target| !domains.contains(&cluster.get_domain(target)));
+        let ranked = ring.enumerate().filter_map(|(distance, target)| {
+            let penalty = get_penalty(target)?;
+            let objections = [
                 cluster.is_draining(target),
                 !self.is_listed(target),
                 cluster.is_suspect(cluster.get_server(target)),
-            );
+            ];
             let copyset_index = if peers.is_empty() { 0 } else { distance / SCATTER_WIDTH };
             let draw = draw_weighted(
                 hash_pair(seed, distance as u64),
                 cluster.get_target(target).usage.available_bytes,
             );
-            Some(((preference, get_penalty(target)?, copyset_index, draw), target))
+            Some(((objections, penalty, copyset_index, draw), target))
         });
-        ranked.min().map(|(_, target)| target)
+        let mut remaining_count =
+            if self.placement.first_server.is_some() { usize::MAX } else { SEARCH_WIDTH };
+        let compared = ranked.take_while(|((objections, ..), _)| {
+            let continues = remaining_count > 0;
+            remaining_count -= usize::from(continues && !objections.contains(&true));
+            continues
+        });
+        compared.min().map(|(_, target)| target)
     }
 }
 

@@ -187,10 +187,8 @@ pub(crate) fn find_stop_obstacle(
         return Some(StopObstacle::LastCopy);
     }
     let placement = Placement { pool: record.get_placement().pool, ..Placement::default() };
-    let spare = Candidates::new(cluster, &placement, 0, true)
-        .targets
-        .into_iter()
-        .filter(|target| !stopped.contains(target));
+    let candidates = Candidates::new(cluster, &placement, 0, true);
+    let spare = candidates.list_targets(0).filter(|target| !stopped.contains(target));
     let domains: BTreeSet<_> = spare.map(|target| cluster.get_domain(target)).collect();
     (domains.len() < min_copies.into()).then_some(StopObstacle::TooFewDomains)
 }

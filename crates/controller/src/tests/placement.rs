@@ -6,7 +6,7 @@ use stripefs_protocol::metadata::{FileError, MetadataError, ServerState};
 use super::fixture::*;
 use crate::command::file::FileChange;
 use crate::planning::allocation::plan_component;
-use crate::planning::placement::SCATTER_WIDTH;
+use crate::planning::placement::{Candidates, SCATTER_WIDTH, SEARCH_WIDTH};
 use crate::state::FileRecord;
 
 fn plan_write_sets(
@@ -115,4 +115,31 @@ fn a_draining_server_gets_new_objects_only_if_writes_would_wait() {
         let write_sets = plan_write_sets(&fixture, 32, Placement::default(), 0).unwrap();
         assert_eq!(write_sets.concat().contains(&TargetId(0)), expects_draining_member);
     }
+}
+
+#[test]
+fn a_large_cluster_is_used_evenly_with_bounded_copysets_and_a_bounded_search() {
+    let mut fixture = Fixture::new(0);
+    for index in 0..400 {
+        let mut registration = build_registration(index, 0, 0);
+        registration.failure_domain = format!("rack-{}", index / 20);
+        fixture.register_server(registration).unwrap();
+    }
+    let mut write_sets = Vec::new();
+    for seed in 0..1000 {
+        let file_write_sets = plan_write_sets(&fixture, 32, Placement::default(), seed).unwrap();
+        assert_eq!(count_targets(file_write_sets.concat()).len(), 64, "seed {seed}");
+        write_sets.extend(file_write_sets);
+    }
+    assert!(write_sets.iter().all(|write_set| write_set[0].0 / 20 != write_set[1].0 / 20));
+    assert!(write_sets.iter().collect::<BTreeSet<_>>().len() <= 400 * SCATTER_WIDTH);
+    let counts = count_targets(write_sets.concat());
+    assert!(counts.len() == 400 && counts.values().all(|count| (100..220).contains(count)), "{counts:?}");
+
+    let (placement, visit_count) = (Placement::default(), std::cell::Cell::new(0));
+    Candidates::new(&fixture.cluster, &placement, 0, false)
+        .choose_target(&[], 0, |_| Some(visit_count.replace(visit_count.get() + 1)));
+    assert!(visit_count.get() <= SEARCH_WIDTH + 1);
+    let first = Placement { first_server: Some(ServerId(399)), ..Placement::default() };
+    assert!((0..20).all(|seed| plan_write_sets(&fixture, 1, first.clone(), seed).unwrap()[0][0].0 == 399));
 }

@@ -1,6 +1,7 @@
 //! Maps each request to a read, a command or the controller.
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use stripefs_consensus::View;
 use stripefs_layout::{FileId, MigrationId};
@@ -204,6 +205,14 @@ impl Leader {
             }
             Request::GetMigrations(request) => {
                 encode_response::<GetMigrations>(controller.get_migrations(&request).await?)
+            }
+            Request::GetLayoutLocks(GetLayoutLocks { file }) => {
+                let (now, wall_time) =
+                    (self.runtime.get_boot_time(), SystemTime::from(self.runtime.get_wall_time()));
+                let convert_time = |time| (wall_time - (now - time)).into();
+                encode_response::<GetLayoutLocks>(
+                    self.with_sessions(|table| table.locks.summarize_locks(file, convert_time)),
+                )
             }
             Request::CancelMigration(request) => {
                 encode_response::<CancelMigration>(controller.cancel_migration(request.id).await?)

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use stripefs_layout::{FileId, Generation, SessionId};
+use stripefs_layout::{BootTime, FileId, Generation, SessionId, Timestamp};
 use stripefs_protocol::AccessMode;
-use stripefs_protocol::metadata::{FileError, LayoutLock};
+use stripefs_protocol::metadata::{FileError, LayoutLock, LayoutLockSummary};
 
 /// A request that may take a layout lock, numbered in order of arrival.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,6 +24,8 @@ struct LockedFile {
     writer_count: usize,
     /// A lower bound of the layout's generation.
     generation: Generation,
+    /// When a holder last acknowledged a revocation.
+    revocation_time: Option<BootTime>,
 }
 
 #[derive(Default)]
@@ -82,6 +84,24 @@ impl LayoutLockIndex {
             _ => None,
         });
         sessions.collect()
+    }
+
+    pub(super) fn record_revocation(&mut self, file: FileId, now: BootTime) {
+        self.files.entry(file).and_modify(|state| state.revocation_time = Some(now));
+    }
+
+    pub fn summarize_locks(
+        &self,
+        file: FileId,
+        convert_time: impl Fn(BootTime) -> Timestamp,
+    ) -> LayoutLockSummary {
+        let Some(state) = self.files.get(&file) else { return LayoutLockSummary::default() };
+        let locks = state.locks.range(..Holder::Grant(GrantId(0))).map(|(_, lock)| lock);
+        LayoutLockSummary {
+            holder_count: locks.clone().count() as u64,
+            outdated_holder_count: locks.filter(|lock| lock.generation < state.generation).count() as u64,
+            last_revocation_time: state.revocation_time.map(convert_time),
+        }
     }
 
     pub fn has_writer(&self, file: FileId) -> bool {

@@ -101,6 +101,7 @@ pub(crate) struct SessionTable {
     sessions: BTreeMap<SessionId, Session>,
     pub locks: LayoutLockIndex,
     unknown_session_count: usize,
+    earlier_term_session_count: usize,
     recovery_time_left: Duration,
     confirmed_at: BootTime,
 }
@@ -132,6 +133,7 @@ impl SessionTable {
             sessions: sessions.collect(),
             locks: LayoutLockIndex::default(),
             unknown_session_count: inherited_sessions.len(),
+            earlier_term_session_count: inherited_sessions.len(),
             recovery_time_left: if inherited_sessions.is_empty() {
                 Duration::ZERO
             } else {
@@ -147,7 +149,7 @@ impl SessionTable {
     }
 
     pub fn has_session_of_earlier_term(&self) -> bool {
-        self.sessions.values().any(|session| session.is_of_earlier_term)
+        self.earlier_term_session_count > 0
     }
 
     pub fn check_session(&mut self, id: SessionId) -> Result<(), MetadataError> {
@@ -170,6 +172,7 @@ impl SessionTable {
     pub fn remove_session(&mut self, id: SessionId) {
         let Some(session) = self.sessions.remove(&id) else { return };
         self.unknown_session_count -= usize::from(session.has_unknown_locks);
+        self.earlier_term_session_count -= usize::from(session.is_of_earlier_term);
         for &file in session.locked_files.keys() {
             self.locks.set_lock(file, Holder::Session(id), None);
         }
@@ -277,7 +280,9 @@ impl SessionTable {
         {
             return Ok(None);
         }
-        session.is_of_earlier_term &= request.acknowledged.is_none();
+        if request.acknowledged.is_some() {
+            self.earlier_term_session_count -= usize::from(std::mem::take(&mut session.is_of_earlier_term));
+        }
         let acknowledged = request.acknowledged.map_or(0, |id| id.number);
         // This may be a delayed duplicate whose updates the client has superseded, so the client is asked again.
         let is_delayed = acknowledged < session.acknowledged_number;
@@ -318,7 +323,9 @@ impl SessionTable {
             session.unsettled_files.remove(&file);
             let generation = self.locks.get_generation(file);
             if lock.is_none_or(|lock| lock.generation >= generation) {
-                session.revocations.remove(&file);
+                if session.revocations.remove(&file).is_some() {
+                    self.locks.record_revocation(file, now);
+                }
             } else if session.revocations.insert(file, generation) != Some(generation) {
                 session.announce_news();
             }
@@ -376,6 +383,8 @@ impl SessionTable {
         session.locked_files.insert(file, Some(session.answered_number));
         if lock.generation < granted.generation {
             session.request_later_update(file);
+            // The acknowledgement travels with the next renewal, which must not wait for the one that is held.
+            session.announce_news();
         }
         let generation = self.locks.get_generation(file);
         if granted.generation < generation {

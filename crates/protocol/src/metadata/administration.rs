@@ -25,6 +25,7 @@ define_requests! {
         StartMigration => MigrationId,
         GetMigrations => Vec<MigrationReport>,
         CancelMigration => MigrationReport,
+        GetLayoutLocks => LayoutLockSummary,
         PauseMigrations => (),
         PlanRebalance => Vec<TargetPlan>,
         StartRebalance => RebalanceStatus,
@@ -193,6 +194,21 @@ pub struct GetMigrations {
 impl GetMigrations {
     /// The limit of a request without IDs.
     pub const MAX_LISTED_COUNT: usize = 1000;
+}
+
+/// Counts the sessions that hold a layout lock on `file`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetLayoutLocks {
+    pub file: FileId,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LayoutLockSummary {
+    pub holder_count: u64,
+    /// The holders that have not acknowledged a revocation.
+    pub outdated_holder_count: u64,
+    /// When the leader received the last acknowledgement, by its clock.
+    pub last_revocation_time: Option<stripefs_layout::Timestamp>,
 }
 
 /// Aborts a migration unless its swap has won.
