@@ -53,11 +53,13 @@ impl ClockEstimate {
         self.sample.lock().filter(|sample| now - sample.receive_time < MAX_SAMPLE_AGE)
     }
 
-    /// Returns a recent sample, and asks the server at `address` if there is none.
+    /// Returns a recent sample, and asks the server at `address` if there is none. `lane` is the write's,
+    /// so that the query opens no connection of its own.
     pub(crate) async fn fetch_sample(
         &self,
         context: &Context,
         address: SocketAddr,
+        lane: Lane,
     ) -> Result<ClockSample, CallError<StorageError>> {
         if let Some(sample) = self.get_recent_sample(context.runtime.get_boot_time()) {
             return Ok(sample);
@@ -66,7 +68,7 @@ impl ClockEstimate {
             if let Some(sample) = self.get_recent_sample(context.runtime.get_boot_time()) {
                 return Ok(sample);
             }
-            let server = context.transport.call(address, Lane::Control, ReadClock).await?;
+            let server = context.transport.call(address, lane, ReadClock).await?;
             Ok(self.record_sample(server, context.runtime.get_boot_time()))
         };
         self.queries.run(query).await

@@ -8,6 +8,8 @@ pub const MAX_CLOCK_RATE_ERROR: f64 = 0.05;
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// A peer that sends nothing for this long, while it owes an answer, is unreachable.
 pub const SILENCE_TIMEOUT: Duration = Duration::from_millis(1000);
+/// A poll shows no sign of life for this long. After that `SILENCE_TIMEOUT` applies to it.
+pub const POLL_QUIET_DURATION: Duration = Duration::from_millis(1250);
 /// How long after it is sent a write attempt can still get a version.
 pub const WRITE_ATTEMPT_LIFETIME: Duration = Duration::from_secs(4);
 /// The library returns a retryable error once data has been unreachable for this long.

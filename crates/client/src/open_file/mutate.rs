@@ -96,7 +96,8 @@ impl OpenFile {
                 (true, capability) => capability,
             };
             let target = view.get_object(object)?;
-            let sample = target.server.clock.fetch_sample(context, target.route.primary.address);
+            let sample =
+                target.server.clock.fetch_sample(context, target.route.primary.address, Lane::Data(object.0));
             let sample = match self.wait_for_primary(target, sample).await {
                 Ok(sample) => sample,
                 Err(error) => {

@@ -13,17 +13,19 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use rustls::ClientConfig;
 use stripefs_protocol::Frame;
-use stripefs_protocol::timing::SILENCE_TIMEOUT;
-use tokio::io::{AsyncRead, AsyncReadExt};
+use stripefs_protocol::timing::{POLL_QUIET_DURATION, SILENCE_TIMEOUT};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, oneshot};
 
 use super::handshake::connect_tls;
+use super::admission::SERVER_MARKER;
+use super::descriptors::{SocketGuard, wait_for_eviction};
 use super::outbox::Outbox;
 use super::socket::{Progress, SocketPair, TlsStream, split_socket};
 use super::wire::{self, Kind, MAX_FRAME_SIZE, Packet};
 use super::{TICK_INTERVAL, count_ticks, create_ticker, sleep_in_ticks};
-use crate::{Credential, Lane, RpcError, Transport};
+use crate::{Credential, Lane, Role, RpcError, Transport};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(10);
 /// Calls fail after each `SILENCE_TIMEOUT` of a handshake, but the handshake continues for this many.
@@ -54,6 +56,7 @@ struct Shared {
     config: Arc<ClientConfig>,
     options: TransportOptions,
     request_limit: usize,
+    is_server: bool,
     runtime: tokio::runtime::Handle,
     /// Packets are queued under this lock, so a task can remove its empty channel without a race.
     channels: RwLock<FxHashMap<(SocketAddr, Lane), Arc<Channel>>>,
@@ -73,15 +76,20 @@ struct Channel {
 #[derive(Default)]
 struct ChannelState {
     calls: FxHashMap<u64, ReplySender>,
+    polls: FxHashMap<u64, ReplySender>,
     call_count: u64,
     message_count: u64,
     acknowledged_message_count: u64,
 }
 
 impl ChannelState {
-    /// Returns whether the peer owes a reply or an acknowledgment.
+    /// Returns whether the peer owes an acknowledgment, or a reply to anything but a poll.
     fn is_busy(&self) -> bool {
         !self.calls.is_empty() || self.message_count > self.acknowledged_message_count
+    }
+
+    fn is_unused(&self) -> bool {
+        !self.is_busy() && self.polls.is_empty()
     }
 }
 
@@ -96,6 +104,7 @@ impl TlsTransport {
             config: credential.client_config.clone(),
             options,
             request_limit: wire::get_request_limit(credential.get_role()),
+            is_server: credential.get_role() == Role::Server,
             runtime: tokio::runtime::Handle::current(),
             channels: RwLock::default(),
         })))
@@ -114,12 +123,18 @@ impl TlsTransport {
         frame: Frame,
         reply: Option<ReplySender>,
     ) -> Arc<Channel> {
+        let kind = match (&reply, lane) {
+            (None, _) => Kind::Message,
+            (Some(_), Lane::Poll) => Kind::Poll,
+            (Some(_), _) => Kind::Call,
+        };
         let lane = match lane {
+            Lane::Poll => Lane::Control,
             Lane::Data(key) => Lane::Data(mix_bits(key) % self.0.options.data_connection_count),
             other => other,
         };
         if let Some(channel) = self.0.channels.read().get(&(address, lane)) {
-            channel.queue_frame(frame, reply);
+            channel.queue_frame(kind, frame, reply);
             return channel.clone();
         }
         let mut channels = self.0.channels.write();
@@ -133,7 +148,7 @@ impl TlsTransport {
             self.0.runtime.spawn(self.0.clone().run_channel(channel.clone(), lane));
             channel
         });
-        channel.queue_frame(frame, reply);
+        channel.queue_frame(kind, frame, reply);
         channel.clone()
     }
 }
@@ -177,7 +192,7 @@ impl Transport for TlsTransport {
 impl Shared {
     async fn run_channel(self: Arc<Self>, channel: Arc<Channel>, lane: Lane) {
         loop {
-            let progress = Arc::new(Progress::default());
+            let (progress, _socket_guard) = (Arc::new(Progress::default()), SocketGuard::new());
             let result = match Box::pin(self.connect(&channel, &progress)).await {
                 Ok(stream) => channel.run_connection(stream, &progress, self.options.idle_timeout).await,
                 Err(error) => Err(convert_connect_error(channel.address, &error)),
@@ -188,7 +203,7 @@ impl Shared {
                 tokio::time::sleep(RECONNECT_DELAY).await;
             }
             let mut channels = self.channels.write();
-            if !channel.state.lock().is_busy() {
+            if channel.state.lock().is_unused() {
                 channels.remove(&(channel.address, lane));
                 return;
             }
@@ -196,11 +211,14 @@ impl Shared {
     }
 
     async fn connect(&self, channel: &Channel, progress: &Arc<Progress>) -> io::Result<TlsStream> {
-        let stream = tokio::select! {
+        let mut stream = tokio::select! {
             biased;
             stream = TcpStream::connect(channel.address) => stream?,
             () = sleep_in_ticks(SILENCE_TIMEOUT) => return Err(create_silence_error()),
         };
+        if self.is_server {
+            stream.write_u8(SERVER_MARKER).await?;
+        }
         let mut handshake = pin!(self.run_handshake(split_socket(stream, progress.clone())?));
         for _ in 0..HANDSHAKE_TIMEOUT_COUNT {
             tokio::select! {
@@ -224,19 +242,19 @@ impl Shared {
 }
 
 impl Channel {
-    fn queue_frame(&self, frame: Frame, reply: Option<ReplySender>) {
+    fn queue_frame(&self, kind: Kind, frame: Frame, reply: Option<ReplySender>) {
         let mut state = self.state.lock();
         let was_busy = state.is_busy();
-        let (kind, id) = match reply {
+        let id = match reply {
             Some(reply) => {
                 state.call_count += 1;
                 let id = state.call_count;
-                state.calls.insert(id, reply);
-                (Kind::Call, id)
+                if kind == Kind::Poll { &mut state.polls } else { &mut state.calls }.insert(id, reply);
+                id
             }
             None => {
                 state.message_count += 1;
-                (Kind::Message, 0)
+                0
             }
         };
         self.outbox.push_packet(Packet { kind, id, frame }, 0);
@@ -249,15 +267,15 @@ impl Channel {
     /// Fails every call and drops every queued message.
     fn fail_calls(&self, error: &RpcError) {
         let mut state = self.state.lock();
-        let calls = std::mem::take(&mut *state).calls;
+        let ChannelState { calls, polls, .. } = std::mem::take(&mut *state);
         self.outbox.discard_packets();
         drop(state);
-        for reply in calls.into_values() {
+        for reply in calls.into_values().chain(polls.into_values()) {
             let _ = reply.send(Err(error.clone()));
         }
     }
 
-    /// Returns `Ok` once the connection has been unused for `idle_timeout`.
+    /// Returns `Ok` once the connection has been unused for `idle_timeout`, or its descriptor is needed.
     async fn run_connection(
         &self,
         (reader, writer): TlsStream,
@@ -295,11 +313,14 @@ impl Channel {
                     self.state.lock().acknowledged_message_count = id;
                     continue;
                 }
-                Kind::Call | Kind::Message => {
+                Kind::Call | Kind::Message | Kind::Poll | Kind::Ping => {
                     return Err(wire::create_protocol_error(format!("unexpected packet kind {kind:?}")));
                 }
             };
-            let reply = self.state.lock().calls.remove(&id);
+            let reply = {
+                let mut state = self.state.lock();
+                state.calls.remove(&id).or_else(|| state.polls.remove(&id))
+            };
             if let Some(reply) = reply {
                 let _ = reply.send(result);
             }
@@ -312,15 +333,24 @@ impl Channel {
             if wait_for_silence(progress, || self.state.lock().is_busy()).await {
                 return Err(create_silence_error());
             }
-            if tokio::time::timeout(idle_timeout, self.became_busy.notified()).await.is_err() {
+            let has_polls = !self.state.lock().polls.is_empty();
+            tokio::select! {
+                biased;
+                () = self.became_busy.notified() => continue,
+                () = tokio::time::sleep(if has_polls { POLL_QUIET_DURATION } else { idle_timeout }) => {}
+                () = wait_for_eviction(), if !has_polls => {}
+            }
+            let mut state = self.state.lock();
+            if !state.polls.is_empty() {
+                drop(state);
+                self.queue_frame(Kind::Ping, Frame::default(), None);
+                self.outbox.start_writing();
+            } else if !has_polls && state.is_unused() {
                 // The next connection counts its messages from zero.
-                let mut state = self.state.lock();
-                if !state.is_busy() {
-                    *state = ChannelState::default();
-                    // A call that is written to this connection would never get its reply.
-                    self.outbox.drop_writer();
-                    return Ok(());
-                }
+                *state = ChannelState::default();
+                // A call that is written to this connection would never get its reply.
+                self.outbox.drop_writer();
+                return Ok(());
             }
         }
     }

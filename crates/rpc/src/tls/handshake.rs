@@ -10,6 +10,7 @@ use rustls::unbuffered::{ConnectionState, EncodeError, UnbufferedConnectionCommo
 use rustls::{ClientConfig, ServerConfig};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+use super::admission::PADDING;
 use super::record::{HEADER_SIZE, KeySchedule, RecordReader, RecordWriter, parse_body_size};
 use super::wire::{convert_tls_error, create_protocol_error};
 use crate::credential::SERVER_NAME;
@@ -58,6 +59,8 @@ async fn exchange_records<Side>(
     let (mut input, mut output) = (Vec::new(), Vec::new());
     // Set once rustls has seen a record's header, which lets it refuse another protocol at once.
     let mut body_size = None;
+    // Padding can precede the first record.
+    let mut is_queued = true;
     loop {
         let mut result = Ok(true);
         while let Ok(true) = result {
@@ -80,6 +83,11 @@ async fn exchange_records<Side>(
         }
         input.resize(start + body_size.unwrap_or(HEADER_SIZE), 0);
         reader.read_exact(&mut input[start..]).await?;
+        while is_queued && input[0] == PADDING {
+            input.rotate_left(1);
+            reader.read_exact(&mut input[HEADER_SIZE - 1..]).await?;
+        }
+        is_queued = false;
         body_size = input.last_chunk().filter(|_| body_size.is_none()).map(parse_body_size);
     }
 }

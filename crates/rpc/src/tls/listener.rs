@@ -4,16 +4,19 @@ use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use rustls::ServerConfig;
 use stripefs_protocol::Frame;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
 use super::handshake::accept_tls;
+use super::admission::{HandshakeQueue, read_server_marker};
+use super::descriptors::{DESCRIPTOR_LIMIT, SocketGuard, has_spare_descriptor, wait_for_eviction};
 use super::outbox::Outbox;
 use super::socket::{Progress, SocketPair, TlsStream, split_socket};
 use super::wire::{self, Kind, MAX_FRAME_SIZE, Packet};
@@ -23,6 +26,8 @@ use crate::{Credential, Peer, Responder, Role, Service};
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const ACCEPT_BACKLOG: u32 = 65_535;
+/// A peer in the backlog gets no sign of life, so this many are accepted before other tasks run.
+const ACCEPT_BATCH_SIZE: usize = 1024;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection without progress is closed. The connecting side closes an idle one earlier.
 const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(90);
@@ -36,6 +41,7 @@ pub struct Listener {
     socket: TcpListener,
     address: SocketAddr,
     config: Arc<ServerConfig>,
+    pub(super) handshakes: Arc<HandshakeQueue>,
 }
 
 impl Listener {
@@ -50,7 +56,12 @@ impl Listener {
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         let socket = socket.listen(ACCEPT_BACKLOG)?;
-        Ok(Self { address: socket.local_addr()?, socket, config: credential.server_config.clone() })
+        Ok(Self {
+            address: socket.local_addr()?,
+            socket,
+            config: credential.server_config.clone(),
+            handshakes: Arc::default(),
+        })
     }
 
     pub fn get_address(&self) -> SocketAddr {
@@ -59,47 +70,75 @@ impl Listener {
 
     /// Never returns. Dropping the future closes the socket and all its connections.
     pub async fn serve(self, service: Arc<dyn Service>) {
+        self.serve_with_client_runtime(service, Handle::current()).await;
+    }
+
+    /// Like [`Self::serve`], but only the connections of servers run on the current runtime.
+    pub async fn serve_with_client_runtime(self, service: Arc<dyn Service>, client_runtime: Handle) {
+        let Self { socket, address, config, handshakes } = self;
+        let shared = Arc::new(Shared { config, handshakes, service, client_runtime });
         let mut connections = JoinSet::new();
         loop {
-            match self.socket.accept().await {
-                Ok((stream, address)) => {
-                    connections.spawn(serve_connection(
-                        self.config.clone(),
-                        stream,
-                        address,
-                        service.clone(),
-                    ));
+            for _ in 0..ACCEPT_BATCH_SIZE {
+                while connections.try_join_next().is_some() {}
+                if !has_spare_descriptor() {
+                    let limit = *DESCRIPTOR_LIMIT;
+                    tracing::warn!(%address, limit, "accepting no connections; raise the limit of open files");
                 }
-                Err(error) => {
-                    tracing::warn!(address = %self.address, %error, "cannot accept a connection");
+                while !has_spare_descriptor() {
                     tokio::time::sleep(TICK_INTERVAL).await;
                 }
+                match tokio::task::unconstrained(socket.accept()).await {
+                    Ok((stream, address)) => {
+                        connections.spawn(accept_connection(
+                            shared.clone(),
+                            stream,
+                            address,
+                            SocketGuard::new(),
+                        ));
+                    }
+                    Err(error) => {
+                        tracing::warn!(%address, %error, "cannot accept a connection");
+                        tokio::time::sleep(TICK_INTERVAL).await;
+                    }
+                }
             }
-            while connections.try_join_next().is_some() {}
+            tokio::task::yield_now().await;
         }
     }
 }
 
-async fn serve_connection(
+struct Shared {
     config: Arc<ServerConfig>,
-    stream: TcpStream,
-    address: SocketAddr,
+    handshakes: Arc<HandshakeQueue>,
     service: Arc<dyn Service>,
+    client_runtime: Handle,
+}
+
+async fn accept_connection(
+    shared: Arc<Shared>,
+    mut stream: TcpStream,
+    address: SocketAddr,
+    _guard: SocketGuard,
 ) {
-    let progress = Arc::new(Progress::default());
     let serve = async {
-        let socket = split_socket(stream, progress.clone())?;
-        let ((reader, writer), peer) = tokio::select! {
+        let is_server = tokio::select! {
             biased;
-            result = Box::pin(run_handshake(config, socket, address)) => result?,
+            result = read_server_marker(&mut stream) => result?,
             () = sleep_in_ticks(HANDSHAKE_TIMEOUT) => return Err(io::ErrorKind::TimedOut.into()),
         };
-        let connection = Arc::new(Connection::default());
-        tokio::select! {
-            result = connection.receive_requests(reader, &peer, service) => result,
-            result = connection.outbox.run_writer(writer) => result,
-            result = connection.send_keepalives(&progress) => result,
+        if is_server {
+            return Box::pin(serve_connection(&shared, stream, address)).await;
         }
+        let (stream, client_runtime, mut task) =
+            (stream.into_std()?, shared.client_runtime.clone(), JoinSet::new());
+        let serve_client = async move {
+            let mut stream = TcpStream::from_std(stream)?;
+            shared.handshakes.wait_for_admission(&mut stream).await?;
+            serve_connection(&shared, stream, address).await
+        };
+        task.spawn_on(serve_client, &client_runtime);
+        task.join_next().await.ok_or(io::ErrorKind::Interrupted)??
     };
     let Err(error) = serve.await;
     match error.kind() {
@@ -107,6 +146,22 @@ async fn serve_connection(
             tracing::warn!(%address, %error, "refused a connection");
         }
         _ => tracing::debug!(%address, %error, "a connection ended"),
+    }
+}
+
+async fn serve_connection(shared: &Shared, stream: TcpStream, address: SocketAddr) -> io::Result<Infallible> {
+    let progress = Arc::new(Progress::default());
+    let socket = split_socket(stream, progress.clone())?;
+    let ((reader, writer), peer) = tokio::select! {
+        biased;
+        result = Box::pin(run_handshake(shared.config.clone(), socket, address)) => result?,
+        () = sleep_in_ticks(HANDSHAKE_TIMEOUT) => return Err(io::ErrorKind::TimedOut.into()),
+    };
+    let connection = Arc::new(Connection::default());
+    tokio::select! {
+        result = connection.receive_requests(reader, &peer, shared.service.clone()) => result,
+        result = connection.outbox.run_writer(writer) => result,
+        result = connection.send_keepalives(&progress, peer.role) => result,
     }
 }
 
@@ -128,6 +183,8 @@ struct Connection {
     /// Its backlog is the size of unanswered calls and unsent replies.
     outbox: Outbox,
     message_count: AtomicU64,
+    /// The part of the backlog that belongs to unanswered polls.
+    poll_size: AtomicUsize,
 }
 
 impl Connection {
@@ -142,12 +199,16 @@ impl Connection {
             let Packet { kind, id, frame } =
                 wire::read_packet(&mut reader, wire::get_request_limit(peer.role)).await?;
             match kind {
-                Kind::Call => {
+                Kind::Call | Kind::Poll => {
                     let size = frame.get_size() + CALL_OVERHEAD;
                     self.outbox.backlog.add_size(size);
-                    let call = PendingCall { connection: Arc::downgrade(self), id, size, reply: None };
+                    let poll_size = if kind == Kind::Poll { size } else { 0 };
+                    self.poll_size.fetch_add(poll_size, Ordering::Relaxed);
+                    let call =
+                        PendingCall { connection: Arc::downgrade(self), id, size, poll_size, reply: None };
                     service.clone().handle_call(peer, frame, Responder::new(|reply| call.send_reply(reply)));
                 }
+                Kind::Ping => drop(self.message_count.fetch_add(1, Ordering::Relaxed)),
                 Kind::Message => {
                     self.message_count.fetch_add(1, Ordering::Relaxed);
                     service.clone().handle_message(peer, frame);
@@ -158,7 +219,7 @@ impl Connection {
     }
 
     /// Shows that this process runs while the peer waits for a reply or sends data.
-    async fn send_keepalives(&self, progress: &Progress) -> io::Result<Infallible> {
+    async fn send_keepalives(&self, progress: &Progress, role: Role) -> io::Result<Infallible> {
         let mut ticker = create_ticker(TICK_INTERVAL);
         let mut inactive_tick_count = 0;
         let mut acknowledged_count = 0;
@@ -167,7 +228,8 @@ impl Connection {
             let (has_received, has_sent) = (progress.received.take(), progress.sent.take());
             inactive_tick_count = if has_received || has_sent { 0 } else { inactive_tick_count + 1 };
             let message_count = self.message_count.load(Ordering::Relaxed);
-            let is_owing = self.outbox.backlog.get_size() > 0;
+            let backlog_size = self.outbox.backlog.get_size();
+            let is_owing = backlog_size > self.poll_size.load(Ordering::Relaxed);
             let needs_sign_of_life = (has_received || is_owing) && !has_sent;
             if (needs_sign_of_life || message_count > acknowledged_count)
                 && !self.outbox.has_queued_keepalive()
@@ -179,7 +241,12 @@ impl Connection {
                 );
             } else if !(has_received || has_sent || is_owing) {
                 let wait = tokio::time::timeout(INACTIVITY_TIMEOUT, progress.received.wait_until_set());
-                wait.await?;
+                tokio::select! {
+                    biased;
+                    result = wait => result?,
+                    // A client repeats a call that crosses the close. A server's message would be lost.
+                    () = wait_for_eviction(), if role != Role::Server && backlog_size == 0 => break,
+                }
                 ticker.reset();
             }
         }
@@ -200,6 +267,7 @@ struct PendingCall {
     connection: std::sync::Weak<Connection>,
     id: u64,
     size: usize,
+    poll_size: usize,
     reply: Option<Frame>,
 }
 
@@ -212,6 +280,7 @@ impl PendingCall {
 impl Drop for PendingCall {
     fn drop(&mut self) {
         let Some(connection) = self.connection.upgrade() else { return };
+        connection.poll_size.fetch_sub(self.poll_size, Ordering::Relaxed);
         let (kind, frame) = match self.reply.take() {
             None => (Kind::Abandoned, Frame::default()),
             Some(reply) => match wire::check_frame(&reply, MAX_FRAME_SIZE) {

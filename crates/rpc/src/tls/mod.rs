@@ -3,8 +3,10 @@
 //! Calls and messages flow from the connecting side to the accepting side; replies and keepalives flow
 //! back. One task runs each end of a connection.
 
+mod admission;
 mod connector;
 mod handshake;
+mod descriptors;
 mod listener;
 mod outbox;
 mod record;

@@ -21,8 +21,9 @@ async fn call_server(role: Role, version: u32) -> Result<Frame, RpcError> {
         Frame::default(),
     );
     tokio::spawn(async move {
-        let mut stream =
-            TlsAcceptor::from(credential.server_config).accept(listener.accept().await?.0).await?;
+        let mut socket = listener.accept().await?.0;
+        admission::read_server_marker(&mut socket).await?;
+        let mut stream = TlsAcceptor::from(credential.server_config).accept(socket).await?;
         stream.write_u32(version).await?;
         stream.read_u32().await
     });
@@ -51,6 +52,28 @@ impl Service for Echo {
     }
 
     fn handle_message(self: Arc<Self>, _: &Peer, _: Frame) {}
+}
+
+#[tokio::test]
+async fn a_queued_client_keeps_waiting_while_a_server_skips_the_queue() {
+    let authority = Authority::generate().unwrap();
+    let [server, client] =
+        [Role::Server, Role::Client].map(|role| authority.issue_credential(role, "node").unwrap());
+    let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), &server).unwrap();
+    let (address, queue) = (listener.get_address(), listener.handshakes.clone());
+    let permits = queue.0.acquire_many(queue.0.available_permits() as u32).await;
+    tokio::spawn(listener.serve(Arc::new(Echo)));
+    let call =
+        |credential| TlsTransport::new(credential).call_frame(address, Lane::Control, Frame::default());
+    let mut client_reply = call(&client);
+    assert_eq!(call(&server).await, Ok(Frame::default()));
+    assert!(
+        tokio::time::timeout(2 * stripefs_protocol::timing::SILENCE_TIMEOUT, &mut client_reply)
+            .await
+            .is_err()
+    );
+    drop(permits);
+    assert_eq!(client_reply.await, Ok(Frame::default()));
 }
 
 /// Sends `version` and one call with the given sizes but no content, and returns the first packet back.

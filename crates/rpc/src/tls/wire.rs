@@ -36,10 +36,22 @@ pub(super) enum Kind {
     Refusal = 4,
     /// `id` is the number of messages received on this connection.
     Keepalive = 5,
+    /// A call for which no keepalives are sent.
+    Poll = 6,
+    /// A message that the service does not get, so it only asks for a keepalive.
+    Ping = 7,
 }
 
-const KINDS: [Kind; 6] =
-    [Kind::Call, Kind::Message, Kind::Reply, Kind::Abandoned, Kind::Refusal, Kind::Keepalive];
+const KINDS: [Kind; 8] = [
+    Kind::Call,
+    Kind::Message,
+    Kind::Reply,
+    Kind::Abandoned,
+    Kind::Refusal,
+    Kind::Keepalive,
+    Kind::Poll,
+    Kind::Ping,
+];
 
 #[derive(Debug)]
 pub(super) struct Packet {

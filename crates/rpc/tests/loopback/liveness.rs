@@ -113,3 +113,18 @@ async fn many_clients_can_connect_at_once() {
         (0..200).map(|_| TlsTransport::new(&credential).call_frame(address, Lane::Control, Frame::default()));
     assert_eq!(join_all(calls).await, vec![Ok(Frame::default()); 200]);
 }
+
+#[tokio::test]
+async fn a_held_poll_costs_few_packets_and_still_notices_a_silent_peer() {
+    let mut server = Server::start();
+    let (proxy, transport) = (Proxy::start(server.address).await, server.create_transport());
+    let mut reply = transport.call_frame(proxy.address, Lane::Poll, Frame::default());
+    let _unanswered = server.receive_frame().await;
+    let get_byte_count = || proxy.byte_count.load(std::sync::atomic::Ordering::Relaxed);
+    let start_count = get_byte_count();
+    assert!(tokio::time::timeout(SILENCE_TIMEOUT * 3, &mut reply).await.is_err());
+    // An empty packet has 39 bytes, and a call would get 15 keepalives in this time.
+    assert!(get_byte_count() - start_count <= 7 * 39, "{} bytes", get_byte_count() - start_count);
+    proxy.set_state(LinkState::Stalled);
+    assert!(matches!(reply.await, Err(RpcError::ConnectionLost { reason, .. }) if reason.contains("silent")));
+}

@@ -1,5 +1,6 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -100,22 +101,25 @@ pub enum LinkState {
 pub struct Proxy {
     pub address: SocketAddr,
     state: watch::Sender<LinkState>,
+    /// The bytes forwarded in both directions.
+    pub byte_count: Arc<AtomicUsize>,
 }
 
 impl Proxy {
     pub async fn start(target: SocketAddr) -> Self {
         let listener = TcpListener::bind(ANY_PORT).await.unwrap();
         let (state, receiver) = watch::channel(LinkState::Normal);
-        let address = listener.local_addr().unwrap();
+        let (address, byte_count) = (listener.local_addr().unwrap(), Arc::<AtomicUsize>::default());
+        let counter = byte_count.clone();
         tokio::spawn(async move {
             while let Ok((client, _)) = listener.accept().await {
                 let (client, server) =
                     (client.into_split(), TcpStream::connect(target).await.unwrap().into_split());
-                tokio::spawn(forward_bytes(client.0, server.1, receiver.clone()));
-                tokio::spawn(forward_bytes(server.0, client.1, receiver.clone()));
+                tokio::spawn(forward_bytes(client.0, server.1, receiver.clone(), counter.clone()));
+                tokio::spawn(forward_bytes(server.0, client.1, receiver.clone(), counter.clone()));
             }
         });
-        Self { address, state }
+        Self { address, state, byte_count }
     }
 
     pub fn set_state(&self, state: LinkState) {
@@ -127,12 +131,14 @@ async fn forward_bytes(
     mut source: tokio::net::tcp::OwnedReadHalf,
     mut destination: tokio::net::tcp::OwnedWriteHalf,
     mut state: watch::Receiver<LinkState>,
+    byte_count: Arc<AtomicUsize>,
 ) -> anyhow::Result<()> {
     let mut buffer = vec![0; 16 << 10];
     while let length @ 1.. = source.read(&mut buffer).await? {
         if *state.wait_for(|state| *state != LinkState::Stalled).await? == LinkState::Slow {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
+        byte_count.fetch_add(length, Ordering::Relaxed);
         destination.write_all(&buffer[..length]).await?;
     }
     Ok(())

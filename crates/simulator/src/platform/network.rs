@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefs_protocol::Frame;
-use stripefs_protocol::timing::SILENCE_TIMEOUT;
+use stripefs_protocol::timing::{POLL_QUIET_DURATION, SILENCE_TIMEOUT};
 use stripefs_rpc::{Lane, Peer, Responder, Role, RpcError, Service, Transport};
 use tokio::sync::mpsc;
 
@@ -269,7 +269,11 @@ impl Drop for PendingCall {
 
 impl Endpoint {
     fn get_route(&self, address: SocketAddr, lane: Lane) -> (Host, Host, Lane) {
-        let lane = if let Lane::Data(key) = lane { Lane::Data(key % DATA_CONNECTION_COUNT) } else { lane };
+        let lane = match lane {
+            Lane::Data(key) => Lane::Data(key % DATA_CONNECTION_COUNT),
+            Lane::Poll => Lane::Control,
+            other => other,
+        };
         (self.host, Host::from_address(address), lane)
     }
 }
@@ -284,11 +288,12 @@ impl Transport for Endpoint {
         if self.process.has_crashed() {
             return Box::pin(std::future::pending());
         }
+        let timeout = SILENCE_TIMEOUT + if lane == Lane::Poll { POLL_QUIET_DURATION } else { Duration::ZERO };
         let route @ (caller, server, lane) = self.get_route(address, lane);
         self.network.executor.update_digest(&request.header);
         let (events, receiver) = mpsc::unbounded_channel();
         let path = ReturnPath { network: self.network.clone(), route: (server, caller, lane), events };
-        let reply = Box::pin(wait_for_reply(path.clone(), self.process.clone(), receiver));
+        let reply = Box::pin(wait_for_reply(path.clone(), self.process.clone(), receiver, timeout));
         // A refused connect promises that no other copy of the request has arrived or is in flight.
         let (peer, has_copy_arrived) = (self.peer.clone(), Arc::new(AtomicBool::new(false)));
         self.network.transmit_frame(route, move |has_arrived| {
@@ -341,10 +346,11 @@ async fn wait_for_reply(
     path: ReturnPath,
     process: Arc<Process>,
     mut events: mpsc::UnboundedReceiver<CallEvent>,
+    timeout: Duration,
 ) -> Result<Frame, RpcError> {
     let (network, (server, caller, _), runtime) = (&path.network, path.route, process.get_runtime());
     let (mut server_process, mut is_lost, mut silent_tick_count) = (None, false, 0);
-    while silent_tick_count < TICK_COUNT {
+    while SILENCE_TIMEOUT / TICK_COUNT * silent_tick_count < timeout {
         match runtime.run_with_timeout(SILENCE_TIMEOUT / TICK_COUNT, events.recv()).await {
             Ok(Some(CallEvent::Finished(result))) => return result,
             Ok(Some(CallEvent::Accepted(process))) => server_process = Some(process),
