@@ -13,7 +13,7 @@ use stripefs_protocol::metadata::{
     AttributeChanges, Attributes, GetAttributes, MetadataError, RequestId, SetAttributes, User,
 };
 use stripefs_protocol::timing::{SILENCE_TIMEOUT, UNREACHABLE_TIMEOUT};
-use stripefs_rpc::{MetadataClient, Transport};
+use stripefs_rpc::{Lane, MetadataClient, Transport};
 use stripefs_runtime::Runtime;
 
 use crate::activity::{Account, Meter};
@@ -202,7 +202,16 @@ impl Context {
         call: C,
         timeout: Option<Duration>,
     ) -> Result<C::Response> {
-        let response = self.metadata.call(call, timeout).await?;
+        self.call_metadata_on_lane(Lane::Control, call, timeout).await
+    }
+
+    pub(crate) async fn call_metadata_on_lane<C: Call<Error = MetadataError>>(
+        &self,
+        lane: Lane,
+        call: C,
+        timeout: Option<Duration>,
+    ) -> Result<C::Response> {
+        let response = self.metadata.call_on_lane(lane, call, timeout).await?;
         self.last_reply_time.store(self.runtime.get_boot_time().0, Ordering::Relaxed);
         Ok(response)
     }

@@ -6,9 +6,12 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use stripefs_protocol::metadata::{CheckLeader, MetadataError, MetadataRequest, RelayRequest};
+use stripefs_protocol::metadata::{
+    CheckLeader, MetadataError, MetadataRequest, RelayRequest, WaitForLeadership,
+};
 use stripefs_protocol::{Call, Frame};
 use stripefs_runtime::Runtime;
 
@@ -17,6 +20,9 @@ use crate::{CallError, Lane, RpcError, Transport};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(160);
+
+/// Well below the transport's idle timeout.
+const CONNECTION_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 
 type Error = CallError<MetadataError>;
 
@@ -93,6 +99,19 @@ impl MetadataClient {
         self.0.state.lock().addresses.clone()
     }
 
+    /// Keeps a connection to every replica until the future is dropped. Otherwise all nodes would start their
+    /// handshakes with the followers just when those hold an election.
+    pub async fn maintain_connections(&self) -> ! {
+        let Shared { runtime, transport, .. } = &*self.0;
+        // The random phase spreads the handshakes of nodes that start together.
+        let mut delay = CONNECTION_REFRESH_INTERVAL / 1000 * (runtime.get_random() % 1000) as u32;
+        loop {
+            runtime.sleep(std::mem::replace(&mut delay, CONNECTION_REFRESH_INTERVAL)).await;
+            let addresses = self.get_addresses().into_iter();
+            join_all(addresses.map(|address| transport.call(address, Lane::Control, CheckLeader))).await;
+        }
+    }
+
     /// Sends `call` to the leader, and repeats it after `NotLeader` and connection errors.
     ///
     /// `timeout` limits the whole call; `None` retries forever. A call that times out after it was sent
@@ -102,8 +121,18 @@ impl MetadataClient {
         call: C,
         timeout: Option<Duration>,
     ) -> Result<C::Response, Error> {
+        self.call_on_lane(Lane::Control, call, timeout).await
+    }
+
+    /// Like [`Self::call`], which uses [`Lane::Control`].
+    pub async fn call_on_lane<C: Call<Error = MetadataError>>(
+        &self,
+        lane: Lane,
+        call: C,
+        timeout: Option<Duration>,
+    ) -> Result<C::Response, Error> {
         let mut last_address = None;
-        let attempts = self.call_until_answered(call, &mut last_address);
+        let attempts = self.call_until_answered(lane, call, &mut last_address);
         let Some(timeout) = timeout else { return attempts.await };
         let result = self.0.runtime.run_with_timeout(timeout, attempts).await;
         result.unwrap_or_else(|_| {
@@ -119,6 +148,7 @@ impl MetadataClient {
 
     async fn call_until_answered<C: Call<Error = MetadataError>>(
         &self,
+        lane: Lane,
         call: C,
         last_address: &mut Option<SocketAddr>,
     ) -> Result<C::Response, Error> {
@@ -126,7 +156,7 @@ impl MetadataClient {
         loop {
             let leader = self.find_leader().await?;
             *last_address = Some(leader.route.address);
-            let is_unreachable = match self.call_route(leader.route, call.clone()).await {
+            let is_unreachable = match self.call_route(leader.route, lane, call.clone()).await {
                 Err(CallError::Service(MetadataError::NotLeader { leader })) => {
                     self.add_addresses(leader);
                     false
@@ -145,14 +175,15 @@ impl MetadataClient {
     async fn call_route<C: Call<Error = MetadataError>>(
         &self,
         route: Route,
+        lane: Lane,
         call: C,
     ) -> Result<C::Response, Error> {
         let Some(relay) = route.relay else {
-            return self.0.transport.call(route.address, Lane::Control, call).await;
+            return self.0.transport.call(route.address, lane, call).await;
         };
         let request = Frame::encode::<C::Request>(&call.into()).header;
         let request = MetadataRequest::Relay(RelayRequest::Forward { leader: route.address, request });
-        decode_reply::<C>(self.0.transport.call_frame(relay, Lane::Control, Frame::encode(&request)).await?)
+        decode_reply::<C>(self.0.transport.call_frame(relay, lane, Frame::encode(&request)).await?)
     }
 
     async fn find_leader(&self) -> Result<Leader, Error> {
@@ -248,10 +279,16 @@ impl MetadataClient {
     }
 
     async fn probe_route(&self, route: Route, delay: Duration) -> (Route, Duration, Result<(), Error>) {
-        if !delay.is_zero() {
-            self.0.runtime.sleep(delay).await;
+        if delay.is_zero() {
+            return (route, delay, self.call_route(route, Lane::Control, CheckLeader).await);
         }
-        (route, delay, self.call_route(route, CheckLeader).await)
+        // The delay overlaps the wait, so that an election's winner nearly always holds a probe.
+        let next_probe = self.0.runtime.sleep(delay);
+        let result = self.call_route(route, Lane::Poll, WaitForLeadership).await;
+        if result.is_err() {
+            next_probe.await;
+        }
+        (route, delay, result)
     }
 }
 

@@ -99,6 +99,8 @@ impl StorageServer {
         }
         let (node, reporter) = (server.node.clone(), metadata.clone());
         runtime.spawn(async move { node.problems.send_reports(&reporter).await });
+        let connector = metadata.clone();
+        runtime.spawn(async move { connector.maintain_connections().await });
         let this = server.clone();
         runtime.spawn(async move {
             send_heartbeats(&this.node, &metadata, this.id, &this.targets).await;

@@ -14,6 +14,7 @@ use stripefs_layout::{BootTime, SessionId};
 use stripefs_protocol::Call;
 use stripefs_protocol::metadata::{CloseSession, MetadataError, OpenSession, RenewSession};
 use stripefs_protocol::timing::{SESSION_TIMEOUT, UNREACHABLE_TIMEOUT};
+use stripefs_rpc::Lane;
 
 use crate::clock::shorten_by_rate_error;
 use crate::context::Context;
@@ -129,6 +130,7 @@ impl Context {
                 () = self.renew_until_end(&session) => {}
                 () = self.renew_leases(&session) => {}
                 () = self.report_activity(&session) => {}
+                never = self.metadata.maintain_connections() => never,
             }
             // The open files need their layout locks again, or an unlink would free them.
             while self.check_open().is_ok()
@@ -158,7 +160,7 @@ impl Context {
                 updates,
             };
             let send_time = self.runtime.get_boot_time();
-            let result = self.call_metadata_once(call, Some(SESSION_TIMEOUT / 3)).await;
+            let result = self.call_metadata_on_lane(Lane::Poll, call, Some(SESSION_TIMEOUT / 3)).await;
             if detect_expiry(session, &result) {
                 if self.check_open().is_ok() {
                     tracing::warn!(session = %session.id, "the session has expired or was evicted, and its file locks are lost");

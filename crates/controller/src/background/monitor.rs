@@ -12,6 +12,9 @@ use crate::command::Command;
 pub async fn run_ticks(controller: Arc<Controller>) {
     loop {
         controller.runtime.sleep(TICK_INTERVAL).await;
+        // The wake-up from another thread queues behind the heartbeats that have arrived, whereas a timer
+        // overtakes them. So a leader with a backlog of requests counts fewer ticks.
+        controller.runtime.run_blocking(|| ()).await;
         controller.cluster.write().advance_tick();
         controller.announce_topology_change();
     }

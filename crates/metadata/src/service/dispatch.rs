@@ -98,7 +98,7 @@ impl Leader {
     async fn answer_session_request(&self, request: SessionRequest) -> Result<Frame> {
         use SessionRequest as Request;
         Ok(match request {
-            Request::CheckLeader(_) => encode_response::<CheckLeader>(()),
+            Request::CheckLeader(_) | Request::WaitForLeadership(_) => encode_response::<CheckLeader>(()),
             Request::ListMetadataAddresses(_) => {
                 let addresses = self.store.list_replicas().into_iter().map(|replica| replica.address);
                 encode_response::<ListMetadataAddresses>(

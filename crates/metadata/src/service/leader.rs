@@ -1,12 +1,13 @@
 //! The state of one leadership term, and its access to the store.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use stripefs_consensus::{ReplicatedStore, View, decode_value};
 use stripefs_controller::{Controller, LayoutLocks};
-use stripefs_layout::{FileId, Generation};
+use stripefs_layout::{BootTime, FileId, Generation};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::MetadataError;
 use stripefs_runtime::Runtime;
@@ -17,6 +18,8 @@ use crate::failure::{Failure, Result};
 use crate::session::{LockWaiters, ReportTable, SessionTable};
 use crate::state::tables::SESSIONS;
 use crate::state::{Change, Command, Reply, check_schema};
+
+const LAZY_CONFIRMATION_MILLISECONDS: u64 = 25;
 
 pub(super) struct Leader {
     pub runtime: Runtime,
@@ -126,6 +129,16 @@ impl Leader {
             return Err(Failure::Refused(MetadataError::NotLeader { leader: None }));
         }
         Ok(())
+    }
+
+    /// Like `confirm_term`, for a request that is about to be held anyway. All that arrive within one interval
+    /// share a round, which bounds the rounds that idle clients cause.
+    pub async fn confirm_term_lazily(&self) -> Result<()> {
+        let elapsed = (self.runtime.get_boot_time() - BootTime::default()).as_millis();
+        let remaining =
+            LAZY_CONFIRMATION_MILLISECONDS - (elapsed % u128::from(LAZY_CONFIRMATION_MILLISECONDS)) as u64;
+        self.runtime.sleep(Duration::from_millis(remaining)).await;
+        self.confirm_term().await
     }
 
     /// Reads the applied state. The result is linearizable only after `confirm_term` or `commit_change`.

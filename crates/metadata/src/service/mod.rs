@@ -20,7 +20,7 @@ use leader::Leader;
 use parking_lot::Mutex;
 use stripefs_consensus::ReplicatedStore;
 use stripefs_protocol::Frame;
-use stripefs_protocol::metadata::{AdministrationRequest, ClusterStatus, MetadataError, MetadataRequest};
+use stripefs_protocol::metadata::{AdministrationRequest, ClusterStatus, MetadataError, MetadataRequest, SessionRequest};
 use stripefs_rpc::{Peer, Responder, Role, Service, Transport};
 use stripefs_runtime::Runtime;
 use tokio::sync::Notify;
@@ -30,6 +30,8 @@ use crate::failure::{Failure, Result};
 
 /// The longest time for which a request waits for something that its client can wait for by asking again.
 const MAX_WAIT: Duration = Duration::from_secs(1);
+/// Bounds the rate of probes while there is no leader, and the delay of a hint about another replica.
+const ELECTION_WAIT: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Answers every `MetadataRequest` while the store leads, and names the leader otherwise.
@@ -151,7 +153,13 @@ impl Replica {
             MetadataRequest::Administration(AdministrationRequest::GetCredentialName(_)) => {
                 Ok(Frame::encode(&Ok::<_, MetadataError>(&self.options.credential_name)))
             }
-            request => self.get_leader().await?.answer_request(request).await,
+            request => {
+                if matches!(request, MetadataRequest::Session(SessionRequest::WaitForLeadership(_))) {
+                    let election = self.store.wait_for_leader_change(None);
+                    self.runtime.run_with_timeout(ELECTION_WAIT, election).await.unwrap_or_default();
+                }
+                self.get_leader().await?.answer_request(request).await
+            }
         }
     }
 }

@@ -46,7 +46,11 @@ impl Leader {
     pub async fn renew_session(&self, request: RenewSession) -> Result<Renewal> {
         let new_files = loop {
             // The client times its lease from the send, so any later leader starts its timer after that.
-            self.confirm_term().await?;
+            if request.acknowledged.is_some() && request.updates.is_empty() {
+                self.confirm_term_lazily().await?;
+            } else {
+                self.confirm_term().await?;
+            }
             let now = self.runtime.get_boot_time();
             let renewal = self.with_sessions(|table| {
                 table

@@ -11,7 +11,8 @@ use crate::{AccessMode, define_requests};
 define_requests! {
     SessionRequest within MetadataRequest::Session, MetadataError {
         CheckLeader => (),
-ListMetadataAddresses => Vec<std::net::SocketAddr>,
+        WaitForLeadership => (),
+        ListMetadataAddresses => Vec<std::net::SocketAddr>,
         OpenSession => SessionId,
         RenewSession => Renewal,
         CloseSession => (),
@@ -24,6 +25,10 @@ ListMetadataAddresses => Vec<std::net::SocketAddr>,
 /// Succeeds on the replica that believes it is the leader. Every role may send it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckLeader;
+
+/// Like [`CheckLeader`], but a replica that does not lead holds it briefly, in case it wins an election.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WaitForLeadership;
 
 /// Returns the addresses of all metadata replicas, in ascending order. Every role may send it.
 #[derive(Clone, Debug, Serialize, Deserialize)]

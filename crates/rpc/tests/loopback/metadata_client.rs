@@ -27,8 +27,12 @@ impl Replica {
 
 impl Service for Replica {
     fn handle_call(self: Arc<Self>, _: &Peer, request: Frame, responder: Responder) {
-        let is_probe =
-            matches!(request.decode(), Ok(MetadataRequest::Session(SessionRequest::CheckLeader(_))));
+        let is_probe = matches!(
+            request.decode(),
+            Ok(MetadataRequest::Session(
+                SessionRequest::CheckLeader(_) | SessionRequest::WaitForLeadership(_)
+            ))
+        );
         self.probe_count.fetch_add(is_probe.into(), Ordering::Relaxed);
         let error = self.error.lock().clone().or((!is_probe).then_some(MetadataError::RoleDenied));
         responder.respond::<CheckLeader>(error.map_or(Ok(()), Err));

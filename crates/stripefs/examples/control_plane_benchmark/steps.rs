@@ -1,15 +1,15 @@
 //! The loads and faults that a run can go through.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use stripefs_client::{OpenOptions, get_current_user};
-use stripefs_layout::{FileId, MigrationId, Placement};
+use stripefs_layout::{FileId, MigrationId, Placement, Timestamp};
 use stripefs_protocol::metadata::{
-    GetMigrations, MigrationPhase, MigrationReport, ServerState, SetServerState,
+    GetLayoutLocks, GetMigrations, MigrationPhase, MigrationReport, ServerState, SetServerState,
 };
 use tokio::time::sleep;
 
@@ -99,11 +99,18 @@ impl Testbed {
         send_order(&mut self.groups, Order::Repeat(Operation::Read, SECOND)).await?;
         self.groups[0].send_signal(Signal::STOP)?;
         let id = self.start_migration(self.shared_file.get_id()).await?;
-        self.fetch_report(id).await?;
-        sleep(3 * SECOND).await;
         let report = self.fetch_report(id).await?;
+        sleep(3 * SECOND).await;
+        let locks = self.client.get_administration().call(GetLayoutLocks { file: report.file }).await?;
+        let get_delay = |time: Option<Timestamp>| {
+            Some(SystemTime::from(time?).duration_since(report.swap_time?.into()).ok()?.as_millis())
+        };
         self.groups[0].send_signal(Signal::CONT)?;
-        Ok(json!(report.new_generation))
+        Ok(json!({
+            "refusal_ms": get_delay(report.end_time),
+            "revocation_ms": get_delay(locks.last_revocation_time),
+            "outdated_holders": locks.outdated_holder_count,
+        }))
     }
 
     async fn migrate_many_files(&mut self) -> Result<Value> {
@@ -117,11 +124,13 @@ impl Testbed {
         let files: Vec<_> =
             stream::iter(0..QUEUED_FILE_COUNT).map(create_file).buffer_unordered(256).try_collect().await?;
         let create_ms = start_time.elapsed().as_millis();
+        eprintln!("created {create_ms}");
         self.start_load().await?;
         let (this, start_time, start_cpu_time) =
             (&*self, Instant::now(), self.measure_leader_cpu_time().await?);
         let starts = stream::iter(files).map(|file| this.start_migration(file));
         let ids: Vec<_> = starts.buffered(1024).try_collect().await?;
+        eprintln!("queued {:?}", start_time.elapsed());
         stream::iter(ids).map(|id| this.fetch_report(id)).buffered(16).try_collect::<Vec<_>>().await?;
         let (duration, cpu_time) =
             (start_time.elapsed(), self.measure_leader_cpu_time().await? - start_cpu_time);

@@ -68,6 +68,12 @@ async fn follow_revocations(store: Arc<RaftStore>, filter: Arc<RevocationFilter>
     }
 }
 
+/// Followers send each other nothing until an election, which should not wait for their handshakes.
+async fn maintain_replica_connections(runtime: Runtime, transport: Arc<TlsTransport>, store: Arc<RaftStore>) {
+    let addresses = store.list_replicas().into_iter().map(|replica| replica.address).collect();
+    MetadataClient::new(runtime, transport, addresses).maintain_connections().await
+}
+
 pub fn run_metadata_replica(configuration: &Configuration, override_startup_probe: bool) -> Result<()> {
     let (address, directory) = (get_address(configuration)?, get_directory(configuration)?);
     DiskRecord::load(configuration.get_directory())?
@@ -104,6 +110,8 @@ pub fn run_metadata_replica(configuration: &Configuration, override_startup_prob
     // The service's reads block on the disk. On the same threads as Raft they would delay its heartbeats.
     // Like the main runtime, this one lasts until the process exits.
     let service_tokio = ManuallyDrop::new(build_tokio_runtime(&configuration.process)?);
+    // Thousands of clients' connections must delay neither Raft, nor wait for the service with their keepalives.
+    let client_tokio = ManuallyDrop::new(build_tokio_runtime(&configuration.process)?);
     let service_runtime = Runtime::from_tokio(service_tokio.handle().clone());
     run_node(NodeKind::Metadata, &configuration.process, async |context| {
         record_directories(configuration.get_directory(), [directory].into_iter());
@@ -114,11 +122,12 @@ pub fn run_metadata_replica(configuration: &Configuration, override_startup_prob
         let Some(store) = context.run_until_signal(start).await.transpose()? else { return Ok(()) };
         // This replica names the leader, whatever has become of the configured ones.
         let reporter = MetadataClient::new(context.runtime.clone(), transport.clone(), vec![address]);
-        let service = MetadataService::start(service_runtime, transport, store.clone(), options);
+        let service = MetadataService::start(service_runtime, transport.clone(), store.clone(), options);
+ context.runtime.spawn(maintain_replica_connections(context.runtime.clone(), transport, store.clone()));
         let refusal = Frame::encode(&Err::<(), _>(MetadataError::Revoked));
         let filter = RevocationFilter::new(store.create_service(service.clone()), refusal);
         context.runtime.spawn(follow_revocations(store.clone(), filter.clone()));
-        context.runtime.spawn(listener.serve(filter));
+        context.runtime.spawn(listener.serve_with_client_runtime(filter, client_tokio.handle().clone()));
         context.runtime.spawn(send_node_reports(context.runtime.clone(), reporter, address, None));
         context.runtime.spawn(log_cluster_events(service.clone()));
         context.metrics.set_source(move |scrape| {
