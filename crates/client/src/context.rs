@@ -222,6 +222,12 @@ impl Context {
         self.runtime.sleep(SILENCE_TIMEOUT / 2).await;
         loop {
             let probe_time = self.runtime.get_boot_time();
+            // Otherwise each slow call would add a probe to the load of a busy service.
+            if probe_time - BootTime(self.last_reply_time.load(Ordering::Relaxed)) < SILENCE_TIMEOUT / 2 {
+                retry.reset(probe_time);
+                self.runtime.sleep(SILENCE_TIMEOUT / 2).await;
+                continue;
+            }
             let result = self
                 .call_metadata_once(GetAttributes { file: FileId::ROOT }, Some(SILENCE_TIMEOUT / 2))
                 .await;

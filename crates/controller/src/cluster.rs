@@ -3,9 +3,11 @@
 //! Time is counted in ticks of the monitor task. A leader that is paused or overloaded counts fewer ticks,
 //! so it does not mistake its own delay for the silence of others.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
 use stripefs_layout::{Epoch, ServerId, TargetId};
 use stripefs_protocol::metadata::{DiskHealth, Heartbeat, ServerState, TargetUsage};
 use stripefs_protocol::object::ReplicaLocation;
@@ -26,13 +28,19 @@ const DOWN_TICKS: u64 = count_ticks(SILENCE_TIMEOUT);
 const SUSPECT_TICKS: u64 = 6;
 /// Applies when most servers are silent, which more likely is the leader's fault than theirs.
 const MASS_SILENCE_DOWN_TICKS: u64 = 50;
+/// Silence in more failure domains, and of more than a tenth of the servers, is taken for overload too.
+const MAX_FAILED_DOMAIN_COUNT: usize = 3;
 /// The time that servers get to find a new leader.
 const DISCOVERY_TICKS: u64 = 20;
+/// Replaces the rest of that time once most servers have found it.
+const LATE_DISCOVERY_TICKS: u64 = 5;
 /// A server gets replicas back after it has sent regular heartbeats for this long.
 const STABLE_TICKS: u64 = 10;
 const STALL_TICKS: u64 = 5;
 /// Stalls within this time of each other count as simultaneous.
 const STALL_MEMORY_TICKS: u64 = 30;
+/// Keeps servers that come and go from saturating the leader. A client's complaint wakes its file at once.
+const WAKE_UPS_PER_TICK: u64 = 1000;
 pub const LINK_MEMORY_TICKS: u64 = 100;
 
 #[derive(Clone, Debug)]
@@ -70,9 +78,13 @@ pub struct ClusterMap {
     pub membership_revision: u64,
     /// Set by a change that may need work, or allow work that was impossible.
     pub has_unannounced_change: bool,
+    next_announcement_tick: u64,
     grace_ticks: u64,
-    pub servers: BTreeMap<ServerId, Server>,
-    pub targets: BTreeMap<TargetId, Target>,
+    /// The silence of a server that this leader has not heard from counts from this tick.
+    discovery_end_tick: u64,
+    /// IDs are allocated in ascending order, so both maps are sorted.
+    pub servers: IndexMap<ServerId, Server, FxBuildHasher>,
+    pub targets: IndexMap<TargetId, Target, FxBuildHasher>,
     /// All targets, in the order in which placement visits them.
     pub ring: Vec<TargetId>,
     /// The tick of the last complaint about each pair of servers, lower ID first.
@@ -81,7 +93,11 @@ pub struct ClusterMap {
 
 impl ClusterMap {
     pub fn new(repair_grace_period: Duration) -> Self {
-        Self { grace_ticks: count_ticks(repair_grace_period), ..Self::default() }
+        Self {
+            grace_ticks: count_ticks(repair_grace_period),
+            discovery_end_tick: DISCOVERY_TICKS,
+            ..Self::default()
+        }
     }
 
     /// Takes over the records of a newer `revision`.
@@ -188,6 +204,16 @@ impl ClusterMap {
         relayed_count > direct_count.max(1)
     }
 
+    /// Returns whether a change is to be announced now, which wakes `reconciler_count` reconcilers.
+    pub fn begin_announcement(&mut self, reconciler_count: usize) -> bool {
+        let is_due =
+            self.tick >= self.next_announcement_tick && std::mem::take(&mut self.has_unannounced_change);
+        if is_due {
+            self.next_announcement_tick = self.tick + reconciler_count as u64 / WAKE_UPS_PER_TICK;
+        }
+        is_due
+    }
+
     pub fn advance_tick(&mut self) {
         self.tick += 1;
         let tick = self.tick;
@@ -206,12 +232,19 @@ impl ClusterMap {
 
     fn detect_silent_servers(&mut self) -> bool {
         let list_up_servers = || self.servers.values().filter(|server| server.is_up);
-        let suspect_count = list_up_servers().filter(|server| self.is_suspect(server)).count();
-        let is_mass_silence = suspect_count > 1 && suspect_count * 2 > list_up_servers().count();
+        let up_count = list_up_servers().count();
+        let suspects = list_up_servers().filter(|server| self.is_suspect(server));
+        let suspect_count = suspects.clone().count();
+        let domains: BTreeSet<_> = suspects.map(|server| &server.record.failure_domain).collect();
+        let is_mass_silence = (suspect_count > 1 && suspect_count * 2 > up_count)
+            || (domains.len() > MAX_FAILED_DOMAIN_COUNT && suspect_count * 10 > up_count);
+        if list_up_servers().filter(|server| server.last_heartbeat_tick.is_some()).count() * 2 > up_count {
+            self.discovery_end_tick = self.discovery_end_tick.min(self.tick + LATE_DISCOVERY_TICKS);
+        }
         let timeout = if is_mass_silence { MASS_SILENCE_DOWN_TICKS } else { DOWN_TICKS };
         let mut has_changed = false;
         for (id, server) in &mut self.servers {
-            if server.is_up && server.count_silent_ticks(self.tick) > timeout {
+            if server.is_up && server.count_silent_ticks(self.tick, self.discovery_end_tick) > timeout {
                 tracing::warn!(server = %id, name = ?server.record.name, "storage server is down");
                 (server.is_up, has_changed) = (false, true);
             }
@@ -290,7 +323,7 @@ impl ClusterMap {
     }
 
     pub fn is_suspect(&self, server: &Server) -> bool {
-        server.has_stopped || server.count_silent_ticks(self.tick) >= SUSPECT_TICKS
+        server.has_stopped || server.count_silent_ticks(self.tick, self.discovery_end_tick) >= SUSPECT_TICKS
     }
 
     /// Returns whether the target can be expected to answer, however slowly.
@@ -368,8 +401,8 @@ impl ClusterMap {
 }
 
 impl Server {
-    fn count_silent_ticks(&self, tick: u64) -> u64 {
-        tick.saturating_sub(self.last_heartbeat_tick.unwrap_or(DISCOVERY_TICKS))
+    fn count_silent_ticks(&self, tick: u64, discovery_end_tick: u64) -> u64 {
+        tick.saturating_sub(self.last_heartbeat_tick.unwrap_or(discovery_end_tick))
     }
 }
 

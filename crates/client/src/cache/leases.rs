@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use stripefs_layout::BootTime;
 use stripefs_protocol::metadata::{LeaseRenewal, RenewLeases};
 use stripefs_protocol::timing::{LEASE_DURATION, LEASE_POLL_INTERVAL, UNREACHABLE_TIMEOUT};
+use stripefs_rpc::Lane;
 
 use super::CacheState;
 use crate::clock::shorten_by_rate_error;
@@ -36,7 +37,7 @@ impl Context {
                 RenewLeases { session: session.id, holder: state.holder, recall_count: state.recall_count }
             };
             let send_time = self.runtime.get_boot_time();
-            match self.call_metadata_once(call, Some(UNREACHABLE_TIMEOUT / 2)).await {
+            match self.call_metadata_on_lane(Lane::Poll, call, Some(UNREACHABLE_TIMEOUT / 2)).await {
                 Ok(renewal) => self.cache.lock_state().apply_renewal(renewal, send_time),
                 Err(error) => {
                     tracing::debug!(%error, "cannot renew the read leases");

@@ -53,7 +53,8 @@ impl Controller {
     /// while idle ones wait for their next use or for repair.
     pub(crate) fn announce_topology_change(&self) {
         log_failure("load the membership", self.read_state(|_, _| Ok(())));
-        if std::mem::take(&mut self.cluster.write().has_unannounced_change) {
+        let reconciler_count = self.mailboxes.lock().len();
+        if self.cluster.write().begin_announcement(reconciler_count) {
             self.mailboxes.lock().values().for_each(|mailbox| mailbox.wake_signal.notify_one());
             self.topology_change.notify_waiters();
         }

@@ -30,6 +30,14 @@ impl Controller {
         self.pacer.count_client_request();
     }
 
+    /// Precedes the command that queues a migration, so that a burst of those delays no client's commands.
+    pub async fn wait_for_queueing(&self) {
+        let delay = self.pacer.reserve_queueing(self.runtime.get_boot_time());
+        if !delay.is_zero() {
+            self.runtime.sleep(delay).await;
+        }
+    }
+
     /// Call after [`crate::pause_migrations`] has committed.
     pub fn notify_pause_changed(&self) {
         self.drain_obstacles.lock().clear();
@@ -131,7 +139,7 @@ impl Controller {
         let stopped: BTreeSet<_> = {
             let cluster = self.cluster.read();
             if let Some(&unknown) =
-                request.servers.iter().find(|server| !cluster.servers.contains_key(server))
+                request.servers.iter().find(|&server| !cluster.servers.contains_key(server))
             {
                 return Err(MetadataError::UnknownServer(unknown));
             }

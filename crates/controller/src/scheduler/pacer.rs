@@ -13,11 +13,15 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// Fewer requests in one interval, as from a monitor that polls, do not slow migrations down.
 const MIN_BUSY_REQUEST_COUNT: u64 = 4;
 
+/// Queueing a migration is one command, whereas running it takes at least this many.
+const QUEUEING_RATE_FACTOR: u32 = 4;
+
 #[derive(Default)]
 struct Schedule {
     sample_time: BootTime,
     is_busy: bool,
     next_admission: BootTime,
+    next_queueing: BootTime,
 }
 
 pub struct Pacer {
@@ -38,6 +42,20 @@ impl Pacer {
 
     /// Returns how long the next migration must wait.
     pub fn reserve_admission(&self, now: BootTime) -> Duration {
+        self.reserve_time(now, self.interval, |schedule| &mut schedule.next_admission)
+    }
+
+    /// Returns how long the next request to queue a migration must wait.
+    pub fn reserve_queueing(&self, now: BootTime) -> Duration {
+        self.reserve_time(now, self.interval / QUEUEING_RATE_FACTOR, |schedule| &mut schedule.next_queueing)
+    }
+
+    fn reserve_time(
+        &self,
+        now: BootTime,
+        interval: Duration,
+        select_time: fn(&mut Schedule) -> &mut BootTime,
+    ) -> Duration {
         let mut schedule = self.schedule.lock();
         let elapsed = now - schedule.sample_time;
         if elapsed >= SAMPLE_INTERVAL {
@@ -49,9 +67,10 @@ impl Pacer {
         if !schedule.is_busy {
             return Duration::ZERO;
         }
-        let admission = schedule.next_admission.max(now);
-        schedule.next_admission = admission + self.interval;
-        admission - now
+        let next_time = select_time(&mut schedule);
+        let time = now.max(*next_time);
+        *next_time = time + interval;
+        time - now
     }
 }
 
@@ -68,6 +87,8 @@ mod tests {
         assert_eq!(reserve_three(1), [0, 0, 0]);
         (0..100).for_each(|_| pacer.count_client_request());
         assert_eq!(reserve_three(2), [0, 10, 20]);
+        let now = BootTime(0) + Duration::from_secs(2);
+        assert_eq!([(); 3].map(|()| pacer.reserve_queueing(now).as_micros()), [0, 2500, 5000]);
         assert_eq!(reserve_three(3), [0, 0, 0]);
     }
 }

@@ -89,6 +89,18 @@ impl Fixture {
         fixture
     }
 
+    /// Each rack is a failure domain of 20 servers.
+    pub fn with_racks(rack_count: u32) -> Self {
+        let mut fixture = Self::new(0);
+        for index in 0..rack_count * 20 {
+            let failure_domain = format!("rack-{}", index / 20);
+            fixture
+                .register_server(RegisterServer { failure_domain, ..build_registration(index, 0, 0) })
+                .unwrap();
+        }
+        fixture
+    }
+
     fn apply_to_view(&mut self, apply: Apply) -> Result<(), MetadataError> {
         let reply = self.view.apply_command(&SingleCommand(Mutex::new(Some(apply))), &[]).unwrap();
         self.cluster.update_membership(

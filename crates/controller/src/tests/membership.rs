@@ -1,7 +1,10 @@
+use std::time::Duration;
+
 use stripefs_layout::{Epoch, ReplicaId, TargetId};
 use stripefs_protocol::metadata::{MetadataError, RegisterServer, ServerState};
 
 use super::fixture::*;
+use crate::cluster::ClusterMap;
 use crate::command::Command;
 use crate::command::membership::{HeartbeatSample, Register};
 
@@ -110,6 +113,45 @@ fn one_silent_server_is_down_after_a_second_but_many_are_not() {
     assert!(fixture.cluster.is_available(TargetId(1)));
     fixture.advance_ticks(30);
     assert!(!fixture.cluster.is_available(TargetId(1)));
+}
+
+#[test]
+fn a_silent_rack_is_down_after_a_second_but_scattered_silence_is_taken_for_overload() {
+    for (stride, expects_available) in [(1, false), (4, true)] {
+        let mut fixture = Fixture::with_racks(5);
+        fixture.silent_targets = (0..20).map(|index| TargetId(index * stride)).collect();
+        fixture.advance_ticks(30);
+        assert_eq!(fixture.cluster.is_available(FIRST), expects_available);
+    }
+}
+
+#[test]
+fn a_new_leader_waits_little_for_a_server_once_most_have_found_it() {
+    let mut fixture = Fixture::new(5);
+    let (servers, targets) = (&fixture.cluster.servers, &fixture.cluster.targets);
+    let servers = servers.iter().map(|(&id, server)| (id, server.record.clone())).collect();
+    let targets = targets.iter().map(|(&id, target)| (id, target.record.clone())).collect();
+    let revision = fixture.cluster.membership_revision;
+    fixture.cluster = ClusterMap::new(Duration::from_secs(60));
+    fixture.cluster.update_membership(revision, servers, targets);
+    fixture.silent_targets = vec![FIRST];
+    fixture.advance_ticks(15);
+    assert!(fixture.cluster.is_available(FIRST));
+    fixture.advance_ticks(3);
+    assert!(!fixture.cluster.is_available(FIRST));
+}
+
+#[test]
+fn constant_changes_wake_many_reconcilers_less_often() {
+    for (reconciler_count, expected_count) in [(100, 50), (10_000, 5)] {
+        let mut fixture = Fixture::new(2);
+        let announcements = (0..50).filter(|_| {
+            fixture.advance_ticks(1);
+            fixture.cluster.has_unannounced_change = true;
+            fixture.cluster.begin_announcement(reconciler_count)
+        });
+        assert_eq!(announcements.count(), expected_count);
+    }
 }
 
 #[test]

@@ -119,12 +119,7 @@ fn a_draining_server_gets_new_objects_only_if_writes_would_wait() {
 
 #[test]
 fn a_large_cluster_is_used_evenly_with_bounded_copysets_and_a_bounded_search() {
-    let mut fixture = Fixture::new(0);
-    for index in 0..400 {
-        let mut registration = build_registration(index, 0, 0);
-        registration.failure_domain = format!("rack-{}", index / 20);
-        fixture.register_server(registration).unwrap();
-    }
+    let fixture = Fixture::with_racks(20);
     let mut write_sets = Vec::new();
     for seed in 0..1000 {
         let file_write_sets = plan_write_sets(&fixture, 32, Placement::default(), seed).unwrap();
@@ -132,7 +127,9 @@ fn a_large_cluster_is_used_evenly_with_bounded_copysets_and_a_bounded_search() {
         write_sets.extend(file_write_sets);
     }
     assert!(write_sets.iter().all(|write_set| write_set[0].0 / 20 != write_set[1].0 / 20));
-    assert!(write_sets.iter().collect::<BTreeSet<_>>().len() <= 400 * SCATTER_WIDTH);
+    // A backup leaves its copyset only if the file already uses all of its servers.
+    let copyset_count = write_sets.iter().collect::<BTreeSet<_>>().len();
+    assert!(copyset_count <= 400 * SCATTER_WIDTH + 20, "{copyset_count}");
     let counts = count_targets(write_sets.concat());
     assert!(counts.len() == 400 && counts.values().all(|count| (100..220).contains(count)), "{counts:?}");
 

@@ -11,7 +11,9 @@ const NOBODY: u32 = 65_534;
 fn is_permitted(role: Role, request: &MetadataRequest) -> bool {
     match request {
         MetadataRequest::Session(
-            SessionRequest::CheckLeader(_) | SessionRequest::WaitForLeadership(_) | SessionRequest::ListMetadataAddresses(_),
+            SessionRequest::CheckLeader(_)
+            | SessionRequest::WaitForLeadership(_)
+            | SessionRequest::ListMetadataAddresses(_),
         )
         | MetadataRequest::Relay(RelayRequest::Forward { .. }) => true,
         MetadataRequest::Namespace(_)

@@ -315,6 +315,7 @@ impl Leader {
 
     async fn start_migration(&self, request: StartMigration) -> Result<MigrationId> {
         let file = request.file;
+        self.controller.wait_for_queueing().await;
         let migration = self.commit_change(Change::StartMigration(request)).await?;
         self.controller.notify_file_changed(file);
         Ok(migration)

@@ -91,7 +91,11 @@ impl Leader {
         let table = &self.leases.table;
         table.lock().acknowledge_recalls(&request);
         // The client times its leases from the send, so any later leader starts its wait after that.
-        self.confirm_term().await?;
+        if request.holder.is_some_and(|holder| holder.leader_term == self.term) {
+            self.confirm_term_lazily().await?;
+        } else {
+            self.confirm_term().await?;
+        }
         self.check_session(request.session).await?;
         let holder = table.lock().extend_leases(&request, self.runtime.get_boot_time());
         let recall = table.lock().wait_for_recall(holder).filter(|_| request.holder == Some(holder));

@@ -20,7 +20,9 @@ use leader::Leader;
 use parking_lot::Mutex;
 use stripefs_consensus::ReplicatedStore;
 use stripefs_protocol::Frame;
-use stripefs_protocol::metadata::{AdministrationRequest, ClusterStatus, MetadataError, MetadataRequest, SessionRequest};
+use stripefs_protocol::metadata::{
+    AdministrationRequest, ClusterStatus, MetadataError, MetadataRequest, SessionRequest,
+};
 use stripefs_rpc::{Peer, Responder, Role, Service, Transport};
 use stripefs_runtime::Runtime;
 use tokio::sync::Notify;

@@ -18,9 +18,9 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, oneshot};
 
-use super::handshake::connect_tls;
 use super::admission::SERVER_MARKER;
 use super::descriptors::{SocketGuard, wait_for_eviction};
+use super::handshake::connect_tls;
 use super::outbox::Outbox;
 use super::socket::{Progress, SocketPair, TlsStream, split_socket};
 use super::wire::{self, Kind, MAX_FRAME_SIZE, Packet};

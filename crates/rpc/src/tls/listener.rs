@@ -14,9 +14,9 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
-use super::handshake::accept_tls;
 use super::admission::{HandshakeQueue, read_server_marker};
 use super::descriptors::{DESCRIPTOR_LIMIT, SocketGuard, has_spare_descriptor, wait_for_eviction};
+use super::handshake::accept_tls;
 use super::outbox::Outbox;
 use super::socket::{Progress, SocketPair, TlsStream, split_socket};
 use super::wire::{self, Kind, MAX_FRAME_SIZE, Packet};

@@ -5,8 +5,8 @@
 
 mod admission;
 mod connector;
-mod handshake;
 mod descriptors;
+mod handshake;
 mod listener;
 mod outbox;
 mod record;

@@ -45,6 +45,11 @@ struct Arguments {
 
 #[tokio::main(flavor = "current_thread")]
 async fn run_role(arguments: Arguments) -> Result<()> {
+    if arguments.rack.or(arguments.group).is_some() {
+        // The kernel shares the CPUs among sessions, so a worker then gets as much as a replica.
+        rustix::process::setsid()?;
+        rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    }
     if let Some(index) = arguments.rack {
         return rack::run_rack(&arguments.directory, index).await;
     } else if let Some(index) = arguments.group {

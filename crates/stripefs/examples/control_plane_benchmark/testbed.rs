@@ -19,7 +19,7 @@ use crate::clients::{Order, SHARED_PATH, STRIPE_COUNT, STRIPE_SIZE, Totals};
 use crate::steps::Step;
 
 pub const PROGRAM_NAME: &str = "stripefs";
-const METADATA_THREAD_COUNT: usize = 2;
+const METADATA_THREAD_COUNT: usize = 4;
 
 /// A rack or a group of clients.
 pub struct Worker {

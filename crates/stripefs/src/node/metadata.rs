@@ -21,8 +21,8 @@ use stripefs_rpc::{Listener, MetadataClient, RevocationFilter, TlsTransport};
 use stripefs_runtime::Runtime;
 
 use super::{
-    build_tokio_runtime, load_server_credential, resolve_own_address, restrict_directory, restrict_new_files,
-    run_node,
+    build_tokio_runtime, get_thread_count, load_server_credential, resolve_own_address, restrict_directory,
+    restrict_new_files, run_node,
 };
 use crate::configuration::{Configuration, resolve_address};
 use crate::disk_record::{DiskRecord, record_directories};
@@ -33,6 +33,13 @@ use crate::monitoring::{log_cluster_events, send_node_reports};
 /// Bounds the transfer of leadership, which saves the other replicas an election timeout.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 const REVOCATION_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A migration takes about 2 ms of the leader's CPU time, so this is a fifth of each thread.
+const BUSY_MIGRATION_RATE_PER_THREAD: u32 = 100;
+/// Commands are applied by one thread, which migrations above this rate would take from the clients.
+const MAX_BUSY_MIGRATION_RATE: u32 = 800;
+/// Enough reads to keep a disk busy. Without a limit, a burst of requests starts 512 threads.
+const READ_THREAD_COUNT: usize = 32;
 
 fn get_address(configuration: &Configuration) -> Result<SocketAddr> {
     let address =
@@ -96,6 +103,9 @@ pub fn run_metadata_replica(configuration: &Configuration, override_startup_prob
         },
         ..MetadataOptions::default()
     };
+    let thread_count = get_thread_count(&configuration.process);
+    options.controller.busy_migration_rate =
+        BUSY_MIGRATION_RATE_PER_THREAD.saturating_mul(thread_count as u32).min(MAX_BUSY_MIGRATION_RATE);
     if let Some(seconds) = configuration.metadata.hot_file_timeout {
         options.controller.hot_file_timeout = std::time::Duration::from_secs(seconds.into());
     }
@@ -109,7 +119,9 @@ pub fn run_metadata_replica(configuration: &Configuration, override_startup_prob
     restrict_directory(directory)?;
     // The service's reads block on the disk. On the same threads as Raft they would delay its heartbeats.
     // Like the main runtime, this one lasts until the process exits.
-    let service_tokio = ManuallyDrop::new(build_tokio_runtime(&configuration.process)?);
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(thread_count).max_blocking_threads(READ_THREAD_COUNT).enable_all();
+    let service_tokio = ManuallyDrop::new(builder.build()?);
     // Thousands of clients' connections must delay neither Raft, nor wait for the service with their keepalives.
     let client_tokio = ManuallyDrop::new(build_tokio_runtime(&configuration.process)?);
     let service_runtime = Runtime::from_tokio(service_tokio.handle().clone());
@@ -123,7 +135,11 @@ pub fn run_metadata_replica(configuration: &Configuration, override_startup_prob
         // This replica names the leader, whatever has become of the configured ones.
         let reporter = MetadataClient::new(context.runtime.clone(), transport.clone(), vec![address]);
         let service = MetadataService::start(service_runtime, transport.clone(), store.clone(), options);
- context.runtime.spawn(maintain_replica_connections(context.runtime.clone(), transport, store.clone()));
+        context.runtime.spawn(maintain_replica_connections(
+            context.runtime.clone(),
+            transport,
+            store.clone(),
+        ));
         let refusal = Frame::encode(&Err::<(), _>(MetadataError::Revoked));
         let filter = RevocationFilter::new(store.create_service(service.clone()), refusal);
         context.runtime.spawn(follow_revocations(store.clone(), filter.clone()));

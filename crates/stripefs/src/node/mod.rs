@@ -65,8 +65,12 @@ pub fn report_ready_to_supervisor() {
     }
 }
 
+fn get_thread_count(settings: &ProcessSettings) -> usize {
+    settings.thread_count.map_or_else(get_default_thread_count, NonZeroUsize::get)
+}
+
 fn build_tokio_runtime(settings: &ProcessSettings) -> io::Result<tokio::runtime::Runtime> {
-    let thread_count = settings.thread_count.map_or_else(get_default_thread_count, NonZeroUsize::get);
+    let thread_count = get_thread_count(settings);
     tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()
 }
 
