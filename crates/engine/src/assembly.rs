@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use stripefs_layout::{intersect_ranges, subtract_ranges};
+use stripefs_layout::{Generation, Sequence, intersect_ranges, subtract_ranges};
 use stripefs_protocol::history::{Data, Extent, ObjectAttributes};
 use stripefs_protocol::{Payload, VersionSet};
 use stripefs_replication::ReplicaState;
@@ -40,6 +40,8 @@ pub(crate) fn clip_read_range(range: Range<u64>, attributes: &ObjectAttributes) 
 /// What a read needs of a replica's state.
 pub(crate) struct ReadState {
     size: u64,
+    sequence: Sequence,
+    generation: Generation,
     backed_range: Range<u64>,
     is_complete: bool,
 }
@@ -49,6 +51,8 @@ impl ReadState {
         let attributes = &state.committed.attributes;
         Self {
             size: attributes.size,
+            sequence: state.committed.sequence,
+            generation: attributes.generation,
             backed_range: attributes.backed_range.clone(),
             is_complete: state.is_complete(),
         }
@@ -58,7 +62,7 @@ impl ReadState {
 /// `range` is clipped, and the state is from the same snapshot as `runs`.
 pub(crate) fn assemble_read<D>(
     range: Range<u64>,
-    ReadState { size, backed_range, is_complete }: ReadState,
+    ReadState { size, sequence, generation, backed_range, is_complete }: ReadState,
     runs: impl Iterator<Item = Result<Run<D>, StoreError>>,
     append_data: impl FnMut(&Run<D>, &D, &mut Vec<u8>) -> Result<(), StoreError>,
 ) -> Result<ReadOutput, StoreError> {
@@ -68,7 +72,14 @@ pub(crate) fn assemble_read<D>(
         mapped_ranges.extend(run.iter().filter(|_| !backed_range.is_empty()).map(|run| run.range.clone()));
     });
     let data = assemble_payload(range, runs, append_data)?;
-    Ok(ReadOutput { data, size, is_complete, unfilled_ranges: subtract_ranges(backed_range, mapped_ranges) })
+    Ok(ReadOutput {
+        data,
+        size,
+        sequence,
+        generation,
+        is_complete,
+        unfilled_ranges: subtract_ranges(backed_range, mapped_ranges),
+    })
 }
 
 fn assemble_payload<D>(

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use stripefs_layout::{ReplicaId, Sequence};
+use stripefs_layout::{Generation, ReplicaId, Sequence};
 use stripefs_protocol::history::{CommittedPrefix, Extent, ObjectAttributes};
 use stripefs_protocol::metadata::{DiskHealth, DiskIdentity, TargetUsage};
 use stripefs_protocol::object::ObjectIdentity;
@@ -51,6 +51,9 @@ pub struct ReadOutput {
     /// The range up to `size` or the object's `append_end`, whichever is greater, with zeros in holes.
     pub data: Payload,
     pub size: u64,
+    /// The last committed sequence.
+    pub sequence: Sequence,
+    pub generation: Generation,
     /// If false, the replica lacks committed data, and `data` may have zeros in its stead.
     pub is_complete: bool,
     /// The ranges whose zeros in `data` stand for the bytes of the backing.

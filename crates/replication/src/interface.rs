@@ -82,9 +82,12 @@ pub enum Reply {
     Mutated {
         offset: u64,
     },
-    /// The store now holds every write that was acknowledged before the request. After reading it, the
-    /// driver must check that [`crate::Replica::get_generation`] is still the request's.
-    Readable(ObjectAttributes),
+    /// Any complete snapshot of the store that has committed `required` answers the read, even one that was
+    /// taken before this reply, unless its generation is above the request's. The store has committed it.
+    Readable {
+        attributes: ObjectAttributes,
+        required: Sequence,
+    },
     Configured {
         committed: Sequence,
         attributes: ObjectAttributes,

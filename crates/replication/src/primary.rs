@@ -340,12 +340,12 @@ impl Primary {
         let is_ready = |read: &mut UnconfirmedRead<T>| {
             is_active && read.round <= confirmed_round && read.required <= committed
         };
-        for UnconfirmedRead { request, .. } in requests.reads.extract_if(.., is_ready) {
+        for UnconfirmedRead { request, required, .. } in requests.reads.extract_if(.., is_ready) {
             let attributes = &local.state.committed.attributes;
             let result = if request.generation < attributes.generation {
                 Err(StorageError::StaleGeneration { current: attributes.generation })
             } else {
-                Ok(Reply::Readable(attributes.clone()))
+                Ok(Reply::Readable { attributes: attributes.clone(), required })
             };
             local.send_reply(request.token, result);
         }

@@ -3,18 +3,17 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use stripefs_engine::StoreError;
 use stripefs_layout::{Generation, MAX_FILE_SIZE, MAX_STRIPE_SIZE, ReplicaId};
 use stripefs_protocol::history::Data;
 use stripefs_protocol::storage::{
-    Configure, MapObject, MapResponse, Mutate, MutateResponse, ObjectAccess, ObjectStatus, Operation, Read,
-    ReadResponse, StatObject, StatResponse, StorageError,
+    Configure, MapObject, MapResponse, Mutate, MutateResponse, ObjectAccess, ObjectStatus, Operation,
+    StatObject, StatResponse, StorageError,
 };
 use stripefs_replication::{Reply, Request, RequestKind};
 use stripefs_rpc::Responder;
 
-use crate::backing::{FetchedData, complete_map, read_unfilled};
-use crate::repair::repair_range;
+use crate::backing::complete_map;
+use crate::client_read::ClientRead;
 use crate::target::Target;
 
 const MAX_MAPPED_RANGE_COUNT: usize = 1024;
@@ -22,7 +21,7 @@ const MAX_MAPPED_RANGE_COUNT: usize = 1024;
 /// What a request still needs once the state machine has answered it.
 pub(crate) enum Continuation {
     Mutate,
-    Read(Range<u64>, Generation),
+    Read(Arc<ClientRead>),
     Map(Range<u64>, Generation),
     Stat,
     Configure,
@@ -66,8 +65,12 @@ pub(crate) fn check_operation(operation: &Operation) -> Result<(), StorageError>
 impl Target {
     /// The capability's signature and mode must have been checked.
     pub(crate) fn submit_request(self: &Arc<Self>, access: ObjectAccess, kind: RequestKind, token: Token) {
+        let target = self.clone();
         self.run_action(access.replica, None, move |driver| match driver {
             Ok(driver) if driver.replica.get_state().identity.file == access.capability.file => {
+                if let Continuation::Read(read) = &token.continuation {
+                    read.start_early_read(&target);
+                }
                 let request = Request {
                     token,
                     route_epoch: access.epoch,
@@ -98,6 +101,9 @@ impl Token {
             Ok(reply) => reply,
             Err(error) => return respond_with_error(responder, error),
         };
+        if let (Continuation::Read(read), Reply::Readable { required, .. }) = (&continuation, &reply) {
+            return read.handle_confirmation(target, *required, responder);
+        }
         let target = target.clone();
         // One thread reads and replies, which saves a hop back to a task.
         target.reads.clone().submit_read(move || {
@@ -109,16 +115,13 @@ impl Token {
                     .map_err(|error| target.convert_error(error))
             };
             match (continuation, reply) {
-                (Continuation::Read(range, generation), _) => {
-                    serve_read(&target, replica, range, generation, None, responder)
-                }
                 (Continuation::Map(range, generation), _) => {
                     let target = target.clone();
                     target.node.runtime.clone().spawn(async move {
                         responder.respond::<MapObject>(map_data(target, replica, range, generation).await)
                     })
                 }
-                (_, Reply::Readable(attributes)) => {
+                (_, Reply::Readable { attributes, .. }) => {
                     let result =
                         get_stored_bytes().map(|stored_bytes| StatResponse { attributes, stored_bytes });
                     responder.respond::<StatObject>(result);
@@ -138,7 +141,7 @@ impl Token {
     }
 }
 
-/// A truncate can commit between a read's confirmation and its access to the store. The client must not
+/// A truncate can commit between a map's confirmation and its access to the store. The client must not
 /// mistake the result for a state of its own generation, in which the size never shrinks.
 fn check_generation(target: &Target, replica: ReplicaId, generation: Generation) -> Result<(), StorageError> {
     let current = target
@@ -148,57 +151,6 @@ fn check_generation(target: &Target, replica: ReplicaId, generation: Generation)
         .attributes
         .generation;
     if current > generation { Err(StorageError::StaleGeneration { current }) } else { Ok(()) }
-}
-
-/// `fetched` is the backing's data, if an earlier try of this read has found unfilled bytes.
-fn serve_read(
-    target: &Arc<Target>,
-    replica: ReplicaId,
-    range: Range<u64>,
-    generation: Generation,
-    fetched: Option<FetchedData>,
-    responder: Responder,
-) {
-    let start_time = target.node.runtime.get_boot_time();
-    let result = target.store.read_range(replica, range.clone());
-    let size = result.as_ref().map_or(0, |output| output.data.get_length());
-    let latency = target.node.runtime.get_boot_time() - start_time;
-    target.scheduler.record_request(size, latency);
-    target.traffic.reads.record_request(size, latency);
-    match result {
-        Err(StoreError::Corrupt { range: corrupt_range, sequence }) => {
-            let target = target.clone();
-            target.node.runtime.clone().spawn(async move {
-                match repair_range(&target, replica, sequence, corrupt_range).await {
-                    Ok(()) => target.node.runtime.clone().spawn_blocking(move || {
-                        serve_read(&target, replica, range, generation, fetched, responder)
-                    }),
-                    Err(error) => respond_with_error(responder, error),
-                }
-            });
-        }
-        // The replica has left and joined the write set since it confirmed the read.
-        Ok(output) if !output.is_complete => respond_with_error(responder, StorageError::NotReady),
-        Ok(output) if !output.unfilled_ranges.is_empty() && fetched.is_none() => {
-            let target = target.clone();
-            target.node.runtime.clone().spawn(async move {
-                match read_unfilled(&target, replica, output.unfilled_ranges).await {
-                    Ok(fetched) => target.node.runtime.clone().spawn_blocking(move || {
-                        serve_read(&target, replica, range, generation, Some(fetched), responder)
-                    }),
-                    Err(error) => respond_with_error(responder, error),
-                }
-            });
-        }
-        result => {
-            let result = result.map(|output| match fetched {
-                Some(fetched) => fetched.complete_read(range.start, output),
-                None => ReadResponse { data: output.data, size: output.size },
-            });
-            let result = result.map_err(|error| target.convert_error(error));
-            responder.respond::<Read>(check_generation(target, replica, generation).and(result));
-        }
-    }
 }
 
 async fn map_data(

@@ -4,6 +4,7 @@
 
 mod archive;
 mod backing;
+mod client_read;
 mod client_requests;
 mod compare;
 mod controller_link;

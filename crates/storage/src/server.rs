@@ -20,6 +20,7 @@ use stripefs_runtime::Runtime;
 use tokio::sync::SetOnce;
 
 use crate::backing::{FetchWindow, run_fill, serve_replica_map};
+use crate::client_read::ClientRead;
 use crate::client_requests::{Continuation, Token, check_operation, check_range, respond_with_error};
 use crate::compare::compare_replicas;
 use crate::controller_link::{ProblemQueue, send_heartbeats};
@@ -225,7 +226,7 @@ impl Service for StorageServer {
             }
             StorageRequest::Read(read) => {
                 let kind = check_range(&read.range, MAX_STRIPE_SIZE).map(|()| RequestKind::ReadData);
-                let continuation = Continuation::Read(read.range, read.access.capability.generation);
+                let continuation = Continuation::Read(ClientRead::new(&read));
                 self.submit_client_request(read.access, kind, continuation, responder);
             }
             StorageRequest::MapObject(map) => {

@@ -44,11 +44,15 @@ impl Disk {
         });
     }
 
+    pub fn get_committed_value(&self) -> u8 {
+        self.byte.map_or(0, |(_, value)| value)
+    }
+
     /// Returns the highest value that is stored, committed or not.
     pub fn get_highest_value(&self) -> u8 {
         let tail =
             self.state.tail.iter().filter_map(|entry| entry.mutation.get_data()).map(|data| data.data[0]);
-        tail.chain(self.byte.map(|(_, value)| value)).max().unwrap_or(0)
+        tail.fold(self.get_committed_value(), u8::max)
     }
 }
 

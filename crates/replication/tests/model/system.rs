@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
-use stripefs_layout::{BootTime, ClientId, Epoch, Generation, Timestamp};
+use stripefs_layout::{BootTime, ClientId, Epoch, Generation, Sequence, Timestamp};
 use stripefs_protocol::history::WriteId;
 use stripefs_protocol::object::{Member, ObjectConfiguration, ObjectIdentity, PriorWriteSet};
 use stripefs_protocol::peer::{PeerBody, PeerMessage};
@@ -37,6 +37,8 @@ pub struct System {
     pub attempt_count: u8,
     /// The lowest value that the pending read may return.
     pub read_floor: Option<u8>,
+    /// The committed sequence and the value that the pending read saw on arrival, if its replica was complete.
+    early_snapshot: Option<(Sequence, u8)>,
     pub read_count: u8,
     pub last_read_value: u8,
     pub crash_count: u8,
@@ -63,6 +65,7 @@ impl System {
             acknowledged_value: 0,
             attempt_count: 0,
             read_floor: None,
+            early_snapshot: None,
             read_count: 0,
             last_read_value: 0,
             crash_count: 0,
@@ -134,6 +137,9 @@ impl System {
     pub fn send_read(&mut self, index: NodeIndex) {
         self.read_count += 1;
         self.read_floor = Some(self.acknowledged_value.max(self.last_read_value));
+        let disk = &self.nodes[index].visible;
+        self.early_snapshot =
+            disk.state.is_complete().then(|| (disk.state.committed.sequence, disk.get_committed_value()));
         self.send_request(index, Token::Read, RequestKind::ReadData);
     }
 
@@ -201,10 +207,12 @@ impl System {
                 }
             }
             (Token::Read, reply) => {
-                let (floor, value) =
-                    (self.read_floor.take(), self.nodes[index].visible.byte.map_or(0, |(_, value)| value));
-                if reply.is_some() {
-                    self.last_read_value = value;
+                let (floor, early_snapshot) = (self.read_floor.take(), self.early_snapshot.take());
+                if let Some(Reply::Readable { required, .. }) = reply {
+                    // The oldest value that the driver may return is checked, and the newest bounds later reads.
+                    self.last_read_value = self.nodes[index].visible.get_committed_value();
+                    let early_snapshot = early_snapshot.filter(|(sequence, _)| *sequence >= required);
+                    let value = early_snapshot.map_or(self.last_read_value, |(_, value)| value);
                     self.violation = self.violation.or((Some(value) < floor).then_some(Violation::StaleRead));
                 }
             }

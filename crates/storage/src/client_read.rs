@@ -1,0 +1,143 @@
+//! A client's read. It reads the store while the write set confirms the epoch, and replies after both.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use stripefs_engine::{ReadOutput, StoreError};
+use stripefs_layout::{Generation, ReplicaId, Sequence};
+use stripefs_protocol::history::Data;
+use stripefs_protocol::storage::{Read, ReadResponse, StorageError};
+use stripefs_rpc::Responder;
+
+use crate::backing::{FetchedData, read_unfilled};
+use crate::client_requests::respond_with_error;
+use crate::repair::repair_range;
+use crate::target::Target;
+
+#[derive(Default)]
+struct Progress {
+    early_result: Option<Result<ReadOutput, StoreError>>,
+    /// The sequence that the answer must have committed.
+    confirmation: Option<(Sequence, Responder)>,
+}
+
+pub(crate) struct ClientRead {
+    replica: ReplicaId,
+    range: Range<u64>,
+    generation: Generation,
+    progress: Mutex<Progress>,
+}
+
+impl ClientRead {
+    pub fn new(Read { access, range }: &Read) -> Arc<Self> {
+        Arc::new(Self {
+            replica: access.replica,
+            range: range.clone(),
+            generation: access.capability.generation,
+            progress: Mutex::default(),
+        })
+    }
+
+    /// The range and the capability must have been checked.
+    pub fn start_early_read(self: &Arc<Self>, target: &Arc<Target>) {
+        let (read, target) = (self.clone(), target.clone());
+        target.reads.clone().submit_read(move || {
+            let result = read.read_store(&target);
+            read.update_progress(&target, |progress| progress.early_result = Some(result));
+        });
+    }
+
+    pub fn handle_confirmation(
+        self: &Arc<Self>,
+        target: &Arc<Target>,
+        required: Sequence,
+        responder: Responder,
+    ) {
+        self.update_progress(target, |progress| progress.confirmation = Some((required, responder)));
+    }
+
+    /// Replies on this thread if `update` supplies the last missing part. Does not block.
+    fn update_progress(self: &Arc<Self>, target: &Arc<Target>, update: impl FnOnce(&mut Progress)) {
+        let mut progress = self.progress.lock();
+        update(&mut progress);
+        let (result, required, responder) = match std::mem::take(&mut *progress) {
+            Progress { early_result: Some(result), confirmation: Some((required, responder)) } => {
+                (result, required, responder)
+            }
+            incomplete => return *progress = incomplete,
+        };
+        drop(progress);
+        match result {
+            Ok(output) if output.is_complete && output.sequence >= required => {
+                self.finish_read(target, Ok(output), None, responder)
+            }
+            _ => self.repeat_read(target, None, responder),
+        }
+    }
+
+    fn read_store(&self, target: &Target) -> Result<ReadOutput, StoreError> {
+        let start_time = target.node.runtime.get_boot_time();
+        let result = target.store.read_range(self.replica, self.range.clone());
+        let size = result.as_ref().map_or(0, |output| output.data.get_length());
+        let latency = target.node.runtime.get_boot_time() - start_time;
+        target.scheduler.record_request(size, latency);
+        target.traffic.reads.record_request(size, latency);
+        result
+    }
+
+    /// `fetched` is the backing's data, if an earlier try has found unfilled bytes.
+    fn repeat_read(
+        self: &Arc<Self>,
+        target: &Arc<Target>,
+        fetched: Option<FetchedData>,
+        responder: Responder,
+    ) {
+        let (read, target) = (self.clone(), target.clone());
+        target
+            .reads
+            .clone()
+            .submit_read(move || read.finish_read(&target, read.read_store(&target), fetched, responder));
+    }
+
+    fn finish_read(
+        self: &Arc<Self>,
+        target: &Arc<Target>,
+        result: Result<ReadOutput, StoreError>,
+        fetched: Option<FetchedData>,
+        responder: Responder,
+    ) {
+        match result {
+            Err(StoreError::Corrupt { range, sequence }) => {
+                let (read, target) = (self.clone(), target.clone());
+                target.node.runtime.clone().spawn(async move {
+                    match repair_range(&target, read.replica, sequence, range).await {
+                        Ok(()) => read.repeat_read(&target, fetched, responder),
+                        Err(error) => respond_with_error(responder, error),
+                    }
+                });
+            }
+            Err(error) => respond_with_error(responder, target.convert_error(error)),
+            // The replica has left and joined the write set since it confirmed the read.
+            Ok(output) if !output.is_complete => respond_with_error(responder, StorageError::NotReady),
+            // A truncate can commit between the confirmation and the snapshot. The client must not mistake
+            // the result for a state of its own generation, in which the size never shrinks.
+            Ok(output) if output.generation > self.generation => {
+                respond_with_error(responder, StorageError::StaleGeneration { current: output.generation })
+            }
+            Ok(output) if !output.unfilled_ranges.is_empty() && fetched.is_none() => {
+                let (read, target) = (self.clone(), target.clone());
+                target.node.runtime.clone().spawn(async move {
+                    match read_unfilled(&target, read.replica, output.unfilled_ranges).await {
+                        Ok(fetched) => read.repeat_read(&target, Some(fetched), responder),
+                        Err(error) => respond_with_error(responder, error),
+                    }
+                });
+            }
+            Ok(output) => responder.respond::<Read>(Ok(match fetched {
+                Some(fetched) => fetched.complete_read(self.range.start, output),
+                None => ReadResponse { data: output.data, size: output.size },
+            })),
+        }
+    }
+}
