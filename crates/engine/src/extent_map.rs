@@ -36,6 +36,11 @@ impl<D: Data + Clone> Run<D> {
         self.data.as_ref().map_or(0, |_| self.range.end.saturating_sub(self.range.start))
     }
 
+    /// Returns `data` with the offsets in it of this run's bytes.
+    pub fn get_data_part(&self) -> Option<(D, Range<u64>)> {
+        Some((self.data.clone()?, self.range.start - self.origin..self.range.end - self.origin))
+    }
+
     pub fn count_owned_bytes(&self, stripe: &Stripe) -> u64 {
         self.data.as_ref().map_or(0, |_| stripe.count_owned_bytes(self.range.clone()))
     }

@@ -19,6 +19,7 @@ use super::log::recovery::replay_log;
 use super::log::segments::SegmentPool;
 use super::log::writer::LogWriter;
 use super::maintenance::Signal;
+use super::page_cache::PageCacheAccount;
 use super::space::account::SpaceAccount;
 use super::space::reclamation::ReadEpoch;
 use super::superblock::load_disk_id;
@@ -61,6 +62,7 @@ pub(super) struct Engine {
     pub unindexed_operation_count: AtomicU64,
     pub cache: ReplicaCache,
     pub index: Index,
+    pub page_cache: PageCacheAccount,
     pub checkpoint_lock: Mutex<()>,
     pub space: Mutex<SpaceAccount>,
     pub read_epoch: ReadEpoch,
@@ -100,6 +102,10 @@ impl Engine {
             unindexed_operation_count: AtomicU64::new(0),
             cache: ReplicaCache::default(),
             index,
+            page_cache: PageCacheAccount::new(
+                std::env::var("STRIPEFS_CACHE_MIB").map_or(1024, |text| text.parse::<u64>().unwrap()) << 20,
+                segment_bytes,
+            ),
             checkpoint_lock: Mutex::default(),
             space: Mutex::new(space),
             read_epoch: ReadEpoch::default(),
@@ -108,7 +114,9 @@ impl Engine {
             failure: OnceLock::new(),
             directory,
         };
-        replay_log(&*engine.directory, &checkpoint, |batch| engine.apply_batch(batch).map(drop))?;
+        replay_log(&*engine.directory, &engine.page_cache, &checkpoint, |batch| {
+            engine.apply_batch(batch).map(drop)
+        })?;
         engine.restart_log()?;
         Ok(engine)
     }

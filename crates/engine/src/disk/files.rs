@@ -2,6 +2,7 @@
 
 use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind, IoSlice};
+use std::num::NonZeroU64;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use rustix::fs::{Advice, AtFlags, Mode, OFlags};
 use rustix::io::retry_on_intr;
 
 use super::OpenError;
+use super::direct::{DirectFile, READ_MODE, WRITE_MODE};
 
 pub(super) trait File: Send + Sync {
     /// Appends the `length` bytes at `offset` to `buffer`. A short file gives `UnexpectedEof`.
@@ -17,6 +19,8 @@ pub(super) trait File: Send + Sync {
     fn get_length(&self) -> io::Result<u64>;
     fn set_length(&self, length: u64) -> io::Result<()>;
     fn flush_data(&self) -> io::Result<()>;
+    /// Starts to read `length` bytes at `offset` into the cache, and no others.
+    fn prefetch_range(&self, offset: u64, length: u64);
     /// Makes later reads come from the disk.
     fn evict_cache(&self) -> io::Result<()>;
 
@@ -71,7 +75,14 @@ impl SystemDirectory {
     }
 
     fn open_with_flags(&self, name: &str, flags: OFlags) -> io::Result<Arc<dyn File>> {
+        let is_head = flags.contains(OFlags::CREATE);
         let flags = flags | OFlags::RDWR | OFlags::CLOEXEC;
+        if name.starts_with("segment")
+            && if is_head { *WRITE_MODE != "buffered" } else { *READ_MODE == "direct" }
+        {
+            let file = rustix::fs::openat(&self.0, name, flags | OFlags::DIRECT, Mode::RUSR | Mode::WUSR)?;
+            return Ok(Arc::new(DirectFile::new(file.into(), is_head)?));
+        }
         Ok(Arc::new(fs::File::from(rustix::fs::openat(&self.0, name, flags, Mode::RUSR | Mode::WUSR)?)))
     }
 }
@@ -163,6 +174,13 @@ impl File for fs::File {
 
     fn flush_data(&self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    fn prefetch_range(&self, offset: u64, length: u64) {
+        // The read that follows reports any error.
+        if let Some(length) = NonZeroU64::new(length) {
+            _ = rustix::fs::fadvise(self, offset, Some(length), Advice::WillNeed);
+        }
     }
 
     fn evict_cache(&self) -> io::Result<()> {

@@ -65,6 +65,7 @@ impl Engine {
     fn run_checkpoint_tick(&self) -> io::Result<()> {
         self.refresh_file_system_usage()?;
         self.pipeline.log_commits();
+        self.trim_page_cache()?;
         let is_idle = self.pipeline.is_idle_for(IDLE_DELAY);
         let interval = if is_idle { IDLE_CHECKPOINT_INTERVAL } else { BUSY_CHECKPOINT_INTERVAL };
         let ledger = self.ledger.lock();

@@ -1,10 +1,12 @@
 //! A [`Store`] on a directory. docs/storage-format.md describes the files.
 
+mod direct;
 mod engine;
 mod files;
 mod index;
 mod log;
 mod maintenance;
+mod page_cache;
 mod reads;
 mod space;
 mod superblock;
@@ -35,6 +37,7 @@ use crate::assembly::{
     ReadState, assemble_read, build_replica_info, clip_read_range, collect_extents, collect_mapped_ranges,
     load_tail,
 };
+use crate::extent_map::Run;
 use crate::{Change, Completion, MappedRange, ReadOutput, ReplicaInfo, Store, StoreError};
 
 const STALL_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -110,7 +113,7 @@ impl DiskStore {
     }
 
     fn create_blob_reader(&self) -> BlobReader<'_> {
-        BlobReader::new(&*self.engine.directory)
+        BlobReader::new(&*self.engine.directory, &self.engine.page_cache)
     }
 }
 
@@ -184,10 +187,14 @@ impl Store for DiskStore {
             (snapshot, ReadState::new(&replica.row.state))
         })?;
         let range = snapshot.range.clone();
-        let runs =
-            engine.run_critical_io(|| snapshot.iterate_runs())?.map(|run| engine.run_critical_io(|| run));
+        let runs: Vec<_> = engine.run_critical_io(|| snapshot.iterate_runs()?.collect())?;
         let mut reader = self.create_blob_reader();
-        assemble_read(range, state, runs, |run, blob, buffer| reader.append_run(run, blob, buffer))
+        if *direct::READ_MODE == "prefetch" {
+            reader.prefetch_parts(runs.iter().filter_map(Run::get_data_part));
+        }
+        assemble_read(range, state, runs.into_iter().map(Ok), |run, blob, buffer| {
+            reader.append_run(run, blob, buffer)
+        })
     }
 
     fn read_extents(

@@ -13,10 +13,13 @@ use stripefs_protocol::history::Data;
 use super::segments::{LogPosition, get_segment_name};
 use crate::StoreError;
 use crate::disk::files::{Directory, File};
+use crate::disk::page_cache::PageCacheAccount;
 use crate::extent_map::Run;
 
 pub const BLOCK_BYTES: u64 = 4096;
 const CHECKSUM_BYTES: u64 = 4;
+/// Reading a gap of this size costs less than another request to the disk.
+const MAX_PREFETCH_GAP_BYTES: u64 = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Blob {
@@ -35,6 +38,10 @@ impl Data for Blob {
 /// Returns the size on disk of a blob with `length` bytes of data.
 pub fn compute_blob_size(length: u64) -> u64 {
     length.div_ceil(BLOCK_BYTES) * CHECKSUM_BYTES + length
+}
+
+fn find_covering_blocks(bytes: &Range<u64>) -> Range<u64> {
+    bytes.start / BLOCK_BYTES..bytes.end.div_ceil(BLOCK_BYTES)
 }
 
 /// The data of a blob that is not written yet.
@@ -59,6 +66,16 @@ impl Blob {
     fn get_byte_range(&self, blocks: &Range<u64>) -> Range<u64> {
         blocks.start * BLOCK_BYTES..self.length.min(blocks.end * BLOCK_BYTES)
     }
+
+    /// Returns the offsets in the segment of the checksums and of the data of `blocks`.
+    fn locate_blocks(&self, blocks: &Range<u64>) -> [Range<u64>; 2] {
+        let (table_offset, bytes) = (self.position.offset, self.get_byte_range(blocks));
+        let data_offset = table_offset + compute_blob_size(self.length) - self.length;
+        [
+            table_offset + blocks.start * CHECKSUM_BYTES..table_offset + blocks.end * CHECKSUM_BYTES,
+            data_offset + bytes.start..data_offset + bytes.end,
+        ]
+    }
 }
 
 fn is_media_error(error: &io::Error) -> bool {
@@ -70,12 +87,13 @@ fn is_media_error(error: &io::Error) -> bool {
 /// Reads blobs, and keeps the last segment open.
 pub struct BlobReader<'a> {
     directory: &'a dyn Directory,
+    page_cache: &'a PageCacheAccount,
     segment: Option<(u64, Arc<dyn File>)>,
 }
 
 impl<'a> BlobReader<'a> {
-    pub fn new(directory: &'a dyn Directory) -> Self {
-        Self { directory, segment: None }
+    pub fn new(directory: &'a dyn Directory, page_cache: &'a PageCacheAccount) -> Self {
+        Self { directory, page_cache, segment: None }
     }
 
     fn open_segment(&mut self, segment: u64) -> io::Result<&dyn File> {
@@ -83,6 +101,27 @@ impl<'a> BlobReader<'a> {
             self.segment = self.directory.open_file(&get_segment_name(segment))?.map(|file| (segment, file));
         }
         self.segment.as_ref().map(|(_, file)| &**file).ok_or_else(|| ErrorKind::UnexpectedEof.into())
+    }
+
+    /// Starts to read the given bytes of each blob from the disk, all at once. This also keeps the kernel from
+    /// reading ahead, into the data of the other replicas that share the segment.
+    pub fn prefetch_parts(&mut self, parts: impl Iterator<Item = (Blob, Range<u64>)>) {
+        let mut ranges: Vec<_> = parts
+            .flat_map(|(blob, bytes)| {
+                blob.locate_blocks(&find_covering_blocks(&bytes)).map(|range| (blob.position.segment, range))
+            })
+            .collect();
+        ranges.sort_unstable_by_key(|(segment, range)| (*segment, range.start));
+        let is_adjacent = |left: &(u64, Range<u64>), right: &(u64, Range<u64>)| {
+            left.0 == right.0 && right.1.start <= left.1.end + MAX_PREFETCH_GAP_BYTES
+        };
+        for group in ranges.chunk_by(is_adjacent) {
+            let (segment, start) = (group[0].0, group[0].1.start);
+            let end = group.iter().map(|(_, range)| range.end).fold(start, u64::max);
+            if let Ok(file) = self.open_segment(segment) {
+                file.prefetch_range(start, end - start);
+            }
+        }
     }
 
     /// Appends `blocks` of `blob` to `buffer`, and returns those that are corrupt or unreadable.
@@ -93,14 +132,12 @@ impl<'a> BlobReader<'a> {
         buffer: &mut Vec<u8>,
     ) -> io::Result<Vec<u64>> {
         let buffer_start = buffer.len();
-        let bytes = blob.get_byte_range(&blocks);
-        let length = (bytes.end - bytes.start) as usize;
+        let [table, data] = blob.locate_blocks(&blocks);
+        let length = (data.end - data.start) as usize;
+        self.page_cache.record_read(blob.position.segment, length as u64);
         let table = self.open_segment(blob.position.segment).and_then(|file| {
-            let table_length = ((blocks.end - blocks.start) * CHECKSUM_BYTES) as usize;
-            let table =
-                file.read_bytes(blob.position.offset + blocks.start * CHECKSUM_BYTES, table_length)?;
-            let data_offset = blob.position.offset + compute_blob_size(blob.length) - blob.length;
-            file.read_into(data_offset + bytes.start, length, buffer)?;
+            let table = file.read_bytes(table.start, (table.end - table.start) as usize)?;
+            file.read_into(data.start, length, buffer)?;
             Ok(table)
         });
         match table {
@@ -160,7 +197,7 @@ impl<'a> BlobReader<'a> {
     /// Returns a copy of at least the bytes `range` of `blob`, and the offset in `blob` at which it starts.
     /// A copy with corrupt blocks keeps their alignment, so that the corruption does not spread.
     pub fn copy_range(&mut self, blob: &Blob, range: Range<u64>) -> io::Result<(u64, BlobData)> {
-        let blocks = range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES);
+        let blocks = find_covering_blocks(&range);
         let start = blocks.start * BLOCK_BYTES;
         let mut buffer = Vec::new();
         let mut corrupt_blocks = self.read_blocks(blob, blocks.clone(), &mut buffer)?;

@@ -16,6 +16,7 @@ use super::segments::{LogPosition, MAX_POOL_SIZE, get_segment_name};
 use crate::disk::OpenError;
 use crate::disk::files::{Directory, File};
 use crate::disk::index::Checkpoint;
+use crate::disk::page_cache::PageCacheAccount;
 
 /// The most segment files that can exist after the last flushed one.
 const MAX_LATER_SEGMENT_COUNT: u64 = 2 * MAX_WRITTEN_BATCH_COUNT as u64 + 1 + MAX_POOL_SIZE;
@@ -23,6 +24,7 @@ const SCAN_CHUNK_BYTES: u64 = 1 << 20;
 
 struct LogReader<'a> {
     directory: &'a dyn Directory,
+    page_cache: &'a PageCacheAccount,
     nonce: u64,
 }
 
@@ -105,7 +107,7 @@ impl LogReader<'_> {
     }
 
     fn verify_blobs(&self, blobs: &[Blob]) -> io::Result<bool> {
-        let (mut reader, mut buffer) = (BlobReader::new(self.directory), Vec::new());
+        let (mut reader, mut buffer) = (BlobReader::new(self.directory, self.page_cache), Vec::new());
         for blob in blobs {
             buffer.clear();
             if !reader.read_blocks(blob, 0..blob.length.div_ceil(BLOCK_BYTES), &mut buffer)?.is_empty() {
@@ -119,10 +121,11 @@ impl LogReader<'_> {
 /// Passes each whole batch after `checkpoint` to `apply_batch`, and deletes the segments after the last.
 pub fn replay_log(
     directory: &dyn Directory,
+    page_cache: &PageCacheAccount,
     checkpoint: &Checkpoint,
     mut apply_batch: impl FnMut(Batch) -> io::Result<()>,
 ) -> Result<(), OpenError> {
-    let reader = LogReader { directory, nonce: checkpoint.nonce };
+    let reader = LogReader { directory, page_cache, nonce: checkpoint.nonce };
     let headers = reader.read_headers(checkpoint)?;
     let scan_start = headers.last().map_or(checkpoint.position, |(position, _)| *position);
     let durable_counter =

@@ -99,6 +99,7 @@ impl LogWriter {
         slices.push(IoSlice::new(&PADDING[..(length - unpadded_length) as usize]));
         head.file.write_slices(head.end.offset, &mut slices)?;
 
+        engine.page_cache.record_transfer(head.end.segment, length);
         engine.space.lock().record_allocation(header.allocated_bytes, file_length - head.file_length);
         (head.end, head.allocated_bytes, head.file_length) = (batch.get_end(), file_length, file_length);
         Ok(WrittenBatch { batch, file: head.file.clone(), is_file_new })

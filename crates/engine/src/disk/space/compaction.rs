@@ -57,7 +57,7 @@ impl Engine {
 
     /// After this and a checkpoint, nothing refers to `segment`.
     pub fn relocate_segment(&self, segment: u64) -> io::Result<()> {
-        let mut reader = BlobReader::new(&*self.directory);
+        let mut reader = BlobReader::new(&*self.directory, &self.page_cache);
         let (mut group, mut group_bytes, mut receivers) = (Vec::new(), 0, VecDeque::new());
         for owner in self.index.get_snapshot().list_blob_owners(segment)? {
             let source = LogPosition { segment, offset: owner.blob_offset };

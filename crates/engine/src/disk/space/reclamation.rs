@@ -97,6 +97,7 @@ impl Engine {
         self.read_epoch.wait_for_readers();
         let recycled_lengths = self.limits.segment_bytes..self.limits.segment_bytes * 3 / 2;
         for &segment in &segments {
+            self.page_cache.forget_segment(segment);
             let name = get_segment_name(segment);
             let length = self.directory.open_file(&name)?.map_or(Ok(0), |file| file.get_length())?;
             let is_recycled = !is_idle

@@ -286,6 +286,8 @@ impl File for SimulatedFile {
         Ok(())
     }
 
+    fn prefetch_range(&self, _offset: u64, _length: u64) {}
+
     fn evict_cache(&self) -> io::Result<()> {
         Ok(())
     }
