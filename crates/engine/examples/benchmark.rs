@@ -58,6 +58,8 @@ struct Arguments {
     pass_count: u64,
     #[arg(long)]
     capacity_mib: Option<u64>,
+    #[arg(long)]
+    write_cache_mib: Option<u64>,
     /// The order of the overwrites
     #[arg(long, value_enum, default_value_t = Pattern::Sequential)]
     pattern: Pattern,
@@ -257,13 +259,14 @@ fn main() -> Result<(), Box<dyn Error>> {
     if !arguments.restart {
         fs::create_dir(&arguments.directory)?;
     }
-    let options = DiskOptions { capacity_bytes: arguments.capacity_mib.map(|mib| mib << 20) };
+    let options = DiskOptions {
+        capacity_bytes: arguments.capacity_mib.map(|mib| mib << 20),
+        write_cache_bytes: arguments.write_cache_mib.map(|mib| mib << 20),
+    };
     let (start, directories) =
         (Instant::now(), (0..arguments.store_count).map(|index| arguments.directory.join(index.to_string())));
-    let stores: Vec<_> = directories
-        .clone()
-        .map(|directory| DiskStore::open(directory, options.clone()))
-        .collect::<Result<_, _>>()?;
+    let stores: Vec<_> =
+        directories.clone().map(|directory| DiskStore::open(directory, options)).collect::<Result<_, _>>()?;
     if arguments.restart {
         let peak_mib = read_process_counter("status", "VmHWM:") / 1024.0;
         println!(

@@ -15,13 +15,12 @@ use super::index::ledger::{IndexChanges, Ledger};
 use super::index::{INDEX_NAME, Index};
 use super::log::batch::WATERMARK_NAME;
 use super::log::pipeline::Pipeline;
-use super::log::recovery::replay_log;
+use super::log::recovery::{remove_unused_segments, replay_log};
 use super::log::segments::SegmentPool;
 use super::log::writer::LogWriter;
 use super::maintenance::Signal;
-use super::page_cache::PageCacheAccount;
 use super::space::account::SpaceAccount;
-use super::space::reclamation::ReadEpoch;
+use super::space::reclamation::{ReadEpoch, Reclamation};
 use super::superblock::load_disk_id;
 use super::{DiskOptions, OpenError};
 use crate::StoreError;
@@ -29,7 +28,8 @@ use crate::StoreError;
 const MIN_SEGMENT_BYTES: u64 = 64 << 10;
 const MAX_SEGMENT_BYTES: u64 = 64 << 20;
 /// A small target has smaller segments, which keeps its reserve at about 3%.
-const MIN_SEGMENT_COUNT: u64 = 128;
+const MIN_SEGMENT_COUNT: u64 = 256;
+const DEFAULT_WRITE_CACHE_BYTES: u64 = 1 << 30;
 const CHECKPOINT_OPERATION_COUNT: u64 = 32_768;
 const CHECKPOINT_LOG_BYTES: u64 = 2 << 30;
 /// Changes wait when checkpoints lag this far behind, which bounds memory and replay.
@@ -38,17 +38,24 @@ const MAX_UNINDEXED_OPERATION_COUNT: u64 = 4 * CHECKPOINT_OPERATION_COUNT;
 pub(super) struct Limits {
     /// A segment ends with the batch that crosses this size.
     pub segment_bytes: u64,
+    /// The number of log segments that stay in the page cache after they were written.
+    pub cached_segment_count: u64,
 }
 
 impl Limits {
+    /// Bounds the duration of a checkpoint after a large replica was deleted: 16,384 on a large target.
+    pub fn get_deleted_row_limit(&self) -> usize {
+        (self.segment_bytes / 4096) as usize
+    }
     pub fn is_checkpoint_due(&self, changes: &IndexChanges) -> bool {
-        changes.operation_count >= CHECKPOINT_OPERATION_COUNT
+        changes.is_checkpoint_requested
+            || changes.operation_count >= CHECKPOINT_OPERATION_COUNT
             || changes.log_bytes >= CHECKPOINT_LOG_BYTES
             || changes.usage.released_bytes >= 2 * self.segment_bytes as i64
     }
 }
 
-/// The lock order is `checkpoint_lock`, `ledger`, a replica's slot or `pipeline`, then any other.
+/// The lock order is `reclamation`, `checkpoint_lock`, `ledger`, a replica's slot or `pipeline`, then any other.
 pub(super) struct Engine {
     pub disk: u128,
     pub nonce: u64,
@@ -62,9 +69,9 @@ pub(super) struct Engine {
     pub unindexed_operation_count: AtomicU64,
     pub cache: ReplicaCache,
     pub index: Index,
-    pub page_cache: PageCacheAccount,
     pub checkpoint_lock: Mutex<()>,
     pub space: Mutex<SpaceAccount>,
+    pub reclamation: Mutex<Reclamation>,
     pub read_epoch: ReadEpoch,
     pub checkpoint_signal: Signal,
     pub reclamation_signal: Signal,
@@ -86,13 +93,19 @@ impl Engine {
         let segment_bytes = (capacity_bytes / MIN_SEGMENT_COUNT).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
         let mut space = SpaceAccount::new(options.capacity_bytes, segment_bytes);
         (space.stored_bytes, space.replica_count) = (checkpoint.stored_bytes, checkpoint.replica_count);
-        space.garbage_bytes = checkpoint.garbage_bytes;
+        space.garbage_bytes = checkpoint.garbage_bytes + checkpoint.deleted_bytes;
 
         let nonce = rand::random();
         let mut engine = Self {
             disk,
             nonce,
-            limits: Limits { segment_bytes },
+            limits: Limits {
+                segment_bytes,
+                cached_segment_count: options
+                    .write_cache_bytes
+                    .unwrap_or(DEFAULT_WRITE_CACHE_BYTES)
+                    .div_ceil(segment_bytes),
+            },
             pipeline: Pipeline::new(LogWriter::new(nonce, checkpoint.counter)),
             pool: SegmentPool::new(directory.clone(), checkpoint.position.segment),
             watermark: directory.create_file(WATERMARK_NAME)?,
@@ -102,21 +115,16 @@ impl Engine {
             unindexed_operation_count: AtomicU64::new(0),
             cache: ReplicaCache::default(),
             index,
-            page_cache: PageCacheAccount::new(
-                std::env::var("STRIPEFS_CACHE_MIB").map_or(1024, |text| text.parse::<u64>().unwrap()) << 20,
-                segment_bytes,
-            ),
             checkpoint_lock: Mutex::default(),
             space: Mutex::new(space),
+            reclamation: Mutex::new(Reclamation::new(checkpoint.copy_position.segment)),
             read_epoch: ReadEpoch::default(),
             checkpoint_signal: Signal::default(),
             reclamation_signal: Signal::default(),
             failure: OnceLock::new(),
             directory,
         };
-        replay_log(&*engine.directory, &engine.page_cache, &checkpoint, |batch| {
-            engine.apply_batch(batch).map(drop)
-        })?;
+        replay_log(&*engine.directory, &checkpoint, |batch| engine.apply_batch(batch).map(drop))?;
         engine.restart_log()?;
         Ok(engine)
     }
@@ -125,9 +133,10 @@ impl Engine {
     fn restart_log(&mut self) -> io::Result<()> {
         let Ledger { totals, changes } = self.ledger.get_mut();
         totals.nonce = self.nonce;
-        if totals.position.offset > 0 {
-            totals.position = totals.position.get_next_segment();
-        }
+        totals.position = totals.position.get_unused_segment();
+        totals.copy_position = totals.copy_position.get_unused_segment();
+        remove_unused_segments(&*self.directory, totals)?;
+        self.reclamation = Mutex::new(Reclamation::new(totals.copy_position.segment));
         changes.first_change_time = Some(Instant::now());
         self.pipeline = Pipeline::new(LogWriter::new(self.nonce, totals.counter));
         self.pool = SegmentPool::new(self.directory.clone(), totals.position.segment);

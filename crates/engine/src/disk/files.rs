@@ -1,16 +1,17 @@
 //! File access behind two traits, so that tests can crash the engine at every write and flush.
 
 use std::fs::{self, TryLockError};
-use std::io::{self, ErrorKind, IoSlice};
+use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::num::NonZeroU64;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
 use rustix::fs::{Advice, AtFlags, Mode, OFlags};
-use rustix::io::retry_on_intr;
+use rustix::io::{Errno, ReadWriteFlags, retry_on_intr};
 
 use super::OpenError;
-use super::direct::{DirectFile, READ_MODE, WRITE_MODE};
+use super::direct_reader::DirectReader;
 
 pub(super) trait File: Send + Sync {
     /// Appends the `length` bytes at `offset` to `buffer`. A short file gives `UnexpectedEof`.
@@ -21,6 +22,8 @@ pub(super) trait File: Send + Sync {
     fn flush_data(&self) -> io::Result<()>;
     /// Starts to read `length` bytes at `offset` into the cache, and no others.
     fn prefetch_range(&self, offset: u64, length: u64);
+    /// Returns whether the byte at `offset` is known to be absent from the cache, and starts to load its page.
+    fn probe_cache_miss(&self, offset: u64) -> bool;
     /// Makes later reads come from the disk.
     fn evict_cache(&self) -> io::Result<()>;
 
@@ -46,6 +49,8 @@ pub(super) trait Directory: Send + Sync {
     fn open_file(&self, name: &str) -> io::Result<Option<Arc<dyn File>>>;
     /// Keeps the content of a file that exists.
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Like [`File::read_into`], without the page cache.
+    fn read_direct(&self, name: &str, offset: u64, length: usize, buffer: &mut Vec<u8>) -> io::Result<()>;
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
     /// Does nothing if the file does not exist.
     fn remove_file(&self, name: &str) -> io::Result<()>;
@@ -55,35 +60,39 @@ pub(super) trait Directory: Send + Sync {
 }
 
 /// Holds an exclusive lock on the directory until it is dropped.
-pub(super) struct SystemDirectory(fs::File);
+pub(super) struct SystemDirectory {
+    file: fs::File,
+    direct_reader: DirectReader,
+}
+
+/// Makes the name of `path` durable on `device`, also if another process has just created it.
+fn flush_ancestors(path: &Path, device: u64) -> io::Result<()> {
+    for ancestor in path.ancestors().skip(1) {
+        match fs::File::open(ancestor) {
+            Ok(ancestor) if ancestor.metadata()?.dev() == device => ancestor.sync_all()?,
+            Err(error) if error.kind() != ErrorKind::PermissionDenied => return Err(error),
+            _ => {}
+        }
+    }
+    Ok(())
+}
 
 impl SystemDirectory {
     /// Creates `path` if it does not exist.
     pub fn lock_path(path: &Path) -> Result<Self, OpenError> {
-        let path = std::path::absolute(path)?;
-        let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-        fs::create_dir_all(&path)?;
-        for parent in path.ancestors().skip(1).take(missing_count) {
-            fs::File::open(parent)?.sync_all()?;
-        }
-        let directory = fs::File::open(&path)?;
+        fs::create_dir_all(path)?;
+        let directory = fs::File::open(path)?;
+        flush_ancestors(&path.canonicalize()?, directory.metadata()?.dev())?;
         match directory.try_lock() {
-            Ok(()) => Ok(Self(directory)),
+            Ok(()) => Ok(Self { file: directory, direct_reader: DirectReader::default() }),
             Err(TryLockError::WouldBlock) => Err(OpenError::Locked),
             Err(TryLockError::Error(error)) => Err(error.into()),
         }
     }
 
-    fn open_with_flags(&self, name: &str, flags: OFlags) -> io::Result<Arc<dyn File>> {
-        let is_head = flags.contains(OFlags::CREATE);
+    fn open_with_flags(&self, name: &str, flags: OFlags) -> io::Result<Arc<fs::File>> {
         let flags = flags | OFlags::RDWR | OFlags::CLOEXEC;
-        if name.starts_with("segment")
-            && if is_head { *WRITE_MODE != "buffered" } else { *READ_MODE == "direct" }
-        {
-            let file = rustix::fs::openat(&self.0, name, flags | OFlags::DIRECT, Mode::RUSR | Mode::WUSR)?;
-            return Ok(Arc::new(DirectFile::new(file.into(), is_head)?));
-        }
-        Ok(Arc::new(fs::File::from(rustix::fs::openat(&self.0, name, flags, Mode::RUSR | Mode::WUSR)?)))
+        Ok(Arc::new(rustix::fs::openat(&self.file, name, flags, Mode::RUSR | Mode::WUSR)?.into()))
     }
 }
 
@@ -96,27 +105,31 @@ fn ignore_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 
 impl Directory for SystemDirectory {
     fn open_file(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
-        ignore_missing(self.open_with_flags(name, OFlags::empty()))
+        ignore_missing(self.open_with_flags(name, OFlags::empty()).map(|file| file as _))
     }
 
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        self.open_with_flags(name, OFlags::CREATE)
+        Ok(self.open_with_flags(name, OFlags::CREATE)?)
+    }
+
+    fn read_direct(&self, name: &str, offset: u64, length: usize, buffer: &mut Vec<u8>) -> io::Result<()> {
+        self.direct_reader.read_into(&*self.open_with_flags(name, OFlags::DIRECT)?, offset, length, buffer)
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
-        Ok(rustix::fs::renameat(&self.0, old_name, &self.0, new_name)?)
+        Ok(rustix::fs::renameat(&self.file, old_name, &self.file, new_name)?)
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        ignore_missing(rustix::fs::unlinkat(&self.0, name, AtFlags::empty()).map_err(Into::into)).map(drop)
+        ignore_missing(rustix::fs::unlinkat(&self.file, name, AtFlags::empty()).map_err(Into::into)).map(drop)
     }
 
     fn flush_names(&self) -> io::Result<()> {
-        self.0.sync_all()
+        self.file.sync_all()
     }
 
     fn list_names(&self, limit: usize) -> io::Result<Vec<String>> {
-        rustix::fs::Dir::read_from(&self.0)?
+        rustix::fs::Dir::read_from(&self.file)?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .filter(|name| !matches!(name.as_deref(), Ok("." | "..")))
             .take(limit)
@@ -124,7 +137,7 @@ impl Directory for SystemDirectory {
     }
 
     fn get_usage(&self) -> io::Result<FileSystemUsage> {
-        let status = rustix::fs::fstatvfs(&self.0)?;
+        let status = rustix::fs::fstatvfs(&self.file)?;
         Ok(FileSystemUsage {
             total_bytes: status.f_blocks.saturating_mul(status.f_frsize),
             free_bytes: status.f_bavail.saturating_mul(status.f_frsize),
@@ -181,6 +194,14 @@ impl File for fs::File {
         if let Some(length) = NonZeroU64::new(length) {
             _ = rustix::fs::fadvise(self, offset, Some(length), Advice::WillNeed);
         }
+    }
+
+    fn probe_cache_miss(&self, offset: u64) -> bool {
+        // Without the advice, the probe could start a read-ahead of megabytes.
+        _ = rustix::fs::fadvise(self, 0, None, Advice::Random);
+        let result =
+            rustix::io::preadv2(self, &mut [IoSliceMut::new(&mut [0])], offset, ReadWriteFlags::NOWAIT);
+        result == Err(Errno::AGAIN)
     }
 
     fn evict_cache(&self) -> io::Result<()> {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex};
 
 use super::Engine;
+use super::log::segments::get_segment_name;
 
 /// Also the longest time for which a commit stays unlogged.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -57,15 +58,28 @@ impl Engine {
     }
 
     pub fn run_checkpoints(&self) {
-        while self.checkpoint_signal.wait_for_tick()
-            && self.run_critical_io(|| self.run_checkpoint_tick()).is_ok()
-        {}
+        let mut first_cached_segment = self.ledger.lock().totals.position.segment;
+        let mut run_tick = || {
+            self.evict_old_segments(&mut first_cached_segment)?;
+            self.run_checkpoint_tick()
+        };
+        while self.checkpoint_signal.wait_for_tick() && self.run_critical_io(&mut run_tick).is_ok() {}
+    }
+
+    /// Makes a long stream of writes reuse the same memory, where Linux would fill all of it.
+    fn evict_old_segments(&self, first_cached_segment: &mut u64) -> io::Result<()> {
+        let head = self.ledger.lock().totals.position.segment;
+        while *first_cached_segment < head.saturating_sub(self.limits.cached_segment_count) {
+            let file = self.directory.open_file(&get_segment_name(*first_cached_segment))?;
+            file.map_or(Ok(()), |file| file.evict_cache())?;
+            *first_cached_segment += 1;
+        }
+        Ok(())
     }
 
     fn run_checkpoint_tick(&self) -> io::Result<()> {
         self.refresh_file_system_usage()?;
         self.pipeline.log_commits();
-        self.trim_page_cache()?;
         let is_idle = self.pipeline.is_idle_for(IDLE_DELAY);
         let interval = if is_idle { IDLE_CHECKPOINT_INTERVAL } else { BUSY_CHECKPOINT_INTERVAL };
         let ledger = self.ledger.lock();

@@ -1,12 +1,11 @@
 //! A [`Store`] on a directory. docs/storage-format.md describes the files.
 
-mod direct;
+mod direct_reader;
 mod engine;
 mod files;
 mod index;
 mod log;
 mod maintenance;
-mod page_cache;
 mod reads;
 mod space;
 mod superblock;
@@ -42,10 +41,14 @@ use crate::{Change, Completion, MappedRange, ReadOutput, ReplicaInfo, Store, Sto
 
 const STALL_TIMEOUT: Duration = Duration::from_millis(2500);
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct DiskOptions {
     /// Limits the size of the directory. The file system's free space always limits it too.
     pub capacity_bytes: Option<u64>,
+    /// How much of the newest data stays in the page cache; 1 GiB by default. More serves longer checkpoints
+    /// from memory, but slows writes where the first use of a page is costly, as in many virtual machines.
+    /// See journal/storage-engine.md.
+    pub write_cache_bytes: Option<u64>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -113,7 +116,7 @@ impl DiskStore {
     }
 
     fn create_blob_reader(&self) -> BlobReader<'_> {
-        BlobReader::new(&*self.engine.directory, &self.engine.page_cache)
+        BlobReader::new(&*self.engine.directory)
     }
 }
 
@@ -189,9 +192,7 @@ impl Store for DiskStore {
         let range = snapshot.range.clone();
         let runs: Vec<_> = engine.run_critical_io(|| snapshot.iterate_runs()?.collect())?;
         let mut reader = self.create_blob_reader();
-        if *direct::READ_MODE == "prefetch" {
-            reader.prefetch_parts(runs.iter().filter_map(Run::get_data_part));
-        }
+        reader.prefetch_parts(runs.iter().filter_map(Run::get_data_part));
         assemble_read(range, state, runs.into_iter().map(Ok), |run, blob, buffer| {
             reader.append_run(run, blob, buffer)
         })

@@ -23,10 +23,9 @@ use crate::monitoring::send_node_reports;
 ///
 /// The controller repairs the replicas of a target that is left out, and `status` reports it. Any other
 /// error is a mistake of the operator, which must not cost a repair.
-fn open_targets(directories: &[PathBuf], capacity_bytes: Option<u64>) -> Result<Vec<Arc<dyn Store>>> {
+fn open_targets(directories: &[PathBuf], options: DiskOptions) -> Result<Vec<Arc<dyn Store>>> {
     let results: Vec<_> = std::thread::scope(|scope| {
-        let open =
-            |directory| scope.spawn(move || DiskStore::open(directory, DiskOptions { capacity_bytes }));
+        let open = |directory| scope.spawn(move || DiskStore::open(directory, options));
         let threads: Vec<_> = directories.iter().map(PathBuf::as_path).map(open).collect();
         threads.into_iter().map(|thread| thread.join().expect("a panic aborts the process")).collect()
     });
@@ -77,6 +76,14 @@ async fn follow_revocations(metadata: MetadataClient, filter: Arc<RevocationFilt
     }
 }
 
+/// The allocator disables all huge pages, but direct reads are over twice as fast with them on virtual disks.
+/// Linux before 6.18 refuses the call.
+fn allow_requested_huge_pages() {
+    const PR_THP_DISABLE_EXCEPT_ADVISED: libc::c_ulong = 1 << 1;
+    // SAFETY: the call takes no pointer.
+    unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1u64, PR_THP_DISABLE_EXCEPT_ADVISED, 0u64, 0u64) };
+}
+
 pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
     let settings = &configuration.server;
     let address = settings.address.as_ref().context("--address or server.address is missing")?;
@@ -94,6 +101,7 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
     };
     // Targets and a directory tier hold all users' data without their permissions.
     restrict_new_files();
+    allow_requested_huge_pages();
     run_node(NodeKind::Storage, &configuration.process, async |context| {
         let runtime = context.runtime.clone();
         let start = async {
@@ -101,8 +109,11 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
                 tracing::error!("{error:#}; starting without it");
             }
             record_directories(configuration.get_directory(), directories.iter().map(PathBuf::as_path));
-            let capacity_bytes = settings.capacity_bytes;
-            let stores = runtime.run_blocking(move || open_targets(&directories, capacity_bytes)).await?;
+            let disk_options = DiskOptions {
+                capacity_bytes: settings.capacity_bytes,
+                write_cache_bytes: settings.write_cache_bytes,
+            };
+            let stores = runtime.run_blocking(move || open_targets(&directories, disk_options)).await?;
             let listener = Listener::bind(address, &credential)
                 .with_context(|| format!("cannot listen on {address}"))?;
             let transport = TlsTransport::new(&credential);

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 use std::{io, mem};
 
 use redb::{ReadableTable, Table, WriteTransaction};
@@ -10,12 +11,12 @@ use stripefs_layout::ReplicaId;
 use super::ledger::IndexChanges;
 use super::replica::ReplicaRow;
 use super::{
-    Checkpoint, EXTENTS, IndexSnapshot, IntoIoResult, OCCUPANCY, OWNERS, REPLICAS, SEGMENTS,
+    Checkpoint, DELETED_MAPS, EXTENTS, IndexSnapshot, IntoIoResult, OCCUPANCY, OWNERS, REPLICAS, SEGMENTS,
     commit_checkpoint, decode_row, encode_row, get_extent_keys, get_row,
 };
 use crate::disk::Engine;
 use crate::disk::log::blob::Blob;
-use crate::disk::space::usage::{SegmentChange, SegmentUsage, UsageChanges};
+use crate::disk::space::usage::{OccupancyKey, SegmentChange, SegmentUsage, UsageChanges};
 use crate::extent_map::{ExtentMap, Run};
 
 type FrozenReplica = (ReplicaId, Option<(Arc<ReplicaRow>, Arc<ExtentMap<Blob>>)>);
@@ -24,7 +25,8 @@ pub struct IndexTables<'a> {
     replicas: Table<'a, u64, &'static [u8]>,
     extents: Table<'a, (u64, u64), &'static [u8]>,
     segments: Table<'a, u64, &'static [u8]>,
-    occupancy: Table<'a, (u64, u64), ()>,
+    deleted_maps: Table<'a, u64, ()>,
+    occupancy: Table<'a, OccupancyKey, ()>,
     owners: Table<'a, (u64, u64), &'static [u8]>,
 }
 
@@ -34,6 +36,7 @@ impl<'a> IndexTables<'a> {
             replicas: transaction.open_table(REPLICAS).into_io_result()?,
             extents: transaction.open_table(EXTENTS).into_io_result()?,
             segments: transaction.open_table(SEGMENTS).into_io_result()?,
+            deleted_maps: transaction.open_table(DELETED_MAPS).into_io_result()?,
             occupancy: transaction.open_table(OCCUPANCY).into_io_result()?,
             owners: transaction.open_table(OWNERS).into_io_result()?,
         })
@@ -73,25 +76,62 @@ impl<'a> IndexTables<'a> {
         self.overwrite_runs(row.map_id, runs)
     }
 
-    fn delete_map(
+    /// Deletes the first `row_limit` rows of an extent map, deducts their number, and returns whether these were all.
+    fn delete_rows(
         &mut self,
         map_id: u64,
-        runs: &ExtentMap<Blob>,
+        row_limit: &mut usize,
         usage: &mut UsageChanges,
-    ) -> io::Result<()> {
-        self.overwrite_runs(map_id, runs)?;
+    ) -> io::Result<bool> {
+        let (mut last_end, mut is_finished) = (None, true);
         for row in self.extents.range(get_extent_keys(map_id, 0)).into_io_result()? {
+            if *row_limit == 0 {
+                is_finished = false;
+                break;
+            }
+            *row_limit -= 1;
             let run: Run<Blob> = decode_row(row.into_io_result()?.1.value())?;
             run.data.iter().for_each(|blob| usage.release_bytes(blob, run.get_data_length()));
+            last_end = Some(run.range.end);
         }
-        self.extents.retain_in(get_extent_keys(map_id, 0), |_, _| false).into_io_result()
+        if let Some(end) = last_end {
+            self.extents.retain_in((map_id, 0)..=(map_id, end), |_, _| false).into_io_result()?;
+        }
+        Ok(is_finished)
+    }
+
+    /// Deletes up to `row_limit` rows of deleted replicas, and leaves the rest to later checkpoints.
+    fn delete_maps(
+        &mut self,
+        changes: &mut IndexChanges,
+        row_limit: usize,
+        totals: &mut Checkpoint,
+    ) -> io::Result<()> {
+        let (usage, mut row_limit) = (&mut changes.usage, row_limit + changes.deleted_maps.len());
+        let old_released_bytes = usage.released_bytes;
+        for (map_id, runs) in &changes.deleted_maps {
+            self.overwrite_runs(*map_id, runs)?;
+            if !self.delete_rows(*map_id, &mut row_limit, usage)? {
+                self.deleted_maps.insert(map_id, ()).into_io_result()?;
+                totals.deleted_map_count += 1;
+            }
+        }
+        while let Some(map_id) =
+            self.deleted_maps.first().into_io_result().map(|row| row.map(|row| row.0.value()))?
+            && self.delete_rows(map_id, &mut row_limit, usage)?
+        {
+            self.deleted_maps.remove(map_id).into_io_result()?;
+            totals.deleted_map_count -= 1;
+        }
+        totals.deleted_bytes += changes.deleted_bytes as i64 - (usage.released_bytes - old_released_bytes);
+        Ok(())
     }
 
     /// Removes the usage of `segment` from all tables and from `totals`, and returns it.
     fn take_usage(&mut self, segment: u64, totals: &mut Checkpoint) -> io::Result<SegmentUsage> {
         let usage: SegmentUsage = get_row(&self.segments, segment)?.unwrap_or_default();
         self.segments.remove(segment).into_io_result()?;
-        self.occupancy.remove((usage.compute_occupancy(), segment)).into_io_result()?;
+        self.occupancy.remove(usage.get_occupancy_key(segment)).into_io_result()?;
         totals.log_bytes -= usage.file_bytes;
         totals.garbage_bytes -= usage.compute_garbage_bytes();
         Ok(usage)
@@ -110,7 +150,7 @@ impl<'a> IndexTables<'a> {
         totals.log_bytes += usage.file_bytes;
         totals.garbage_bytes += usage.compute_garbage_bytes();
         self.segments.insert(segment, encode_row(&usage)?.as_slice()).into_io_result()?;
-        self.occupancy.insert((usage.compute_occupancy(), segment), ()).into_io_result()?;
+        self.occupancy.insert(usage.get_occupancy_key(segment), ()).into_io_result()?;
         if let Some(first) = change.owners.first() {
             let row = encode_row(&change.owners)?;
             self.owners.insert((segment, first.blob_offset), row.as_slice()).into_io_result()?;
@@ -125,6 +165,15 @@ impl<'a> IndexTables<'a> {
 }
 
 impl Engine {
+    /// Returns the number of the checkpoint that will contain every change that was applied before the call.
+    pub fn request_checkpoint(&self) -> u64 {
+        let mut ledger = self.ledger.lock();
+        ledger.changes.first_change_time.get_or_insert_with(Instant::now);
+        ledger.changes.is_checkpoint_requested = true;
+        self.checkpoint_signal.notify_thread();
+        ledger.totals.number + 1
+    }
+
     /// Returns once the index durably contains every change that was applied before the call.
     pub fn write_checkpoint(&self) -> io::Result<()> {
         let _guard = self.checkpoint_lock.lock();
@@ -134,6 +183,7 @@ impl Engine {
         }
         // A failed checkpoint has consumed its changes, so the failure is recorded under the lock.
         self.run_critical_io(|| {
+            ledger.totals.number += 1;
             let (totals, changes) = (ledger.totals, mem::take(&mut ledger.changes));
             let mut replicas = Vec::with_capacity(changes.slots.len());
             for (&id, slot) in &changes.slots {
@@ -155,20 +205,19 @@ impl Engine {
         mut changes: IndexChanges,
         replicas: &[FrozenReplica],
     ) -> io::Result<()> {
-        let Checkpoint { log_bytes, garbage_bytes, .. } = self.index.get_snapshot().checkpoint;
-        let mut totals = Checkpoint { log_bytes, garbage_bytes, ..totals };
-        let estimated_garbage_bytes = garbage_bytes + changes.usage.released_bytes;
+        let Checkpoint { log_bytes, garbage_bytes, deleted_map_count, deleted_bytes, .. } =
+            self.index.get_snapshot().checkpoint;
+        let mut totals = Checkpoint { log_bytes, garbage_bytes, deleted_map_count, deleted_bytes, ..totals };
+        let estimated_garbage_bytes = garbage_bytes + deleted_bytes + changes.usage.released_bytes;
 
         let transaction = self.index.database.begin_write().into_io_result()?;
         let mut tables = IndexTables::open_tables(&transaction)?;
         replicas.iter().try_for_each(|replica| tables.write_replica(replica))?;
-        for (map_id, runs) in &changes.deleted_maps {
-            tables.delete_map(*map_id, runs, &mut changes.usage)?;
-        }
+        tables.delete_maps(&mut changes, self.limits.get_deleted_row_limit(), &mut totals)?;
         for (&segment, change) in &changes.usage.segments {
             tables.update_segment(segment, change, &mut totals)?;
         }
-        let garbage_correction = totals.garbage_bytes - estimated_garbage_bytes;
+        let garbage_correction = totals.garbage_bytes + totals.deleted_bytes - estimated_garbage_bytes;
         for &segment in &changes.removed_segments {
             tables.remove_segment(segment, &mut totals)?;
         }
@@ -182,6 +231,9 @@ impl Engine {
                 .load_replica(&self.index, id)?
                 .iter_mut()
                 .for_each(|replica| replica.drop_frozen_runs());
+        }
+        if totals.deleted_map_count > 0 {
+            self.request_checkpoint();
         }
         let index_bytes = self.index.file.get_length()?;
         let mut space = self.space.lock();

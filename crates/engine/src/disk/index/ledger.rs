@@ -25,16 +25,19 @@ pub struct IndexChanges {
     pub slots: BTreeMap<ReplicaId, SharedSlot>,
     /// The extent map IDs of deleted replicas, with the runs that no checkpoint has written.
     pub deleted_maps: Vec<(u64, ExtentMap<Blob>)>,
+    /// The file data in `deleted_maps` and their rows.
+    pub deleted_bytes: u64,
     pub removed_segments: Vec<u64>,
     pub usage: UsageChanges,
     pub operation_count: u64,
     pub log_bytes: u64,
     pub first_change_time: Option<Instant>,
+    pub is_checkpoint_requested: bool,
 }
 
 /// Its lock serializes all changes of replicas, so that a checkpoint sees a consistent state.
 pub struct Ledger {
-    /// Current, except for the sums over segments.
+    /// Current, except for the sums over segments and deleted maps.
     pub totals: Checkpoint,
     pub changes: IndexChanges,
 }
@@ -53,10 +56,15 @@ fn record_blob_owners(replica: ReplicaId, operation: &Operation<Blob>, usage: &m
                 extent.data.iter().for_each(|blob| usage.record_blob(replica, extent.range.start, blob));
             }
         }
-        Operation::Relocate { origin, data, .. } => usage.record_blob(replica, *origin, data),
+        Operation::Relocate { origin, copy, .. } => {
+            usage.record_blob(replica, *origin, copy);
+            // As in a batch, the bytes are garbage unless they are then retained.
+            usage.released_bytes += copy.length as i64;
+        }
         Operation::Apply(Record::Fence(_) | Record::Commit(_) | Record::Resolve(_))
         | Operation::Create(_)
-        | Operation::Delete => {}
+        | Operation::Delete
+        | Operation::AdvanceCopies { .. } => {}
     }
 }
 
@@ -89,13 +97,25 @@ impl Ledger {
                     .take()
                     .map(|replica| (replica.row.map_id, replica.delete_contents(&mut changes.usage)));
                 changes.deleted_maps.extend(deleted);
+                changes.deleted_bytes += old_bytes;
                 totals.replica_count -= 1;
             }
             (Operation::Apply(record), Some(replica)) => {
                 replica.apply_record(&index, record, &mut changes.usage)?
             }
-            (Operation::Relocate { source, origin, data }, Some(replica)) => {
-                replica.relocate_blob(&index, source, origin, data, &mut changes.usage)?;
+            (Operation::Relocate { source, origin, copy }, Some(replica)) => {
+                replica.relocate_blob(&index, source, origin, copy, &mut changes.usage)?;
+            }
+            (Operation::AdvanceCopies { end, allocated_bytes, padding_bytes }, _) => {
+                totals.copy_position = end;
+                if end.offset > 0 {
+                    changes.usage.record_allocation(
+                        end.segment,
+                        totals.position.segment,
+                        allocated_bytes,
+                        padding_bytes,
+                    );
+                }
             }
             (Operation::Apply(_), None) => return Ok(false),
             (Operation::Create(_), Some(_)) | (Operation::Delete | Operation::Relocate { .. }, None) => {}

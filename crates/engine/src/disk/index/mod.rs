@@ -21,8 +21,8 @@ use self::pages::ChecksummedPages;
 use self::replica::ReplicaRow;
 use super::files::File;
 use super::log::blob::Blob;
-use super::log::segments::LogPosition;
-use super::space::usage::{BlobOwner, SegmentUsage};
+use super::log::segments::{FIRST_COPY_SEGMENT, LogPosition};
+use super::space::usage::{BlobOwner, OccupancyKey, SegmentUsage};
 use crate::extent_map::Run;
 
 pub const INDEX_NAME: &str = "index";
@@ -33,24 +33,39 @@ const REPLICAS: TableDefinition<u64, &[u8]> = TableDefinition::new("replicas");
 /// The key is (extent map ID, end offset).
 const EXTENTS: TableDefinition<(u64, u64), &[u8]> = TableDefinition::new("extents");
 const SEGMENTS: TableDefinition<u64, &[u8]> = TableDefinition::new("segments");
-/// The key is (occupancy, segment), so the best segments to reclaim come first.
-const OCCUPANCY: TableDefinition<(u64, u64), ()> = TableDefinition::new("occupancy");
+/// The extent maps of deleted replicas that still have rows.
+const DELETED_MAPS: TableDefinition<u64, ()> = TableDefinition::new("deleted_maps");
+const OCCUPANCY: TableDefinition<OccupancyKey, ()> = TableDefinition::new("occupancy");
 /// The owners of the blobs in a segment. The key is (segment, offset of the first blob in the row).
 const OWNERS: TableDefinition<(u64, u64), &[u8]> = TableDefinition::new("owners");
 
 /// The state of the store after the batch `counter`.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Checkpoint {
+    /// Consecutive over the life of the disk.
+    pub number: u64,
     /// Identifies the batches after `position`.
     pub nonce: u64,
     pub counter: u64,
     pub position: LogPosition,
+    /// The end of the logged copies.
+    pub copy_position: LogPosition,
     pub next_map_id: u64,
     pub replica_count: u64,
     pub stored_bytes: u64,
     /// The sums over all segments.
     pub log_bytes: i64,
     pub garbage_bytes: i64,
+    /// The size of `DELETED_MAPS`, and the file data that the rows of these maps keep live.
+    pub deleted_map_count: u64,
+    pub deleted_bytes: i64,
+}
+
+impl Checkpoint {
+    /// Returns whether `segment` gets no more data, and recovery does not need it.
+    fn is_sealed(&self, segment: u64) -> bool {
+        segment < self.position.segment || (FIRST_COPY_SEGMENT..self.copy_position.segment).contains(&segment)
+    }
 }
 
 /// Converts the errors of redb and postcard.
@@ -92,7 +107,7 @@ pub struct IndexSnapshot {
     replicas: ReadOnlyTable<u64, &'static [u8]>,
     extents: ReadOnlyTable<(u64, u64), &'static [u8]>,
     segments: ReadOnlyTable<u64, &'static [u8]>,
-    occupancy: ReadOnlyTable<(u64, u64), ()>,
+    occupancy: ReadOnlyTable<OccupancyKey, ()>,
     owners: ReadOnlyTable<(u64, u64), &'static [u8]>,
 }
 
@@ -139,13 +154,39 @@ impl IndexSnapshot {
         Ok(get_row(&self.segments, segment)?.unwrap_or_default())
     }
 
-    /// Returns the emptiest segments with at most `max_occupancy` that recovery does not need.
-    pub fn list_sealed_segments(&self, max_occupancy: u64, limit: usize) -> io::Result<Vec<u64>> {
-        let rows = self.occupancy.range(..=(max_occupancy, u64::MAX)).into_io_result()?;
-        rows.map(|row| Ok(row.into_io_result()?.0.value().1))
-            .filter(|segment| !matches!(segment, Ok(segment) if *segment >= self.checkpoint.position.segment))
-            .take(limit)
-            .collect()
+    /// Returns the keys of the sealed segments within `occupancies`, in ascending order.
+    fn iterate_sealed_segments(
+        &self,
+        occupancies: Range<u64>,
+    ) -> io::Result<impl Iterator<Item = io::Result<OccupancyKey>>> {
+        let rows =
+            self.occupancy.range((occupancies.start, 0, 0)..(occupancies.end, 0, 0)).into_io_result()?;
+        Ok(rows
+            .map(|row| Ok(row.into_io_result()?.0.value()))
+            .filter(|key| !matches!(key, Ok((_, _, segment)) if !self.checkpoint.is_sealed(*segment))))
+    }
+
+    pub fn list_dead_segments(&self, limit: usize) -> io::Result<Vec<u64>> {
+        self.iterate_sealed_segments(0..1)?.map(|key| Ok(key?.2)).take(limit).collect()
+    }
+
+    /// Returns the oldest sealed segment with `is_eligible` for each occupancy in `1..=max_occupancy`.
+    pub fn list_oldest_segments(
+        &self,
+        max_occupancy: u64,
+        is_eligible: impl Fn(u64) -> bool,
+    ) -> io::Result<Vec<OccupancyKey>> {
+        let (mut keys, mut occupancy) = (Vec::new(), 1);
+        while occupancy <= max_occupancy
+            && let Some(key) = self
+                .iterate_sealed_segments(occupancy..max_occupancy + 1)?
+                .find(|key| key.as_ref().map_or(true, |(_, _, segment)| is_eligible(*segment)))
+                .transpose()?
+        {
+            occupancy = key.0 + 1;
+            keys.push(key);
+        }
+        Ok(keys)
     }
 
     pub fn list_blob_owners(&self, segment: u64) -> io::Result<Vec<BlobOwner>> {
@@ -183,7 +224,8 @@ impl Index {
         let database = open_database(file)?;
         let transaction = database.begin_write().into_io_result()?;
         checkpoint::IndexTables::open_tables(&transaction)?;
-        commit_checkpoint(transaction, &Checkpoint::default())
+        let copy_position = LogPosition { segment: FIRST_COPY_SEGMENT, offset: 0 };
+        commit_checkpoint(transaction, &Checkpoint { copy_position, ..Checkpoint::default() })
     }
 
     pub fn open_file(file: Arc<dyn File>) -> io::Result<Self> {

@@ -176,8 +176,9 @@ impl Replica {
         Ok(())
     }
 
+    /// An empty blob has the position of the next one, and is never returned.
     pub fn find_tail_blob(&self, position: LogPosition) -> Option<Blob> {
-        iterate_blobs(&self.row.state.tail).find(|blob| blob.position == position).copied()
+        iterate_blobs(&self.row.state.tail).find(|blob| blob.position == position && blob.length > 0).copied()
     }
 
     /// Makes what still refers to the blob at `source` refer to `copy`, which starts at file offset `origin`.

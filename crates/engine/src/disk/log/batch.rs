@@ -24,11 +24,18 @@ pub enum Operation<D> {
     Create(ObjectIdentity),
     Apply(Record<D>),
     Delete,
-    /// Replaces the references to the blob at `source` by a copy that starts at file offset `origin`.
+    /// Replaces the references to the blob at `source` by `copy`, which starts at file offset `origin`.
     Relocate {
         source: LogPosition,
         origin: u64,
-        data: D,
+        copy: Blob,
+    },
+    /// The copy segments are durable up to `end`. It belongs to no replica.
+    AdvanceCopies {
+        end: LogPosition,
+        /// As in [`BatchHeader`].
+        allocated_bytes: u64,
+        padding_bytes: u64,
     },
 }
 
@@ -41,8 +48,9 @@ impl<D> Operation<D> {
                 Operation::Apply(record)
             }
             Self::Delete => Operation::Delete,
-            Self::Relocate { source, origin, data } => {
-                Operation::Relocate { source, origin, data: convert(data) }
+            Self::Relocate { source, origin, copy } => Operation::Relocate { source, origin, copy },
+            Self::AdvanceCopies { end, allocated_bytes, padding_bytes } => {
+                Operation::AdvanceCopies { end, allocated_bytes, padding_bytes }
             }
         }
     }
@@ -65,7 +73,7 @@ pub struct BatchHeader {
 }
 
 /// Returns a value that differs for each `position` and for each time that the store is opened.
-fn compute_tag(nonce: u64, position: LogPosition) -> u32 {
+pub fn compute_tag(nonce: u64, position: LogPosition) -> u32 {
     compute_checksum([nonce, position.segment, position.offset].map(u64::to_le_bytes).as_flattened())
 }
 
@@ -103,7 +111,7 @@ impl BatchHeader {
     }
 }
 
-/// A batch whose place in the log is known.
+/// A batch whose position in the log is known.
 pub struct Batch {
     pub header: BatchHeader,
     pub position: LogPosition,
@@ -121,7 +129,7 @@ impl Batch {
         let mut next = position.add_bytes(HEADER_BYTES as u64 + header.operations_length);
         let mut blobs = Vec::new();
         let mut allocate_blob = |length| {
-            let blob = Blob { position: next, length, tag: compute_tag(nonce, next) };
+            let blob = Blob::new(nonce, next, length);
             next = next.add_bytes(compute_blob_size(length));
             blobs.push(blob);
             blob

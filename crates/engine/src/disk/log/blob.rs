@@ -10,16 +10,18 @@ use stripefs_layout::intersect_ranges;
 use stripefs_protocol::compute_checksum;
 use stripefs_protocol::history::Data;
 
+use super::batch::compute_tag;
 use super::segments::{LogPosition, get_segment_name};
 use crate::StoreError;
 use crate::disk::files::{Directory, File};
-use crate::disk::page_cache::PageCacheAccount;
 use crate::extent_map::Run;
 
 pub const BLOCK_BYTES: u64 = 4096;
 const CHECKSUM_BYTES: u64 = 4;
 /// Reading a gap of this size costs less than another request to the disk.
 const MAX_PREFETCH_GAP_BYTES: u64 = 16 << 10;
+/// From this size on, one request keeps the disk busy by itself, and the page cache only slows it.
+const MIN_DIRECT_READ_BYTES: u64 = 256 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Blob {
@@ -63,6 +65,10 @@ impl BlobData {
 }
 
 impl Blob {
+    pub fn new(nonce: u64, position: LogPosition, length: u64) -> Self {
+        Self { position, length, tag: compute_tag(nonce, position) }
+    }
+
     fn get_byte_range(&self, blocks: &Range<u64>) -> Range<u64> {
         blocks.start * BLOCK_BYTES..self.length.min(blocks.end * BLOCK_BYTES)
     }
@@ -87,13 +93,18 @@ fn is_media_error(error: &io::Error) -> bool {
 /// Reads blobs, and keeps the last segment open.
 pub struct BlobReader<'a> {
     directory: &'a dyn Directory,
-    page_cache: &'a PageCacheAccount,
+    allows_direct_reads: bool,
     segment: Option<(u64, Arc<dyn File>)>,
 }
 
 impl<'a> BlobReader<'a> {
-    pub fn new(directory: &'a dyn Directory, page_cache: &'a PageCacheAccount) -> Self {
-        Self { directory, page_cache, segment: None }
+    pub fn new(directory: &'a dyn Directory) -> Self {
+        Self { directory, allows_direct_reads: true, segment: None }
+    }
+
+    /// Returns a reader for data that the caller prefetches, whatever its size.
+    pub fn without_direct_reads(directory: &'a dyn Directory) -> Self {
+        Self { allows_direct_reads: false, ..Self::new(directory) }
     }
 
     fn open_segment(&mut self, segment: u64) -> io::Result<&dyn File> {
@@ -107,6 +118,7 @@ impl<'a> BlobReader<'a> {
     /// reading ahead, into the data of the other replicas that share the segment.
     pub fn prefetch_parts(&mut self, parts: impl Iterator<Item = (Blob, Range<u64>)>) {
         let mut ranges: Vec<_> = parts
+            .filter(|(_, bytes)| !self.allows_direct_reads || bytes.end - bytes.start < MIN_DIRECT_READ_BYTES)
             .flat_map(|(blob, bytes)| {
                 blob.locate_blocks(&find_covering_blocks(&bytes)).map(|range| (blob.position.segment, range))
             })
@@ -124,6 +136,28 @@ impl<'a> BlobReader<'a> {
         }
     }
 
+    /// Returns the checksums in `table`, and appends `data` to `buffer`. A large read bypasses the page cache
+    /// unless its checksums are there. It loads them, so data is cached if it is read twice.
+    fn read_raw_blocks(
+        &mut self,
+        segment: u64,
+        [table, data]: [Range<u64>; 2],
+        buffer: &mut Vec<u8>,
+    ) -> io::Result<Vec<u8>> {
+        let (directory, length) = (self.directory, data.end - data.start);
+        let is_large = self.allows_direct_reads && length >= MIN_DIRECT_READ_BYTES;
+        let file = self.open_segment(segment)?;
+        if is_large && file.probe_cache_miss(table.start) {
+            directory.read_direct(&get_segment_name(segment), data.start, length as usize, buffer)?;
+        } else {
+            if is_large {
+                file.prefetch_range(data.start, length);
+            }
+            file.read_into(data.start, length as usize, buffer)?;
+        }
+        file.read_bytes(table.start, (table.end - table.start) as usize)
+    }
+
     /// Appends `blocks` of `blob` to `buffer`, and returns those that are corrupt or unreadable.
     pub fn read_blocks(
         &mut self,
@@ -134,13 +168,7 @@ impl<'a> BlobReader<'a> {
         let buffer_start = buffer.len();
         let [table, data] = blob.locate_blocks(&blocks);
         let length = (data.end - data.start) as usize;
-        self.page_cache.record_read(blob.position.segment, length as u64);
-        let table = self.open_segment(blob.position.segment).and_then(|file| {
-            let table = file.read_bytes(table.start, (table.end - table.start) as usize)?;
-            file.read_into(data.start, length, buffer)?;
-            Ok(table)
-        });
-        match table {
+        match self.read_raw_blocks(blob.position.segment, [table, data], buffer) {
             Ok(table) => Ok(buffer[buffer_start..]
                 .chunks(BLOCK_BYTES as usize)
                 .zip(table.as_chunks().0)

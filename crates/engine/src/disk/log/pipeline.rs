@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
@@ -13,16 +14,17 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use stripefs_layout::{ReplicaId, Sequence};
 use stripefs_replication::Record;
 
-use super::batch::{Operation, write_watermark};
+use super::batch::{Operation, Operations, write_watermark};
 use super::blob::BlobData;
 use super::writer::{LogWriter, WrittenBatch};
 use crate::disk::Engine;
+use crate::disk::space::compaction::create_completion;
 use crate::{Completion, StoreError};
 
 pub const STAGE_COUNT: usize = 3;
 /// Bounds the batches, and so the segments, that a crash can leave unflushed.
 pub const MAX_WRITTEN_BATCH_COUNT: usize = 64;
-pub const MAX_BATCH_BYTES: u64 = 2 << 20;
+const MAX_BATCH_BYTES: u64 = 2 << 20;
 pub const MAX_BATCH_OPERATION_COUNT: usize = 2048;
 /// The most data that one flush covers. It bounds the duration of a flush on a slow disk.
 const MAX_WRITTEN_BYTES: u64 = 32 << 20;
@@ -38,16 +40,16 @@ pub struct QueuedOperation {
 
 struct PendingBatch {
     written: Result<WrittenBatch, StoreError>,
-    /// One for each of the last operations. The commits before them have none.
+    /// One for each of the last operations. The commits and relocations before them have none.
     completions: Vec<Completion>,
 }
 
 #[derive(Default)]
 struct PipelineState {
     changes: VecDeque<QueuedOperation>,
-    /// Separate from `changes`, which can wait for the space that relocations release.
-    /// Each group goes into one batch, so that compaction adds little padding.
-    relocations: VecDeque<Vec<QueuedOperation>>,
+    /// Separate from `changes`, which can wait for the space that these operations release.
+    /// Each group goes into one batch, so it is atomic.
+    maintenance: VecDeque<(Operations<BlobData>, Completion)>,
     /// The file data in `changes`.
     queued_bytes: u64,
     unlogged_commits: BTreeMap<ReplicaId, Sequence>,
@@ -88,15 +90,13 @@ impl PipelineState {
         let can_write = self.writer.is_some()
             && self.written.len() < MAX_WRITTEN_BATCH_COUNT
             && self.written_bytes < MAX_WRITTEN_BYTES
-            && (self.flush_start.is_none()
-                || self.queued_bytes >= MIN_EARLY_BATCH_BYTES
-                || !self.relocations.is_empty());
+            && (self.flush_start.is_none() || self.queued_bytes >= MIN_EARLY_BATCH_BYTES);
         let has_work =
-            || self.is_batch_requested || !self.relocations.is_empty() || self.is_change_admitted(engine);
+            || self.is_batch_requested || !self.maintenance.is_empty() || self.is_change_admitted(engine);
         (can_write && has_work()).then_some(Stage::Write)
     }
 
-    fn take_operations(&mut self, engine: &Engine) -> Vec<QueuedOperation> {
+    fn take_changes(&mut self, engine: &Engine) -> Vec<QueuedOperation> {
         let max_bytes = MAX_BATCH_BYTES.min(engine.limits.segment_bytes / 4);
         let mut operations = Vec::new();
         let mut batch_bytes = 0;
@@ -109,7 +109,7 @@ impl PipelineState {
             operations.push(change);
         }
         self.queued_bytes -= batch_bytes;
-        operations.extend(self.relocations.pop_front().into_iter().flatten());
+
         operations
     }
 }
@@ -142,9 +142,12 @@ impl Pipeline {
         }
     }
 
-    pub fn submit_relocations(&self, relocations: Vec<QueuedOperation>) {
-        self.state.lock().relocations.push_back(relocations);
+    /// Returns the channel that gets the result once `operations`, which must not be empty, are applied.
+    pub fn submit_maintenance(&self, operations: Operations<BlobData>) -> Receiver<Result<(), StoreError>> {
+        let (completion, receiver) = create_completion();
+        self.state.lock().maintenance.push_back((operations, completion));
         self.has_work.notify_one();
+        receiver
     }
 
     /// Logs the commit with the next batch.
@@ -163,15 +166,11 @@ impl Pipeline {
         }
     }
 
-    /// Starts a new segment, so that the head can be reclaimed. `completion` runs once that is durable.
-    pub fn seal_segment(&self, completion: Completion) {
+    /// Starts a new segment, so that the head can be reclaimed. The result arrives once that is durable.
+    pub fn seal_segment(&self) -> Receiver<Result<(), StoreError>> {
+        self.state.lock().is_seal_requested = true;
         // Committing up to sequence zero changes nothing.
-        let operation = Operation::Apply(Record::Commit(Sequence(0)));
-        let mut state = self.state.lock();
-        state.is_seal_requested = true;
-        let replica = ReplicaId::default();
-        state.relocations.push_back(vec![QueuedOperation { replica, operation, data_bytes: 0, completion }]);
-        self.has_work.notify_one();
+        self.submit_maintenance(vec![(ReplicaId::default(), Operation::Apply(Record::Commit(Sequence(0))))])
     }
 
     /// Must be called when [`Engine::admit_change`] may have a new answer.
@@ -236,11 +235,15 @@ impl Pipeline {
         state.is_batch_requested = false;
         state.write_start = Some(Instant::now());
         let commits = mem::take(&mut state.unlogged_commits);
-        let queued = state.take_operations(engine);
+        let (maintenance, queued) = (state.maintenance.pop_front(), state.take_changes(engine));
         let batch = self.run_unlocked(engine, state, || {
             let mut operations: Vec<_> =
                 commits.into_iter().map(|(id, last)| (id, Operation::Apply(Record::Commit(last)))).collect();
-            let mut completions = Vec::with_capacity(queued.len());
+            let mut completions = Vec::with_capacity(queued.len() + 1);
+            if let Some((group, completion)) = maintenance {
+                operations.extend(group);
+                completions.push(completion);
+            }
             for queued in queued {
                 operations.push((queued.replica, queued.operation));
                 completions.push(queued.completion);

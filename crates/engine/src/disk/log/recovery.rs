@@ -16,15 +16,15 @@ use super::segments::{LogPosition, MAX_POOL_SIZE, get_segment_name};
 use crate::disk::OpenError;
 use crate::disk::files::{Directory, File};
 use crate::disk::index::Checkpoint;
-use crate::disk::page_cache::PageCacheAccount;
+use crate::disk::space::compaction::MAX_PENDING_GROUP_COUNT;
 
 /// The most segment files that can exist after the last flushed one.
-const MAX_LATER_SEGMENT_COUNT: u64 = 2 * MAX_WRITTEN_BATCH_COUNT as u64 + 1 + MAX_POOL_SIZE;
+const MAX_LATER_SEGMENT_COUNT: usize = 2 * MAX_WRITTEN_BATCH_COUNT + 1 + MAX_POOL_SIZE as usize;
 const SCAN_CHUNK_BYTES: u64 = 1 << 20;
 
 struct LogReader<'a> {
     directory: &'a dyn Directory,
-    page_cache: &'a PageCacheAccount,
+
     nonce: u64,
 }
 
@@ -107,7 +107,7 @@ impl LogReader<'_> {
     }
 
     fn verify_blobs(&self, blobs: &[Blob]) -> io::Result<bool> {
-        let (mut reader, mut buffer) = (BlobReader::new(self.directory, self.page_cache), Vec::new());
+        let (mut reader, mut buffer) = (BlobReader::new(self.directory), Vec::new());
         for blob in blobs {
             buffer.clear();
             if !reader.read_blocks(blob, 0..blob.length.div_ceil(BLOCK_BYTES), &mut buffer)?.is_empty() {
@@ -118,14 +118,14 @@ impl LogReader<'_> {
     }
 }
 
-/// Passes each whole batch after `checkpoint` to `apply_batch`, and deletes the segments after the last.
+/// Passes each whole batch after `checkpoint` to `apply_batch`.
 pub fn replay_log(
     directory: &dyn Directory,
-    page_cache: &PageCacheAccount,
+
     checkpoint: &Checkpoint,
     mut apply_batch: impl FnMut(Batch) -> io::Result<()>,
 ) -> Result<(), OpenError> {
-    let reader = LogReader { directory, page_cache, nonce: checkpoint.nonce };
+    let reader = LogReader { directory, nonce: checkpoint.nonce };
     let headers = reader.read_headers(checkpoint)?;
     let scan_start = headers.last().map_or(checkpoint.position, |(position, _)| *position);
     let durable_counter =
@@ -148,10 +148,16 @@ pub fn replay_log(
             get_segment_name(end.segment),
         )));
     }
-    // A segment without a whole batch has no row in the index, so nothing else would reclaim it.
-    let first_unused = if end.offset == 0 { end.segment } else { end.segment + 1 };
-    for segment in first_unused..=end.segment + MAX_LATER_SEGMENT_COUNT {
+    Ok(())
+}
+
+/// Deletes the segments from the positions of `checkpoint` on. They have no row in the index, so nothing
+/// else would reclaim them.
+pub fn remove_unused_segments(directory: &dyn Directory, checkpoint: &Checkpoint) -> io::Result<()> {
+    let log_segments = (checkpoint.position.segment..).take(MAX_LATER_SEGMENT_COUNT + 1);
+    let copy_segments = (checkpoint.copy_position.segment..).take(MAX_PENDING_GROUP_COUNT + 1);
+    for segment in log_segments.chain(copy_segments) {
         directory.remove_file(&get_segment_name(segment))?;
     }
-    Ok(directory.flush_names()?)
+    directory.flush_names()
 }

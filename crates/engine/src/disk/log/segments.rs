@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::disk::files::{Directory, File};
 
 pub const MAX_POOL_SIZE: u64 = 8;
+/// The segments from this number on hold the copies that compaction makes, and no batches.
+pub const FIRST_COPY_SEGMENT: u64 = 1 << 40;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogPosition {
@@ -24,6 +26,11 @@ impl LogPosition {
     pub fn get_next_segment(self) -> Self {
         Self { segment: self.segment + 1, offset: 0 }
     }
+
+    /// Returns the start of the first segment without a byte before this position.
+    pub fn get_unused_segment(self) -> Self {
+        if self.offset == 0 { self } else { self.get_next_segment() }
+    }
 }
 
 pub fn get_segment_name(segment: u64) -> String {
@@ -36,6 +43,14 @@ struct PoolRange {
     /// The names below this are durable.
     flushed_end: u64,
     end: u64,
+}
+
+impl PoolRange {
+    fn take_last_segment(&mut self) -> Option<u64> {
+        self.end = (self.start..self.end).next_back()?;
+        self.flushed_end = self.flushed_end.min(self.end);
+        Some(self.end)
+    }
 }
 
 pub struct SegmentPool {
@@ -76,7 +91,19 @@ impl SegmentPool {
         Ok(true)
     }
 
-    /// Must not run concurrently with `remove_last_segment`.
+    /// Returns the file of a new copy segment, whose name is durable.
+    pub fn open_copy_segment(&self, segment: u64) -> io::Result<Arc<dyn File>> {
+        let (name, mut range) = (get_segment_name(segment), self.range.lock());
+        if let Some(recycled) = range.take_last_segment() {
+            self.directory.rename_file(&get_segment_name(recycled), &name)?;
+        }
+        drop(range);
+        let file = self.directory.create_file(&name)?;
+        self.directory.flush_names()?;
+        Ok(file)
+    }
+
+    /// Must not run concurrently with `remove_last_segment` or `open_copy_segment`.
     pub fn flush_names(&self) -> io::Result<()> {
         let end = self.range.lock().end;
         self.directory.flush_names()?;
@@ -87,12 +114,7 @@ impl SegmentPool {
     /// Deletes one file of the pool, and returns its length.
     pub fn remove_last_segment(&self) -> io::Result<Option<u64>> {
         let mut range = self.range.lock();
-        if range.start == range.end {
-            return Ok(None);
-        }
-        range.end -= 1;
-        range.flushed_end = range.flushed_end.min(range.end);
-        let name = get_segment_name(range.end);
+        let Some(name) = range.take_last_segment().map(get_segment_name) else { return Ok(None) };
         // The open file defers the slow release of its blocks until the lock is released.
         let file = self.directory.open_file(&name)?;
         self.directory.remove_file(&name)?;

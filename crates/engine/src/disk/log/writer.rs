@@ -13,12 +13,42 @@ use crate::disk::files::File;
 
 static PADDING: [u8; BATCH_ALIGNMENT as usize] = [0; BATCH_ALIGNMENT as usize];
 
-struct HeadSegment {
-    file: Arc<dyn File>,
-    end: LogPosition,
-    /// The part of the file that earlier batches have reported as allocated.
-    allocated_bytes: u64,
-    file_length: u64,
+/// The segment that the log or compaction appends to.
+pub struct HeadSegment {
+    pub file: Arc<dyn File>,
+    pub end: LogPosition,
+    /// The length of the file when it was opened.
+    pub recycled_length: u64,
+}
+
+impl HeadSegment {
+    pub fn new(segment: u64, file: Arc<dyn File>) -> io::Result<Self> {
+        let recycled_length = file.get_length()?;
+        Ok(Self { file, end: LogPosition { segment, offset: 0 }, recycled_length })
+    }
+
+    /// Returns by how much `length` more bytes increase the size of the log. The first append adds the whole
+    /// of a recycled segment.
+    fn compute_allocation(&self, length: u64) -> u64 {
+        let old_bytes = if self.end.offset == 0 { 0 } else { self.recycled_length.max(self.end.offset) };
+        self.recycled_length.max(self.end.offset + length) - old_bytes
+    }
+
+    /// Appends `slices` and padding, and returns the bytes that this allocates.
+    pub fn append_slices(&mut self, engine: &Engine, mut slices: Vec<IoSlice<'_>>) -> io::Result<u64> {
+        let unpadded_length = slices.iter().map(|slice| slice.len() as u64).sum::<u64>();
+        let length = unpadded_length.next_multiple_of(BATCH_ALIGNMENT);
+        slices.push(IoSlice::new(&PADDING[..(length - unpadded_length) as usize]));
+        self.file.write_slices(self.end.offset, &mut slices)?;
+
+        let allocated_bytes = self.compute_allocation(length);
+        let recycled_bytes = if self.end.offset == 0 { self.recycled_length } else { 0 };
+        self.end = self.end.add_bytes(length);
+        let mut space = engine.space.lock();
+        space.record_allocation(allocated_bytes, recycled_bytes);
+        space.set_unwritten_bytes(self.end.segment, self.recycled_length.saturating_sub(self.end.offset));
+        Ok(allocated_bytes)
+    }
 }
 
 pub struct WrittenBatch {
@@ -56,9 +86,7 @@ impl LogWriter {
             None => {
                 let (segment, file, is_recycled) = engine.pool.open_next_segment()?;
                 is_file_new = !is_recycled;
-                let file_length = file.get_length()?;
-                engine.space.lock().pool_bytes -= file_length as i64;
-                HeadSegment { file, end: LogPosition { segment, offset: 0 }, allocated_bytes: 0, file_length }
+                HeadSegment::new(segment, file)?
             }
         };
         let head = self.head.insert(head);
@@ -75,16 +103,15 @@ impl LogWriter {
             .collect();
         let encoded_operations = postcard::to_stdvec(&operations).map_err(io::Error::other)?;
         let blob_bytes: u64 = contents.iter().map(|data| compute_blob_size(data.bytes.len() as u64)).sum();
-        let unpadded_length = (HEADER_BYTES + encoded_operations.len()) as u64 + blob_bytes;
-        let length = unpadded_length.next_multiple_of(BATCH_ALIGNMENT);
-        let file_length = head.file_length.max(head.end.offset + length);
+        let length =
+            ((HEADER_BYTES + encoded_operations.len()) as u64 + blob_bytes).next_multiple_of(BATCH_ALIGNMENT);
 
         self.counter += 1;
         let header = BatchHeader {
             counter: self.counter,
             durable_counter: engine.get_durable_counter(),
             length,
-            allocated_bytes: file_length - head.allocated_bytes,
+            allocated_bytes: head.compute_allocation(length),
             operations_length: encoded_operations.len() as u64,
             operations_checksum: compute_checksum(&encoded_operations),
         };
@@ -96,12 +123,7 @@ impl LogWriter {
         for (table, data) in tables.iter().zip(&contents) {
             slices.extend([IoSlice::new(table), IoSlice::new(&data.bytes)]);
         }
-        slices.push(IoSlice::new(&PADDING[..(length - unpadded_length) as usize]));
-        head.file.write_slices(head.end.offset, &mut slices)?;
-
-        engine.page_cache.record_transfer(head.end.segment, length);
-        engine.space.lock().record_allocation(header.allocated_bytes, file_length - head.file_length);
-        (head.end, head.allocated_bytes, head.file_length) = (batch.get_end(), file_length, file_length);
+        head.append_slices(engine, slices)?;
         Ok(WrittenBatch { batch, file: head.file.clone(), is_file_new })
     }
 }

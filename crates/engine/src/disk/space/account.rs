@@ -1,11 +1,21 @@
 //! The space of the whole target.
 
+use std::collections::BTreeMap;
+
 use stripefs_protocol::metadata::TargetUsage;
 
 use crate::disk::files::FileSystemUsage;
+use crate::disk::log::segments::FIRST_COPY_SEGMENT;
 
-/// The space that only deletion and compaction may use, in segments.
-const RESERVED_SEGMENT_COUNT: i64 = 4;
+/// The space that only deletion and compaction may use, in segments. It covers the segments that are
+/// compacted but not yet freed, and the unwritten parts of both heads.
+const RESERVED_SEGMENT_COUNT: i64 = 8;
+/// No compaction starts while this much waits for a checkpoint.
+const MAX_COPIED_SEGMENT_COUNT: i64 = 2;
+/// The part of the reserve that the pool leaves to the two heads, which grow unless they were recycled.
+const HEAD_GROWTH_SEGMENT_COUNT: i64 = 3;
+/// Compaction takes any reclaimable segment while less than this can be written.
+const LOW_SEGMENT_COUNT: i64 = 3;
 /// A write that fills the file system fails the target, so writes in flight need a wide margin.
 const MAX_FILE_SYSTEM_RESERVE_BYTES: i64 = 2 << 30;
 
@@ -17,12 +27,16 @@ fn clamp_to_signed(bytes: u64) -> i64 {
 #[derive(Debug, Default)]
 pub struct SpaceAccount {
     limit_bytes: i64,
-    reserve_bytes: i64,
+    segment_bytes: i64,
     file_system_bytes: i64,
     file_system_free_bytes: i64,
     pub log_bytes: i64,
     pub index_bytes: i64,
     pub pool_bytes: i64,
+    /// For each segment that is not freed yet, the bytes that compaction has passed.
+    pub copied_bytes: BTreeMap<u64, i64>,
+    /// The rest of the recycled head of the log, and that of the copies.
+    unwritten_bytes: [i64; 2],
     /// The part of `log_bytes` that reclamation can release. It is an estimate between checkpoints.
     pub garbage_bytes: i64,
     /// Reclamation has found nothing to release, and no data has become garbage since.
@@ -35,7 +49,7 @@ impl SpaceAccount {
     pub fn new(capacity_bytes: Option<u64>, segment_bytes: u64) -> Self {
         Self {
             limit_bytes: clamp_to_signed(capacity_bytes.unwrap_or(u64::MAX)),
-            reserve_bytes: RESERVED_SEGMENT_COUNT * segment_bytes as i64,
+            segment_bytes: segment_bytes as i64,
             ..Self::default()
         }
     }
@@ -45,10 +59,19 @@ impl SpaceAccount {
         self.file_system_free_bytes = clamp_to_signed(usage.free_bytes);
     }
 
-    /// `grown_bytes` is the part of `allocated_bytes` that did not come from the pool.
-    pub fn record_allocation(&mut self, allocated_bytes: u64, grown_bytes: u64) {
+    /// `recycled_bytes` is the part of `allocated_bytes` that came from the pool.
+    pub fn record_allocation(&mut self, allocated_bytes: u64, recycled_bytes: u64) {
         self.log_bytes += allocated_bytes as i64;
-        self.file_system_free_bytes -= grown_bytes as i64;
+        self.pool_bytes -= recycled_bytes as i64;
+        self.file_system_free_bytes -= (allocated_bytes - recycled_bytes) as i64;
+    }
+
+    pub fn get_unwritten_bytes(&self, head: u64) -> i64 {
+        self.unwritten_bytes[usize::from(head >= FIRST_COPY_SEGMENT)]
+    }
+
+    pub fn set_unwritten_bytes(&mut self, head: u64, bytes: u64) {
+        self.unwritten_bytes[usize::from(head >= FIRST_COPY_SEGMENT)] = bytes as i64;
     }
 
     pub fn record_release(&mut self, released_bytes: i64) {
@@ -64,21 +87,34 @@ impl SpaceAccount {
     /// Returns how much the log can grow before it reaches the reserve.
     pub fn get_unreserved_bytes(&self) -> i64 {
         let margin_bytes = (self.file_system_bytes / 32).min(MAX_FILE_SYSTEM_RESERVE_BYTES);
-        let below_limit = self.limit_bytes - self.log_bytes - self.index_bytes - self.reserve_bytes;
-        below_limit.min(self.get_file_system_free_bytes() - self.reserve_bytes.max(margin_bytes))
+        let reserve_bytes = RESERVED_SEGMENT_COUNT * self.segment_bytes;
+        let below_limit = self.limit_bytes - self.log_bytes - self.index_bytes - reserve_bytes;
+        below_limit.min(self.get_file_system_free_bytes() - reserve_bytes.max(margin_bytes))
     }
 
-    pub fn can_grow_pool(&self, length: u64) -> bool {
-        self.pool_bytes + length as i64 <= self.get_unreserved_bytes()
+    /// Returns how much new data may be written. Compaction raises it with every group that it copies, long
+    /// before it frees a segment, so writes follow its pace and do not stop for whole segments.
+    fn get_writable_bytes(&self) -> i64 {
+        self.get_unreserved_bytes() + self.copied_bytes.values().chain(&self.unwritten_bytes).sum::<i64>()
+    }
+
+    pub fn can_start_compaction(&self) -> bool {
+        self.copied_bytes.values().sum::<i64>() < MAX_COPIED_SEGMENT_COUNT * self.segment_bytes
+    }
+
+    pub fn has_room_for_pool(&self) -> bool {
+        let used_bytes = self.log_bytes + self.index_bytes + self.pool_bytes;
+        let growth_bytes = HEAD_GROWTH_SEGMENT_COUNT * self.segment_bytes;
+        growth_bytes <= self.file_system_free_bytes.min(self.limit_bytes - used_bytes)
     }
 
     pub fn is_low(&self) -> bool {
-        self.get_unreserved_bytes() < self.reserve_bytes
+        self.get_writable_bytes() < LOW_SEGMENT_COUNT * self.segment_bytes
     }
 
     /// Returns whether `data_bytes` of new data must wait until reclamation has released space.
     pub fn is_reclamation_required(&self, data_bytes: u64) -> bool {
-        self.get_unreserved_bytes() < data_bytes as i64
+        self.get_writable_bytes() < data_bytes as i64
             && self.garbage_bytes > 0
             && !self.is_reclamation_exhausted
     }

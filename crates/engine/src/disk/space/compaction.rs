@@ -1,26 +1,118 @@
-//! Copies the live data of a segment to the head of the log.
+//! Copies the live data of a segment to a copy segment, and then logs its new location.
+//!
+//! Data that survives compaction is seldom overwritten, so it does not return to the log, where it would be
+//! copied again with every segment of short-lived data.
 
 use std::collections::VecDeque;
+use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::sync::mpsc::{self, Receiver};
-use std::{io, mem};
+
+use stripefs_layout::ReplicaId;
 
 use super::usage::BlobOwner;
 use crate::disk::Engine;
-use crate::disk::log::batch::Operation;
-use crate::disk::log::blob::{Blob, BlobReader};
-use crate::disk::log::pipeline::{MAX_BATCH_BYTES, MAX_BATCH_OPERATION_COUNT, QueuedOperation};
+use crate::disk::log::batch::{Operation, Operations};
+use crate::disk::log::blob::{Blob, BlobData, BlobReader, compute_blob_size};
+use crate::disk::log::pipeline::MAX_BATCH_OPERATION_COUNT;
 use crate::disk::log::segments::LogPosition;
+use crate::disk::log::writer::HeadSegment;
 use crate::{Completion, StoreError};
 
-/// Bounds the memory of compaction, and the delay that it adds to other changes.
-const MAX_PENDING_GROUP_COUNT: usize = 8;
+/// Bounds the flushed groups that are not logged yet, and so the copy segments that a crash can leave unused.
+pub const MAX_PENDING_GROUP_COUNT: usize = 8;
+/// The data that one flush covers.
+const MAX_GROUP_BYTES: u64 = 8 << 20;
 
 /// Returns a completion, and the channel to which it sends its result.
 pub fn create_completion() -> (Completion, Receiver<Result<(), StoreError>>) {
     let (sender, receiver) = mpsc::channel();
     // The receiver is gone if only a later completion is awaited.
     (Box::new(move |result| drop(sender.send(result))), receiver)
+}
+
+/// The bytes `range` of `blob` are live. The blob starts at the file offset `origin`.
+struct LivePart {
+    replica: ReplicaId,
+    origin: u64,
+    blob: Blob,
+    range: Range<u64>,
+}
+
+/// Appends to the copy segments.
+pub struct CopyWriter {
+    next_segment: u64,
+    head: Option<HeadSegment>,
+}
+
+impl CopyWriter {
+    pub fn new(next_segment: u64) -> Self {
+        Self { next_segment, head: None }
+    }
+
+    fn open_head(&mut self, engine: &Engine) -> io::Result<&mut HeadSegment> {
+        let has_room =
+            |head: &HeadSegment| head.end.offset < engine.limits.segment_bytes.max(head.recycled_length);
+        let head = match self.head.take() {
+            Some(head) if has_room(&head) => head,
+            full_head => {
+                full_head.map_or(Ok(()), |head| head.file.evict_cache())?;
+                let segment = self.next_segment;
+                self.next_segment += 1;
+                HeadSegment::new(segment, engine.pool.open_copy_segment(segment)?)?
+            }
+        };
+        Ok(self.head.insert(head))
+    }
+
+    /// Makes the first of `copies` durable, as many as fit one segment, and returns the operations to log.
+    /// Each copy comes with its offset in the part's blob.
+    fn write_copies(
+        &mut self,
+        engine: &Engine,
+        copies: &mut VecDeque<(&LivePart, u64, BlobData)>,
+    ) -> io::Result<Operations<BlobData>> {
+        let head = self.open_head(engine)?;
+        let (mut next, mut operations, mut contents) = (head.end, Vec::new(), Vec::new());
+        while next.offset < engine.limits.segment_bytes.max(head.recycled_length)
+            && let Some((part, start, data)) = copies.pop_front()
+        {
+            let copy = Blob::new(engine.nonce, next, data.bytes.len() as u64);
+            next = next.add_bytes(compute_blob_size(copy.length));
+            let (source, origin) = (part.blob.position, part.origin + start);
+            operations.push((part.replica, Operation::Relocate { source, origin, copy }));
+            contents.push((data.encode_checksums(copy.tag), data.bytes));
+        }
+        let slices = contents.iter().flat_map(|(table, bytes)| [IoSlice::new(table), IoSlice::new(bytes)]);
+        let allocated_bytes = head.append_slices(engine, slices.collect())?;
+        head.file.flush_data()?;
+        let padding_bytes = head.end.offset - next.offset;
+        let advance = Operation::AdvanceCopies { end: head.end, allocated_bytes, padding_bytes };
+        operations.push((ReplicaId::default(), advance));
+        Ok(operations)
+    }
+
+    /// Ends the current copy segment, so that it can be reclaimed.
+    pub fn seal_segment(&mut self, engine: &Engine) -> io::Result<()> {
+        let end = LogPosition { segment: self.next_segment, offset: 0 };
+        self.head = None;
+        engine.space.lock().set_unwritten_bytes(end.segment, 0);
+        let advance = Operation::AdvanceCopies { end, allocated_bytes: 0, padding_bytes: 0 };
+        engine.wait_for_completion(&engine.pipeline.submit_maintenance(vec![(ReplicaId::default(), advance)]))
+    }
+}
+
+fn split_into_groups(parts: &[LivePart], max_bytes: u64) -> Vec<&[LivePart]> {
+    let (mut bytes, mut count) = (0, 0);
+    let is_last_of_group = |part: &LivePart| {
+        (bytes, count) = (bytes + part.range.end - part.range.start, count + 1);
+        let is_full = bytes >= max_bytes || count >= MAX_BATCH_OPERATION_COUNT;
+        if is_full {
+            (bytes, count) = (0, 0);
+        }
+        is_full
+    };
+    parts.split_inclusive(is_last_of_group).collect()
 }
 
 impl Engine {
@@ -30,65 +122,63 @@ impl Engine {
         self.check_health().map_err(io::Error::other)
     }
 
-    /// Returns the live parts of a blob, as offsets within it.
-    fn find_live_ranges(
-        &self,
-        position: LogPosition,
-        owner: &BlobOwner,
-    ) -> io::Result<Vec<(Blob, Range<u64>)>> {
+    fn find_live_parts(&self, segment: u64, owner: &BlobOwner, parts: &mut Vec<LivePart>) -> io::Result<()> {
+        let position = LogPosition { segment, offset: owner.blob_offset };
+        let create_part =
+            |(blob, range)| LivePart { replica: owner.replica, origin: owner.origin, blob, range };
         let slot = self.cache.get_slot(owner.replica);
         let mut slot = slot.lock();
-        let Some(replica) = slot.load_replica(&self.index, owner.replica)? else { return Ok(Vec::new()) };
+        let Some(replica) = slot.load_replica(&self.index, owner.replica)? else { return Ok(()) };
         if let Some(blob) = replica.find_tail_blob(position) {
-            return Ok(vec![(blob, 0..blob.length)]);
+            parts.push(create_part((blob, 0..blob.length)));
+            return Ok(());
         }
         let range = owner.origin..owner.origin.saturating_add(owner.length);
         let snapshot = replica.snapshot_runs(&self.index.get_snapshot(), range, usize::MAX);
         drop(slot);
-        let mut ranges = Vec::new();
         for run in snapshot.iterate_runs()? {
-            let run = run?;
-            if let Some(blob) = run.data.filter(|blob| blob.position == position) {
-                ranges.push((blob, run.range.start - run.origin..run.range.end - run.origin));
-            }
+            parts.extend(run?.get_data_part().filter(|(blob, _)| blob.position == position).map(create_part));
         }
-        Ok(ranges)
+        Ok(())
     }
 
-    /// After this and a checkpoint, nothing refers to `segment`.
-    pub fn relocate_segment(&self, segment: u64) -> io::Result<()> {
-        let mut reader = BlobReader::new(&*self.directory, &self.page_cache);
-        let (mut group, mut group_bytes, mut receivers) = (Vec::new(), 0, VecDeque::new());
+    /// After this and a checkpoint, no replica refers to `segment`. Passes the offset up to which the
+    /// segment is copied to `report_progress`.
+    pub fn relocate_segment(
+        &self,
+        writer: &mut CopyWriter,
+        segment: u64,
+        mut report_progress: impl FnMut(u64),
+    ) -> io::Result<()> {
+        let mut parts = Vec::new();
         for owner in self.index.get_snapshot().list_blob_owners(segment)? {
-            let source = LogPosition { segment, offset: owner.blob_offset };
-            for (blob, range) in self.find_live_ranges(source, &owner)? {
-                let (start, data) = reader.copy_range(&blob, range)?;
-                let data_bytes = data.bytes.len() as u64;
-                let operation = Operation::Relocate { source, origin: owner.origin + start, data };
-                group.push(QueuedOperation {
-                    replica: owner.replica,
-                    operation,
-                    data_bytes,
-                    completion: Box::new(drop),
-                });
-                group_bytes += data_bytes;
-                if group_bytes >= MAX_BATCH_BYTES || group.len() >= MAX_BATCH_OPERATION_COUNT {
-                    receivers.extend(self.submit_group(mem::take(&mut group)));
-                    group_bytes = 0;
-                }
-                if receivers.len() > MAX_PENDING_GROUP_COUNT {
+            self.find_live_parts(segment, &owner, &mut parts)?;
+        }
+        let groups = split_into_groups(&parts, MAX_GROUP_BYTES.min(self.limits.segment_bytes));
+        let (mut reader, mut receivers) =
+            (BlobReader::without_direct_reads(&*self.directory), VecDeque::new());
+        for (index, group) in groups.iter().enumerate() {
+            // The disk reads the next group while this one is written.
+            for group in groups.iter().take(index + 2).skip(if index == 0 { 0 } else { index + 1 }) {
+                reader.prefetch_parts(group.iter().map(|part| (part.blob, part.range.clone())));
+            }
+            let mut copies = VecDeque::with_capacity(group.len());
+            for part in *group {
+                let (start, data) = reader.copy_range(&part.blob, part.range.clone())?;
+                copies.push_back((part, start, data));
+            }
+            while !copies.is_empty() {
+                if receivers.len() >= MAX_PENDING_GROUP_COUNT {
                     receivers.pop_front().map_or(Ok(()), |receiver| self.wait_for_completion(&receiver))?;
                 }
+                receivers
+                    .push_back(self.pipeline.submit_maintenance(writer.write_copies(self, &mut copies)?));
             }
+            group
+                .last()
+                .into_iter()
+                .for_each(|part| report_progress(part.blob.position.offset + part.range.end));
         }
-        receivers.extend(self.submit_group(group));
         receivers.back().map_or(Ok(()), |receiver| self.wait_for_completion(receiver))
-    }
-
-    fn submit_group(&self, mut group: Vec<QueuedOperation>) -> Option<Receiver<Result<(), StoreError>>> {
-        let (completion, receiver) = create_completion();
-        group.last_mut()?.completion = completion;
-        self.pipeline.submit_relocations(group);
-        Some(receiver)
     }
 }

@@ -1,21 +1,20 @@
 //! Decides which segments to compact, and recycles or deletes the dead ones.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{io, mem, thread};
 
 use parking_lot::Mutex;
 
-use super::compaction::create_completion;
+use super::compaction::CopyWriter;
 use super::usage::{FULL_OCCUPANCY, MAX_RECLAIMABLE_OCCUPANCY};
 use crate::disk::Engine;
-use crate::disk::log::segments::get_segment_name;
+use crate::disk::index::IndexSnapshot;
+use crate::disk::log::segments::{FIRST_COPY_SEGMENT, get_segment_name};
 
 const MAX_FREED_SEGMENT_COUNT: usize = 64;
-const MAX_COMPACTED_SEGMENT_COUNT: usize = 16;
-/// One round copies at most this many segments' worth of data before it frees them.
-const MAX_COPIED_SEGMENT_COUNT: i64 = 2;
-/// The head segment is sealed early only if that releases this much, or a quarter of a segment.
+/// A head segment is sealed early only if that releases this much, or a quarter of a segment.
 const MIN_HEAD_GARBAGE_BYTES: u64 = 256 << 10;
 const READER_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -37,34 +36,79 @@ impl ReadEpoch {
     }
 }
 
+/// Checkpoints run on another thread, so the index lags behind reclamation. Each map gives the number of the
+/// checkpoint that shows a segment's new state.
+pub struct Reclamation {
+    writer: CopyWriter,
+    compacted: BTreeMap<u64, u64>,
+    freed: BTreeMap<u64, u64>,
+}
+
+impl Reclamation {
+    pub fn new(next_copy_segment: u64) -> Self {
+        Self {
+            writer: CopyWriter::new(next_copy_segment),
+            compacted: BTreeMap::new(),
+            freed: BTreeMap::new(),
+        }
+    }
+
+    fn is_waiting_for_checkpoint(&self, index: &IndexSnapshot) -> bool {
+        !self.compacted.is_empty() || !self.freed.is_empty() || index.checkpoint.deleted_map_count > 0
+    }
+
+    fn observe_checkpoint(&mut self, index: &IndexSnapshot) -> io::Result<()> {
+        let checkpoint = &index.checkpoint;
+        self.freed.retain(|_, number| *number > checkpoint.number);
+        // The extents of a deleted replica are not copied, and count as live until their rows are gone.
+        let is_final = |number: u64| number <= checkpoint.number && checkpoint.deleted_map_count == 0;
+        for (&segment, _) in self.compacted.iter().filter(|(_, number)| is_final(**number)) {
+            let live_bytes = index.get_segment_usage(segment)?.live_bytes;
+            if live_bytes != 0 {
+                return Err(io::Error::other(format!(
+                    "segment {segment} has {live_bytes} live bytes after compaction"
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
 impl Engine {
-    /// Runs one round, and returns whether it has made progress. One thread at a time may call this.
+    /// Runs one round, and returns whether another one has work.
     pub fn reclaim_space(&self, is_idle: bool) -> io::Result<bool> {
+        let state = &mut *self.reclamation.lock();
         self.refresh_file_system_usage()?;
         let is_low = self.space.lock().is_low();
-        if is_low {
+        let mut has_work = self.free_and_compact(state, is_idle)?;
+        if !has_work && (is_low || state.is_waiting_for_checkpoint(&self.index.get_snapshot())) {
             self.write_checkpoint()?;
+            has_work = self.free_and_compact(state, is_idle)?
+                || state.is_waiting_for_checkpoint(&self.index.get_snapshot());
         }
-        let has_freed = self.free_dead_segments(is_idle)?;
-        self.trim_pool(is_idle)?;
-        let max_occupancy = self.select_max_occupancy(is_idle);
-        let has_compacted = self.compact_segments(max_occupancy)?;
-        let has_progress =
-            has_freed || has_compacted || ((is_idle || is_low) && self.seal_head(max_occupancy)?);
-        if has_progress {
-            self.write_checkpoint()?;
+        if !has_work && (is_idle || is_low) {
+            has_work = self.seal_heads(state, is_idle)?;
         }
         let ledger = self.ledger.lock();
         let has_new_garbage = ledger.changes.usage.released_bytes > 0;
-        self.space.lock().is_reclamation_exhausted = is_low && !has_progress && !has_new_garbage;
+        self.space.lock().is_reclamation_exhausted = is_low && !has_work && !has_new_garbage;
         drop(ledger);
         self.pipeline.recheck_admission();
-        Ok(has_progress)
+        Ok(has_work)
     }
 
-    /// The pool may not occupy the reserve, and an idle target needs none.
+    fn free_and_compact(&self, state: &mut Reclamation, is_idle: bool) -> io::Result<bool> {
+        let index = self.index.get_snapshot();
+        state.observe_checkpoint(&index)?;
+        let has_freed = self.free_dead_segments(state, &index, is_idle)?;
+        self.trim_pool(is_idle)?;
+        // Dead segments cost nothing, so they all go first.
+        Ok(has_freed || self.compact_best_segment(state, index, is_idle)?)
+    }
+
+    /// An idle target needs no pool.
     fn trim_pool(&self, is_idle: bool) -> io::Result<()> {
-        while (is_idle || !self.space.lock().can_grow_pool(0))
+        while (is_idle || !self.space.lock().has_room_for_pool())
             && let Some(length) = self.pool.remove_last_segment()?
         {
             self.space.lock().pool_bytes -= length as i64;
@@ -88,21 +132,27 @@ impl Engine {
         }
     }
 
-    fn free_dead_segments(&self, is_idle: bool) -> io::Result<bool> {
-        let index = self.index.get_snapshot();
-        let segments = index.list_sealed_segments(0, MAX_FREED_SEGMENT_COUNT)?;
+    fn free_dead_segments(
+        &self,
+        state: &mut Reclamation,
+        index: &IndexSnapshot,
+        is_idle: bool,
+    ) -> io::Result<bool> {
+        let mut segments = index.list_dead_segments(MAX_FREED_SEGMENT_COUNT)?;
+        segments.retain(|segment| !state.freed.contains_key(segment));
         if segments.is_empty() {
             return Ok(false);
         }
         self.read_epoch.wait_for_readers();
         let recycled_lengths = self.limits.segment_bytes..self.limits.segment_bytes * 3 / 2;
         for &segment in &segments {
-            self.page_cache.forget_segment(segment);
+            state.compacted.remove(&segment);
             let name = get_segment_name(segment);
             let length = self.directory.open_file(&name)?.map_or(Ok(0), |file| file.get_length())?;
+            // Moving the segment from the log to the pool takes no space.
             let is_recycled = !is_idle
                 && recycled_lengths.contains(&length)
-                && self.space.lock().can_grow_pool(length)
+                && self.space.lock().has_room_for_pool()
                 && self.pool.recycle_segment(segment)?;
             if !is_recycled {
                 self.directory.remove_file(&name)?;
@@ -113,62 +163,84 @@ impl Engine {
             space.pool_bytes += if is_recycled { length as i64 } else { 0 };
             space.log_bytes -= usage.file_bytes;
             space.garbage_bytes -= usage.compute_garbage_bytes();
+            space.copied_bytes.remove(&segment);
             drop(space);
             self.pipeline.recheck_admission();
         }
         // The rows go only after the files, so that a crash cannot leak a file.
         self.pool.flush_names()?;
-        let mut ledger = self.ledger.lock();
-        ledger.changes.removed_segments.extend(segments);
-        ledger.changes.first_change_time.get_or_insert_with(Instant::now);
+        self.ledger.lock().changes.removed_segments.extend(&segments);
+        let number = self.request_checkpoint();
+        state.freed.extend(segments.into_iter().map(|segment| (segment, number)));
         Ok(true)
     }
 
-    fn compact_segments(&self, max_occupancy: u64) -> io::Result<bool> {
-        let index = self.index.get_snapshot();
-        let mut budget_bytes = MAX_COPIED_SEGMENT_COUNT * self.limits.segment_bytes as i64;
-        let mut compacted = Vec::new();
-        for segment in index.list_sealed_segments(max_occupancy, MAX_COMPACTED_SEGMENT_COUNT)? {
-            let copy_bytes = index.get_segment_usage(segment)?.estimate_copy_bytes();
-            let is_over_budget = !compacted.is_empty() && copy_bytes > budget_bytes;
-            let margin_bytes = self.limits.segment_bytes as i64 / 2;
-            if copy_bytes == 0
-                || is_over_budget
-                || copy_bytes + margin_bytes > self.space.lock().get_file_system_free_bytes()
-            {
-                continue;
-            }
-            self.relocate_segment(segment)?;
-            budget_bytes -= copy_bytes;
-            compacted.push(segment);
+    /// Compacts the segment with the highest product of its age and the space that it releases per copied
+    /// byte. The space of an old segment stays free longer, and a young one loses more data by itself.
+    fn compact_best_segment(
+        &self,
+        state: &mut Reclamation,
+        index: Arc<IndexSnapshot>,
+        is_idle: bool,
+    ) -> io::Result<bool> {
+        if !self.space.lock().can_start_compaction() {
+            return Ok(false);
         }
-        if compacted.is_empty() {
+        let candidates = index.list_oldest_segments(self.select_max_occupancy(is_idle), |segment| {
+            !state.compacted.contains_key(&segment)
+        })?;
+        let max_copy_bytes =
+            self.space.lock().get_file_system_free_bytes() - self.limits.segment_bytes as i64 / 2;
+        let compute_score = |(occupancy, last_write, _): &(u64, u64, u64)| {
+            (index.checkpoint.position.segment.saturating_sub(*last_write) + 1)
+                * (FULL_OCCUPANCY - occupancy)
+                * FULL_OCCUPANCY
+                / occupancy
+        };
+        // The emptiest segment may fit a file system that is too full for the best one.
+        for &(_, _, segment) in
+            candidates.iter().max_by_key(|key| compute_score(key)).into_iter().chain(candidates.first())
+        {
+            let usage = index.get_segment_usage(segment)?;
+            if usage.estimate_copy_bytes() <= max_copy_bytes {
+                let report_progress = |offset: u64| {
+                    self.space.lock().copied_bytes.insert(segment, offset as i64);
+                    self.pipeline.recheck_admission();
+                };
+                self.relocate_segment(&mut state.writer, segment, report_progress)?;
+                report_progress(usage.file_bytes as u64);
+                state.compacted.insert(segment, self.request_checkpoint());
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn seal_heads(&self, state: &mut Reclamation, is_idle: bool) -> io::Result<bool> {
+        let index = self.index.get_snapshot();
+        let should_seal = |segment: u64| {
+            let mut usage = index.get_segment_usage(segment)?;
+            if segment >= FIRST_COPY_SEGMENT && usage.file_bytes > 0 && usage.live_bytes == 0 {
+                return Ok(true);
+            }
+            // A busy target is about to write the rest of a recycled segment.
+            if !is_idle && usage.file_bytes > 0 {
+                usage.file_bytes -= self.space.lock().get_unwritten_bytes(segment).min(usage.file_bytes - 1);
+            }
+            let min_garbage_bytes = MIN_HEAD_GARBAGE_BYTES.min(self.limits.segment_bytes / 4) as i64;
+            io::Result::Ok(
+                usage.compute_occupancy() <= FULL_OCCUPANCY * 2 / 3
+                    && usage.compute_garbage_bytes() >= min_garbage_bytes,
+            )
+        };
+        if should_seal(index.checkpoint.position.segment)? {
+            self.wait_for_completion(&self.pipeline.seal_segment())?;
+        } else if should_seal(index.checkpoint.copy_position.segment)? {
+            state.writer.seal_segment(self)?;
+        } else {
             return Ok(false);
         }
         self.write_checkpoint()?;
-        for segment in compacted {
-            let live_bytes = self.index.get_snapshot().get_segment_usage(segment)?.live_bytes;
-            if live_bytes != 0 {
-                return Err(io::Error::other(format!(
-                    "segment {segment} has {live_bytes} live bytes after compaction"
-                )));
-            }
-        }
-        Ok(true)
-    }
-
-    fn seal_head(&self, max_occupancy: u64) -> io::Result<bool> {
-        let index = self.index.get_snapshot();
-        let usage = index.get_segment_usage(index.checkpoint.position.segment)?;
-        let min_garbage_bytes = MIN_HEAD_GARBAGE_BYTES.min(self.limits.segment_bytes / 4) as i64;
-        if usage.compute_occupancy() > max_occupancy.min(FULL_OCCUPANCY * 2 / 3)
-            || usage.compute_garbage_bytes() < min_garbage_bytes
-        {
-            return Ok(false);
-        }
-        let (completion, receiver) = create_completion();
-        self.pipeline.seal_segment(completion);
-        self.wait_for_completion(&receiver)?;
         Ok(true)
     }
 }

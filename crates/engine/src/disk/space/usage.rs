@@ -14,6 +14,11 @@ pub const FULL_OCCUPANCY: u64 = 1024;
 pub const MAX_RECLAIMABLE_OCCUPANCY: u64 = FULL_OCCUPANCY - FULL_OCCUPANCY / 32;
 /// An upper bound of the size of one relocation in the log, without its data.
 const BLOB_OVERHEAD_BYTES: i64 = 64;
+/// The padding of the groups of one compaction that are not full.
+const MAX_PADDING_BYTES: i64 = 3 * BATCH_ALIGNMENT as i64;
+
+/// The occupancy, `last_write` and number of a segment.
+pub type OccupancyKey = (u64, u64, u64);
 
 /// The usage of one segment, or a change of it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -24,6 +29,10 @@ pub struct SegmentUsage {
     /// All file data that was written.
     data_bytes: i64,
     blob_count: i64,
+    /// The padding of a copy segment, which another copy may have too.
+    padding_bytes: i64,
+    /// The head of the log when the segment was last written.
+    last_write: u64,
 }
 
 impl SegmentUsage {
@@ -33,7 +42,13 @@ impl SegmentUsage {
             live_bytes: self.live_bytes + change.live_bytes,
             data_bytes: self.data_bytes + change.data_bytes,
             blob_count: self.blob_count + change.blob_count,
+            padding_bytes: self.padding_bytes + change.padding_bytes,
+            last_write: self.last_write.max(change.last_write),
         }
+    }
+
+    pub fn get_occupancy_key(&self, segment: u64) -> OccupancyKey {
+        (self.compute_occupancy(), self.last_write, segment)
     }
 
     /// Estimates how much compaction would write. It must include checksums, operations and padding:
@@ -43,8 +58,9 @@ impl SegmentUsage {
             return 0;
         }
         let live_blob_count = self.blob_count * self.live_bytes / self.data_bytes.max(1);
-        let overhead_bytes =
-            self.live_bytes / 256 + live_blob_count * BLOB_OVERHEAD_BYTES + BATCH_ALIGNMENT as i64;
+        let overhead_bytes = self.live_bytes / 256
+            + live_blob_count * BLOB_OVERHEAD_BYTES
+            + self.padding_bytes.clamp(BATCH_ALIGNMENT as i64, MAX_PADDING_BYTES);
         (self.live_bytes + overhead_bytes).min(self.file_bytes)
     }
 
@@ -86,8 +102,21 @@ pub struct UsageChanges {
 impl UsageChanges {
     /// A new batch is garbage, except for the bytes that are then retained.
     pub fn record_batch(&mut self, segment: u64, header: &BatchHeader) {
-        self.segments.entry(segment).or_default().usage.file_bytes += header.allocated_bytes as i64;
+        self.record_allocation(segment, segment, header.allocated_bytes, 0);
         self.released_bytes += header.length as i64;
+    }
+
+    pub fn record_allocation(
+        &mut self,
+        segment: u64,
+        log_head: u64,
+        allocated_bytes: u64,
+        padding_bytes: u64,
+    ) {
+        let usage = &mut self.segments.entry(segment).or_default().usage;
+        usage.file_bytes += allocated_bytes as i64;
+        usage.padding_bytes += padding_bytes as i64;
+        usage.last_write = log_head;
     }
 
     pub fn record_blob(&mut self, replica: ReplicaId, origin: u64, blob: &Blob) {

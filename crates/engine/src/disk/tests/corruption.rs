@@ -5,6 +5,7 @@ use stripefs_protocol::history::Extent;
 
 use super::workload::read_contents;
 use super::*;
+use crate::disk::direct_reader::DirectReader;
 use crate::disk::log::batch::WATERMARK_NAME;
 
 const RECORD_BYTES: u64 = 20_000;
@@ -136,4 +137,29 @@ fn a_small_read_of_a_large_record_reads_two_blocks_at_most() {
     disk.lock_state().read_bytes = 0;
     store.read_range(REPLICA, 500_000..504_096).unwrap();
     assert_eq!(disk.lock_state().read_bytes, 2 * (4096 + 4));
+}
+
+#[test]
+fn a_direct_read_returns_any_range_and_detects_a_short_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, content) = (directory.path().join("file"), create_payload(1, 5_000_001).data);
+    std::fs::write(&path, &content).unwrap();
+    let (file, reader) = (std::fs::File::open(path).unwrap(), DirectReader::default());
+    for range in [0..0, 0..4096, 4095..4097, 1..content.len(), 4_999_999..content.len()] {
+        let mut output = vec![7];
+        reader.read_into(&file, range.start as u64, range.len(), &mut output).unwrap();
+        assert!(output[0] == 7 && output[1..] == content[range]);
+    }
+    let error = reader.read_into(&file, 4_000_000, 1_000_002, &mut Vec::new()).unwrap_err();
+    assert_eq!(error.kind(), std::io::ErrorKind::UnexpectedEof);
+}
+
+#[test]
+fn an_unreadable_sector_in_a_direct_read_costs_one_block() {
+    let (disk, store) = create_store(0);
+    write_range(&store, REPLICA, 1, 0..1 << 20);
+    let (name, offset) = find_record(&disk, 1);
+    disk.lock_state().unreadable_range = Some((name, offset + 5000..offset + 5512));
+    let result = store.read_range(REPLICA, 0..1 << 20);
+    assert!(matches!(result, Err(StoreError::Corrupt { range, .. }) if range == SECOND_BLOCK));
 }

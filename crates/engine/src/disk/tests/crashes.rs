@@ -6,6 +6,7 @@ use super::simulated_disk::{DiskImage, Event, NameChange};
 use super::workload::{ReplicaContents, Workload, read_contents};
 use super::*;
 use crate::MemoryStore;
+use crate::disk::log::segments::FIRST_COPY_SEGMENT;
 
 /// What recovery must find once the first `event_count` events have happened.
 #[derive(Clone, Copy, Default)]
@@ -33,7 +34,8 @@ struct History {
 struct CrashTest {
     seed: u64,
     round_count: usize,
-    ignores_segment_flushes: bool,
+    /// Flushes of the files with this prefix do nothing.
+    unflushed_prefix: Option<&'static str>,
     /// Continues from some of the crashes, and crashes again after every event of that run.
     crashes_again: bool,
 }
@@ -43,7 +45,7 @@ impl CrashTest {
     fn record_history(self, image: DiskImage, mut states: Vec<State>) -> History {
         let disk = SimulatedDisk::from_image(image);
         disk.lock_state().events = Some(Vec::new());
-        disk.lock_state().ignores_segment_flushes = self.ignores_segment_flushes;
+        disk.lock_state().unflushed_prefix = self.unflushed_prefix;
         let store = open_without_maintenance(&disk).unwrap();
         let create_acknowledgement = |states: &[State]| Acknowledgement {
             durable_counter: store.get_identity().durable_counter,
@@ -60,9 +62,15 @@ impl CrashTest {
             if round % 10 == 0 {
                 store.engine.apply_pending_commits().unwrap();
                 store.engine.write_checkpoint().unwrap();
-                // An idle round compacts, and a busy one recycles.
-                store.engine.reclaim_space(true).unwrap();
-                store.engine.reclaim_space(false).unwrap();
+                // Busy rounds recycle, and a target that is low on space compacts all that it can.
+                store
+                    .engine
+                    .space
+                    .lock()
+                    .copied_bytes
+                    .insert(u64::MAX, if round % 20 == 0 { i64::MIN / 4 } else { 0 });
+                while store.engine.reclaim_space(round % 30 == 0).unwrap() {}
+                store.engine.space.lock().copied_bytes.remove(&u64::MAX);
             }
         }
         drop(store);
@@ -101,8 +109,8 @@ fn check_recovery<'a>(
     acknowledged: &Acknowledgement,
     image: DiskImage,
 ) -> Result<&'a [State], String> {
-    let store =
-        open_without_maintenance(&SimulatedDisk::from_image(image)).map_err(|error| error.to_string())?;
+    let disk = SimulatedDisk::from_image(image);
+    let store = open_without_maintenance(&disk).map_err(|error| error.to_string())?;
     let contents = read_contents(&store).map_err(|error| error.to_string())?;
     let states = &history.states[acknowledged.state_index..];
     let index = states.iter().position(|(expected, _)| *expected == contents);
@@ -110,27 +118,48 @@ fn check_recovery<'a>(
     if store.get_identity().durable_counter < acknowledged.durable_counter {
         return Err("durable_counter has decreased".to_owned());
     }
+    check_segment_files(&store, &disk)?;
     Ok(&states[..=index])
 }
 
+/// A segment without a row in the index would never be reclaimed.
+fn check_segment_files(store: &DiskStore, disk: &SimulatedDisk) -> Result<(), String> {
+    let (index, files) = (store.engine.index.get_snapshot(), disk.lock_state().image.list_files("segment"));
+    let has_row = |name: &str| {
+        index.get_segment_usage(name["segment-".len()..].parse().unwrap()).unwrap().file_bytes > 0
+    };
+    files
+        .iter()
+        .find(|(name, _)| !has_row(name))
+        .map_or(Ok(()), |(name, _)| Err(format!("{name} has leaked")))
+}
+
 const CRASH_TEST: CrashTest =
-    CrashTest { seed: 0, round_count: 70, ignores_segment_flushes: false, crashes_again: true };
+    CrashTest { seed: 0, round_count: 70, unflushed_prefix: None, crashes_again: true };
 
 #[test]
 fn a_crash_after_any_event_leaves_a_prefix_with_every_acknowledged_change() {
-    let mut recycled_count = 0;
+    let mut recycled_segments = Vec::<u64>::new();
     for seed in 0..2 {
         let events = CrashTest { seed, ..CRASH_TEST }
             .check_crashes(DiskImage::default(), vec![capture_state(&MemoryStore::new(0))])
             .unwrap();
-        let is_recycling = |event: &&Event| matches!(event, Event::ChangeName(NameChange::Rename(name, _)) if name.starts_with("segment"));
-        recycled_count += events.iter().filter(is_recycling).count();
+        for event in events {
+            if let Event::ChangeName(NameChange::Rename(_, name)) = event {
+                recycled_segments
+                    .extend(name.strip_prefix("segment-").map(|number| number.parse::<u64>().unwrap()));
+            }
+        }
     }
-    assert!(recycled_count > 0, "the workload must overwrite recycled segments");
+    let is_copy_segment = |segment: &u64| *segment >= FIRST_COPY_SEGMENT;
+    assert!(!recycled_segments.iter().all(is_copy_segment), "the log must overwrite recycled segments");
+    assert!(recycled_segments.iter().any(is_copy_segment), "compaction must overwrite recycled segments");
 }
 
 #[test]
-fn the_crash_check_fails_without_the_flush() {
-    let test = CrashTest { ignores_segment_flushes: true, crashes_again: false, ..CRASH_TEST };
-    assert!(test.check_crashes(DiskImage::default(), vec![capture_state(&MemoryStore::new(0))]).is_err());
+fn the_crash_check_fails_without_the_flush_of_the_log_or_of_the_copies() {
+    for prefix in ["segment-0", "segment-1"] {
+        let test = CrashTest { unflushed_prefix: Some(prefix), crashes_again: false, ..CRASH_TEST };
+        assert!(test.check_crashes(DiskImage::default(), vec![capture_state(&MemoryStore::new(0))]).is_err());
+    }
 }

@@ -2,6 +2,8 @@
 
 use std::sync::mpsc;
 
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use stripefs_protocol::metadata::DiskHealth;
 
 use super::simulated_disk::DiskState;
@@ -34,6 +36,23 @@ fn a_failed_flush_fails_the_target_until_it_is_reopened() {
 #[test]
 fn a_failed_write_fails_the_target_until_it_is_reopened() {
     check_permanent_failure(|state, is_faulty| state.fails_writes = is_faulty);
+}
+
+#[test]
+fn a_restart_does_not_trust_the_cached_data_of_a_failed_flush() {
+    let disk = Arc::<SimulatedDisk>::default();
+    let store = open_without_maintenance(&disk).unwrap();
+    create_replica(&store, REPLICA);
+    disk.lock_state().fails_flushes = true;
+    let mutation = Mutation::Write { offset: 0, data: create_payload(1, 100) };
+    apply_change(&store, REPLICA, create_append(1, mutation)).unwrap_err();
+    drop(store);
+    disk.lock_state().fails_flushes = false;
+    let recovered_state = open_without_maintenance(&disk).unwrap().load_replica(REPLICA).unwrap();
+
+    let image = disk.lock_state().image.lose_power(&mut StdRng::seed_from_u64(0), 0.0);
+    let store = open_without_maintenance(&SimulatedDisk::from_image(image)).unwrap();
+    assert_eq!(store.load_replica(REPLICA).unwrap(), recovered_state);
 }
 
 #[test]

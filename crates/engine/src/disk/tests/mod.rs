@@ -27,7 +27,7 @@ use crate::{Change, Store, StoreError};
 
 const REPLICA: ReplicaId = ReplicaId(7);
 /// Gives the smallest segments.
-const SMALL_CAPACITY: DiskOptions = DiskOptions { capacity_bytes: Some(8 << 20) };
+const SMALL_CAPACITY: DiskOptions = DiskOptions { capacity_bytes: Some(8 << 20), write_cache_bytes: None };
 
 /// Opens a store that writes checkpoints and reclaims space only when the test says so.
 fn open_without_maintenance(disk: &Arc<SimulatedDisk>) -> Result<DiskStore, OpenError> {

@@ -36,6 +36,22 @@ struct Inode {
     durable: Arc<Vec<u8>>,
     /// The offset and new content of each sector write since the last flush.
     unflushed_sectors: Vec<(usize, Vec<u8>)>,
+    /// A flush has failed. As in Linux, its data stays in the cache, but no later flush writes it.
+    is_cache_stale: bool,
+}
+
+impl Inode {
+    fn flush_sectors(&mut self) {
+        if !self.is_cache_stale {
+            self.durable = self.cached.clone();
+            return self.unflushed_sectors.clear();
+        }
+        let durable = Arc::make_mut(&mut self.durable);
+        durable.resize(self.cached.len(), 0);
+        for (start, sector) in self.unflushed_sectors.drain(..) {
+            durable.iter_mut().skip(start).zip(sector).for_each(|(old, new)| *old = new);
+        }
+    }
 }
 
 #[derive(Clone, Default)]
@@ -70,11 +86,7 @@ impl DiskImage {
             Event::SetLength { inode, length } => {
                 Arc::make_mut(&mut self.inodes.entry(*inode).or_default().cached).resize(*length, 0);
             }
-            Event::FlushData { inode } => {
-                let inode = self.inodes.entry(*inode).or_default();
-                inode.durable = inode.cached.clone();
-                inode.unflushed_sectors.clear();
-            }
+            Event::FlushData { inode } => self.inodes.entry(*inode).or_default().flush_sectors(),
             Event::ChangeName(change) => {
                 if let NameChange::Create(_, inode) = change {
                     self.inodes.insert(*inode, Inode::default());
@@ -107,10 +119,7 @@ impl DiskImage {
                 let destination = Arc::make_mut(&mut content).iter_mut().skip(*start);
                 destination.zip(sector).for_each(|(old, new)| *old = *new);
             }
-            inodes.insert(
-                *number,
-                Inode { cached: content.clone(), durable: content, unflushed_sectors: Vec::new() },
-            );
+            inodes.insert(*number, Inode { cached: content.clone(), durable: content, ..Inode::default() });
         }
         Self { inodes, durable_names: names.clone(), names, unflushed_names: Vec::new() }
     }
@@ -145,8 +154,8 @@ pub struct DiskState {
     pub events: Option<Vec<Event>>,
     pub fails_writes: bool,
     pub fails_flushes: bool,
-    /// Makes flushes of segments do nothing, like an engine that omits them.
-    pub ignores_segment_flushes: bool,
+    /// Makes flushes of the files with this prefix do nothing, like an engine that omits them.
+    pub unflushed_prefix: Option<&'static str>,
     pub unreadable_range: Option<(String, Range<usize>)>,
     pub read_bytes: usize,
 }
@@ -207,6 +216,10 @@ impl Directory for Arc<SimulatedDisk> {
         }
         drop(state);
         Ok(self.open_file(name)?.unwrap())
+    }
+
+    fn read_direct(&self, name: &str, offset: u64, length: usize, buffer: &mut Vec<u8>) -> io::Result<()> {
+        self.open_file(name)?.ok_or(ErrorKind::NotFound)?.read_into(offset, length, buffer)
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
@@ -278,9 +291,11 @@ impl File for SimulatedFile {
         let _gate = self.disk.flush_gate.read();
         let mut state = self.disk.lock_state();
         if state.fails_flushes {
+            let inode = state.image.inodes.entry(self.inode).or_default();
+            (inode.unflushed_sectors, inode.is_cache_stale) = (Vec::new(), true);
             return Err(Errno::IO.into());
         }
-        if !(state.ignores_segment_flushes && self.name.starts_with("segment")) {
+        if !state.unflushed_prefix.is_some_and(|prefix| self.name.starts_with(prefix)) {
             state.apply_event(Event::FlushData { inode: self.inode });
         }
         Ok(())
@@ -288,7 +303,16 @@ impl File for SimulatedFile {
 
     fn prefetch_range(&self, _offset: u64, _length: u64) {}
 
+    fn probe_cache_miss(&self, _offset: u64) -> bool {
+        true
+    }
+
     fn evict_cache(&self) -> io::Result<()> {
+        let mut state = self.disk.lock_state();
+        let inode = state.image.inodes.entry(self.inode).or_default();
+        if inode.is_cache_stale && inode.unflushed_sectors.is_empty() {
+            (inode.cached, inode.is_cache_stale) = (inode.durable.clone(), false);
+        }
         Ok(())
     }
 }

@@ -12,7 +12,7 @@ const RECORD_BYTES: u64 = 32_000;
 
 fn open_store() -> (Arc<SimulatedDisk>, DiskStore) {
     let disk = Arc::<SimulatedDisk>::default();
-    let options = DiskOptions { capacity_bytes: Some(CAPACITY_BYTES) };
+    let options = DiskOptions { capacity_bytes: Some(CAPACITY_BYTES), ..DiskOptions::default() };
     let mut store =
         DiskStore::start_log(Engine::recover_state(disk.open_directory(), &options).unwrap()).unwrap();
     store.start_maintenance().unwrap();
@@ -136,4 +136,38 @@ fn compaction_of_tiny_extents_terminates() {
     let log_bytes = sum_file_sizes(&disk, "segment");
     assert!(log_bytes < 400_000, "{log_bytes}");
     assert_eq!(store.get_replica_info(REPLICA).unwrap().stored_bytes, 3000);
+}
+
+#[test]
+fn a_large_replica_is_deleted_over_several_checkpoints_and_across_a_crash_during_compaction() {
+    const KEPT_REPLICA: ReplicaId = ReplicaId(8);
+    let disk = Arc::<SimulatedDisk>::default();
+    let store = open_without_maintenance(&disk).unwrap();
+    for replica in [REPLICA, KEPT_REPLICA] {
+        create_replica(&store, replica);
+    }
+    for sequence in 1..=200 {
+        for replica in [REPLICA, KEPT_REPLICA] {
+            write_range(&store, replica, sequence, sequence * 100..sequence * 100 + 100);
+        }
+    }
+    let expected = store.read_range(KEPT_REPLICA, 0..u64::MAX).unwrap().data;
+    apply_change(&store, REPLICA, Change::Delete).unwrap();
+    store.engine.write_checkpoint().unwrap();
+    assert!((0..5).all(|_| store.engine.reclaim_space(true).unwrap()));
+    let checkpoint = store.engine.index.get_snapshot().checkpoint;
+    assert!(
+        checkpoint.deleted_map_count == 1 && (1..20_000).contains(&checkpoint.deleted_bytes),
+        "{checkpoint:?}"
+    );
+
+    let disk = disk.copy_disk();
+    let store = open_without_maintenance(&disk).unwrap();
+    reclaim_all_space(&store);
+    let checkpoint = store.engine.index.get_snapshot().checkpoint;
+    assert_eq!((checkpoint.deleted_map_count, checkpoint.deleted_bytes), (0, 0));
+    assert_eq!(store.read_range(KEPT_REPLICA, 0..u64::MAX).unwrap().data, expected);
+    apply_change(&store, KEPT_REPLICA, Change::Delete).unwrap();
+    reclaim_all_space(&store);
+    assert!(sum_file_sizes(&disk, "segment") < 20_000);
 }
