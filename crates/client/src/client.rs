@@ -97,9 +97,13 @@ impl Client {
     pub async fn open(&self, user: &User, file: FileId, mask: u8) -> Result<File> {
         let mode = if mask & WRITE_MASK == 0 { AccessMode::Read } else { AccessMode::ReadWrite };
         let layout_lock = LayoutLockReference::new(&self.context, file, mode);
-        let opened =
-            self.context.call_in_session(|session| Open { user: user.clone(), session, file, mask }).await?;
-        Ok(File::new(OpenFile::attach(&self.context, opened.grant), layout_lock, user.clone()))
+        let open_file = if mode == AccessMode::Read {
+            self.context.open_for_reading(user, file, mask).await?
+        } else {
+            let build_call = |session| Open { user: user.clone(), session, file, mask, holder: None };
+            OpenFile::attach(&self.context, self.context.call_in_session(build_call).await?.grant)
+        };
+        Ok(File::new(open_file, layout_lock, user.clone()))
     }
 
     /// Creates and opens a regular file, whatever `mode` permits. Fails if `name` exists.
@@ -125,7 +129,9 @@ impl Client {
         let mut unanswered = UnansweredCreate(Some(&self.context));
         let result = self
             .context
-            .call_in_session(|session| Create { open: Some((session, access)), ..call.clone() })
+            .run_in_session(|session| {
+                self.context.create_entry(Create { open: Some((session, access)), ..call.clone() })
+            })
             .await;
         unanswered.0.take_if(|_| !result.as_ref().is_err_and(Error::is_retryable));
         let created = result?;

@@ -26,6 +26,17 @@ impl Client {
         }
     }
 
+    /// Returns the result of [`Self::lookup`] if it is cached, for a caller that has itself checked the search
+    /// permission of a user with these user and group IDs. That spares it finding the supplementary groups.
+    pub fn find_cached_name(
+        &self,
+        ids: (u32, u32),
+        parent: FileId,
+        name: &[u8],
+    ) -> Option<Result<Attributes>> {
+        self.context.find_cached_name(ids, parent, name)
+    }
+
     /// Like [`Self::lookup`], without asking any storage server for the size and times.
     pub(crate) async fn lookup_inexact(
         &self,
@@ -71,10 +82,11 @@ impl Client {
         mode: u16,
         new_file: NewFile,
     ) -> Result<Attributes> {
-        let (user, name) = (user.clone(), name.into());
-        let build_call = |id| Create { id, user, parent, name, mode, new_file, open: None };
+        let (id, _in_flight) = self.context.allocate_request_id();
+        let request =
+            Create { id, user: user.clone(), parent, name: name.into(), mode, new_file, open: None };
         // A new file is empty, so its attributes are exact.
-        Ok(Attributes { is_exact: true, ..self.context.change_metadata(build_call).await?.attributes })
+        Ok(Attributes { is_exact: true, ..self.context.create_entry(request).await?.attributes })
     }
 
     /// Adds the hard link `name` to `file`.
@@ -94,8 +106,9 @@ impl Client {
     }
 
     async fn remove_entry(&self, user: &User, parent: FileId, name: &[u8], is_directory: bool) -> Result<()> {
-        let build_call = |id| Unlink { id, user: user.clone(), parent, name: name.into(), is_directory };
-        self.context.change_metadata(build_call).await
+        let (id, _in_flight) = self.context.allocate_request_id();
+        let request = Unlink { id, user: user.clone(), parent, name: name.into(), is_directory };
+        self.context.change_directory(DirectoryChange::Unlink(request)).await.map(drop)
     }
 
     /// Renames an entry atomically.
@@ -130,8 +143,10 @@ impl Client {
     ) -> Result<DirectoryPage> {
         let call =
             ReadDirectory { user: user.clone(), directory, after, max_entry_count, includes_attributes };
-        let page = self.context.call_metadata(call).await?;
-        self.context.cache.record_listing(directory, after, &page);
+        let page = self.context.read_directory_page(call).await?;
+        if !includes_attributes {
+            return Ok(page);
+        }
         let entries = stream::iter(page.entries).map(|entry| self.complete_entry(entry));
         Ok(DirectoryPage {
             entries: entries.buffered(MAX_CONCURRENT_STAT_COUNT).try_collect().await?,
@@ -172,10 +187,8 @@ impl Client {
 
     /// Returns the value of an extended attribute.
     pub async fn get_extended_attribute(&self, user: &User, file: FileId, name: &[u8]) -> Result<Bytes> {
-        // Anyone may read these, and `ls -l` does so for each entry.
-        if matches!(name, b"security.selinux" | b"security.capability")
-            && self.context.has_no_extended_attributes(file)
-        {
+        // Anyone may read this, and the kernel does so before a write.
+        if name == b"security.capability" && self.context.has_no_extended_attributes(file) {
             return Err(FileError::NoAttribute.into());
         }
         self.context.call_metadata(GetExtendedAttribute { user: user.clone(), file, name: name.into() }).await
@@ -183,6 +196,9 @@ impl Client {
 
     /// Returns the names of the extended attributes that `user` may see.
     pub async fn list_extended_attributes(&self, user: &User, file: FileId) -> Result<Vec<Name>> {
+        if self.context.has_no_extended_attributes(file) {
+            return Ok(Vec::new());
+        }
         self.context.call_metadata(ListExtendedAttributes { user: user.clone(), file }).await
     }
 

@@ -42,7 +42,7 @@ impl Descriptor {
     }
 
     /// Returns `None` once the descriptor is closed.
-    fn get_cached_size(&self) -> Option<u64> {
+    pub(crate) fn get_cached_size(&self) -> Option<u64> {
         let status = get_cached_status(&self.path).ok()?;
         let identity = ((status.stx_dev_major, status.stx_dev_minor), FileId(status.stx_ino));
         (identity == self.identity).then_some(status.stx_size)
@@ -68,6 +68,16 @@ impl Descriptor {
             if self.start_stat()?.join().ok()?? == self.get_cached_size()? {
                 break;
             }
+        }
+        Some(())
+    }
+
+    /// Repeats `stat` until the cached size is at least `size`, or is that of a file that has shrunk since.
+    pub(crate) fn raise_size(&self, mut size: u64) -> Option<()> {
+        let deadline = Instant::now() + REFRESH_TIMEOUT;
+        while self.get_cached_size()? < size {
+            (Instant::now() < deadline).then_some(())?;
+            size = size.min(self.start_stat()?.join().ok()??);
         }
         Some(())
     }

@@ -113,10 +113,7 @@ impl Filesystem for Dispatcher {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = copy_name(name);
-        run!(self, request, reply, |file_system, caller| {
-            let result = file_system.client.lookup(&caller.get_user(), to_file_id(parent), &name).await;
-            file_system.report_attributes(result)
-        });
+        run!(self, request, reply, |file_system, caller| file_system.look_up_name(caller, to_file_id(parent), &name).await);
     }
 
     fn getattr(&self, request: &Request, node: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {

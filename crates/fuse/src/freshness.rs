@@ -21,6 +21,8 @@ struct State {
     change_time: Option<Instant>,
     /// When a reply or notification last made the kernel discard the replies in flight.
     update_time: Option<Instant>,
+    /// The thread that has created the file and the reply that it got, until any other attribute reply.
+    creation: Option<(u32, Attributes)>,
 }
 
 #[derive(Default)]
@@ -33,7 +35,18 @@ impl Freshness {
         if state.reported_size.replace(attributes.size).is_some_and(|size| size != attributes.size) {
             state.change_time = Some(now);
         }
-        state.update_time = Some(now);
+        (state.update_time, state.creation) = (Some(now), None);
+    }
+
+    pub(crate) fn record_creation(&self, thread_id: u32, attributes: Attributes) {
+        // All threads of other PID namespaces have the ID 0.
+        self.0.lock().creation = Some((thread_id, attributes)).filter(|_| thread_id != 0);
+    }
+
+    /// Returns the answer to the attribute request with which the kernel ends an `open` that created the file.
+    /// It belongs to the same call, so the attributes of the creation are recent enough.
+    pub(crate) fn take_creation_attributes(&self, thread_id: u32) -> Option<Attributes> {
+        self.0.lock().creation.take_if(|creation| creation.0 == thread_id).map(|creation| creation.1)
     }
 
     pub(crate) fn record_notification(&self) {

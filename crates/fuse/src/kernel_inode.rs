@@ -60,6 +60,8 @@ struct State {
     /// The writer and the end of the latest write.
     last_write: Option<(Writer, u64)>,
     has_concurrent_writers: bool,
+    /// A reply has raised `size` since the first write, so the kernel may have discarded it.
+    has_unconfirmed_growth: bool,
     /// `None` if an attribute reply followed.
     inflation_time: Option<Instant>,
     has_been_inflated: bool,
@@ -186,6 +188,7 @@ impl KernelInode {
         let mut state = self.state.lock();
         let previous_permissions =
             state.permissions.replace((attributes.mode, attributes.uid, attributes.gid));
+        state.has_unconfirmed_growth |= attributes.size > state.size && state.last_write.is_some();
         state.size = attributes.size;
         state.mode = Some(attributes.mode);
         state.inflation_time = None;
@@ -340,7 +343,7 @@ impl KernelInode {
         if self.state.lock().are_writes_paused() {
             return;
         }
-        let guard = self.write_gate.clone().write_owned().await;
+        let guard = self.exclude_writes().await;
         let (sender, receiver) = oneshot::channel();
         self.state.lock().write_pause = Some(sender);
         tokio::spawn(resume_writes(guard, receiver));
@@ -364,6 +367,23 @@ impl KernelInode {
     /// Returns the kernel's size, were it not inflated.
     pub(crate) fn get_size(&self) -> u64 {
         self.state.lock().size
+    }
+
+    /// Returns the thread of the latest write, if writes may have kept the kernel's size below `get_size`.
+    pub(crate) fn find_size_displacer(&self) -> Option<u32> {
+        let state = self.state.lock();
+        state.last_write.filter(|_| state.has_unconfirmed_growth).map(|((_, thread_id), _)| thread_id)
+    }
+
+    /// Records that the kernel's size has reached `size`.
+    pub(crate) fn confirm_size(&self, size: u64) {
+        let mut state = self.state.lock();
+        state.has_unconfirmed_growth &= state.size > size;
+    }
+
+    /// Waits for running writes, and holds back new ones until the result is dropped.
+    pub(crate) async fn exclude_writes(&self) -> OwnedRwLockWriteGuard<()> {
+        self.write_gate.clone().write_owned().await
     }
 
     /// Raises the kernel's size to `size`. That stores a byte in the page cache, so it must be the true one.

@@ -28,7 +28,7 @@ const INVALID_ID: u32 = u32::MAX;
 #[derive(Clone)]
 pub(crate) struct Caller {
     pub(crate) uid: u32,
-    gid: u32,
+    pub(crate) gid: u32,
     pub(crate) thread_id: u32,
     interrupt: Arc<SetOnce<()>>,
 }

@@ -45,6 +45,16 @@ fn check_striping(striping: Option<&Striping>) -> Result {
     check_placement(&striping.placement)
 }
 
+fn check_create(request: &Create) -> Result {
+    check_name(&request.name).and(match &request.new_file {
+        NewFile::Regular { striping } => check_striping(striping.as_ref()),
+        NewFile::SymbolicLink { target } => {
+            check_length(target.len(), MAX_SYMBOLIC_LINK_LENGTH, FileError::NameTooLong)
+        }
+        NewFile::Directory | NewFile::Special { .. } => Ok(()),
+    })
+}
+
 fn check_namespace_request(request: &NamespaceRequest) -> Result {
     match request {
         NamespaceRequest::Lookup(Lookup { name, .. })
@@ -52,13 +62,7 @@ fn check_namespace_request(request: &NamespaceRequest) -> Result {
         | NamespaceRequest::Unlink(Unlink { name, .. })
         | NamespaceRequest::GetExtendedAttribute(GetExtendedAttribute { name, .. }) => check_name(name),
         NamespaceRequest::Rename(request) => check_name(&request.old_name).and(check_name(&request.new_name)),
-        NamespaceRequest::Create(request) => check_name(&request.name).and(match &request.new_file {
-            NewFile::Regular { striping } => check_striping(striping.as_ref()),
-            NewFile::SymbolicLink { target } => {
-                check_length(target.len(), MAX_SYMBOLIC_LINK_LENGTH, FileError::NameTooLong)
-            }
-            NewFile::Directory | NewFile::Special { .. } => Ok(()),
-        }),
+        NamespaceRequest::Create(request) => check_create(request),
         NamespaceRequest::SetExtendedAttribute(request) => {
             use ExtendedAttributeChange::{Create, Remove, Replace, Set};
             let size = match &request.change {
@@ -149,6 +153,10 @@ pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
         Lease(LeaseRequest::LeaseFiles(LeaseFiles { query: LeaseQuery::Lookup(request), .. })) => {
             check_name(&request.name)
         }
+        Lease(LeaseRequest::ChangeDirectory(request)) => match &request.change {
+            DirectoryChange::Create(request) => check_create(request),
+            DirectoryChange::Unlink(request) => check_name(&request.name),
+        },
         Session(_) | Server(_) | Layout(_) | Lease(_) | Administration(_) | Relay(_) => Ok(()),
     }
 }

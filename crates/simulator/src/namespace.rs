@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use stripefs_client::{
     AttributeChanges, Attributes, Client, Error, ExtendedAttributeChange, FileError, FileId, FileKind,
@@ -17,7 +18,7 @@ use crate::Violation;
 use crate::workload::{ROOT_USER, Workload};
 
 const NAMES: [&[u8]; 6] = [b"a", b"b", b"c", b"d", b"e", b"f"];
-const ATTRIBUTE_NAME: &[u8] = b"security.selinux";
+const ATTRIBUTE_NAME: &[u8] = b"security.capability";
 const READER: User = User { uid: 1, gid: 1, supplementary_groups: Vec::new() };
 /// Spans the time after a change during which the leader grants no lease.
 const CHANGE_INTERVAL_MILLISECONDS: std::ops::Range<f64> = 1.0..3000.0;
@@ -35,15 +36,26 @@ struct State {
 
 #[derive(Clone, Copy, Debug)]
 enum Query {
-    Lookup { name: &'static [u8], is_root: bool },
+    Lookup {
+        name: &'static [u8],
+        is_root: bool,
+    },
     Attributes(Group),
     Label(Group),
+    /// Lookups that follow it lease the whole page.
+    Listing,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Answer {
-    File { group: Group, owner: u32, link_count: usize },
+    File {
+        group: Group,
+        owner: u32,
+        link_count: usize,
+    },
     Label,
+    /// Whether each of `NAMES` is listed.
+    Names([bool; NAMES.len()]),
     Refusal(FileError),
 }
 
@@ -65,6 +77,7 @@ impl State {
                 .get(name)
                 .map_or(Answer::Refusal(FileError::NotFound), |group| self.describe_file(*group)),
             Query::Attributes(group) => self.describe_file(group),
+            Query::Listing => Answer::Names(NAMES.map(|name| self.entries.contains_key(name))),
             Query::Label(group) => match self.describe_file(group) {
                 Answer::File { .. } if self.labelled_files.contains(&group) => Answer::Label,
                 Answer::File { .. } => Answer::Refusal(FileError::NoAttribute),
@@ -97,8 +110,14 @@ impl TestDirectory {
         }))
     }
 
-    /// `client` must wait forever, so that each change has a known result.
+    /// `client` must wait forever, so that each change has a known result. It reads too, so that it has
+    /// leases to suspend.
     pub async fn run_writer(&self, workload: &Workload, client: &Client) -> Result<(), Violation> {
+        let read = self.run_reader(workload, client).map(Ok);
+        futures::future::try_join(self.run_changes(workload, client), read).await.map(drop)
+    }
+
+    async fn run_changes(&self, workload: &Workload, client: &Client) -> Result<(), Violation> {
         while !workload.is_stopping.load(Relaxed) {
             let result =
                 workload.limit_duration("ChangeDirectory", self.id, self.change_directory(workload, client));
@@ -144,8 +163,8 @@ impl TestDirectory {
             return Ok(());
         };
         let (file, other_group) = (self.history.lock().files[&group], state.entries.get(other_name).copied());
-        match random.draw_number(0..6) {
-            0 => {
+        match random.draw_number(0..8) {
+            0 | 6 | 7 => {
                 self.begin_change(|state, _| _ = state.entries.remove(name));
                 client.unlink(user, self.id, name).await
             }
@@ -190,14 +209,11 @@ impl TestDirectory {
     pub async fn run_reader(&self, workload: &Workload, client: &Client) {
         let random = workload.cluster.get_random();
         while !workload.is_stopping.load(Relaxed) {
-            if random.draw_bool(0.05) {
-                // The lookups that follow then lease the whole page.
-                _ = client.list_directory(&ROOT_USER, self.id, false).await;
-            }
             let recent_files: Vec<_> =
                 self.history.lock().files.keys().rev().take(NAMES.len()).copied().collect();
             let name = *random.choose_item(&NAMES);
             let query = match random.draw_number(0..4) {
+                _ if random.draw_bool(0.1) => Query::Listing,
                 0 if !recent_files.is_empty() => Query::Attributes(*random.choose_item(&recent_files)),
                 1 if !recent_files.is_empty() => Query::Label(*random.choose_item(&recent_files)),
                 _ => Query::Lookup { name, is_root: random.draw_bool(0.7) },
@@ -223,6 +239,10 @@ impl TestDirectory {
             Query::Lookup { name, is_root: true } => client.lookup(&ROOT_USER, self.id, name).await?,
             Query::Lookup { name, is_root: false } => client.lookup(&READER, self.id, name).await?,
             Query::Attributes(group) => client.get_attributes(get_file(group)).await?,
+            Query::Listing => {
+                let entries = client.list_directory(&ROOT_USER, self.id, false).await?;
+                return Ok(Answer::Names(NAMES.map(|name| entries.iter().any(|entry| entry.name.0 == name))));
+            }
             Query::Label(group) => {
                 let label = client.get_extended_attribute(&ROOT_USER, get_file(group), ATTRIBUTE_NAME);
                 return label.await.map(|_| Answer::Label);

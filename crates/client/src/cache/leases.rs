@@ -13,6 +13,9 @@ use crate::clock::shorten_by_rate_error;
 use crate::context::Context;
 use crate::session::Session;
 
+/// A reply that more recalls than this have overtaken is not cached.
+const MAX_RECENT_RECALL_COUNT: usize = 256;
+
 impl CacheState {
     /// `send_time` is when the request was sent, because its reply may have been delayed.
     fn apply_renewal(&mut self, renewal: LeaseRenewal, send_time: BootTime) {
@@ -21,7 +24,11 @@ impl CacheState {
         } else if self.holder != Some(renewal.holder) {
             self.replace_holder(Some(renewal.holder));
         }
-        renewal.recalled_files.into_iter().for_each(|file| self.remove_file(file));
+        let new_count = renewal.recall_count.saturating_sub(self.recall_count) as usize;
+        let files = &renewal.recalled_files;
+        self.recent_recalls.extend(&files[files.len().saturating_sub(new_count)..]);
+        self.recent_recalls.drain(..self.recent_recalls.len().saturating_sub(MAX_RECENT_RECALL_COUNT));
+        files.iter().for_each(|&file| self.remove_file(file));
         self.recall_count = self.recall_count.max(renewal.recall_count);
         self.expiry = self.expiry.max(send_time + shorten_by_rate_error(LEASE_DURATION));
     }

@@ -1,4 +1,5 @@
-//! Notices that a program looks up the names that it has listed, as `ls -l` does. These are only hints.
+//! Notices that a program looks up the names that it has listed, as `ls -l` does, or removes those that it has
+//! looked up. These are only hints.
 
 use std::hash::BuildHasher;
 
@@ -9,6 +10,7 @@ use stripefs_protocol::metadata::{DirectoryPage, ReadDirectory, User};
 const MAX_NAME_COUNT: usize = 1 << 18;
 /// The number of lookups in a page after which all of it is leased. By then `rm` has changed the directory.
 const PREFETCH_MISS_COUNT: u32 = 3;
+const RECENT_LOOKUP_COUNT: u64 = 1024;
 
 struct ListedPage {
     after: u64,
@@ -22,6 +24,8 @@ pub(super) struct Listings {
     /// The index of the page, by the hash of a directory and a name.
     page_indexes: FxHashMap<u64, usize>,
     name_count: usize,
+    /// The hash and the file of a recent lookup, by the hash's remainder.
+    recent_lookups: FxHashMap<u64, (u64, FileId)>,
 }
 
 fn hash_name(directory: FileId, name: &[u8]) -> u64 {
@@ -29,6 +33,19 @@ fn hash_name(directory: FileId, name: &[u8]) -> u64 {
 }
 
 impl Listings {
+    pub(super) fn record_lookup(&mut self, directory: FileId, name: &[u8], file: FileId) {
+        let hash = hash_name(directory, name);
+        self.recent_lookups.insert(hash % RECENT_LOOKUP_COUNT, (hash, file));
+    }
+
+    pub(super) fn find_recent_file(&self, directory: FileId, name: &[u8]) -> Option<FileId> {
+        let hash = hash_name(directory, name);
+        self.recent_lookups
+            .get(&(hash % RECENT_LOOKUP_COUNT))
+            .filter(|lookup| lookup.0 == hash)
+            .map(|lookup| lookup.1)
+    }
+
     pub(super) fn insert_page(&mut self, directory: FileId, after: u64, page: &DirectoryPage) {
         if page.entries.len() <= PREFETCH_MISS_COUNT as usize {
             return;

@@ -2,20 +2,24 @@
 //!
 //! The metadata leader recalls a file's lease before anything changes it. One renewal extends all leases.
 
+mod changes;
 mod extents;
 mod leases;
 mod listings;
+mod opens;
 mod queries;
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use extents::ExtentCache;
 pub(crate) use extents::{Extent, FetchKind};
 use listings::Listings;
+use opens::RetainedOpen;
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use stripefs_layout::{BootTime, FileId};
-use stripefs_protocol::metadata::{Attributes, DirectoryPage, LeaseHolder, Name, User};
+use stripefs_protocol::metadata::{Attributes, DirectoryPage, LeaseHolder, MAX_NAME_LENGTH, Name, User};
 use tokio::sync::SetOnce;
 
 #[derive(Default)]
@@ -32,6 +36,10 @@ pub(crate) struct CacheState {
     leader_term: u64,
     holder: Option<LeaseHolder>,
     recall_count: u64,
+    /// The files of the latest recalls, up to number `recall_count`.
+    recent_recalls: VecDeque<FileId>,
+    /// The number of this client's changes under a suspended lease that have ended.
+    change_count: u64,
     /// Later, the entries are kept but not used, until a renewal says which of them were recalled.
     expiry: BootTime,
     /// The leader bounds their number.
@@ -39,6 +47,8 @@ pub(crate) struct CacheState {
     last_lease_number: u64,
     directories: FxHashMap<FileId, CachedDirectory>,
     name_count: usize,
+    /// The files with a [`RetainedOpen`], and when it ends, in that order.
+    retention_queue: VecDeque<(FileId, BootTime)>,
     pub(crate) extents: ExtentCache,
 }
 
@@ -47,6 +57,12 @@ struct CachedFile {
     has_extended_attributes: bool,
     /// Distinguishes this lease from the file's earlier and later ones.
     lease_number: u64,
+    entry_count: Option<u64>,
+    /// This client is changing the file, so nothing that is cached of it may be used.
+    is_suspended: bool,
+    /// The value of `change_count` after this client's latest change of the directory.
+    change_number: u64,
+    retained_open: Option<Box<RetainedOpen>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -61,6 +77,13 @@ struct CachedDirectory {
     names: FxHashMap<Name, Option<FileId>>,
     /// Those whom the leader has permitted to search the directory.
     users: Vec<User>,
+    /// The number of `names` that exist, without `.` and `..`.
+    entry_count: u64,
+    /// By the cookie after which they start and their maximum length.
+    pages: FxHashMap<(u64, u32), DirectoryPage>,
+    page_entry_count: usize,
+    /// Those whom the leader has permitted to list the directory.
+    readers: Vec<User>,
 }
 
 impl Cache {
@@ -89,12 +112,6 @@ impl Cache {
         }
     }
 
-    pub(crate) fn record_listing(&self, directory: FileId, after: u64, page: &DirectoryPage) {
-        if self.is_enabled() {
-            self.listings.lock().insert_page(directory, after, page);
-        }
-    }
-
     /// Returns false if another task is opening the session already.
     fn begin_opening_session(&self) -> bool {
         self.is_enabled() && !self.is_opening_session.swap(true, Ordering::SeqCst)
@@ -106,21 +123,53 @@ impl CacheState {
         *self = Self {
             leader_term: self.leader_term,
             last_lease_number: self.last_lease_number,
+            change_count: self.change_count,
             holder,
             ..Self::default()
         };
     }
 
     fn remove_file(&mut self, file: FileId) {
-        self.name_count -= self.directories.remove(&file).map_or(0, |directory| directory.names.len());
+        self.name_count -= self
+            .directories
+            .remove(&file)
+            .map_or(0, |directory| directory.names.len() + directory.page_entry_count);
         if let Some(cached) = self.files.remove(&file) {
             self.extents.remove_extents(cached.lease_number);
         }
     }
 
+    fn get_file(&self, file: FileId) -> Option<&CachedFile> {
+        self.files.get(&file).filter(|cached| !cached.is_suspended)
+    }
+
+    fn get_directory(&self, directory: FileId) -> Option<&CachedDirectory> {
+        let is_suspended = self.files.get(&directory).is_some_and(|cached| cached.is_suspended);
+        self.directories.get(&directory).filter(|_| !is_suspended)
+    }
+
     pub(crate) fn get_lease(&self, file: FileId) -> Option<FileLease> {
-        self.files
-            .get(&file)
+        self.get_file(file)
             .map(|cached| FileLease { lease_number: cached.lease_number, size: cached.attributes.size })
     }
+}
+
+impl CachedDirectory {
+    /// Returns the number of names that this adds to the cache.
+    fn insert_name(&mut self, name: &Name, file: Option<FileId>) -> usize {
+        // The copy keeps no frame alive.
+        let previous = self.names.insert(Name::from(&*name.0), file);
+        if is_entry_name(name) {
+            self.entry_count =
+                self.entry_count + u64::from(file.is_some()) - u64::from(previous.flatten().is_some());
+        }
+        previous.is_none().into()
+    }
+}
+
+/// Returns whether a directory entry can have `name`.
+fn is_entry_name(name: &Name) -> bool {
+    !matches!(&*name.0, b"" | b"." | b"..")
+        && name.0.len() <= MAX_NAME_LENGTH
+        && !name.0.iter().any(|byte| matches!(byte, 0 | b'/'))
 }

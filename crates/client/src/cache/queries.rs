@@ -6,57 +6,112 @@ use parking_lot::MutexGuard;
 use stripefs_layout::FileId;
 use stripefs_protocol::metadata::*;
 
-use super::{CacheState, CachedFile};
+use super::{CacheState, CachedFile, is_entry_name};
 use crate::Result;
 use crate::context::Context;
 
 /// Names that do not exist need no lease of their own, so the leader does not bound them.
-const MAX_NAME_COUNT: usize = 1 << 19;
+pub(super) const MAX_NAME_COUNT: usize = 1 << 19;
 const MAX_DIRECTORY_USER_COUNT: usize = 64;
+
+/// What had happened to the cache when a query was sent.
+#[derive(Clone, Copy)]
+struct QueryStart {
+    holder: LeaseHolder,
+    recall_count: u64,
+    change_count: u64,
+}
+
+fn insert_user(users: &mut Vec<User>, user: &User) {
+    if !users.contains(user) {
+        users.truncate(MAX_DIRECTORY_USER_COUNT - 1);
+        users.push(user.clone());
+    }
+}
 
 impl CacheState {
     fn get_attributes(&self, file: FileId) -> Option<Attributes> {
-        self.files.get(&file).map(|cached| cached.attributes.clone())
+        self.get_file(file).map(|cached| cached.attributes.clone())
     }
 
-    fn look_up_name(&self, request: &Lookup) -> Option<Result<Attributes>> {
-        let directory = self.directories.get(&request.parent)?;
-        match *directory.names.get(&request.name).filter(|_| directory.users.contains(&request.user))? {
-            Some(file) => self.get_attributes(file).map(Ok),
-            None => Some(Err(FileError::NotFound.into())),
+    fn look_up_name(
+        &self,
+        parent: FileId,
+        name: &Name,
+        is_caller: impl Fn(&User) -> bool,
+    ) -> Option<Result<Attributes>> {
+        let directory =
+            self.get_directory(parent).filter(|directory| directory.users.iter().any(is_caller))?;
+        match directory.names.get(name) {
+            Some(Some(file)) => return self.get_attributes(*file).map(Ok),
+            Some(None) => {}
+            // All entries are cached.
+            None if self.get_file(parent)?.entry_count == Some(directory.entry_count)
+                && is_entry_name(name) => {}
+            None => return None,
         }
+        Some(Err(FileError::NotFound.into()))
     }
 
-    fn insert_files(&mut self, query: &LeaseQuery, reply: &LeasedFiles) {
-        for leased in reply.files.iter().filter(|leased| leased.is_leased) {
-            self.last_lease_number += 1;
-            self.files.entry(leased.attributes.file).or_insert_with(|| CachedFile {
-                attributes: leased.attributes.clone(),
-                has_extended_attributes: leased.has_extended_attributes,
-                lease_number: self.last_lease_number,
-            });
+    fn find_page(&self, request: &ReadDirectory) -> Option<DirectoryPage> {
+        let directory =
+            self.get_directory(request.directory).filter(|cached| cached.readers.contains(&request.user))?;
+        directory.pages.get(&(request.after, request.max_entry_count)).cloned()
+    }
+
+    /// Returns false if a recall or a change by this client may have overtaken the reply to a query.
+    fn is_reply_current(&self, start: QueryStart, file: FileId) -> bool {
+        let is_unchanged =
+            |cached: &CachedFile| !cached.is_suspended && cached.change_number <= start.change_count;
+        self.holder == Some(start.holder)
+            && self.files.get(&file).is_none_or(is_unchanged)
+            && (self.recall_count.checked_sub(start.recall_count))
+                .and_then(|count| self.recent_recalls.len().checked_sub(count as usize))
+                .is_some_and(|index| self.recent_recalls.range(index..).all(|recalled| *recalled != file))
+    }
+
+    fn insert_files(&mut self, start: QueryStart, query: &LeaseQuery, reply: &LeasedFiles) {
+        for leased in &reply.files {
+            if leased.is_leased && self.is_reply_current(start, leased.attributes.file) {
+                self.last_lease_number += 1;
+                self.files.entry(leased.attributes.file).or_insert_with(|| CachedFile {
+                    attributes: leased.attributes.clone(),
+                    has_extended_attributes: leased.has_extended_attributes,
+                    lease_number: self.last_lease_number,
+                    entry_count: leased.entry_count,
+                    is_suspended: false,
+                    change_number: 0,
+                    retained_open: None,
+                });
+            }
         }
-        let (directory, user, missing_name) = match query {
-            LeaseQuery::Lookup(Lookup { user, parent, name }) if reply.is_directory_leased => {
-                (*parent, user, reply.files.is_empty().then_some(name))
-            }
-            LeaseQuery::Directory(request) if reply.is_directory_leased => {
-                (request.directory, &request.user, None)
-            }
-            _ => return,
-        };
+        let is_current =
+            |directory: &FileId| reply.is_directory_leased && self.is_reply_current(start, *directory);
+        let Some(directory) = query.get_directory().filter(is_current) else { return };
         if self.name_count >= MAX_NAME_COUNT {
             (self.directories, self.name_count) = Default::default();
         }
         let directory = self.directories.entry(directory).or_default();
-        if !directory.users.contains(user) {
-            directory.users.truncate(MAX_DIRECTORY_USER_COUNT - 1);
-            directory.users.push(user.clone());
+        match (query, &reply.page) {
+            (LeaseQuery::Lookup(request), _) => {
+                insert_user(&mut directory.users, &request.user);
+                if reply.files.is_empty() {
+                    self.name_count += directory.insert_name(&request.name, None);
+                }
+            }
+            (LeaseQuery::Directory(request), _) => insert_user(&mut directory.users, &request.user),
+            (LeaseQuery::Listing(request), Some(page)) => {
+                insert_user(&mut directory.readers, &request.user);
+                if directory.pages.insert((request.after, request.max_entry_count), page.clone()).is_none() {
+                    // An empty page takes memory too.
+                    directory.page_entry_count += page.entries.len() + 1;
+                    self.name_count += page.entries.len() + 1;
+                }
+            }
+            _ => {}
         }
-        let existing_names = reply.files.iter().map(|leased| (&leased.name, Some(leased.attributes.file)));
-        for (name, file) in existing_names.chain(missing_name.map(|name| (name, None))) {
-            // The copy keeps no frame alive.
-            self.name_count += usize::from(directory.names.insert(Name::from(&*name.0), file).is_none());
+        for leased in &reply.files {
+            self.name_count += directory.insert_name(&leased.name, Some(leased.attributes.file));
         }
     }
 }
@@ -70,18 +125,19 @@ impl Context {
 
     /// Answers `query` and caches the result. Returns `None` if the client cannot take leases now.
     pub(crate) async fn lease_files(self: &Arc<Self>, query: LeaseQuery) -> Result<Option<LeasedFiles>> {
-        let position =
-            self.lock_unexpired_cache().and_then(|state| Some((state.holder?, state.recall_count)));
-        let Some((holder, recall_count)) = position else {
+        let start = self.lock_unexpired_cache().and_then(|state| {
+            Some(QueryStart {
+                holder: state.holder?,
+                recall_count: state.recall_count,
+                change_count: state.change_count,
+            })
+        });
+        let Some(start) = start else {
             self.request_session();
             return Ok(None);
         };
-        let reply = self.call_metadata(LeaseFiles { holder, query: query.clone() }).await?;
-        let mut state = self.cache.lock_state();
-        // A recall of one of these leases may have overtaken the reply.
-        if (state.holder, state.recall_count) == (Some(holder), recall_count) {
-            state.insert_files(&query, &reply);
-        }
+        let reply = self.call_metadata(LeaseFiles { holder: start.holder, query: query.clone() }).await?;
+        self.cache.lock_state().insert_files(start, &query, &reply);
         Ok(Some(reply))
     }
 
@@ -112,7 +168,8 @@ impl Context {
         name: &[u8],
     ) -> Result<Attributes> {
         let request = Lookup { user: user.clone(), parent, name: name.into() };
-        let find_cached = || self.lock_unexpired_cache()?.look_up_name(&request);
+        let find_cached =
+            || self.lock_unexpired_cache()?.look_up_name(parent, &request.name, |cached| cached == user);
         if let Some(result) = find_cached() {
             return result;
         }
@@ -128,18 +185,55 @@ impl Context {
                     return result;
                 }
             }
-            match self.query_attributes(LeaseQuery::Lookup(request.clone())).await? {
-                Some(attributes) => Ok(attributes),
-                None => self.call_metadata(request.clone()).await,
-            }
+            let Some(attributes) = self.query_attributes(LeaseQuery::Lookup(request.clone())).await? else {
+                return self.call_metadata(request.clone()).await;
+            };
+            self.cache.listings.lock().record_lookup(parent, name, attributes.file);
+            Ok(attributes)
         })
         .await
+    }
+
+    /// Answers a lookup from the cache, if the leader has permitted it to `uid` and `gid` with any other groups.
+    pub(crate) fn find_cached_name(
+        &self,
+        (uid, gid): (u32, u32),
+        parent: FileId,
+        name: &[u8],
+    ) -> Option<Result<Attributes>> {
+        let name = name.into();
+        self.lock_unexpired_cache()?.look_up_name(parent, &name, |user| (user.uid, user.gid) == (uid, gid))
+    }
+
+    /// The attributes in the page may be inexact.
+    pub(crate) async fn read_directory_page(
+        self: &Arc<Self>,
+        request: ReadDirectory,
+    ) -> Result<DirectoryPage> {
+        if request.includes_attributes {
+            return self.call_metadata(request).await;
+        }
+        if let Some(page) = self.lock_unexpired_cache().and_then(|state| state.find_page(&request)) {
+            return Ok(page);
+        }
+        let (directory, after) = (request.directory, request.after);
+        let page = match self
+            .lease_files(LeaseQuery::Listing(request.clone()))
+            .await?
+            .and_then(|reply| reply.page)
+        {
+            Some(page) => page,
+            None => self.call_metadata(request).await?,
+        };
+        if self.cache.is_enabled() {
+            self.cache.listings.lock().insert_page(directory, after, &page);
+        }
+        Ok(page)
     }
 
     /// Returns true only if the cache proves it.
     pub(crate) fn has_no_extended_attributes(&self, file: FileId) -> bool {
         let state = self.lock_unexpired_cache();
-        state
-            .is_some_and(|state| state.files.get(&file).is_some_and(|cached| !cached.has_extended_attributes))
+        state.is_some_and(|state| state.get_file(file).is_some_and(|cached| !cached.has_extended_attributes))
     }
 }

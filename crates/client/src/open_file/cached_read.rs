@@ -8,21 +8,64 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use stripefs_protocol::metadata::{GetAttributes, LeaseQuery};
+use stripefs_layout::BootTime;
+use stripefs_protocol::AccessMode;
+use stripefs_protocol::metadata::{LeaseQuery, RequestSeal};
 
 use super::OpenFile;
-use crate::Result;
 use crate::cache::{Extent, FetchKind, FileLease};
+use crate::{Error, Result};
 
-/// A shorter read fetches the aligned blocks around it, which take little longer than its own bytes.
+/// A shorter read fetches the aligned pages around it, or the blocks if their other pages are likely to be read.
 const SMALL_READ_SIZE: u64 = 16 << 10;
 const PAGE_SIZE: u64 = 4096;
 const BLOCK_SIZE: u64 = 64 << 10;
+/// Random reads soon cover a file up to this size.
+const SMALL_FILE_SIZE: u64 = 4 << 20;
 const MAX_EXTENT_SIZE: u64 = 1 << 20;
 const MAX_READ_AHEAD: u64 = 16 << 20;
 /// A longer read is parallel by itself, and would evict much of the cache.
 const MAX_CACHED_READ_SIZE: u64 = 16 << 20;
 const LEASE_REQUEST_INTERVAL: Duration = Duration::from_millis(250);
+/// The number of small or consecutive reads of an unsealed file after which a seal is worth its cost.
+const SEAL_REQUEST_READ_COUNT: u32 = 8;
+/// The interval doubles up to this, because a writer that keeps reopening the file has to undo each seal.
+const MAX_SEAL_REQUEST_INTERVAL: Duration = Duration::from_secs(16);
+
+#[derive(Default)]
+pub(super) struct LeaseRequests {
+    next_lease_time: BootTime,
+    next_seal_time: BootTime,
+    seal_interval: Duration,
+    uncached_read_count: u32,
+}
+
+/// The duty to fill an extent. Dropping it unfinished sends the extent's other readers to the servers.
+struct Fetch {
+    file: Arc<OpenFile>,
+    lease_number: u64,
+    extent: Arc<Extent>,
+}
+
+impl Fetch {
+    async fn fill_extent(self) {
+        let result = self.file.read_at(self.extent.range.clone()).await;
+        // A copy keeps no larger buffer alive.
+        let detach = |data: Bytes| {
+            if data.len() as u64 <= SMALL_READ_SIZE { Bytes::copy_from_slice(&data) } else { data }
+        };
+        _ = self.extent.data.set(result.map(detach));
+    }
+}
+
+impl Drop for Fetch {
+    fn drop(&mut self) {
+        if !matches!(self.extent.data.get(), Some(Ok(_))) {
+            self.file.context.cache.lock_state().extents.remove_extent(self.lease_number, &self.extent);
+            _ = self.extent.data.set(Err(Error::Closed));
+        }
+    }
+}
 
 /// The bytes that one handle has read consecutively.
 #[derive(Default)]
@@ -57,10 +100,15 @@ impl OpenFile {
         {
             return Ok(None);
         }
-        let Some((lease, extents)) = self.find_extents(&range, pattern) else {
-            self.request_lease();
+        let read_ahead_end = pattern.record_read(&range);
+        let Some((lease, extents, first_fetch)) = self.find_extents(&range, read_ahead_end) else {
+            self.request_lease(read_ahead_end > range.end || range.end - range.start < SMALL_READ_SIZE);
             return Ok(None);
         };
+        if let Some(fetch) = first_fetch {
+            // Boxed to keep a hit's future small.
+            Box::pin(fetch.fill_extent()).await;
+        }
         let mut parts = Vec::with_capacity(extents.len());
         for extent in extents {
             let Range { start, end } = extent.range;
@@ -82,12 +130,13 @@ impl OpenFile {
         Ok(is_leased.then(|| if parts.len() == 1 { parts.swap_remove(0) } else { parts.concat().into() }))
     }
 
-    /// Returns the file's lease and the extents of `range`, and starts the missing fetches.
+    /// Returns the file's lease and the extents of `range`, and starts the missing fetches. The caller runs
+    /// the first of them itself, which saves two thread hops.
     fn find_extents(
         self: &Arc<Self>,
         range: &Range<u64>,
-        pattern: &ReadPattern,
-    ) -> Option<(FileLease, Vec<Arc<Extent>>)> {
+        read_ahead_end: u64,
+    ) -> Option<(FileLease, Vec<Arc<Extent>>, Option<Fetch>)> {
         let view = self.get_view();
         let get_limit = |offset: u64| {
             let unit_end = view.layout.get_unit(offset).map_or(u64::MAX, |unit| unit.range.end);
@@ -95,39 +144,58 @@ impl OpenFile {
         };
         let mut state = self.context.lock_unexpired_cache()?;
         let lease @ FileLease { lease_number, size } = state.get_lease(self.id)?;
-        let alignment = if range.end - range.start < SMALL_READ_SIZE { BLOCK_SIZE } else { 1 };
-        let demand = range.start - range.start % alignment..range.end.next_multiple_of(alignment).min(size);
-        let read_ahead = demand.end..pattern.record_read(range).min(size);
+        let align_range =
+            |unit: u64| range.start - range.start % unit..range.end.next_multiple_of(unit).min(size);
+        let demand = if range.end - range.start >= SMALL_READ_SIZE {
+            align_range(1)
+        } else if range.start == 0 || size <= SMALL_FILE_SIZE || read_ahead_end > range.end {
+            align_range(BLOCK_SIZE)
+        } else {
+            align_range(PAGE_SIZE)
+        };
+        let read_ahead = demand.end..read_ahead_end.min(size);
         let extents = state.extents.cover_range(lease_number, demand, FetchKind::Demand, get_limit);
         let later_extents =
             state.extents.cover_range(lease_number, read_ahead, FetchKind::ReadAhead, get_limit);
         drop(state);
-        for (extent, _) in extents.iter().chain(&later_extents).filter(|(_, is_new)| *is_new) {
-            self.context.runtime.spawn(self.clone().fetch_extent(lease_number, extent.clone()));
+        let create_fetch = |(extent, is_new): &(Arc<Extent>, bool)| {
+            is_new.then(|| Fetch { file: self.clone(), lease_number, extent: extent.clone() })
+        };
+        let mut fetches = extents.iter().filter_map(create_fetch);
+        let first_fetch = fetches.next();
+        for fetch in fetches.chain(later_extents.iter().filter_map(create_fetch)) {
+            self.context.runtime.spawn(fetch.fill_extent());
         }
-        Some((lease, extents.into_iter().map(|(extent, _)| extent).collect()))
-    }
-
-    async fn fetch_extent(self: Arc<Self>, lease_number: u64, extent: Arc<Extent>) {
-        let result = self.read_at(extent.range.clone()).await;
-        if result.is_err() {
-            self.context.cache.lock_state().extents.remove_extent(lease_number, &extent);
-        }
-        _ = extent.data.set(result);
+        Some((lease, extents.into_iter().map(|(extent, _)| extent).collect(), first_fetch))
     }
 
     /// Asks in the background, so that reads continue while the metadata service is down.
-    fn request_lease(self: &Arc<Self>) {
-        if !self.view.read().is_sealed {
+    fn request_lease(self: &Arc<Self>, needs_cache: bool) {
+        let is_sealed = self.view.read().is_sealed;
+        if !is_sealed && !needs_cache {
             return;
         }
-        let (now, mut next_time) =
-            (self.context.runtime.get_boot_time(), self.next_lease_request_time.lock());
-        if now >= *next_time {
-            *next_time = now + LEASE_REQUEST_INTERVAL;
-            let (context, query) =
-                (self.context.clone(), LeaseQuery::Attributes(GetAttributes { file: self.id }));
-            self.context.runtime.spawn(async move { _ = context.lease_files(query).await });
+        let (context, file, now) = (self.context.clone(), self.id, self.context.runtime.get_boot_time());
+        let mut requests = self.lease_requests.lock();
+        if is_sealed {
+            if now >= requests.next_lease_time {
+                requests.next_lease_time = now + LEASE_REQUEST_INTERVAL;
+                self.context
+                    .runtime
+                    .spawn(async move { _ = context.lease_files(LeaseQuery::Data(file)).await });
+            }
+            return;
+        }
+        requests.uncached_read_count = requests.uncached_read_count.saturating_add(1);
+        if requests.uncached_read_count < SEAL_REQUEST_READ_COUNT || now < requests.next_seal_time {
+            return;
+        }
+        requests.seal_interval =
+            (2 * requests.seal_interval).clamp(LEASE_REQUEST_INTERVAL, MAX_SEAL_REQUEST_INTERVAL);
+        (requests.next_seal_time, requests.uncached_read_count) = (now + requests.seal_interval, 0);
+        drop(requests);
+        if context.sessions.layout_locks.lock().get_mode(file) == AccessMode::Read {
+            self.context.runtime.spawn(async move { _ = context.call_metadata(RequestSeal { file }).await });
         }
     }
 }

@@ -18,6 +18,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cached_read::LeaseRequests;
 pub(crate) use cached_read::ReadPattern;
 pub(crate) use locks::LockEpoch;
 pub use locks::LockRequest;
@@ -65,7 +66,7 @@ pub(crate) struct OpenFile {
     restores: Rounds<()>,
     snapshots: Rounds<Arc<Snapshot>>,
     locks: Mutex<LockTable>,
-    next_lease_request_time: Mutex<BootTime>,
+    lease_requests: Mutex<LeaseRequests>,
 }
 
 impl OpenFile {
@@ -85,7 +86,7 @@ impl OpenFile {
             restores: Rounds::default(),
             snapshots: Rounds::default(),
             locks: Mutex::default(),
-            next_lease_request_time: Mutex::default(),
+            lease_requests: Mutex::default(),
         })
     }
 

@@ -104,9 +104,16 @@ impl Context {
         self: &Arc<Self>,
         build_call: impl Fn(SessionId) -> C,
     ) -> Result<C::Response> {
+        self.run_in_session(|session| self.call_metadata(build_call(session))).await
+    }
+
+    pub(crate) async fn run_in_session<T, F: Future<Output = Result<T>>>(
+        self: &Arc<Self>,
+        call: impl Fn(SessionId) -> F,
+    ) -> Result<T> {
         loop {
             let session = self.get_session().await?;
-            let result = self.call_metadata(build_call(session.id)).await;
+            let result = call(session.id).await;
             if !detect_expiry(&session, &result) {
                 return result;
             }
@@ -115,6 +122,7 @@ impl Context {
 
     pub(crate) async fn close_session(&self) -> Result<()> {
         self.is_closed.store(true, Ordering::SeqCst);
+        self.cache.release_retained_opens(BootTime(u64::MAX));
         let Some(session) = self.sessions.get_current() else { return Ok(()) };
         session.mark_ended();
         let result =
@@ -145,6 +153,7 @@ impl Context {
     async fn renew_until_end(self: &Arc<Self>, session: &Session) {
         let mut acknowledged = None;
         while !session.has_ended() {
+            self.cache.release_retained_opens(self.runtime.get_boot_time());
             // Only this task remains once the user has dropped every handle.
             if Arc::strong_count(self) == 1 || self.check_open().is_err() {
                 if let Err(error) = self.close_session().await {

@@ -23,7 +23,10 @@ fn count_requests(link: &Link) -> impl Fn() -> usize + use<> {
             request,
             Request::Storage(StorageRequest::Read(_) | StorageRequest::StatObject(_))
                 | Request::Metadata(
-                    MetadataRequest::Namespace(_) | MetadataRequest::Lease(LeaseRequest::LeaseFiles(_))
+                    MetadataRequest::Namespace(_)
+                        | MetadataRequest::Lease(
+                            LeaseRequest::LeaseFiles(_) | LeaseRequest::ChangeDirectory(_)
+                        )
                 )
         );
         counter.fetch_add(is_counted.into(), Ordering::Relaxed);
@@ -88,7 +91,7 @@ async fn a_long_listing_needs_a_few_requests_per_page() {
     }
     sleep_seconds(2).await;
     let take_count = count_requests(&link);
-    for expected_count in [4, 1] {
+    for expected_count in [4, 0] {
         for entry in reader.list_directory(ROOT, FileId::ROOT, false).await.unwrap() {
             assert_eq!(reader.lookup(ROOT, FileId::ROOT, &entry.name.0).await.unwrap().file, entry.file);
             assert_eq!(reader.get_attributes(entry.file).await.unwrap().mode, 0o644);
@@ -127,4 +130,75 @@ async fn a_write_waits_out_the_lease_of_a_holder_that_is_cut_off() {
     link.clear_interceptor();
     sleep_seconds(2).await;
     assert_eq!(file.read_at(0, 1).await.unwrap(), create_data(9, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn own_creates_and_unlinks_cost_one_request_each() {
+    let cluster = Cluster::start().await;
+    let (writer, client, link) = start_clients(&cluster).await;
+    let directory = client.create_path(ROOT, "/directory", 0o755, NewFile::Directory).await.unwrap().file;
+    sleep_seconds(2).await;
+    assert_eq!(client.stat_path(ROOT, "/directory/0").await, Err(FileError::NotFound.into()));
+    let take_count = count_requests(&link);
+    for index in 0..10 {
+        client.create_path(ROOT, format!("/directory/{index}"), 0o755, NewFile::Directory).await.unwrap();
+        assert_eq!(client.get_attributes(directory).await.unwrap().link_count, index + 3);
+    }
+    assert_eq!(take_count(), 10);
+    sleep_seconds(1).await;
+    for index in 0..5 {
+        client.remove_path(ROOT, format!("/directory/{index}")).await.unwrap();
+        assert_eq!(
+            client.stat_path(ROOT, format!("/directory/{index}")).await,
+            Err(FileError::NotFound.into())
+        );
+    }
+    assert_eq!(take_count(), 10, "one lookup and one unlink for each");
+    writer.create_path(ROOT, "/directory/0", 0o700, NewFile::Directory).await.unwrap();
+    assert_eq!(client.stat_path(ROOT, "/directory/0").await.unwrap().mode, 0o700);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_open_needs_no_request_and_still_keeps_an_unlinked_file() {
+    let cluster = Cluster::start().await;
+    let (writer, reader, link) = start_clients(&cluster).await;
+    open_and_read(&reader).await.close().await.unwrap();
+    sleep_seconds(3).await;
+    let take_count = count_requests(&link);
+    let file = open_and_read(&reader).await;
+    assert_eq!(take_count(), 0);
+    writer.remove_path(ROOT, "/file").await.unwrap();
+    sleep_seconds(60).await;
+    assert_eq!(file.read_at(0, 1).await.unwrap(), create_data(1, 1));
+    file.close().await.unwrap();
+    sleep_seconds(5).await;
+    assert_eq!(writer.get_attributes(file.get_id()).await, Err(FileError::StaleHandle.into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_open_checks_the_user_and_a_changed_mode() {
+    let cluster = Cluster::start().await;
+    let (writer, reader, _) = start_clients(&cluster).await;
+    let file = open_and_read(&reader).await.get_id();
+    let user = User { uid: 7, gid: 7, supplementary_groups: Vec::new() };
+    reader.open(&user, file, 4).await.unwrap();
+    let changes = AttributeChanges { mode: Some(0o600), ..Default::default() };
+    writer.set_attributes(ROOT, file, changes, false).await.unwrap();
+    sleep_seconds(2).await;
+    open_and_read(&reader).await;
+    assert_eq!(reader.open(&user, file, 4).await.err(), Some(FileError::AccessDenied.into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_reads_of_a_file_that_was_just_closed_are_cached() {
+    let cluster = Cluster::start().await;
+    let (writer, reader, link) = start_clients(&cluster).await;
+    time_first_write(&writer).await;
+    let file = reader.open_path(ROOT, "/file", &OpenOptions::for_reading()).await.unwrap();
+    let take_count = count_requests(&link);
+    for offset in 0..1000 {
+        assert_eq!(file.read_at(offset, 1).await.unwrap(), create_data(if offset == 0 { 9 } else { 1 }, 1));
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    assert!(take_count() < 100);
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use stripefs_layout::{BootTime, Generation};
 use stripefs_protocol::metadata::MetadataError;
@@ -13,12 +14,17 @@ use crate::planning::allocation::plan_component;
 use crate::planning::placement::hash_pair;
 use crate::state::{FileRecord, SealState};
 
+/// The time that writers get to report that they have closed the file.
+const SEAL_DEMAND_LIFETIME: Duration = Duration::from_millis(250);
+
 #[derive(Default)]
 pub struct GenerationState {
     write_ranges: Vec<Range<u64>>,
     /// Since when the unsealed file has had no writer. It keeps moving while there is one.
     idle_since: Option<BootTime>,
     had_writers: bool,
+    /// Until then the file is sealed as soon as it has no writer.
+    seal_demand_end: BootTime,
     revoked_generation: Generation,
 }
 
@@ -26,6 +32,10 @@ impl GenerationState {
     pub fn add_write_demand(&mut self, range: Range<u64>, now: BootTime) {
         self.write_ranges.push(range);
         self.restart_seal_delay(now);
+    }
+
+    pub fn add_seal_demand(&mut self, now: BootTime) {
+        self.seal_demand_end = now + SEAL_DEMAND_LIFETIME;
     }
 
     pub fn restart_seal_delay(&mut self, now: BootTime) {
@@ -106,7 +116,8 @@ impl Reconciler {
         let idle_since = *state.idle_since.get_or_insert(step.now);
         // With writers, this polls in case a notification is lost.
         let delay = step.controller.options.seal_delay.max(TICK_INTERVAL);
-        if step.is_due(idle_since + delay) {
+        let is_demanded = step.now < state.seal_demand_end && !step.has_writers && !state.has_write_demands();
+        if is_demanded || step.is_due(idle_since + delay) {
             step.changes.push(FileChange::BeginSeal);
         }
     }

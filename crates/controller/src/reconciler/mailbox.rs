@@ -22,6 +22,8 @@ pub enum Demand {
     RouteFailure(RouteFailure),
     Problem(ProblemReport),
     LastWriterLeft,
+    /// A reader would cache the file if it were sealed.
+    Seal,
     ResumeRestore,
     Restore {
         bandwidth_limit: Option<u64>,

@@ -380,6 +380,7 @@ impl Reconciler {
             Demand::Restore { bandwidth_limit } => self.restore.demand = Some(bandwidth_limit),
             Demand::ResumeRestore => self.resume_restore(),
             Demand::LastWriterLeft => self.generation.restart_seal_delay(now),
+            Demand::Seal => self.generation.add_seal_demand(now),
             Demand::RouteFailure(failure) => self.handle_route_failure(record, failure, now),
             Demand::Problem(report) => self.handle_problem(record, report, now),
         }

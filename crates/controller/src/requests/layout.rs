@@ -202,6 +202,13 @@ impl Controller {
         }
     }
 
+    /// Seals the file without the delay, if it has no writer now or within a short time.
+    pub fn request_seal(self: &Arc<Self>, file: FileId) {
+        if self.mailboxes.lock().contains_key(&file) {
+            self.submit_demands(file, [Demand::Seal], None);
+        }
+    }
+
     pub fn get_striping(&self, file: FileId) -> Result<StripingReport, MetadataError> {
         let record = self.load_file(file)?;
         let cluster = self.cluster.read();

@@ -126,8 +126,16 @@ impl FileSystem {
                 Ok(length) if length == chunk_length => copied_length += length,
                 Ok(length) => return Ok(copied_length + length),
                 Err(errno) if copied_length == 0 => return Err(errno),
-                Err(_) => break,
+                Err(_) => return Ok(copied_length),
             }
+        }
+        // The kernel has cut `length` at its size, where it would end the next call without a request.
+        let file = source.file.get_id();
+        if file != destination.file.get_id()
+            && let Ok(size) = source.file.get_size().await
+            && size > source_offset + length
+        {
+            self.get_descriptor_owner(caller).raise_size(file, &source.inode, size).await;
         }
         Ok(copied_length)
     }

@@ -10,6 +10,12 @@ use crate::convert::to_errno;
 
 /// Access control lists and other `system.` attributes have no effect here, so they are not stored.
 const SYSTEM_PREFIX: &[u8] = b"system.";
+/// SELinux labels a FUSE mount as a whole. After one refusal `ls -l` stops asking for each entry's label.
+const LABEL_ATTRIBUTE: &[u8] = b"security.selinux";
+
+fn is_unsupported(name: &[u8]) -> bool {
+    name.starts_with(SYSTEM_PREFIX) || name == LABEL_ATTRIBUTE
+}
 
 impl FileSystem {
     pub(crate) async fn get_extended_attribute(
@@ -33,7 +39,7 @@ impl FileSystem {
                 Err(Error::File(FileError::IsDirectory)) => control::encode_page(&None::<()>, page_index),
                 result => control::encode_page(&Some(result.map_err(to_errno)?), page_index),
             },
-            None if name.starts_with(SYSTEM_PREFIX) => Err(Errno::EOPNOTSUPP),
+            None if is_unsupported(name) => Err(Errno::EOPNOTSUPP),
             None => self.client.get_extended_attribute(user, file, name).await.map_err(to_errno),
         }
     }
@@ -65,7 +71,7 @@ impl FileSystem {
                 self.client.check_access(user, file, libc::R_OK as u8).await.map_err(to_errno)?;
                 self.client.start_restore(file, control::decode_bandwidth_limit(&value)?).await
             }
-            _ if name.starts_with(SYSTEM_PREFIX) => return Err(Errno::EOPNOTSUPP),
+            _ if is_unsupported(name) => return Err(Errno::EOPNOTSUPP),
             (_, change) => self.client.set_extended_attribute(user, file, name, change).await,
         };
         result.map_err(to_errno)

@@ -75,12 +75,14 @@ impl FileSystem {
     }
 }
 
-/// Lets mappings, `sendfile` and asynchronous reads see what the lock's previous holder wrote.
+/// Lets mappings, `sendfile`, `copy_file_range` and asynchronous reads see what the lock's previous holder wrote.
 async fn refresh_for_holder(open_file: &OpenFile, holder: DescriptorOwner) -> stripefs_client::Result<()> {
-    if !open_file.inode.has_cache_dependent_readers() {
-        return Ok(());
+    let OpenFile { file, inode, .. } = open_file;
+    let size = file.get_size().await?;
+    if inode.has_cache_dependent_readers() {
+        refresh_kernel_cache(open_file, size, holder).await;
     }
-    refresh_kernel_cache(open_file, open_file.file.get_size().await?, holder).await;
+    holder.raise_size(file.get_id(), inode, size).await;
     Ok(())
 }
 

@@ -69,6 +69,12 @@ impl FileSystem {
     }
 
     pub(crate) async fn get_attributes(&self, caller: &Caller, file: FileId) -> Result<FileAttr> {
+        let inode = self.find_inode(file);
+        if let Some(attributes) =
+            inode.and_then(|inode| inode.freshness.take_creation_attributes(caller.thread_id))
+        {
+            return Ok(to_fuse_attributes(&attributes));
+        }
         let result = self.report_attributes(self.client.get_attributes(file).await);
         self.size_changes.wait_until_settled(file, caller.thread_id).await;
         result

@@ -8,6 +8,19 @@ use crate::convert::to_errno;
 use crate::request::Caller;
 
 impl FileSystem {
+    pub(crate) async fn look_up_name(
+        &self,
+        caller: &Caller,
+        parent: FileId,
+        name: &[u8],
+    ) -> Result<FileAttr> {
+        // The kernel has just checked the search permission, with the caller's groups.
+        self.report_attributes(match self.client.find_cached_name((caller.uid, caller.gid), parent, name) {
+            Some(result) => result,
+            None => self.client.lookup(&caller.get_user(), parent, name).await,
+        })
+    }
+
     pub(crate) async fn set_attributes(
         &self,
         caller: &Caller,

@@ -7,6 +7,7 @@ use fuser::{Errno, FileAttr, FileHandle, LockOwner, OpenAccMode, OpenFlags};
 use stripefs_client::{
     AccessMode, AttributeChanges, Error, File, FileError, FileId, FileKind, LockFamily, User,
 };
+use tokio::runtime::Handle;
 
 use super::refresh::poll_for_changes;
 use super::{FileSystem, Result};
@@ -14,6 +15,7 @@ use crate::convert::to_errno;
 use crate::handles::OpenFile;
 use crate::kernel_inode::KernelInode;
 use crate::request::Caller;
+use crate::task::start_task;
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of `execve(2)`.
 const EXECUTE_FLAG: i32 = 0x20;
@@ -69,6 +71,10 @@ impl FileSystem {
         if is_writable(flags) && !is_appending(flags) {
             inode.prepare_write_open(caller.thread_id).await;
         }
+        // A refresh would end the inflation that the writers of a checkpoint rely on.
+        if !is_writable(flags) || flags.acc_mode() == OpenAccMode::O_RDWR && !inode.may_be_inflated() {
+            self.confirm_size_for_open(file.get_id(), &inode).await;
+        }
         Ok(self.insert_file(caller, file, flags))
     }
 
@@ -98,7 +104,9 @@ impl FileSystem {
             }
         };
         let handle = self.insert_file(caller, file, flags);
-        Ok((self.report_attributes(Ok(attributes))?, handle))
+        let reply = self.report_attributes(Ok(attributes.clone()))?;
+        self.acquire_inode(attributes.file).freshness.record_creation(caller.thread_id, attributes);
+        Ok((reply, handle))
     }
 
     /// Returns `None` if the entry is not a regular file.
@@ -135,7 +143,8 @@ impl FileSystem {
             has_checked_capabilities: Default::default(),
         });
         if let Ok(open_file) = self.files.get(handle) {
-            tokio::spawn(poll_for_changes(Arc::downgrade(&open_file), self.get_descriptor_owner(caller)));
+            let poll = poll_for_changes(Arc::downgrade(&open_file), self.get_descriptor_owner(caller));
+            start_task(&Handle::current(), Box::pin(poll));
         }
         handle
     }
@@ -162,12 +171,13 @@ impl FileSystem {
         let open_file = self.files.remove(handle)?;
         open_file.inode.record_close(open_file.appends);
         let pending_release = PendingRelease::new(&open_file.inode);
-        tokio::spawn(async move {
+        let close = async move {
             let _pending_release = pending_release;
             if let Err(error) = open_file.file.close().await {
                 tracing::debug!(file = %open_file.file.get_id(), "close failed: {error}");
             }
-        });
+        };
+        start_task(&Handle::current(), Box::pin(close));
         Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! Keeps the kernel's cached size and pages current, for the calls that bypass direct I/O.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use fuser::{FileAttr, FileHandle};
 use stripefs_client::{Bytes, FileId};
@@ -11,7 +12,11 @@ use crate::convert::{to_errno, to_fuse_attributes};
 use crate::descriptor::{Descriptor, Device};
 use crate::freshness::REFRESH_INTERVAL;
 use crate::handles::OpenFile;
+use crate::kernel_inode::KernelInode;
 use crate::request::Caller;
+
+/// Ends a deadlock between copies in opposite directions, each of which delays `stat` of its destination.
+const SIZE_RAISE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A thread that has a descriptor of a file in this mount.
 #[derive(Clone, Copy)]
@@ -22,16 +27,49 @@ pub(super) struct DescriptorOwner {
 
 impl DescriptorOwner {
     /// Runs `refresh` on the thread's descriptor of `file`, and returns whether it succeeded.
-    async fn run_refresh(self, file: FileId, refresh: fn(&Descriptor) -> Option<()>) -> bool {
+    async fn run_refresh(
+        self,
+        file: FileId,
+        refresh: impl FnOnce(&Descriptor) -> Option<()> + Send + 'static,
+    ) -> bool {
         let Self { thread_id, device } = self;
         let task = tokio::task::spawn_blocking(move || refresh(&Descriptor::find(thread_id, device, file)?));
         matches!(task.await, Ok(Some(())))
+    }
+
+    /// Makes the kernel's size at least `size`, which the file has had. Calls that end at the kernel's size
+    /// send no request.
+    pub(super) async fn raise_size(self, file: FileId, inode: &KernelInode, size: u64) {
+        if size <= inode.get_size() && inode.find_size_displacer().is_none() {
+            return;
+        }
+        let find_size = move || Descriptor::find(self.thread_id, self.device, file)?.get_cached_size();
+        let Ok(Some(cached_size)) = tokio::task::spawn_blocking(find_size).await else { return };
+        if cached_size < size {
+            // Each write that completes during a `stat` makes the kernel discard its reply.
+            let _guard = inode.exclude_writes().await;
+            let refresh = self.run_refresh(file, move |descriptor| descriptor.raise_size(size));
+            if tokio::time::timeout(SIZE_RAISE_TIMEOUT, refresh).await != Ok(true) {
+                return;
+            }
+        }
+        inode.confirm_size(size);
     }
 }
 
 impl FileSystem {
     pub(super) fn get_descriptor_owner(&self, caller: &Caller) -> DescriptorOwner {
         DescriptorOwner { thread_id: caller.thread_id, device: *self.device.wait() }
+    }
+
+    /// Gives the kernel the size that it has requested for an `open`, if this mount's writes have displaced it.
+    pub(super) async fn confirm_size_for_open(&self, file: FileId, inode: &KernelInode) {
+        // The opener has no descriptor yet.
+        if let Some(thread_id) = inode.find_size_displacer() {
+            DescriptorOwner { thread_id, device: *self.device.wait() }
+                .raise_size(file, inode, inode.get_size())
+                .await;
+        }
     }
 
     /// Answers the attribute request of `lseek(SEEK_END)`, the only one with a handle. That call returns the

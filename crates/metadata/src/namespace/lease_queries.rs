@@ -3,11 +3,12 @@
 use stripefs_consensus::View;
 use stripefs_controller::get_file_summary;
 use stripefs_layout::FileId;
-use stripefs_protocol::metadata::{LeaseQuery, LeasedFile, Name, ReadDirectory};
+use stripefs_protocol::metadata::{DirectoryPage, LeaseQuery, LeasedFile, Name, ReadDirectory};
 
 use super::attributes::build_attributes;
 use super::directory::get_searchable_directory;
 use super::get_inode;
+use super::inode::Content;
 use super::queries::{find_file, read_directory};
 use crate::failure::Result;
 
@@ -17,20 +18,30 @@ pub(crate) struct LeaseCandidate {
     pub may_be_restriped: bool,
 }
 
-fn read_candidate(view: &dyn View, name: Name, file: FileId) -> Result<LeaseCandidate> {
+pub(crate) fn read_candidate(view: &dyn View, name: Name, file: FileId) -> Result<LeaseCandidate> {
     let inode = get_inode(view, file)?;
     let summary = if inode.is_regular() { get_file_summary(view, file)? } else { None };
     let has_extended_attributes = inode.extended_attribute_count > 0;
+    let entry_count =
+        if let Content::Directory { entry_count, .. } = inode.content { Some(entry_count) } else { None };
     let attributes = build_attributes(inode, summary)?;
     Ok(LeaseCandidate {
-        file: LeasedFile { name, attributes, has_extended_attributes, is_leased: false },
+        file: LeasedFile { name, attributes, has_extended_attributes, entry_count, is_leased: false },
         may_be_restriped: summary.is_some_and(|summary| summary.has_queued_migration),
     })
 }
 
-pub(crate) fn list_lease_candidates(view: &dyn View, query: &LeaseQuery) -> Result<Vec<LeaseCandidate>> {
+pub(crate) fn list_lease_candidates(
+    view: &dyn View,
+    query: &LeaseQuery,
+) -> Result<(Vec<LeaseCandidate>, Option<DirectoryPage>)> {
     let entries = match query {
         LeaseQuery::Attributes(request) => vec![(Name::default(), request.file)],
+        LeaseQuery::Data(file) => vec![(Name::default(), *file)],
+        LeaseQuery::Listing(request) => {
+            let request = ReadDirectory { includes_attributes: false, ..request.clone() };
+            return Ok((Vec::new(), Some(read_directory(view, &request)?)));
+        }
         LeaseQuery::Lookup(request) => {
             find_file(view, request)?.map(|file| (request.name.clone(), file)).into_iter().collect()
         }
@@ -41,5 +52,6 @@ pub(crate) fn list_lease_candidates(view: &dyn View, query: &LeaseQuery) -> Resu
             page.entries.into_iter().map(|entry| (entry.name, entry.file)).collect()
         }
     };
-    entries.into_iter().map(|(name, file)| read_candidate(view, name, file)).collect()
+    let candidates = entries.into_iter().map(|(name, file)| read_candidate(view, name, file));
+    Ok((candidates.collect::<Result<_>>()?, None))
 }

@@ -20,7 +20,7 @@ pub(crate) use extended_attributes::{
     get_extended_attribute, list_extended_attributes, set_extended_attribute,
 };
 pub(crate) use inode::{Inode, get_inode};
-pub(crate) use lease_queries::{LeaseCandidate, list_lease_candidates};
+pub(crate) use lease_queries::{LeaseCandidate, list_lease_candidates, read_candidate};
 pub(crate) use permissions::WRITE;
 pub(crate) use queries::{
     check_access, check_open, describe_file, get_directory_striping, get_path, get_regular_file,

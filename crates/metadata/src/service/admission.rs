@@ -50,11 +50,17 @@ fn get_user(request: &mut MetadataRequest) -> Option<&mut User> {
             Namespace::GetAttributes(_) | Namespace::ReadLink(_) | Namespace::GetCapacity(_) => None,
         },
         MetadataRequest::Lease(LeaseRequest::LeaseFiles(LeaseFiles { query, .. })) => match query {
-            LeaseQuery::Lookup(Lookup { user, .. }) | LeaseQuery::Directory(ReadDirectory { user, .. }) => {
-                Some(user)
-            }
-            LeaseQuery::Attributes(_) => None,
+            LeaseQuery::Lookup(Lookup { user, .. })
+            | LeaseQuery::Directory(ReadDirectory { user, .. })
+            | LeaseQuery::Listing(ReadDirectory { user, .. }) => Some(user),
+            LeaseQuery::Attributes(_) | LeaseQuery::Data(_) => None,
         },
+        MetadataRequest::Lease(LeaseRequest::ChangeDirectory(ChangeDirectory { change, .. })) => {
+            match change {
+                DirectoryChange::Create(Create { user, .. })
+                | DirectoryChange::Unlink(Unlink { user, .. }) => Some(user),
+            }
+        }
         MetadataRequest::Layout(LayoutRequest::SetStriping(SetStriping { user, .. })) => Some(user),
         MetadataRequest::Layout(
             LayoutRequest::GetLayout(_)
@@ -62,7 +68,7 @@ fn get_user(request: &mut MetadataRequest) -> Option<&mut User> {
             | LayoutRequest::RestoreFile(_)
             | LayoutRequest::GetArchiveState(_),
         )
-        | MetadataRequest::Lease(LeaseRequest::RenewLeases(_))
+        | MetadataRequest::Lease(LeaseRequest::RenewLeases(_) | LeaseRequest::RequestSeal(_))
         | MetadataRequest::Session(_)
         | MetadataRequest::Server(_)
         | MetadataRequest::Relay(_)

@@ -22,7 +22,8 @@ impl Leader {
     pub async fn answer_request(self: Arc<Self>, request: MetadataRequest) -> Result<Frame> {
         if matches!(
             request,
-            MetadataRequest::Namespace(_) | MetadataRequest::Lease(LeaseRequest::LeaseFiles(_))
+            MetadataRequest::Namespace(_)
+                | MetadataRequest::Lease(LeaseRequest::LeaseFiles(_) | LeaseRequest::ChangeDirectory(_))
         ) {
             self.controller.count_client_request();
         }
@@ -38,6 +39,15 @@ impl Leader {
             MetadataRequest::Lease(LeaseRequest::LeaseFiles(request)) => {
                 self.lease_files(request).await.map(encode_response::<LeaseFiles>)
             }
+            MetadataRequest::Lease(LeaseRequest::ChangeDirectory(request)) => {
+                self.change_directory(request).await.map(encode_response::<ChangeDirectory>)
+            }
+            MetadataRequest::Lease(LeaseRequest::RequestSeal(RequestSeal { file })) => {
+                if self.with_sessions(|table| table.query_writers(file)) {
+                    self.controller.request_seal(file);
+                }
+                Ok(encode_response::<RequestSeal>(()))
+}
             MetadataRequest::Relay(_) => {
                 Err(MetadataError::InvalidRequest("a request is relayed at most once".into()).into())
             }
@@ -294,7 +304,7 @@ impl Leader {
         })
     }
 
-    async fn remove_name(&self, change: Change) -> Result<()> {
+    pub async fn remove_name(&self, change: Change) -> Result<()> {
         if let Some(orphan) = self.commit_change::<Option<FileId>>(change).await? {
             self.with_sessions(|table| table.locks.add_orphan(orphan));
         }

@@ -22,7 +22,7 @@ fn build_layout_request(session: SessionId, file: FileId, mode: AccessMode) -> G
 
 /// Request tasks are never cancelled, so each `begin_` call below reaches its `end_` call.
 impl Leader {
-    /// The caller has confirmed the term.
+    /// The caller has confirmed the term, or the client's read lease.
     async fn grant_layout(&self, request: GetLayout) -> Result<LayoutGrant> {
         let GetLayout { file, mode, .. } = request;
         let Some(session) = request.session else { return Ok(self.controller.get_layout(&request).await?) };
@@ -52,7 +52,14 @@ impl Leader {
     pub async fn open_file(&self, request: Open) -> Result<Opened> {
         let mode = if request.mask & WRITE != 0 { AccessMode::ReadWrite } else { AccessMode::Read };
         let layout_request = build_layout_request(request.session, request.file, mode);
-        let attributes = self.read_state(move |view| namespace::check_open(view, &request)).await?;
+        let is_leased = |holder| self.leases.table.lock().has_lease(holder, request.file);
+        let attributes = if mode == AccessMode::Read && request.holder.is_some_and(is_leased) {
+            // No leader has changed the file. A later leader's layout fences this one, and the client
+            // reasserts its lock to that leader.
+            namespace::check_open(&*self.store.get_view(), &request)?
+        } else {
+            self.read_state(move |view| namespace::check_open(view, &request)).await?
+        };
         Ok(Opened { attributes, grant: self.grant_layout(layout_request).await? })
     }
 

@@ -49,6 +49,8 @@ pub(super) struct Conflicts {
     files: Vec<FileId>,
     names: Vec<(FileId, Name)>,
     removes_names: bool,
+    /// Identifies a change for which a client may have suspended its leases.
+    request: Option<RequestId>,
 }
 
 impl Conflicts {
@@ -81,7 +83,16 @@ impl Conflicts {
             | Change::SweepClients { .. } => return None,
         };
         let files = file.into_iter().chain(names.iter().map(|(parent, _)| *parent)).collect();
-        Some(Self { files, names, removes_names: matches!(change, Change::Unlink(_) | Change::Rename(_)) })
+        let request = match change {
+            Change::Create(Create { id, .. }) | Change::Unlink(Unlink { id, .. }) => Some(*id),
+            _ => None,
+        };
+        Some(Self {
+            files,
+            names,
+            removes_names: matches!(change, Change::Unlink(_) | Change::Rename(_)),
+            request,
+        })
     }
 }
 
@@ -112,9 +123,12 @@ impl Leader {
         }
         let start_time = self.runtime.get_boot_time();
         let directory = query.get_directory();
-        let queried_file =
-            if let LeaseQuery::Attributes(request) = &query { Some(request.file) } else { directory };
-        let result = if matches!(query, LeaseQuery::Directory(_)) {
+        let (queried_file, ignores_cooldown) = match query {
+            LeaseQuery::Attributes(GetAttributes { file }) => (Some(file), false),
+            LeaseQuery::Data(file) => (Some(file), true),
+            _ => (directory, false),
+        };
+        let result = if matches!(query, LeaseQuery::Directory(_) | LeaseQuery::Listing(_)) {
             self.read_applied_state(move |view| namespace::list_lease_candidates(view, &query)).await
         } else {
             // A few point reads cost less than a hop to another thread.
@@ -122,13 +136,17 @@ impl Leader {
         };
         let (is_current, result) = {
             let (mut table, now) = (self.leases.table.lock(), self.runtime.get_boot_time());
-            let candidates = result.as_deref().unwrap_or_default();
+            let candidates = result.as_ref().map_or(&[][..], |(candidates, _)| candidates);
             let mut files =
                 candidates.iter().map(|candidate| candidate.file.attributes.file).chain(queried_file);
             let is_current = files.all(|file| table.is_unchanged(file, start_time, now))
                 && candidates.iter().all(|candidate| !candidate.may_be_restriped);
-            let mut grant_lease = |file| table.grant_lease(holder, file, start_time, now);
-            let result = result.map(|candidates| LeasedFiles {
+            let mut grant_lease = |file| {
+                (ignores_cooldown || !table.is_in_cooldown(file, now))
+                    && table.grant_lease(holder, file, start_time, now)
+            };
+            let result = result.map(|(candidates, page)| LeasedFiles {
+                page,
                 is_directory_leased: directory.is_some_and(&mut grant_lease),
                 files: candidates
                     .into_iter()
@@ -144,6 +162,37 @@ impl Leader {
         result
     }
 
+    pub async fn change_directory(&self, request: ChangeDirectory) -> Result<ChangedDirectory> {
+        let ChangeDirectory { holder, recall_count, keeps_directory, removed_file, change } = request;
+        let (id, directory, _) = change.get_subject();
+        let kept_directory = keeps_directory.then_some(directory);
+        {
+            let mut table = self.leases.table.lock();
+            for file in kept_directory.into_iter().chain(removed_file) {
+                table.suspend_lease(holder, recall_count, file, id);
+            }
+            removed_file.inspect(|&file| table.recall_holder_lease(holder, file));
+        }
+        let result = async {
+            let created = match change {
+                DirectoryChange::Create(request) => Some(self.create_file(request).await?),
+                DirectoryChange::Unlink(request) => {
+                    self.remove_name(Change::Unlink(request)).await.map(|()| None)?
+                }
+            };
+            // Another client may have removed the directory meanwhile.
+            let directory = kept_directory.and_then(|file| {
+                namespace::read_candidate(&*self.store.get_view(), Name::default(), file).ok()
+            });
+            Ok(ChangedDirectory { created, directory: directory.map(|candidate| candidate.file) })
+        };
+        let result = result.await;
+        if keeps_directory && !result.as_ref().is_ok_and(|changed| changed.directory.is_some()) {
+            self.leases.table.lock().recall_holder_lease(holder, directory);
+        }
+        result
+    }
+
     /// Waits until no lease of an earlier leader can be used.
     async fn wait_for_grace_period(&self) {
         while self.runtime.get_boot_time() < self.leases.grace_end
@@ -154,11 +203,11 @@ impl Leader {
         }
     }
 
-    async fn wait_for_recalls(&self, files: &[FileId]) {
+    async fn wait_for_recalls(&self, files: &[FileId], request: Option<RequestId>) {
         loop {
             let (timeout, release) = {
                 let mut table = self.leases.table.lock();
-                let timeout = table.recall_leases(files) - self.runtime.get_boot_time();
+                let timeout = table.recall_leases(files, request) - self.runtime.get_boot_time();
                 if timeout.is_zero() || self.leases.defect == Some(LeaseDefect::SkipRecallWait) {
                     return;
                 }
@@ -173,9 +222,11 @@ impl Leader {
     pub async fn prepare_writer(&self, grant: &LayoutGrant) {
         let files = [grant.capability.file];
         self.leases.table.lock().begin_change(&files);
+        // The writer's first write would recall a new lease.
+        self.leases.table.lock().require_cooldown(grant.capability.file);
         if !grant.is_sealed {
             self.wait_for_grace_period().await;
-            self.wait_for_recalls(&files).await;
+            self.wait_for_recalls(&files, None).await;
         }
         self.leases.table.lock().end_change(&files, self.runtime.get_boot_time());
     }
@@ -186,7 +237,7 @@ impl Leader {
         change: Change,
         conflicts: Conflicts,
     ) -> Result<T> {
-        let Conflicts { mut files, names, removes_names } = conflicts;
+        let Conflicts { mut files, names, removes_names, request } = conflicts;
         self.wait_for_grace_period().await;
         let mut lock_indexes: Vec<_> =
             names.iter().map(|name| FxBuildHasher.hash_one(name) as usize % NAME_LOCK_COUNT).collect();
@@ -204,7 +255,7 @@ impl Leader {
             files.extend(find_named_files(&*self.store.get_view(), &names)?);
         }
         self.leases.table.lock().begin_change(&files);
-        self.wait_for_recalls(&files).await;
+        self.wait_for_recalls(&files, request).await;
         let result = self.propose_change(change).await;
         // A command without a result may still commit, so its files get no more leases in this term.
         if !matches!(result, Err(Failure::Store(_) | Failure::Refused(MetadataError::NotLeader { .. }))) {

@@ -108,6 +108,18 @@ impl LayoutLockIndex {
         self.files.get(&file).is_some_and(|state| state.writer_count > 0)
     }
 
+    /// Returns `None` if more than `limit` sessions and requests hold `file` for writing.
+    pub(super) fn list_writers(&self, file: FileId, limit: usize) -> Option<Vec<SessionId>> {
+        let Some(state) = self.files.get(&file).filter(|state| state.writer_count > 0) else {
+            return Some(Vec::new());
+        };
+        let sessions = state.locks.iter().filter_map(|(holder, lock)| match holder {
+            Holder::Session(session) if lock.mode == AccessMode::ReadWrite => Some(*session),
+            _ => None,
+        });
+        (state.writer_count <= limit).then(|| sessions.take(state.writer_count).collect())
+    }
+
     pub fn get_oldest_generation(&self, file: FileId) -> Option<Generation> {
         self.files.get(&file)?.locks.values().map(|lock| lock.generation).min()
     }

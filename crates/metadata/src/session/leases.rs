@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use stripefs_layout::{BootTime, FileId, SessionId};
-use stripefs_protocol::metadata::{LeaseHolder, LeaseRenewal, RenewLeases};
+use stripefs_layout::{BootTime, ClientId, FileId, SessionId};
+use stripefs_protocol::metadata::{LeaseHolder, LeaseRenewal, RenewLeases, RequestId};
 use stripefs_protocol::timing::LEASE_DURATION;
 use tokio::sync::Notify;
 
-/// A file gets no lease for this long after a change, so a busy one costs at most one recall per interval.
+/// A file gets no lease for this long after a change that recalled one, so a busy file costs at most one
+/// recall per interval.
 const CHANGE_COOLDOWN: Duration = Duration::from_secs(1);
 /// How long after its expiry a holder can still renew its leases.
 const HOLDER_RETENTION: Duration = Duration::from_secs(10);
@@ -43,12 +44,18 @@ impl Holder {
 struct Lease {
     holder: u64,
     recall_deadline: Option<BootTime>,
+    /// The holder's `acknowledged_count` at the grant.
+    grant_count: u64,
+    /// The holder's latest change for which it has suspended this lease: its client and its number.
+    suspension: Option<(ClientId, u64)>,
 }
 
 #[derive(Default)]
 struct Changes {
     running_count: usize,
     end_time: BootTime,
+    needs_cooldown: bool,
+    cooldown_end: BootTime,
 }
 
 #[derive(Default)]
@@ -151,6 +158,41 @@ impl LeaseTable {
                 .is_none_or(|changes| changes.running_count == 0 && changes.end_time < start_time)
     }
 
+    pub fn is_in_cooldown(&self, file: FileId, now: BootTime) -> bool {
+        self.changes.get(&file).is_some_and(|changes| now < changes.cooldown_end)
+    }
+
+    /// Starts the cooldown at the end of the running change of `file`.
+    pub fn require_cooldown(&mut self, file: FileId) {
+        self.changes.entry(file).and_modify(|changes| changes.needs_cooldown = true);
+    }
+
+    fn get_lease(&mut self, id: LeaseHolder, file: FileId) -> Option<&mut Lease> {
+        find_lease(&mut self.leases, file, id.number).filter(|_| id.leader_term == self.term)
+    }
+
+    /// Returns whether `id` has a lease on `file` that no change has recalled.
+    pub fn has_lease(&mut self, id: LeaseHolder, file: FileId) -> bool {
+        self.get_lease(id, file).is_some_and(|lease| lease.recall_deadline.is_none())
+    }
+
+    /// Exempts the lease from recalls by `request`, unless it was granted after the recall that followed
+    /// the first `recall_count`. Then `request` was delayed, and the holder is using the lease.
+    pub fn suspend_lease(&mut self, id: LeaseHolder, recall_count: u64, file: FileId, request: RequestId) {
+        if let Some(lease) = self.get_lease(id, file).filter(|lease| lease.grant_count <= recall_count) {
+            lease.suspension = Some((request.client, request.number));
+        }
+    }
+
+    pub fn recall_holder_lease(&mut self, id: LeaseHolder, file: FileId) {
+        if id.leader_term == self.term
+            && let Some((holder, lease)) =
+                self.holders.get_mut(&id.number).zip(find_lease(&mut self.leases, file, id.number))
+        {
+            holder.recall_lease(file, lease);
+        }
+    }
+
     /// Returns whether `id` now has a lease on what was read of `file` after `start_time`.
     pub fn grant_lease(
         &mut self,
@@ -159,7 +201,7 @@ impl LeaseTable {
         start_time: BootTime,
         now: BootTime,
     ) -> bool {
-        if !self.is_unchanged(file, start_time, now) || self.changes.contains_key(&file) {
+        if !self.is_unchanged(file, start_time, now) {
             return false;
         }
         let is_full = self.lease_count >= MAX_LEASE_COUNT;
@@ -181,7 +223,12 @@ impl LeaseTable {
         }
         holder.files.insert(file);
         let leases = self.leases.entry(file).or_insert_with(|| Vec::with_capacity(1));
-        leases.push(Lease { holder: id.number, recall_deadline: None });
+        leases.push(Lease {
+            holder: id.number,
+            recall_deadline: None,
+            grant_count: holder.acknowledged_count,
+            suspension: None,
+        });
         self.lease_count += 1;
         true
     }
@@ -195,18 +242,28 @@ impl LeaseTable {
         for &file in files {
             self.changes.entry(file).and_modify(|changes| {
                 (changes.running_count, changes.end_time) = (changes.running_count - 1, now);
+                if std::mem::take(&mut changes.needs_cooldown) {
+                    changes.cooldown_end = now + CHANGE_COOLDOWN;
+                }
             });
         }
     }
 
-    /// Recalls the leases on `files`. Returns the time after which none of those that remain can be used.
-    pub fn recall_leases(&mut self, files: &[FileId]) -> BootTime {
-        let mut deadline = BootTime::default();
+    /// Recalls the leases on `files` that are not suspended for `request`. Returns the time after which none
+    /// of those that remain can be used.
+    pub fn recall_leases(&mut self, files: &[FileId], request: Option<RequestId>) -> BootTime {
+        let (mut deadline, request) = (BootTime::default(), request.map(|id| (id.client, id.number)));
         for &file in files {
-            for lease in self.leases.get_mut(&file).into_iter().flatten() {
+            let mut has_recalled = false;
+            let leases = self.leases.get_mut(&file).into_iter().flatten();
+            for lease in leases.filter(|lease| request.is_none() || lease.suspension != request) {
                 if let Some(holder) = self.holders.get_mut(&lease.holder) {
                     deadline = deadline.max(holder.recall_lease(file, lease));
+                    has_recalled = true;
                 }
+            }
+            if has_recalled {
+                self.require_cooldown(file);
             }
         }
         deadline
@@ -251,28 +308,48 @@ mod tests {
     #[test]
     fn a_renewal_without_the_acknowledgement_does_not_delay_a_change() {
         let (mut table, holder) = create_table();
-        assert_eq!(table.recall_leases(&[FILE]), START_TIME + LEASE_DURATION);
+        assert_eq!(table.recall_leases(&[FILE], None), START_TIME + LEASE_DURATION);
         let now = START_TIME + Duration::from_secs(1);
         assert_eq!(renew_leases(&mut table, Some(holder), 0, now).recalled_files, [FILE]);
-        assert_eq!(table.recall_leases(&[FILE]), START_TIME + LEASE_DURATION);
+        assert_eq!(table.recall_leases(&[FILE], None), START_TIME + LEASE_DURATION);
         assert!(!table.grant_lease(holder, FILE, now, now));
         assert_eq!(renew_leases(&mut table, Some(holder), 1, now).recalled_files, []);
-        assert_eq!(table.recall_leases(&[FILE]), BootTime::default());
+        assert_eq!(table.recall_leases(&[FILE], None), BootTime::default());
     }
 
     #[test]
-    fn a_changed_file_gets_no_lease_during_the_cooldown_or_for_an_older_read() {
+    fn a_changed_file_gets_no_lease_for_an_older_read() {
         let (mut table, holder) = create_table();
         table.begin_change(&[FILE]);
         assert!(!table.grant_lease(holder, FILE, START_TIME, START_TIME));
         table.end_change(&[FILE], START_TIME);
-        let mut now = START_TIME + CHANGE_COOLDOWN / 2;
-        table.remove_expired_entries(now);
-        assert!(!table.grant_lease(holder, FILE, now, now));
-        now = START_TIME + CHANGE_COOLDOWN;
-        table.remove_expired_entries(now);
-        assert!(!table.grant_lease(holder, FILE, START_TIME, now));
+        for now in [START_TIME + CHANGE_COOLDOWN / 2, START_TIME + CHANGE_COOLDOWN] {
+            table.remove_expired_entries(now);
+            assert!(!table.grant_lease(holder, FILE, START_TIME, now));
+            assert!(table.grant_lease(holder, FILE, now, now));
+        }
+    }
+
+    #[test]
+    fn only_the_suspending_request_skips_the_recall_and_the_cooldown() {
+        let (mut table, holder) = create_table();
+        let request = RequestId { client: ClientId(1), number: 5, watermark: 0 };
+        let run_change = |table: &mut LeaseTable, request| {
+            table.begin_change(&[FILE]);
+            let waits = table.recall_leases(&[FILE], Some(request)) > START_TIME;
+            table.end_change(&[FILE], START_TIME);
+            (waits, table.is_in_cooldown(FILE, START_TIME))
+        };
+        table.suspend_lease(holder, 0, FILE, request);
+        assert_eq!(run_change(&mut table, request), (false, false));
+        assert_eq!(run_change(&mut table, RequestId { number: 6, ..request }), (true, true));
+
+        let now = START_TIME + CHANGE_COOLDOWN;
+        assert!(!table.is_in_cooldown(FILE, now));
+        renew_leases(&mut table, Some(holder), 1, now);
         assert!(table.grant_lease(holder, FILE, now, now));
+        table.suspend_lease(holder, 0, FILE, request);
+        assert!(run_change(&mut table, request).0, "a delayed request cannot suspend a later lease");
     }
 
     #[test]

@@ -26,6 +26,8 @@ const MIN_RECOVERY_TIME: Duration = Duration::from_secs(3);
 const SILENCE_RECORD_STEP: Duration = Duration::from_secs(3);
 /// The least time that a session which has not expired gets to find a new leader.
 const INHERITANCE_GRACE_PERIOD: Duration = Duration::from_secs(5);
+/// Bounds the renewals that one reader's request for a seal causes.
+const MAX_QUERIED_WRITER_COUNT: usize = 8;
 
 /// A session that has missed renewals for this long is listed as silent.
 const SILENT_STATE_THRESHOLD: Duration = Duration::from_secs(5);
@@ -363,6 +365,14 @@ impl SessionTable {
                 session.announce_news();
             }
         }
+    }
+
+    /// Asks the writers of `file` whether they still have it open. Returns false if they are too many.
+    pub fn query_writers(&mut self, file: FileId) -> bool {
+        let Some(writers) = self.locks.list_writers(file, MAX_QUERIED_WRITER_COUNT) else { return false };
+        writers
+            .iter()
+            .all(|id| self.sessions.get_mut(id).is_some_and(|session| session.request_update(file).is_ok()))
     }
 
     /// Records a grant that is about to be sent. It never weakens a lock, because it may be lost.

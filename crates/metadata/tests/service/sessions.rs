@@ -11,7 +11,8 @@ use crate::fixture::*;
 
 /// Returns the update that reasserts the new lock.
 async fn open_file(fixture: &Fixture, session: SessionId, file: FileId, mask: u8) -> LayoutLockUpdate {
-    let grant = fixture.call(Open { user: build_user(0), session, file, mask }).await.unwrap().grant;
+    let grant =
+        fixture.call(Open { user: build_user(0), session, file, mask, holder: None }).await.unwrap().grant;
     let mode = if mask & 2 == 0 { AccessMode::Read } else { AccessMode::ReadWrite };
     let lock = LayoutLock { generation: grant.capability.generation, mode };
     LayoutLockUpdate { file, lock: Some(lock) }
@@ -143,7 +144,8 @@ async fn an_open_that_races_with_deletion_fails_or_keeps_the_file() {
         fixture.cluster.set_commit_latency(SECOND / 10);
         fixture.unlink_file(ROOT, "file").await;
         sleep(SECOND * delay / 1000).await;
-        let is_refused = fixture.call(Open { user: build_user(0), session, file, mask: 4 }).await.is_err();
+        let is_refused =
+            fixture.call(Open { user: build_user(0), session, file, mask: 4, holder: None }).await.is_err();
         assert_eq!(is_deleted_soon(&fixture, file).await, is_refused, "delay {delay} ms");
         outcomes.insert(is_refused);
     }
@@ -186,7 +188,7 @@ async fn a_writable_layout_needs_a_session_that_opened_the_file_for_writing() {
         })
     };
     assert_refused(
-        fixture.call(Open { user: build_user(5), session, file, mask: 2 }).await,
+        fixture.call(Open { user: build_user(5), session, file, mask: 2, holder: None }).await,
         FileError::AccessDenied,
     );
     assert_refused(get_layout(None).await, FileError::AccessDenied);

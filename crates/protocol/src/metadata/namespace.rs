@@ -195,6 +195,8 @@ pub struct Open {
     pub file: FileId,
     /// As in [`CheckAccess`].
     pub mask: u8,
+    /// Has an unexpired lease on the file when the call begins. An open for reading then needs no quorum.
+    pub holder: Option<super::LeaseHolder>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

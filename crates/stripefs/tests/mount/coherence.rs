@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::process::Command;
 use std::sync::Barrier;
 use std::thread;
 
@@ -252,4 +253,59 @@ fn refresh_never_overwrites_a_store_through_a_mapping() {
     });
     mapping.sync_pages();
     assert_eq!(read_content(&file), [1; 200]);
+}
+
+#[test]
+fn first_lock_refreshes_the_cached_size() {
+    let directory = SharedDirectory::create();
+    let [writer, reader] = directory.open_on_both_mounts("file");
+    writer.write_all_at(b"data", 0).unwrap();
+    control_lock(&reader, libc::F_SETLKW, libc::F_WRLCK, 0..1).unwrap();
+    assert_eq!(read_with_sendfile(&reader, 0, 100), b"data");
+}
+
+#[test]
+fn copy_continues_past_the_cached_size() {
+    let directory = SharedDirectory::create();
+    fs::write(directory.get_path(0, "file"), "old").unwrap();
+    let [writer, source] = directory.open_on_both_mounts("file");
+    let destination = open_file(&directory.get_path(1, "copy"));
+    writer.write_all_at(b"new and longer", 0).unwrap();
+    while rustix::fs::copy_file_range(&source, None, &destination, None, 100).unwrap() > 0 {}
+    assert_eq!(read_content(&destination), b"new and longer");
+}
+
+#[test]
+fn open_refreshes_the_cached_size_beside_local_writes() {
+    let directory = SharedDirectory::create();
+    let [remote, local] = directory.open_on_both_mounts("file");
+    local.write_all_at(b"x", 0).unwrap();
+    let (path, copy_path) = (directory.get_path(1, "file"), directory.get_path(1, "copy"));
+    thread::scope(|scope| {
+        let copy_after_changes = || {
+            for size in 2..30 {
+                remote.write_all_at(b"x", size as u64 - 1).unwrap();
+                if size % 2 == 0 {
+                    assert!(Command::new("cp").args([&path, &copy_path]).status().unwrap().success());
+                    assert_eq!(fs::read(&copy_path).unwrap(), vec![b'x'; size]);
+                } else {
+                    assert_eq!(read_with_sendfile(&File::open(&path).unwrap(), 0, 100), vec![b'x'; size]);
+                }
+            }
+        };
+        let copier = scope.spawn(copy_after_changes);
+        run_in_parallel(4, |_| {
+            while !copier.is_finished() {
+                local.write_all_at(b"x", 0).unwrap();
+            }
+        });
+    });
+}
+
+#[test]
+fn first_fstat_of_a_created_file_sees_a_remote_write() {
+    let directory = SharedDirectory::create();
+    let [creator, writer] = directory.open_on_both_mounts("file");
+    writer.write_all_at(b"data", 0).unwrap();
+    assert_eq!(creator.metadata().unwrap().len(), 4);
 }

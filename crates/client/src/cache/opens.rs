@@ -1,0 +1,97 @@
+//! Keeps a leased file open for a short time, so that opening it again for reading needs no request.
+//!
+//! The retained layout lock keeps the file if it is unlinked later, and the lease covers its permissions.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stripefs_layout::{BootTime, FileId, SessionId};
+use stripefs_protocol::metadata::{Open, User};
+
+use super::{Cache, CacheState};
+use crate::Result;
+use crate::context::Context;
+use crate::open_file::OpenFile;
+
+/// It counts from the request, so the leader's rate of opens bounds the retained locks of all clients.
+const RETENTION_TIME: Duration = Duration::from_secs(10);
+const MAX_RETAINED_FILE_COUNT: usize = 4096;
+const MAX_PERMIT_COUNT: usize = 16;
+
+pub(super) struct RetainedOpen {
+    file: Arc<OpenFile>,
+    /// The session that has the layout lock.
+    session: SessionId,
+    /// The users and access masks that the leader has permitted under this lease.
+    permits: Vec<(User, u8)>,
+}
+
+impl CacheState {
+    fn release_oldest_open(&mut self) {
+        if let Some(cached) = self.retention_queue.pop_front().and_then(|(file, _)| self.files.get_mut(&file))
+        {
+            cached.retained_open = None;
+        }
+    }
+
+    fn retain_open(&mut self, lease_number: u64, request: Open, file: &Arc<OpenFile>, now: BootTime) {
+        let Some(cached) = self.files.get_mut(&file.id).filter(|cached| cached.lease_number == lease_number)
+        else {
+            return;
+        };
+        let retained = cached.retained_open.get_or_insert_with(|| {
+            self.retention_queue.push_back((file.id, now + RETENTION_TIME));
+            Box::new(RetainedOpen { file: file.clone(), session: request.session, permits: Vec::new() })
+        });
+        retained.permits.truncate(MAX_PERMIT_COUNT - 1);
+        retained.permits.push((request.user, request.mask));
+        if self.retention_queue.len() > MAX_RETAINED_FILE_COUNT {
+            self.release_oldest_open();
+        }
+    }
+}
+
+impl Cache {
+    /// Releases the files whose retention ends by `time`.
+    pub(crate) fn release_retained_opens(&self, time: BootTime) {
+        let mut state = self.lock_state();
+        while state.retention_queue.front().is_some_and(|(_, end_time)| *end_time <= time) {
+            state.release_oldest_open();
+        }
+    }
+}
+
+impl Context {
+    /// The caller holds a reference to the file's layout lock. `mask` has no write bit.
+    pub(crate) async fn open_for_reading(
+        self: &Arc<Self>,
+        user: &User,
+        file: FileId,
+        mask: u8,
+    ) -> Result<Arc<OpenFile>> {
+        let session = self.sessions.get_current().map(|session| session.id);
+        let mut lease = None;
+        if let Some(state) = self.lock_unexpired_cache()
+            && let Some(cached) = state.get_file(file)
+        {
+            if let Some(retained) = &cached.retained_open
+                && Some(retained.session) == session
+                && retained.permits.iter().any(|permit| permit.0 == *user && permit.1 == mask)
+            {
+                return Ok(retained.file.clone());
+            }
+            lease = state.holder.zip(Some(cached.lease_number));
+        }
+        let (holder, lease_number) = lease.unzip();
+        let build_call = |session| Open { user: user.clone(), session, file, mask, holder };
+        let open_file = OpenFile::attach(self, Box::pin(self.call_in_session(build_call)).await?.grant);
+        if let Some((lease_number, session)) = lease_number.zip(session) {
+            let now = self.runtime.get_boot_time();
+            let mut state = self.cache.lock_state();
+            if self.check_open().is_ok() {
+                state.retain_open(lease_number, build_call(session), &open_file, now);
+            }
+        }
+        Ok(open_file)
+    }
+}
