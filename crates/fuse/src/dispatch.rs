@@ -27,8 +27,8 @@ pub(crate) struct Dispatcher {
 }
 
 impl Dispatcher {
-    pub(crate) fn new(file_system: Arc<FileSystem>) -> Self {
-        Self { runner: RequestRunner::new(file_system.accounting.clone()), file_system }
+    pub(crate) fn new(file_system: Arc<FileSystem>, thread_count: usize) -> Self {
+        Self { runner: RequestRunner::new(file_system.accounting.clone(), thread_count), file_system }
     }
 }
 
@@ -249,10 +249,10 @@ impl Filesystem for Dispatcher {
     }
 
     fn release(
-        &self, request: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
+        &self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
         reply: ReplyEmpty,
     ) {
-        run!(self, request, reply, |file_system, _| file_system.release(handle));
+        reply.respond(self.runner.run_in_runtime(|| self.file_system.release(handle)));
     }
 
     fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {

@@ -22,6 +22,7 @@ mod options;
 mod process;
 mod reply;
 mod request;
+mod session_threads;
 mod size_changes;
 mod task;
 mod truncate_origin;

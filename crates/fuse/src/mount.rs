@@ -70,18 +70,22 @@ pub fn mount_file_system(
     let accounting = Arc::new(Accounting::start(client.clone()).map_err(to_mount_error)?);
     let metrics = accounting.metrics.clone();
     let file_system = Arc::new(FileSystem::new(client, accounting));
-    let mut session =
-        Session::new(Dispatcher::new(file_system.clone()), mount_point, &config).map_err(|error| {
-            let has_device = std::fs::File::options().read(true).write(true).open(DEVICE_PATH).is_ok();
-            // The mount point exists, so `NotFound` refers to fusermount3.
-            let lacks_privilege =
-                error.kind() == io::ErrorKind::NotFound || error.to_string().contains("not permitted");
-            if has_device && !lacks_privilege {
-                to_mount_error(error)
-            } else {
-                MountError::FuseUnavailable(error)
-            }
-        })?;
+    let mut session = Session::new(
+        Dispatcher::new(file_system.clone(), config.n_threads.unwrap_or(1)),
+        mount_point,
+        &config,
+    )
+    .map_err(|error| {
+        let has_device = std::fs::File::options().read(true).write(true).open(DEVICE_PATH).is_ok();
+        // The mount point exists, so `NotFound` refers to fusermount3.
+        let lacks_privilege =
+            error.kind() == io::ErrorKind::NotFound || error.to_string().contains("not permitted");
+        if has_device && !lacks_privilege {
+            to_mount_error(error)
+        } else {
+            MountError::FuseUnavailable(error)
+        }
+    })?;
     file_system.set_connection(session.notifier(), get_device(mount_point).map_err(to_mount_error)?);
     let mount = Mount {
         metrics,

@@ -15,6 +15,7 @@ use tokio::time::sleep;
 use crate::accounting::{Accounting, RequestClass};
 use crate::process::ThreadStatus;
 use crate::reply::Respond;
+use crate::session_threads::SessionThreads;
 use crate::task::start_task;
 
 /// The kernel reports only the first signal during a request, so a later fatal one is found by polling.
@@ -60,12 +61,18 @@ impl Caller {
 pub(crate) struct RequestRunner {
     accounting: Arc<Accounting>,
     runtime: Handle,
+    threads: SessionThreads,
     interrupts: Arc<Mutex<FxHashMap<RequestId, Arc<SetOnce<()>>>>>,
 }
 
 impl RequestRunner {
-    pub(crate) fn new(accounting: Arc<Accounting>) -> Self {
-        Self { accounting, runtime: Handle::current(), interrupts: Arc::default() }
+    pub(crate) fn new(accounting: Arc<Accounting>, thread_count: usize) -> Self {
+        Self {
+            accounting,
+            threads: SessionThreads::new(thread_count),
+            runtime: Handle::current(),
+            interrupts: Arc::default(),
+        }
     }
 
     pub(crate) fn interrupt(&self, id: RequestId) {
@@ -73,6 +80,12 @@ impl RequestRunner {
             // A repeated interrupt changes nothing.
             let _ = interrupt.set(());
         }
+    }
+
+    /// Handles a request that has no caller and does not wait.
+    pub(crate) fn run_in_runtime<T>(&self, operation: impl FnOnce() -> T) -> T {
+        let _runtime_context = self.runtime.enter();
+        operation()
     }
 
     /// Starts `operation` and sends its result to `reply`. The result is `EINTR` if the caller is killed.
@@ -109,6 +122,6 @@ impl RequestRunner {
             interrupts.lock().remove(&id);
         });
         // The first poll checksums a write while it is in this core's cache, and sends it without a thread hop.
-        start_task(&self.runtime, task);
+        self.threads.run_request(request.pid(), || start_task(&self.runtime, task));
     }
 }

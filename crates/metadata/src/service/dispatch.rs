@@ -47,7 +47,7 @@ impl Leader {
                     self.controller.request_seal(file);
                 }
                 Ok(encode_response::<RequestSeal>(()))
-}
+            }
             MetadataRequest::Relay(_) => {
                 Err(MetadataError::InvalidRequest("a request is relayed at most once".into()).into())
             }

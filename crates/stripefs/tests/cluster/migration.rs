@@ -205,7 +205,10 @@ async fn write_with_an_old_generation_is_refused_by_old_new_and_unmoved_objects(
         .call(OpenSession { client: ClientId(1), description: Default::default() })
         .await
         .unwrap();
-    administration.call(Open { user: get_current_user(), session, file, mask: 6, holder: None }).await.unwrap();
+    administration
+        .call(Open { user: get_current_user(), session, file, mask: 6, holder: None })
+        .await
+        .unwrap();
     let get_grant = async || -> LayoutGrant {
         let call = GetLayout {
             session: Some(session),
