@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use anyhow::{Context, Result};
 use clap::Args;
+use futures::future::join_all;
 use serde::Serialize;
 use stripefs_layout::{
     Epoch, Generation, MAX_FILE_SIZE, MigrationId, ObjectId, ServerId, StripeCount, TargetId,
@@ -11,7 +12,7 @@ use stripefs_layout::{
 use stripefs_protocol::metadata::{ObjectReport, ReplicaReport, ReplicaRole, StripingReport};
 
 use super::connection::ClusterSelector;
-use super::location::{FailureCounter, FileAccess, Location};
+use super::location::{CONCURRENT_PATH_COUNT, FailureCounter, FileAccess, Location};
 use crate::output::{escape_text, format_table, join_items, print_json, print_line};
 use crate::size::format_size;
 
@@ -246,13 +247,23 @@ impl GetstripeArguments {
     pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
         let access = FileAccess::new(selector, &self.paths);
         let mut failures = FailureCounter::default();
-        let mut pending: Vec<_> = self.paths.iter().rev().cloned().collect();
-        while let Some(location) = pending.pop() {
+        // A stack, whose top entries have their reports.
+        let mut pending: Vec<_> = self.paths.iter().rev().map(|location| (location.clone(), None)).collect();
+        loop {
+            let queries =
+                pending.iter_mut().rev().take(CONCURRENT_PATH_COUNT).take_while(|entry| entry.1.is_none());
+            join_all(
+                queries.map(async |(location, report)| *report = Some(access.get_striping(location).await)),
+            )
+            .await;
+            let Some((location, Some(report))) = pending.pop() else { break };
             let visit = async {
-                let view = StripingView::new(&location, &access.get_striping(&location).await?);
+                let view = StripingView::new(&location, &report?);
                 self.print_view(&location, &view)?;
                 if self.recursive && view.is_directory {
-                    pending.extend(access.list_directory(&location).await?.into_iter().rev());
+                    pending.extend(
+                        access.list_directory(&location).await?.into_iter().rev().map(|child| (child, None)),
+                    );
                 }
                 Ok(())
             };

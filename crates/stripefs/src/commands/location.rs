@@ -1,9 +1,11 @@
 //! The two ways to name a file: a path under a mount, or `stripefs:/PATH` inside the cluster.
 
+use std::collections::HashMap;
 use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
 
 use anyhow::{Context, Result, ensure};
 use stripefs_client::{Client, FileError, FileKind, NewFile, get_current_user};
@@ -20,6 +22,9 @@ use crate::signals::Interrupted;
 
 const CLUSTER_PREFIX: &str = "stripefs:";
 const NEW_FILE_MODE: u16 = 0o644;
+const MAX_LISTED_FILE_COUNT: usize = 1 << 20;
+/// The number of paths that a command works on at once.
+pub const CONCURRENT_PATH_COUNT: usize = 32;
 
 #[derive(Clone, Debug)]
 pub enum Location {
@@ -76,6 +81,32 @@ impl FailureCounter {
 pub struct FileAccess {
     selector: ClusterSelector,
     client: OnceCell<Client>,
+    cluster_id: OnceCell<String>,
+    /// The listed files, so that their paths need no lookups. A command follows a file that is renamed meanwhile.
+    listed_files: Mutex<HashMap<PathBuf, FileId>>,
+}
+
+/// Runs a call on a mount, without holding up the other paths.
+async fn run_on_path<T: Send + 'static, E: Into<anyhow::Error> + Send + 'static>(
+    path: &Path,
+    call: impl FnOnce(&Path) -> Result<T, E> + Send + 'static,
+) -> Result<T> {
+    let path = path.to_owned();
+    tokio::task::spawn_blocking(move || call(&path)).await?.map_err(Into::into)
+}
+
+fn create_mounted_file(path: &Path, striping: &Striping) -> Result<bool> {
+    if fs::exists(path)? {
+        return Ok(false);
+    }
+    // Fails outside a mount, before anything is created.
+    find_mount(&Path::new(".").join(path).with_file_name(""))?;
+    match fs::File::create_new(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::AlreadyExists => return Ok(false),
+        result => result?,
+    };
+    control::set_striping(path, Some(striping)).inspect_err(|_| drop(fs::remove_file(path)))?;
+    Ok(true)
 }
 
 impl FileAccess {
@@ -86,7 +117,12 @@ impl FileAccess {
             Location::InCluster(_) => None,
         });
         let directory = mount_point.as_deref().and_then(LocalCluster::find_directory);
-        Self { selector: selector.prefer_directory(directory), client: OnceCell::new() }
+        Self {
+            selector: selector.prefer_directory(directory),
+            client: OnceCell::new(),
+            cluster_id: OnceCell::new(),
+            listed_files: Mutex::default(),
+        }
     }
 
     pub fn get_selector(&self) -> &ClusterSelector {
@@ -97,8 +133,15 @@ impl FileAccess {
         self.client.get_or_try_init(|| self.selector.connect_client()).await
     }
 
+    async fn resolve_with_client(&self, client: &Client, path: &Path) -> stripefs_client::Result<FileId> {
+        if let Some(&file) = self.listed_files.lock().unwrap_or_else(PoisonError::into_inner).get(path) {
+            return Ok(file);
+        }
+        client.resolve_path(&get_current_user(), path).await
+    }
+
     async fn resolve_path(&self, path: &Path) -> Result<FileId> {
-        Ok(self.get_client().await?.resolve_path(&get_current_user(), path).await?)
+        Ok(self.resolve_with_client(self.get_client().await?, path).await?)
     }
 
     /// Returns an ID that is valid in the cluster of [`Self::get_client`].
@@ -107,18 +150,20 @@ impl FileAccess {
             Location::Mounted(path) => path,
             Location::InCluster(path) => return self.resolve_path(path).await,
         };
-        let mount = find_mount(path)?;
+        let mount = run_on_path(path, find_mount).await?;
+        let load_id =
+            async || anyhow::Ok(self.selector.load_configuration()?.load_credential()?.get_cluster_id());
         ensure!(
-            mount.cluster_id == self.selector.load_configuration()?.load_credential()?.get_cluster_id(),
+            mount.cluster_id == *self.cluster_id.get_or_try_init(load_id).await?,
             "its mount belongs to another cluster than {:?}",
             self.selector.get_path()
         );
-        Ok(control::get_file_identity(path)?.file)
+        Ok(run_on_path(path, control::get_file_identity).await?.file)
     }
 
     pub async fn get_striping(&self, location: &Location) -> Result<StripingReport> {
         Ok(match location {
-            Location::Mounted(path) => control::get_striping(path)?,
+            Location::Mounted(path) => run_on_path(path, control::get_striping).await?,
             Location::InCluster(path) => {
                 self.get_client().await?.get_striping(self.resolve_path(path).await?).await?
             }
@@ -127,7 +172,10 @@ impl FileAccess {
 
     pub async fn set_striping(&self, location: &Location, striping: Option<&Striping>) -> Result<()> {
         match location {
-            Location::Mounted(path) => control::set_striping(path, striping)?,
+            Location::Mounted(path) => {
+                let striping = striping.cloned();
+                run_on_path(path, move |path| control::set_striping(path, striping.as_ref())).await?;
+            }
             Location::InCluster(path) => {
                 let file = self.resolve_path(path).await?;
                 self.get_client().await?.set_striping(&get_current_user(), file, striping.cloned()).await?;
@@ -139,15 +187,12 @@ impl FileAccess {
     /// Returns `None` for a directory. Outlasts an outage of the metadata service.
     pub async fn get_archive_state(&self, location: &Location) -> Result<Option<ArchiveState>> {
         let path = match location {
-            Location::Mounted(path) => {
-                let path = path.clone();
-                return Ok(tokio::task::spawn_blocking(move || control::get_archive_state(&path)).await??);
-            }
+            Location::Mounted(path) => return run_on_path(path, control::get_archive_state).await,
             Location::InCluster(path) => path,
         };
         let client = self.get_client().await?;
         retry_query(async || {
-            match client.get_archive_state(client.resolve_path(&get_current_user(), path).await?).await {
+            match client.get_archive_state(self.resolve_with_client(client, path).await?).await {
                 Err(stripefs_client::Error::File(FileError::IsDirectory)) => Ok(None),
                 result => result.map(Some),
             }
@@ -158,9 +203,7 @@ impl FileAccess {
     pub async fn start_restore(&self, location: &Location, bandwidth_limit: Option<u64>) -> Result<()> {
         match location {
             Location::Mounted(path) => {
-                let path = path.clone();
-                Ok(tokio::task::spawn_blocking(move || control::start_restore(&path, bandwidth_limit))
-                    .await??)
+                run_on_path(path, move |path| control::start_restore(path, bandwidth_limit)).await
             }
             Location::InCluster(path) => {
                 let (client, file) = (self.get_client().await?, self.resolve_path(path).await?);
@@ -172,13 +215,9 @@ impl FileAccess {
     /// Creates an empty file with `striping`. Returns false if the name exists.
     pub async fn create_file(&self, location: &Location, striping: &Striping) -> Result<bool> {
         match location {
-            Location::Mounted(path) if fs::exists(path)? => Ok(false),
             Location::Mounted(path) => {
-                // Fails outside a mount, before anything is created.
-                find_mount(&Path::new(".").join(path).with_file_name(""))?;
-                fs::File::create_new(path)?;
-                control::set_striping(path, Some(striping)).inspect_err(|_| drop(fs::remove_file(path)))?;
-                Ok(true)
+                let striping = striping.clone();
+                run_on_path(path, move |path| create_mounted_file(path, &striping)).await
             }
             Location::InCluster(path) => {
                 let new_file = NewFile::Regular { striping: Some(striping.clone()) };
@@ -210,12 +249,21 @@ impl FileAccess {
             }
             Location::InCluster(path) => {
                 let directory = self.resolve_path(path).await?;
-                for entry in
-                    self.get_client().await?.list_directory(&get_current_user(), directory, false).await?
+                let (client, user) = (self.get_client().await?, get_current_user());
+                let entries = client.list_directory(&user, directory, false).await?;
+                // Without search permission, each entry's own lookup reports the refusal.
+                let is_searchable = client.lookup(&user, directory, b".").await.is_ok();
+                let mut listed_files = self.listed_files.lock().unwrap_or_else(PoisonError::into_inner);
+                if listed_files.len() > MAX_LISTED_FILE_COUNT {
+                    listed_files.clear();
+                }
+                for entry in entries
+                    .iter()
+                    .filter(|entry| matches!(entry.kind, FileKind::Regular | FileKind::Directory))
                 {
-                    if matches!(entry.kind, FileKind::Regular | FileKind::Directory) {
-                        children.push(Location::InCluster(path.join(OsStr::from_bytes(&entry.name.0))));
-                    }
+                    let child = path.join(OsStr::from_bytes(&entry.name.0));
+                    listed_files.extend(is_searchable.then(|| (child.clone(), entry.file)));
+                    children.push(Location::InCluster(child));
                 }
             }
         }

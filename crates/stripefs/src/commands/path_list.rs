@@ -12,11 +12,10 @@ use futures::{Stream, StreamExt, stream};
 use stripefs_client::{FileKind, get_current_user};
 use stripefs_layout::FileId;
 
-use super::location::{FileAccess, Location};
+use super::location::{CONCURRENT_PATH_COUNT, FileAccess, Location};
 use crate::output::{escape_path, print_diagnostic};
 
 const UTF8_BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
-const CONCURRENT_LOOKUP_COUNT: usize = 32;
 
 #[derive(Args)]
 pub struct PathArguments {
@@ -103,7 +102,7 @@ pub fn walk_files(
         }
         (location, entry)
     });
-    let roots = Box::pin(lookups.buffered(CONCURRENT_LOOKUP_COUNT));
+    let roots = Box::pin(lookups.buffered(CONCURRENT_PATH_COUNT));
     let state = (roots, Vec::<Entry>::new(), std::collections::HashSet::new());
     stream::unfold(state, async |(mut roots, mut stack, mut seen)| {
         loop {

@@ -1,6 +1,7 @@
 //! `stripefs restore` and `stripefs archive-state`, which need no credential for paths under a mount.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
@@ -22,7 +23,7 @@ use crate::size::format_size;
 const CONCURRENT_QUERY_COUNT: usize = 32;
 /// Further restores start as these finish.
 const MAX_UNFINISHED_COUNT: usize = 256;
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const POLL_INTERVALS: Range<Duration> = Duration::from_millis(2)..Duration::from_millis(50);
 const WAIT_NOTICE_DELAY: Duration = Duration::from_secs(5);
 
 /// Copy released files back from the archive tier; they are readable meanwhile, and Ctrl-C stops only the wait
@@ -238,7 +239,9 @@ impl Restores<'_> {
                 }
             }
             if running.len() == polled_count {
-                tokio::time::sleep(POLL_INTERVAL).await;
+                // A small file is restored within a few milliseconds.
+                let age = running[0].1.elapsed();
+                tokio::time::sleep((age / 8).clamp(POLL_INTERVALS.start, POLL_INTERVALS.end)).await;
             }
             running.into_iter().rev().for_each(|file| self.unfinished.push_front(file));
         }

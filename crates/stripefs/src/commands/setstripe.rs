@@ -2,12 +2,13 @@
 
 use anyhow::{Result, ensure};
 use clap::{ArgMatches, Args};
+use futures::{StreamExt, stream};
 use stripefs_layout::{DEFAULT_COPY_COUNT, Placement, ServerId, Striping};
 use stripefs_protocol::metadata::StripingReport;
 
 use super::components::ComponentArguments;
 use super::connection::ClusterSelector;
-use super::location::{FailureCounter, FileAccess, Location};
+use super::location::{CONCURRENT_PATH_COUNT, FailureCounter, FileAccess, Location};
 use super::server_list::ServerIds;
 
 #[derive(Args)]
@@ -77,8 +78,11 @@ impl SetstripeArguments {
         let striping = (!self.delete).then(|| self.build_striping(matches)).transpose()?;
         let access = FileAccess::new(selector, &self.paths);
         let mut failures = FailureCounter::default();
-        for location in &self.paths {
-            failures.record_result(location, apply_striping(&access, location, striping.as_ref()).await)?;
+        let results = stream::iter(&self.paths)
+            .map(async |location| (location, apply_striping(&access, location, striping.as_ref()).await));
+        let mut results = std::pin::pin!(results.buffered(CONCURRENT_PATH_COUNT));
+        while let Some((location, result)) = results.next().await {
+            failures.record_result(location, result)?;
         }
         failures.get_result()
     }
