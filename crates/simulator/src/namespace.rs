@@ -18,7 +18,7 @@ use crate::Violation;
 use crate::workload::{ROOT_USER, Workload};
 
 const NAMES: [&[u8]; 6] = [b"a", b"b", b"c", b"d", b"e", b"f"];
-const ATTRIBUTE_NAME: &[u8] = b"security.capability";
+const ATTRIBUTE_NAME: &[u8] = b"security.selinux";
 const READER: User = User { uid: 1, gid: 1, supplementary_groups: Vec::new() };
 /// Spans the time after a change during which the leader grants no lease.
 const CHANGE_INTERVAL_MILLISECONDS: std::ops::Range<f64> = 1.0..3000.0;
@@ -244,8 +244,12 @@ impl TestDirectory {
                 return Ok(Answer::Names(NAMES.map(|name| entries.iter().any(|entry| entry.name.0 == name))));
             }
             Query::Label(group) => {
-                let label = client.get_extended_attribute(&ROOT_USER, get_file(group), ATTRIBUTE_NAME);
-                return label.await.map(|_| Answer::Label);
+                let names = client.list_extended_attributes(&ROOT_USER, get_file(group)).await?;
+                return Ok(if names.is_empty() {
+                    Answer::Refusal(FileError::NoAttribute)
+                } else {
+                    Answer::Label
+                });
             }
         };
         Ok(Answer::File { group: gid, owner: uid, link_count: link_count as usize })

@@ -151,8 +151,9 @@ impl FileAccess {
             Location::InCluster(path) => return self.resolve_path(path).await,
         };
         let mount = run_on_path(path, find_mount).await?;
-        let load_id =
-            async || anyhow::Ok(self.selector.load_configuration()?.load_credential()?.get_cluster_id());
+        let load_id = async || {
+            anyhow::Ok(self.selector.load_configuration()?.load_credential()?.get_cluster_id().to_owned())
+        };
         ensure!(
             mount.cluster_id == *self.cluster_id.get_or_try_init(load_id).await?,
             "its mount belongs to another cluster than {:?}",
