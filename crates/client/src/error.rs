@@ -37,7 +37,9 @@ pub enum Error {
     NotWritable,
     #[error("the file handle or its client is closed")]
     Closed,
-    #[error("the locks on file {0} were lost because the session expired; close the file and open it again")]
+    #[error(
+        "the locks on file {0} were lost because the session expired or was evicted; close the file and open it again"
+    )]
     LockLost(FileId),
     #[error("an earlier write on this file handle failed: {0}")]
     EarlierWriteFailed(Box<Error>),

@@ -7,6 +7,7 @@ import { mkdir, mkdtemp, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 
 import { chromium } from "playwright-core";
@@ -65,8 +66,13 @@ test("a migration shows its phase, progress and throughput, and names stay text"
   assert.equal(await page.locator("#servers tr", { hasText: "<b>pool</b>" }).count(), 4);
 
   const path = join(mountPoint, MARKUP_NAME);
-  const write = writeFile(path, Buffer.alloc(64 << 20, 1));
-  await Promise.all([write, page.locator("#write-rate", { hasText: "MiB/s" }).waitFor()]);
+  const writeRate = page.locator("#write-rate", { hasText: /[MG]iB\/s/ });
+  const deadline = Date.now() + 60_000;
+  do {
+    assert.ok(Date.now() < deadline, "the page shows no write rate");
+    await writeFile(path, Buffer.alloc(64 << 20, 1));
+    await sleep(500);
+  } while (!(await writeRate.isVisible()));
   await runCommand("migrate", "--detach", "-W", "2", path);
   const row = page.locator("#migrations tr", { hasText: /copying[1-9]\d?%/ });
   assert.equal(await row.locator("td").nth(1).textContent(), '/<img src=x onerror="document.title=1">\\u{1b}[2J\\u{202e}');

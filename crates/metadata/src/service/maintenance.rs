@@ -44,9 +44,7 @@ impl Leader {
             self.lock_waiters.lock().remove_abandoned_waiters(now);
             self.leases.table.lock().remove_expired_entries(now);
             let sessions = self.with_sessions(|table| table.advance_time(now));
-            sessions
-                .iter()
-                .for_each(|session| tracing::warn!(%session, "releasing the locks of an expired session"));
+            self.log_expired_sessions(&sessions).await?;
             let silences = self.with_sessions(|table| table.begin_silence_record());
             if !silences.is_empty() {
                 self.commit_change::<()>(Change::RecordSilences(silences.clone())).await?;

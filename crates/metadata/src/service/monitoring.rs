@@ -99,6 +99,18 @@ impl Leader {
         }))
     }
 
+    pub async fn log_expired_sessions(&self, sessions: &[SessionId]) -> Result<()> {
+        if sessions.is_empty() {
+            return Ok(());
+        }
+        for client in self.list_clients(ListClients { sessions: Some(sessions.to_vec()) }).await? {
+            let ClientStatus { session, state, locked_file_count, .. } = client;
+            let ClientDescription { host_name, mount_point, pid } = client.description;
+            tracing::warn!(%session, host_name, mount_point, pid, ?state, locked_file_count, "releasing the locks of a session");
+        }
+        Ok(())
+    }
+
     pub async fn list_locks(&self, ListLocks { sessions, file }: ListLocks) -> Result<LockList> {
         let sessions = sessions.map(BTreeSet::from_iter);
         let mut layout_locks =

@@ -9,6 +9,9 @@ use std::process::{Child, Command, Stdio};
 use serde_json::{Value, json};
 use stripefs::configuration::Configuration;
 use stripefs::local::NodeName;
+use stripefs_client::{Client, ClientDescription};
+use stripefs_layout::ClientId;
+use stripefs_protocol::metadata::{ListNodes, OpenSession};
 
 use crate::fixture::*;
 
@@ -64,7 +67,10 @@ fn read_metadata_logs(cluster: &TestCluster) -> String {
 fn the_nodes_export_what_the_alerts_the_dashboard_and_the_manual_name() {
     let cluster = TestCluster::start(3, 1);
     fs::write(cluster.get_path(0, HOSTILE_NAME), vec![1; 300_000]).unwrap();
+    assert_eq!(fs::read(cluster.get_path(0, HOSTILE_NAME)).unwrap().len(), 300_000);
     let metrics = scrape_nodes(&cluster);
+    assert!(sum_series(&metrics, r#"stripefs_storage_bytes_total{operation="read"}"#) >= 300_000.0);
+    assert!(sum_series(&metrics, r#"stripefs_mount_bytes_total{operation="read"}"#) >= 300_000.0);
     assert_eq!(sum_series(&metrics, r#"stripefs_mount_bytes_total{operation="write"}"#), 300_000.0);
     assert_eq!(sum_series(&metrics, r#"stripefs_storage_bytes_total{operation="write"}"#), 600_000.0);
     assert_eq!(sum_series(&metrics, "stripefs_metadata_leader"), 1.0);
@@ -200,6 +206,30 @@ fn an_evicted_mount_refuses_writes_through_its_locked_handles_and_keeps_working(
     fs::write(cluster.get_path(0, "later"), "data").unwrap();
     assert_eq!(fs::read(cluster.get_path(1, "later")).unwrap(), b"data");
     assert_contains(&read_metadata_logs(&cluster), &format!("evicted a client session={session}"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn host_names_stay_text_and_every_server_reports_its_process() {
+    let cluster = TestCluster::start(2, 0);
+    let administration =
+        Client::connect(&cluster.get_client_options().unwrap()).await.unwrap().get_administration();
+    let name = format!("/{HOSTILE_NAME}");
+    let description = ClientDescription { host_name: name.clone(), mount_point: Some(name.clone()), pid: 1 };
+    let session = administration.call(OpenSession { client: ClientId(1), description }).await.unwrap();
+    assert_eq!(cluster.query_json("client list")[0]["host_name"], name);
+    let outputs =
+        [cluster.run_command("client list"), cluster.run_command(&format!("client evict {session}"))];
+    for output in outputs.into_iter().chain([read_metadata_logs(&cluster)]) {
+        assert!(output.matches(ESCAPED_NAME).count() >= 2, "{output}");
+        assert!(!output.replace('\n', "").contains(char::is_control), "{output:?}");
+    }
+
+    wait_until("all five nodes have reported", || {
+        let runtime = tokio::runtime::Handle::current();
+        let nodes = tokio::task::block_in_place(|| runtime.block_on(administration.call(ListNodes))).unwrap();
+        let processes = nodes.iter().map(|node| node.latest.process);
+        processes.filter(|process| process.resident_bytes > 0 && !process.cpu_time.is_zero()).count() == 5
+    });
 }
 
 #[test]
