@@ -10,5 +10,5 @@ mod table;
 
 pub use interface::*;
 pub use memory::{LeaderChange, MemoryCluster, MemoryStore, MemoryView};
-pub use raft::{MAX_COMMAND_SIZE, RaftOptions, RaftStore};
+pub use raft::{MAX_COMMAND_SIZE, RaftOptions, RaftStore, StateImport};
 pub use table::{Key, Table, decode_value, encode_value};

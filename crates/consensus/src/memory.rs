@@ -38,8 +38,8 @@ impl MemoryView {
     pub(crate) fn apply_changes(&mut self, changes: Changes) {
         for (key, value) in changes {
             match value {
-                Some(value) => self.0.insert_mut(key, value),
-                None => drop(self.0.remove_mut(&key)),
+                Some(value) => self.0.insert_mut(Bytes::copy_from_slice(&key), value),
+                None => drop(self.0.remove_mut(&key[..])),
             }
         }
     }

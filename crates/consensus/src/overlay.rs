@@ -1,41 +1,29 @@
 //! A [`Transaction`] that keeps its changes in memory, on top of a read-only view.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
 use std::ops::{Bound, Range};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use crate::{StateMachine, StoreError, Transaction, View};
 
-/// The new value of each changed key. `None` deletes the key.
-pub(crate) type Changes = BTreeMap<Bytes, Option<Bytes>>;
+/// Holds all but the longest keys without an allocation.
+pub(crate) type RowKey = SmallVec<[u8; 24]>;
+/// A key and its new value. `None` deletes the key.
+pub(crate) type Change = (RowKey, Option<Bytes>);
+/// One for each changed key, in no particular order.
+pub(crate) type Changes = Vec<Change>;
 
-/// A sorted map from keys to their new values.
-pub(crate) trait ChangeSet {
-    fn iterate_range<'a>(
-        &'a self,
-        start: &'a [u8],
-        end: &'a [u8],
-    ) -> impl Iterator<Item = (&'a Bytes, &'a Option<Bytes>)>;
-}
-
-impl ChangeSet for Changes {
-    fn iterate_range<'a>(
-        &'a self,
-        start: &'a [u8],
-        end: &'a [u8],
-    ) -> impl Iterator<Item = (&'a Bytes, &'a Option<Bytes>)> {
-        self.range::<[u8], _>((Bound::Included(start), Bound::Excluded(end)))
-    }
-}
-
-/// Returns the first `limit` rows in `range` that result from applying `changes` to the rows of `scan_base`.
-pub(crate) fn scan_merged(
+/// Returns the first `limit` rows in `range` that result from applying the sorted changes of `list_changes` to
+/// the rows of `scan_base`.
+pub(crate) fn scan_merged<I: Iterator<Item = Change>>(
     range: Range<&[u8]>,
     limit: usize,
-    changes: &impl ChangeSet,
+    list_changes: impl Fn(Range<&[u8]>) -> I,
     scan_base: impl Fn(Range<&[u8]>, usize) -> Result<Vec<(Bytes, Bytes)>, StoreError>,
 ) -> Result<Vec<(Bytes, Bytes)>, StoreError> {
     let mut rows = Vec::new();
@@ -49,10 +37,10 @@ pub(crate) fn scan_merged(
             _ => range.end.to_vec(),
         };
         let mut page = page.into_iter().peekable();
-        for (key, value) in changes.iterate_range(&start, &end) {
-            rows.extend(std::iter::from_fn(|| page.next_if(|row| row.0 < key)));
-            page.next_if(|row| row.0 == key);
-            rows.extend(value.clone().map(|value| (key.clone(), value)));
+        for (key, value) in list_changes(&start..&end) {
+            rows.extend(std::iter::from_fn(|| page.next_if(|row| row.0[..] < key[..])));
+            page.next_if(|row| row.0[..] == key[..]);
+            rows.extend(value.map(|value| (Bytes::copy_from_slice(&key), value)));
             if rows.len() >= limit {
                 break;
             }
@@ -66,18 +54,31 @@ pub(crate) fn scan_merged(
     Ok(rows)
 }
 
+#[derive(Clone)]
+struct Row {
+    value: Option<Bytes>,
+    is_changed: bool,
+}
+
+#[derive(Default)]
+struct Rows {
+    /// Includes what has been read from the base. The commands of one entry read the same few rows again and again.
+    values: FxHashMap<RowKey, Row>,
+    /// Every changed key is in one of these two. Scans are rare, so only they sort.
+    sorted_keys: BTreeSet<RowKey>,
+    unsorted_keys: Vec<RowKey>,
+}
+
 pub(crate) struct Overlay<'a> {
     base: &'a dyn View,
-    /// What has been read from `base`. The commands of one entry read the same few rows again and again.
-    base_values: Mutex<FxHashMap<Box<[u8]>, Option<Bytes>>>,
-    changes: Changes,
-    /// The entries of `changes` that the current command replaced, oldest first.
-    undo_log: Vec<(Bytes, Option<Option<Bytes>>)>,
+    rows: Mutex<Rows>,
+    /// The rows that the current command replaced, oldest first.
+    undo_log: Vec<(RowKey, Option<Row>)>,
 }
 
 impl<'a> Overlay<'a> {
     pub(crate) fn new(base: &'a dyn View) -> Self {
-        Self { base, base_values: Mutex::default(), changes: Changes::new(), undo_log: Vec::new() }
+        Self { base, rows: Mutex::default(), undo_log: Vec::new() }
     }
 
     pub(crate) fn apply_command(
@@ -90,49 +91,60 @@ impl<'a> Overlay<'a> {
     }
 
     pub(crate) fn into_changes(self) -> Changes {
-        self.changes
+        let rows = self.rows.into_inner().values.into_iter();
+        rows.filter(|(_, row)| row.is_changed).map(|(key, row)| (key, row.value)).collect()
     }
 
-    fn record_change(&mut self, key: Bytes, value: Option<Bytes>) {
-        let previous = self.changes.insert(key.clone(), value);
+    fn record_change(&mut self, key: &[u8], value: Option<Bytes>) {
+        let (rows, key) = (self.rows.get_mut(), RowKey::from_slice(key));
+        let previous = rows.values.insert(key.clone(), Row { value, is_changed: true });
+        if previous.as_ref().is_none_or(|row| !row.is_changed) {
+            rows.unsorted_keys.push(key.clone());
+        }
         self.undo_log.push((key, previous));
     }
 }
 
 impl View for Overlay<'_> {
     fn get_value(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        if let Some(value) = self.changes.get(key) {
-            return Ok(value.clone());
-        }
-        let mut base_values = self.base_values.lock();
-        if let Some(value) = base_values.get(key) {
-            return Ok(value.clone());
-        }
-        let value = self.base.get_value(key)?;
-        base_values.insert(key.into(), value.clone());
-        Ok(value)
+        Ok(match self.rows.lock().values.entry(RowKey::from_slice(key)) {
+            Entry::Occupied(entry) => entry.get().value.clone(),
+            Entry::Vacant(entry) => {
+                entry.insert(Row { value: self.base.get_value(key)?, is_changed: false }).value.clone()
+            }
+        })
     }
 
     fn scan_range(&self, range: Range<&[u8]>, limit: usize) -> Result<Vec<(Bytes, Bytes)>, StoreError> {
-        scan_merged(range, limit, &self.changes, |range, limit| self.base.scan_range(range, limit))
+        let Rows { values, sorted_keys, unsorted_keys } = &mut *self.rows.lock();
+        sorted_keys.extend(unsorted_keys.drain(..));
+        let list_changes = |range: Range<&[u8]>| {
+            let keys =
+                sorted_keys.range::<[u8], _>((Bound::Included(range.start), Bound::Excluded(range.end)));
+            keys.filter_map(|key| {
+                Some((key.clone(), values.get(key).filter(|row| row.is_changed)?.value.clone()))
+            })
+        };
+        scan_merged(range, limit, list_changes, |range, limit| self.base.scan_range(range, limit))
     }
 }
 
 impl Transaction for Overlay<'_> {
     fn put_value(&mut self, key: Vec<u8>, value: Vec<u8>) {
-        // Copies have no spare capacity, which the buffer would keep.
-        self.record_change(Bytes::copy_from_slice(&key), Some(Bytes::copy_from_slice(&value)));
+        // A copy has no spare capacity, which the buffer would keep.
+        self.record_change(&key, Some(Bytes::copy_from_slice(&value)));
     }
 
     fn delete_value(&mut self, key: Vec<u8>) {
-        self.record_change(key.into(), None);
+        self.record_change(&key, None);
     }
 
     fn roll_back_command(&mut self) {
+        let values = &mut self.rows.get_mut().values;
         while let Some((key, previous)) = self.undo_log.pop() {
             match previous {
-                Some(value) => self.changes.insert(key, value),
-                None => self.changes.remove(&key),
+                Some(row) => values.insert(key, row),
+                None => values.remove(&key),
             };
         }
     }
@@ -161,7 +173,9 @@ mod tests {
                 }
             }
             let mut merged = base.clone();
-            merged.apply_changes(overlay.changes.clone());
+            let changed_keys = (0..KEY_COUNT).filter(|key| get_case(*key) >= 2);
+            let create_change = |key| (vec![key].into(), (get_case(key) / 2 == 1).then(|| "new".into()));
+            merged.apply_changes(changed_keys.map(create_change).collect());
             for (start, end) in [(0, 4), (1, 3), (2, 2), (3, 1)] {
                 for limit in [0, 1, 2, 3, usize::MAX] {
                     let expected = merged.scan_range(&[start]..&[end], limit);
@@ -193,7 +207,8 @@ mod tests {
         let mut overlay = Overlay::new(&base);
         overlay.apply_command(&Writer, b"first").unwrap();
         overlay.apply_command(&Writer, b"second").unwrap();
-        let expected = [("first".into(), Some("".into())), ("shared".into(), Some("first".into()))];
-        assert_eq!(overlay.into_changes(), Changes::from(expected));
+        let expected = [("first".into(), "".into()), ("shared".into(), "first".into())];
+        assert_eq!(overlay.scan_range(b"a"..b"z", usize::MAX).unwrap(), expected);
+        assert_eq!(overlay.into_changes().len(), expected.len());
     }
 }

@@ -56,6 +56,10 @@ impl Directory {
         Ok(Arc::new(Self { path: path.to_owned(), failure: watch::Sender::new(None), lock }))
     }
 
+    pub(super) fn check_failure(&self) -> Result<(), StoreError> {
+        self.failure.borrow().clone().map_or(Ok(()), Err)
+    }
+
     /// Stops the replica. After a failed flush the disk's content is unknown, so nothing is retried.
     pub(super) fn report_failure(&self, cause: impl std::fmt::Display) {
         self.failure.send_if_modified(|failure| {

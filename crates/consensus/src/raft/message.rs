@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use serde::{Deserialize, Serialize};
 
-use super::state::Progress;
+use super::state::FileChunk;
 use super::{LogId, Membership, NodeId, Types, Vote};
 
 /// The first header byte of a Raft frame. A `MetadataRequest` starts with its variant's index.
@@ -40,14 +39,9 @@ pub(super) enum RaftRequest {
         vote: Vote,
         transfer_id: u64,
         index: u64,
-        chunk: SnapshotChunk,
+        /// `None` ends the transfer.
+        chunk: Option<FileChunk>,
     },
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) enum SnapshotChunk {
-    Rows(Vec<(Bytes, Bytes)>),
-    End(Progress),
 }
 
 impl RaftRequest {

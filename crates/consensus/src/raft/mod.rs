@@ -19,6 +19,7 @@ use bytes::Bytes;
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
+pub use state::StateImport;
 pub use store::{RaftOptions, RaftStore};
 
 /// A larger command is refused, because its log entry would not fit in a message header.

@@ -14,10 +14,10 @@ use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
 use stripefs_rpc::Lane;
 
-use super::message::{RaftRequest, Refusal, Request, SnapshotChunk};
+use super::message::{RaftRequest, Refusal, Request};
 use super::node::Node;
 use super::state::{Checkpoint, SnapshotData};
-use super::{BATCH_SIZE, NodeId, Types, Vote};
+use super::{NodeId, Types, Vote};
 
 impl From<Refusal> for RPCError<Types> {
     fn from(refusal: Refusal) -> Self {
@@ -66,24 +66,18 @@ impl Connection {
     ) -> Result<SnapshotResponse<Types>, Refusal> {
         let transfer_id = rand::random();
         let create_request = |index, chunk| RaftRequest::Snapshot { vote, transfer_id, index, chunk };
-        let start_read = |start: Vec<u8>| {
-            let checkpoint = checkpoint.clone();
-            tokio::task::spawn_blocking(move || checkpoint.read_chunk(&start, BATCH_SIZE))
-        };
         // Only a target that answers may delay log compaction.
         let mut transfer_token = None;
-        let (mut index, mut read) = (0, start_read(vec![0]));
+        let (mut index, mut chunks) = (0, checkpoint.start_reading());
         loop {
-            let rows = read.await.map_err(Refusal::from_cause)?;
-            let rows = rows.inspect_err(|error| self.node.storage.directory.report_failure(&error.0));
-            let rows = rows.map_err(Refusal::from_cause)?;
-            let Some((last_key, _)) = rows.last() else {
-                let end = SnapshotChunk::End(checkpoint.progress.clone());
-                return self.call_target(Lane::Background, create_request(index, end)).await;
+            let chunk = chunks
+                .recv()
+                .await
+                .ok_or_else(|| Refusal::from_cause("the snapshot's reader has stopped"))?;
+            let Some(chunk) = chunk.map_err(Refusal::from_cause)? else {
+                return self.call_target(Lane::Background, create_request(index, None)).await;
             };
-            read = start_read([last_key, &[0][..]].concat());
-            self.call_target::<()>(Lane::Background, create_request(index, SnapshotChunk::Rows(rows)))
-                .await?;
+            self.call_target::<()>(Lane::Background, create_request(index, Some(chunk))).await?;
             transfer_token.get_or_insert_with(|| self.node.storage.state.transfer_token.clone());
             index += 1;
         }

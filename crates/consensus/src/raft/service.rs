@@ -9,8 +9,8 @@ use serde::Serialize;
 use stripefs_protocol::Frame;
 use stripefs_rpc::{Peer, Responder, Role, Service};
 
-use super::message::{MARKER, RaftRequest, Refusal, Request, SnapshotChunk, VERSION};
-use super::state::{SnapshotData, SnapshotReceiver};
+use super::message::{MARKER, RaftRequest, Refusal, Request, VERSION};
+use super::state::{FileChunk, SnapshotData, SnapshotReceiver};
 use super::store::Replica;
 use super::{Metrics, Raft, Types, Vote};
 
@@ -135,7 +135,7 @@ impl Replica {
         vote: Vote,
         transfer_id: u64,
         index: u64,
-        chunk: SnapshotChunk,
+        chunk: Option<FileChunk>,
     ) -> Result<Frame, Refusal> {
         if self
             .node
@@ -147,7 +147,7 @@ impl Replica {
             return Err(Refusal::from_cause("the snapshot's sender is no longer the leader"));
         }
         let mut slot = self.incoming_transfer.lock().await;
-        let mut receiver = if index == 0 {
+        let receiver = if index == 0 {
             SnapshotReceiver::start(self.node.storage.state.clone())
         } else {
             let transfer =
@@ -156,8 +156,8 @@ impl Replica {
         };
         let write_error = "cannot store the snapshot";
         match chunk {
-            SnapshotChunk::Rows(rows) => {
-                let result = receiver.write_chunk(rows).await.ok_or(write_error);
+            Some(chunk) => {
+                let result = receiver.write_chunk(chunk).await.ok_or(write_error);
                 let last_chunk_time = Instant::now();
                 *slot = Some(IncomingTransfer {
                     id: transfer_id,
@@ -167,10 +167,10 @@ impl Replica {
                 });
                 encode_reply(result)
             }
-            SnapshotChunk::End(progress) => {
+            None => {
                 let staged =
                     receiver.finish_snapshot().await.ok_or_else(|| Refusal::from_cause(write_error))?;
-                let snapshot = SnapshotData::Received(staged, progress).into_snapshot();
+                let snapshot = SnapshotData::Received(staged).into_snapshot();
                 encode_reply(raft.install_full_snapshot(vote, snapshot).await)
             }
         }

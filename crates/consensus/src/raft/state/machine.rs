@@ -9,8 +9,8 @@ use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::{RaftSnapshotBuilder, Snapshot, SnapshotMeta};
 use tokio::task::spawn_blocking;
 
-use super::staging::StagedSnapshot;
-use super::{Checkpoint, Progress, State};
+use super::transfer::StagedSnapshot;
+use super::{Checkpoint, State};
 use crate::StateMachine;
 use crate::raft::{LogId, Membership, Types};
 
@@ -19,14 +19,14 @@ const APPLY_ENTRY_COUNT: usize = 64;
 
 pub(in crate::raft) enum SnapshotData {
     Local(Arc<Checkpoint>),
-    Received(StagedSnapshot, Progress),
+    Received(StagedSnapshot),
 }
 
 impl SnapshotData {
     pub fn into_snapshot(self) -> SnapshotOf<Types, Self> {
         let progress = match &self {
             Self::Local(checkpoint) => &checkpoint.progress,
-            Self::Received(_, progress) => progress,
+            Self::Received(staged) => &staged.progress,
         };
         let meta =
             SnapshotMeta { last_log_id: progress.log_id, last_membership: progress.membership.clone() };
@@ -78,13 +78,13 @@ impl RaftStateMachine<Types> for StateHandle {
     }
 
     async fn install_snapshot(&mut self, _: &SnapshotMetaOf<Types>, data: SnapshotData) -> io::Result<()> {
-        let SnapshotData::Received(staged, progress) = data else {
+        let SnapshotData::Received(staged) = data else {
             return Err(io::Error::other("the checkpoint is newer than the applied state"));
         };
         let guard = self.state.checkpoint_lock.clone().lock_owned().await;
         let install = move || {
             let _guard = guard;
-            staged.install(&progress)
+            staged.install()
         };
         Ok(spawn_blocking(install).await??)
     }

@@ -1,32 +1,34 @@
 //! Applies committed entries, and writes checkpoints in the background.
 
+mod buffer;
+mod checkpoint;
+mod import;
 mod machine;
-mod staging;
+mod transfer;
+mod tree;
 mod view;
 
 use std::sync::Arc;
 
-use fjall::config::PartitioningPolicy;
-use fjall::{Database, Keyspace, KeyspaceCreateOptions};
 use openraft::EntryPayload;
 use parking_lot::{Mutex, RwLock};
 
+pub(super) use self::checkpoint::{Checkpoint, Progress};
+use self::checkpoint::{PROGRESS_KEY, is_valid_key};
+pub use self::import::StateImport;
 pub(super) use self::machine::{SnapshotData, StateHandle};
-pub(super) use self::staging::SnapshotReceiver;
-use self::view::{Buffer, BufferKey, StateView, is_valid_key};
-pub(super) use self::view::{Checkpoint, Progress};
+pub(super) use self::transfer::{FileChunk, SnapshotReceiver};
+use self::tree::Tree;
+use self::view::StateView;
 use super::Entry;
-use super::directory::{Directory, create_directory};
+use super::directory::Directory;
 use crate::overlay::Overlay;
 use crate::{StateMachine, StoreError};
 
-/// Changes of this size start a checkpoint.
-const BUFFER_SIZE: usize = 32 << 20;
-/// Changes of this size make commands wait for the checkpoint in progress.
-const MAX_BUFFER_SIZE: usize = 8 * BUFFER_SIZE;
-/// The memory of one buffered change, apart from its key and value.
-const CHANGE_OVERHEAD: usize = 192;
-const BLOCK_CACHE_SIZE: u64 = 512 << 20;
+/// Changes that take this much memory start a checkpoint.
+const BUFFER_SIZE: usize = 48 << 20;
+/// Changes that take this much memory make commands wait for the checkpoint in progress.
+const MAX_BUFFER_SIZE: usize = 256 << 20;
 
 pub(super) struct State {
     view: RwLock<Arc<StateView>>,
@@ -36,50 +38,17 @@ pub(super) struct State {
     checkpoint_lock: Arc<tokio::sync::Mutex<()>>,
     /// Each snapshot transfer holds a clone.
     pub(super) transfer_token: Arc<()>,
-    database: Database,
     directory: Arc<Directory>,
 }
 
 impl State {
     pub(super) fn open(directory: Arc<Directory>) -> Result<Arc<Self>, StoreError> {
-        let path = directory.path.join("state");
-        let open_database = |path| Database::builder(path).cache_size(BLOCK_CACHE_SIZE).open();
-        if !path.exists() {
-            // A database whose creation was interrupted cannot be opened, so it gets its name last.
-            let new_path = directory.path.join("state.new");
-            if new_path.exists() {
-                std::fs::remove_dir_all(&new_path)?;
-            }
-            create_directory(&new_path)?;
-            drop(open_database(new_path.clone())?);
-            std::fs::rename(new_path, &path)?;
-            super::directory::sync_directory(&directory.path)?;
-        }
-        let database = open_database(path)?;
-        // A crash during a snapshot transfer leaves several keyspaces. One that was not installed has
-        // no progress.
-        let mut checkpoints = Vec::new();
-        for name in database.list_keyspace_names() {
-            checkpoints.push(Checkpoint::load(
-                &database,
-                &directory,
-                database.keyspace(&name, Default::default)?,
-            )?);
-        }
-        checkpoints.sort_by_key(|checkpoint| checkpoint.progress.log_id);
-        let checkpoint = match checkpoints.pop_if(|checkpoint| checkpoint.progress.log_id.is_some()) {
-            Some(checkpoint) => checkpoint,
-            None => Checkpoint::load(&database, &directory, create_keyspace(&database)?)?,
-        };
-        for obsolete in checkpoints {
-            database.delete_keyspace(obsolete.keyspace)?;
-        }
+        let checkpoint = Checkpoint::load(Tree::open_newest(&directory)?)?;
         Ok(Arc::new(Self {
             view: RwLock::new(Arc::new(StateView::new(checkpoint))),
             update_lock: Mutex::default(),
             checkpoint_lock: Arc::default(),
             transfer_token: Arc::default(),
-            database,
             directory,
         }))
     }
@@ -124,18 +93,14 @@ impl State {
             replies.push(results.collect::<Result<_, _>>()?);
         }
         let mut changes = overlay.into_changes();
-        changes.retain(|key, value| value.is_some() || is_valid_key(key));
-        if let Some(key) = changes.keys().find(|key| !is_valid_key(key)) {
+        changes.retain(|(key, value)| value.is_some() || is_valid_key(key));
+        if let Some((key, _)) = changes.iter().find(|(key, _)| !is_valid_key(key)) {
             return Err(StoreError(format!("a command wrote an invalid key of {} bytes", key.len())));
         }
         self.update_view(|view| {
             view.progress = progress;
-            for (key, value) in changes {
-                let (change_count, size) =
-                    (view.active.size(), key.len() + value.as_ref().map_or(0, |value| value.len()));
-                view.active.insert_mut(BufferKey::new(key), value);
-                view.active_size += size + (view.active.size() - change_count) * CHANGE_OVERHEAD;
-            }
+            view.version += 1;
+            view.active_size += view.active.insert_changes(view.version, changes);
         });
         Ok(replies)
     }
@@ -165,27 +130,19 @@ impl State {
 
     fn write_checkpoint(&self) -> Result<Arc<Checkpoint>, StoreError> {
         // After a failed checkpoint, `frozen` holds changes that must not be replaced.
-        if let Some(failure) = self.directory.failure.borrow().clone() {
-            return Err(failure);
-        }
+        self.directory.check_failure()?;
+        let mut frozen = Arc::default();
         let view = self.update_view(|view| {
-            view.frozen = std::mem::take(&mut view.active);
-            view.active_size = 0;
+            std::mem::swap(&mut view.active, &mut frozen);
+            (view.frozen, view.active_size) = (Some(frozen.clone()), 0);
         });
-        let checkpoint = Checkpoint::write(self, &view.checkpoint.keyspace, &view.frozen, &view.progress)?;
-        let checkpoint = Arc::new(checkpoint);
+        view.checkpoint
+            .write_changes(frozen.iterate_changes(&[]..PROGRESS_KEY, view.version), &view.progress)?;
+        let checkpoint = Arc::new(Checkpoint::load(view.checkpoint.tree.clone())?);
         self.update_view(|view| {
-            view.frozen = Buffer::default();
+            view.frozen = None;
             view.checkpoint = checkpoint.clone();
         });
         Ok(checkpoint)
     }
-}
-
-fn create_keyspace(database: &Database) -> Result<Keyspace, StoreError> {
-    // A whole file's filter is too large for a shard of the cache, so every lookup would load it again.
-    let options = KeyspaceCreateOptions::default()
-        .filter_block_partitioning_policy(PartitioningPolicy::all(true))
-        .index_block_partitioning_policy(PartitioningPolicy::all(true));
-    Ok(database.keyspace(&format!("{:016x}", rand::random::<u64>()), || options)?)
 }
