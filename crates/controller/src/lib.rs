@@ -28,6 +28,8 @@ mod reconciler;
 mod requests;
 mod scheduler;
 mod state;
+#[cfg(feature = "synthetic")]
+pub mod synthetic;
 #[cfg(test)]
 mod tests;
 

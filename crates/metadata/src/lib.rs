@@ -14,6 +14,8 @@ mod options;
 mod service;
 mod session;
 mod state;
+#[cfg(feature = "synthetic")]
+pub mod synthetic;
 
 pub use options::{LeaseDefect, MetadataOptions, RootDirectory};
 pub use service::MetadataService;

@@ -124,7 +124,7 @@ pub(crate) fn check_schema(view: &dyn View) -> Result<(), StoreError> {
     SCHEMA.get_row(view, &())?.map_or(Ok(()), check_schema_version)
 }
 
-fn begin_term(
+pub(crate) fn begin_term(
     transaction: &mut dyn Transaction,
     root: RootDirectory,
     new_key: CapabilityKey,

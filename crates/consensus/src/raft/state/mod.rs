@@ -131,7 +131,7 @@ impl State {
     fn write_checkpoint(&self) -> Result<Arc<Checkpoint>, StoreError> {
         // After a failed checkpoint, `frozen` holds changes that must not be replaced.
         self.directory.check_failure()?;
-        let mut frozen = Arc::default();
+        let (start_time, mut frozen) = (std::time::Instant::now(), Arc::default());
         let view = self.update_view(|view| {
             std::mem::swap(&mut view.active, &mut frozen);
             (view.frozen, view.active_size) = (Some(frozen.clone()), 0);
@@ -143,6 +143,7 @@ impl State {
             view.frozen = None;
             view.checkpoint = checkpoint.clone();
         });
+        tracing::debug!(duration_ms = start_time.elapsed().as_millis(), "wrote a checkpoint");
         Ok(checkpoint)
     }
 }

@@ -1,0 +1,88 @@
+//! Storage servers that store nothing. They register, send heartbeats, and report success at once.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use anyhow::Result;
+use stripefs::configuration::Configuration;
+use stripefs::local::{LocalCluster, NodeName};
+use stripefs_layout::Epoch;
+use stripefs_protocol::Frame;
+use stripefs_protocol::metadata::{DiskHealth, Heartbeat, TargetHeartbeat};
+use stripefs_protocol::storage::*;
+use stripefs_protocol::timing::HEARTBEAT_INTERVAL;
+use stripefs_rpc::{Listener, MetadataClient, Peer, Responder, Service, TlsTransport};
+use stripefs_runtime::Runtime;
+
+use crate::population::{Population, SERVER_COUNT, USAGE};
+
+struct StubService(Runtime);
+
+impl Service for StubService {
+    fn handle_call(self: Arc<Self>, _: &Peer, request: Frame, responder: Responder) {
+        let clock = ServerClock { registration: Epoch(1), time: self.0.get_boot_time() };
+        match request.decode() {
+            Ok(StorageRequest::ReadClock(_)) => responder.respond::<ReadClock>(Ok(clock)),
+            Ok(StorageRequest::Mutate(_)) => {
+                responder.respond::<Mutate>(Ok(MutateResponse { offset: 0, clock }))
+            }
+            Ok(StorageRequest::Configure(call)) => {
+                let members = call.configuration.write_set.iter();
+                responder.respond::<Configure>(Ok(ObjectStatus {
+                    committed: Default::default(),
+                    attributes: Default::default(),
+                    stored_bytes: 0,
+                    complete_replicas: members.map(|member| member.location.replica).collect(),
+                }));
+            }
+            Ok(StorageRequest::CatchUp(_)) => {
+                responder
+                    .respond::<CatchUp>(Ok(CatchUpStatus { has_finished_pass: true, ..Default::default() }));
+            }
+            Ok(StorageRequest::DeleteReplicas(_)) => responder.respond::<DeleteReplicas>(Ok(())),
+            Ok(StorageRequest::ListReplicas(_)) => responder.respond::<ListReplicas>(Ok(Vec::new())),
+            _ => responder
+                .respond::<ReadClock>(Err(StorageError::InvalidRequest("this is a stub server".into()))),
+        }
+    }
+
+    fn handle_message(self: Arc<Self>, _: &Peer, _: Frame) {}
+}
+
+/// Returns once all have registered. They run until the process exits.
+pub async fn start_stub_servers(cluster: &LocalCluster, population: &Population) -> Result<()> {
+    let configuration = Configuration::load(&cluster.get_node_directory(NodeName::for_storage(0)))?;
+    let (credential, runtime) =
+        (configuration.load_credential()?, Runtime::from_tokio(tokio::runtime::Handle::current()));
+    let listener = Listener::bind(population.server_address, &credential)?;
+    tokio::spawn(listener.serve(Arc::new(StubService(runtime.clone()))));
+    let client = MetadataClient::new(
+        runtime,
+        TlsTransport::new(&credential),
+        configuration.resolve_metadata_addresses()?,
+    );
+    let start_server = async |index| {
+        let (client, registration) =
+            (client.clone(), client.call(population.build_registration(index), None).await?);
+        let target = registration.targets[0].target;
+        tokio::spawn(async move {
+            loop {
+                // As on a busy server, the counter rises, so the leader records each heartbeat.
+                let durable_counter =
+                    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
+                let report =
+                    TargetHeartbeat { target, durable_counter, usage: USAGE, health: DiskHealth::Healthy };
+                let heartbeat = Heartbeat {
+                    server: registration.server,
+                    registration: registration.epoch,
+                    targets: vec![report],
+                    tier_revision: u64::MAX,
+                };
+                drop(client.call(heartbeat, Some(4 * HEARTBEAT_INTERVAL)).await);
+                tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+            }
+        });
+        anyhow::Ok(())
+    };
+    futures::future::try_join_all((0..SERVER_COUNT).map(start_server)).await.map(drop)
+}
