@@ -96,12 +96,12 @@ impl<'a> Overlay<'a> {
     }
 
     fn record_change(&mut self, key: &[u8], value: Option<Bytes>) {
-        let (rows, key) = (self.rows.get_mut(), RowKey::from_slice(key));
-        let previous = rows.values.insert(key.clone(), Row { value, is_changed: true });
+        let rows = self.rows.get_mut();
+        let previous = rows.values.insert(RowKey::from_slice(key), Row { value, is_changed: true });
         if previous.as_ref().is_none_or(|row| !row.is_changed) {
-            rows.unsorted_keys.push(key.clone());
+            rows.unsorted_keys.push(RowKey::from_slice(key));
         }
-        self.undo_log.push((key, previous));
+        self.undo_log.push((RowKey::from_slice(key), previous));
     }
 }
 
@@ -122,7 +122,7 @@ impl View for Overlay<'_> {
             let keys =
                 sorted_keys.range::<[u8], _>((Bound::Included(range.start), Bound::Excluded(range.end)));
             keys.filter_map(|key| {
-                Some((key.clone(), values.get(key).filter(|row| row.is_changed)?.value.clone()))
+                Some((RowKey::from_slice(key), values.get(key).filter(|row| row.is_changed)?.value.clone()))
             })
         };
         scan_merged(range, limit, list_changes, |range, limit| self.base.scan_range(range, limit))

@@ -94,7 +94,7 @@ impl<A: Key, B: Key> Key for (A, B) {
 /// Encodes a stored value, a command or a reply.
 pub fn encode_value<T: Serialize>(value: &T) -> Vec<u8> {
     // Most rows fit, which saves growing the buffer in steps.
-    postcard::to_extend(value, Vec::with_capacity(128)).expect("stored types contain only encodable values")
+    postcard::to_io(value, Vec::with_capacity(128)).expect("stored types contain only encodable values")
 }
 
 pub fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, StoreError> {

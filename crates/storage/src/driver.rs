@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefs_engine::{Change, StoreError};
@@ -82,8 +83,8 @@ impl Driver {
         self.perform_outputs();
     }
 
-    pub fn can_unload(&self, now: BootTime) -> bool {
-        now - self.last_use >= self.target.node.options.idle_timeout
+    pub fn can_unload(&self, now: BootTime, idle_timeout: Duration) -> bool {
+        now - self.last_use >= idle_timeout
             && self.replica.can_unload()
             && self.backing.as_ref().is_none_or(|backing| Arc::strong_count(backing) == 1)
             && self.catch_up.as_ref().is_none_or(|progress| progress.can_discard(now))

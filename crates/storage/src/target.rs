@@ -25,6 +25,10 @@ use crate::traffic::TrafficCounters;
 /// any permission to create a replica that is equally old.
 const DELETION_MEMORY: Duration = Duration::from_secs(60);
 
+/// With more loaded replicas, which take a few KiB each, the idle timeout is at most `CROWDED_IDLE_TIMEOUT`.
+const CROWDED_REPLICA_COUNT: usize = 16_384;
+const CROWDED_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// The controller's permission to create a replica, and the epoch at which it gave it.
 pub(crate) type Creation = (ObjectIdentity, Epoch);
 type Action = Box<dyn FnOnce(Result<&mut Driver, StorageError>) + Send>;
@@ -289,8 +293,8 @@ impl Target {
 
     /// Delivers ticks, unloads idle replicas and forgets old deletions.
     pub async fn run_timers(&self) {
-        let (runtime, idle_timeout) = (&self.node.runtime, self.node.options.idle_timeout);
-        let mut next_sweep = runtime.get_boot_time();
+        let runtime = &self.node.runtime;
+        let mut last_sweep = runtime.get_boot_time();
         loop {
             runtime.sleep(TICK_INTERVAL).await;
             self.scheduler.handle_tick(self.node.link.get_application_wait());
@@ -301,20 +305,24 @@ impl Target {
                 }
             }
             let now = runtime.get_boot_time();
-            if now >= next_sweep {
-                next_sweep = now + idle_timeout / 2;
-                self.unload_idle_replicas(now);
+            let mut idle_timeout = self.node.options.idle_timeout;
+            if self.table.read().slots.len() > CROWDED_REPLICA_COUNT {
+                idle_timeout = idle_timeout.min(CROWDED_IDLE_TIMEOUT);
+            }
+            if now - last_sweep >= idle_timeout / 2 {
+                last_sweep = now;
+                self.unload_idle_replicas(now, idle_timeout);
                 self.forget_deletions(now);
             }
         }
     }
 
-    fn unload_idle_replicas(&self, now: BootTime) {
+    fn unload_idle_replicas(&self, now: BootTime, idle_timeout: Duration) {
         let slots: Vec<_> =
             self.table.read().slots.iter().map(|(replica, slot)| (*replica, slot.clone())).collect();
         for (replica, slot) in slots {
             let mut state = slot.lock();
-            if matches!(&*state, SlotState::Loaded(driver) if driver.can_unload(now)) {
+            if matches!(&*state, SlotState::Loaded(driver) if driver.can_unload(now, idle_timeout)) {
                 self.remove_slot(replica, &mut state);
             }
         }

@@ -15,7 +15,7 @@ use super::{Inode, get_inode};
 use crate::failure::{Result, require_condition};
 use crate::state::tables::ENTRIES;
 
-const SLOT_BITS: u32 = 4;
+pub(crate) const SLOT_BITS: u32 = 4;
 const SLOT_COUNT: u64 = 1 << SLOT_BITS;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,7 +28,7 @@ pub(crate) struct StoredEntry {
 
 /// Returns a hash whose cookies are in `SLOT_COUNT..2^63`. It is cryptographic, so that no user can fill
 /// the slots of another user's name.
-fn compute_hash(name: &Name) -> u64 {
+pub(crate) fn compute_hash(name: &Name) -> u64 {
     let mut bytes = [0; 8];
     bytes.copy_from_slice(&blake3::hash(&name.0).as_bytes()[..8]);
     (u64::from_le_bytes(bytes) >> (SLOT_BITS + 1)).max(1)

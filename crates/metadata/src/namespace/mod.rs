@@ -4,9 +4,9 @@
 
 mod attributes;
 mod create;
-mod directory;
+pub(crate) mod directory;
 mod extended_attributes;
-mod inode;
+pub(crate) mod inode;
 mod lease_queries;
 mod permissions;
 mod queries;

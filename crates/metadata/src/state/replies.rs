@@ -1,7 +1,5 @@
 //! Records the result of each request that has an ID, so that a retry takes effect once.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{StoreError, Transaction, View};
@@ -25,16 +23,19 @@ const SWEEP_PAGE_SIZE: usize = 256;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ClientRecord {
     watermark: u64,
-    /// The keys of the client's replies. A range scan would have to skip all the deleted ones.
-    reply_numbers: BTreeSet<u64>,
+    /// The keys of the client's replies, in ascending order. A range scan would have to skip all the deleted ones.
+    reply_numbers: Vec<u64>,
     idle_sweep_count: u32,
 }
 
 impl ClientRecord {
+    fn count_replies_below(&self, limit: u64) -> usize {
+        self.reply_numbers.partition_point(|number| *number < limit)
+    }
+
     fn raise_watermark(&mut self, transaction: &mut dyn Transaction, client: ClientId, watermark: u64) {
         self.watermark = self.watermark.max(watermark);
-        let retained = self.reply_numbers.split_off(&self.watermark);
-        for number in std::mem::replace(&mut self.reply_numbers, retained) {
+        for number in self.reply_numbers.drain(..self.count_replies_below(self.watermark)) {
             REPLIES.delete_row(transaction, &(client, number));
         }
     }
@@ -53,12 +54,14 @@ pub(crate) fn get_request_state(view: &dyn View, id: RequestId) -> Result<Reques
         let reason = format!("request {number} of client {client} is below its watermark {watermark}");
         return Err(MetadataError::InvalidRequest(reason).into());
     }
-    if record.reply_numbers.contains(&number) {
+    if record.reply_numbers.binary_search(&number).is_ok() {
         let missing = || StoreError(format!("reply {number} of client {client} is missing"));
         return Ok(RequestState::Answered(REPLIES.get_row(view, &(client, number))?.ok_or_else(missing)?));
     }
     // The request at the watermark is always admitted, because the watermark cannot rise without it.
-    if number > watermark && record.reply_numbers.range(watermark..).count() >= MAX_REPLY_COUNT {
+    if number > watermark
+        && record.reply_numbers.len() - record.count_replies_below(watermark) >= MAX_REPLY_COUNT
+    {
         let reason = format!("client {client} has {MAX_REPLY_COUNT} requests above watermark {watermark}");
         return Err(MetadataError::Unavailable(reason).into());
     }
@@ -72,7 +75,7 @@ pub(crate) fn record_reply(
     reply: &Reply,
 ) {
     record.raise_watermark(transaction, id.client, id.watermark);
-    record.reply_numbers.insert(id.number);
+    record.reply_numbers.insert(record.count_replies_below(id.number), id.number);
     record.idle_sweep_count = 0;
     REPLIES.put_row(transaction, &(id.client, id.number), reply);
     CLIENTS.put_row(transaction, &id.client, &record);

@@ -1,23 +1,22 @@
-//! Builds a large state with the service's own commands, in parallel and without the Raft log.
+//! Builds a large state without the Raft log, from copies of the rows that the service's commands write.
 
 use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
 use serde_json::json;
 use stripefs::local::{ClusterOptions, Launcher, LocalCluster, NodeName};
-use stripefs_client::get_current_user;
 use stripefs_consensus::{StateImport, StoreError, Transaction};
-use stripefs_layout::{ClientId, FileId, Timestamp};
-use stripefs_metadata::RootDirectory;
-use stripefs_metadata::synthetic::{self, Totals};
+use stripefs_layout::{FileId, ReplicaId, TargetId, Timestamp};
+use stripefs_metadata::synthetic::{self, InodeTemplate, RecordTemplate};
 use stripefs_protocol::CapabilityKey;
-use stripefs_protocol::metadata::{Create, NewFile, RequestId};
 
-use crate::population::{PROJECT_FILE_COUNT, Population, SERVER_COUNT, SUBDIRECTORY_COUNT, hash_number};
+use crate::population::*;
+
+/// The IDs of the file and the replica, for each replica of each target. Short IDs halve the memory.
+type ReplicaLists = Vec<Vec<(u32, u32)>>;
 
 /// Creates a stopped cluster of three metadata replicas that share their table files
 #[derive(clap::Args)]
@@ -29,12 +28,8 @@ pub struct Load {
     /// One file in this many has 33 objects, and the others have one
     #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u64).range(1..))]
     large_file_interval: u64,
-    #[arg(long, default_value_t = 6)]
-    thread_count: usize,
-}
-
-fn convert_error(error: impl std::fmt::Display) -> StoreError {
-    StoreError(error.to_string())
+    #[arg(long, default_value_t = 8)]
+    thread_count: u64,
 }
 
 /// Files are created 0.3 s apart on average.
@@ -43,60 +38,99 @@ fn get_creation_time(number: u64) -> Timestamp {
     (SystemTime::UNIX_EPOCH + Duration::from_secs(1_700_000_000) + offset).into()
 }
 
-fn create_file(
-    transaction: &mut dyn Transaction,
-    parent: FileId,
-    name: &str,
-    new_file: NewFile,
-    now: Timestamp,
-) -> Result<FileId, StoreError> {
-    thread_local!(static USER: stripefs_protocol::metadata::User = get_current_user());
-    let id = RequestId { client: ClientId(0), number: 0, watermark: 0 };
-    let (user, name) = (USER.with(Clone::clone), name.as_bytes().into());
-    let request = Create { id, user, parent, name, mode: 0o755, new_file, open: None };
-    synthetic::create_file(transaction, &request, now).map_err(convert_error)
+/// Returns a bound on the epochs, objects and replicas of the files before `number`.
+fn count_preceding_ids(population: &Population, number: u64) -> u64 {
+    u64::from(SERVER_COUNT) + 2 * number + 64 * number.div_ceil(population.large_file_interval)
 }
 
-/// Returns a bound on the epochs, objects and replicas of the projects before `project`.
-fn count_preceding_ids(population: &Population, project: u64) -> u64 {
-    let large_file_count = PROJECT_FILE_COUNT / population.large_file_interval + 1;
-    u64::from(SERVER_COUNT) + project * (2 * PROJECT_FILE_COUNT + 64 * large_file_count)
-}
-
-fn load_base(transaction: &mut dyn Transaction, population: &Population) -> Result<(), StoreError> {
-    let (root, now) = (RootDirectory { mode: 0o777, ..RootDirectory::default() }, get_creation_time(0));
-    synthetic::create_root(transaction, root, CapabilityKey(rand::random()), now).map_err(convert_error)?;
+fn create_cluster(transaction: &mut dyn Transaction, population: &Population) -> Result<()> {
+    synthetic::create_root(transaction, CapabilityKey(rand::random()), get_creation_time(0))?;
     for index in 0..SERVER_COUNT {
-        synthetic::register_server(transaction, population.build_registration(index))
-            .map_err(convert_error)?;
-    }
-    (0..population.project_count).try_for_each(|project| {
-        create_file(transaction, FileId::ROOT, &format!("project-{project}"), NewFile::Directory, now)
-            .map(drop)
-    })
-}
-
-fn load_project(
-    transaction: &mut dyn Transaction,
-    population: &Population,
-    project: u64,
-) -> Result<(), StoreError> {
-    synthetic::set_last_file(transaction, population.get_preceding_file(project))?;
-    synthetic::skip_ids(transaction, count_preceding_ids(population, project))?;
-    let first_number = project * PROJECT_FILE_COUNT;
-    for index in 0..SUBDIRECTORY_COUNT {
-        let (parent, now) = (population.get_project_directory(project), get_creation_time(first_number));
-        create_file(transaction, parent, &format!("run-{index}"), NewFile::Directory, now)?;
-    }
-    for number in first_number..first_number + PROJECT_FILE_COUNT {
-        let (description, now) = (population.describe_file(number), get_creation_time(number));
-        let new_file = NewFile::Regular { striping: None };
-        let file = create_file(transaction, description.parent, &description.name, new_file, now)?;
-        let (components, write_time) = (population.place_file(number), get_creation_time(number + 1));
-        synthetic::write_file(transaction, file, description.size, components, write_time)
-            .map_err(convert_error)?;
+        synthetic::register_server(transaction, population.build_registration(index))?;
     }
     Ok(())
+}
+
+/// Puts the files of the directories with `indexes`.
+fn load_files(import: &StateImport, population: &Population, indexes: Range<u64>) -> Result<ReplicaLists> {
+    let (inode, mut records) = import.simulate_update(|transaction| {
+        create_cluster(transaction, population)?;
+        let (inode, small) = InodeTemplate::create_file(transaction, b"small"[..].into())?;
+        let (_, large) = InodeTemplate::create_file(transaction, b"large"[..].into())?;
+        let small = RecordTemplate::write_file(transaction, small, &[1])?;
+        anyhow::Ok((inode, [small, RecordTemplate::write_file(transaction, large, &[1, 32])?]))
+    })?;
+    let mut replicas = vec![Vec::new(); SERVER_COUNT as usize];
+    let mut last_id = count_preceding_ids(population, list_directory_files(indexes.start).start);
+    import.import_sorted_rows(indexes, |transaction, index| {
+        let describe_file = |number| {
+            (population.get_file_id(number), get_name(number).as_bytes().into(), get_creation_time(number))
+        };
+        inode.put_copies(
+            transaction,
+            get_directory_id(index),
+            list_directory_files(index).map(describe_file),
+        );
+        for number in list_directory_files(index) {
+            let file = population.get_file_id(number);
+            let attributes = (file, population.get_size(number), get_creation_time(number + 1));
+            let record = &mut records[usize::from(population.is_large(number))];
+            record.put_copy(transaction, attributes, &mut last_id, |object_index, copy_index, replica| {
+                let target = place_replica(number, object_index, copy_index);
+                replicas[target.0 as usize].push((file.0 as u32, replica.0 as u32));
+                target
+            });
+        }
+    })?;
+    Ok(replicas)
+}
+
+fn load_index(import: &StateImport, parts: &[ReplicaLists], targets: Range<u64>) -> Result<()> {
+    let lists = targets
+        .flat_map(|target| parts.iter().map(move |part| (TargetId(target as u32), &part[target as usize])));
+    let batches = lists.flat_map(|(target, list)| list.chunks(4096).map(move |batch| (target, batch)));
+    Ok(import.import_sorted_rows(batches, |transaction, (target, batch)| {
+        for &(file, replica) in batch {
+            synthetic::put_index_entry(transaction, target, FileId(file.into()), ReplicaId(replica.into()));
+        }
+    })?)
+}
+
+fn load_directories(
+    transaction: &mut dyn Transaction,
+    population: &Population,
+    replica_counts: &[u64],
+) -> Result<()> {
+    create_cluster(transaction, population)?;
+    for index in 0..population.get_directory_count() {
+        let (name, files) = (format!("run-{index}"), list_directory_files(index));
+        synthetic::create_directory(
+            transaction,
+            name.as_bytes().into(),
+            files.end - files.start,
+            get_creation_time(files.start),
+        )?;
+    }
+    synthetic::set_last_file(transaction, population.get_file_id(population.get_file_count() - 1))?;
+    Ok(synthetic::put_totals(
+        transaction,
+        count_preceding_ids(population, population.get_file_count()),
+        replica_counts,
+    )?)
+}
+
+/// Splits `0..count` among threads, and returns their results in order.
+fn run_in_parallel<T: Send>(
+    thread_count: u64,
+    count: u64,
+    run: impl Fn(Range<u64>) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    std::thread::scope(|scope| {
+        let get_bound = |index| count * index / thread_count;
+        let ranges = (0..thread_count).map(|index| get_bound(index)..get_bound(index + 1));
+        let threads: Vec<_> = ranges.map(|range| scope.spawn(|| run(range))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a loader thread does not panic")).collect()
+    })
 }
 
 /// Copies a replica's `state`. Tables never change, so they are linked. Returns the size in bytes.
@@ -128,39 +162,26 @@ impl Load {
         let options = ClusterOptions { server_count: 2, mount_count: 0, ..ClusterOptions::default() };
         let cluster = LocalCluster::create(&self.directory, launcher, &options)?;
         let population = Population {
-            project_count: self.file_count.div_ceil(PROJECT_FILE_COUNT),
+            group_count: self.file_count.div_ceil(GROUP_FILE_COUNT),
             large_file_interval: self.large_file_interval,
             server_address: cluster.get_address(NodeName::for_storage(0))?.parse()?,
         };
         let get_directory = |index| cluster.get_data_directory(NodeName::for_metadata(index));
-        let mut import = StateImport::open(&get_directory(0))?;
-        import.import_rows(|transaction| load_base(transaction, &population))?;
-        import.refresh_base()?;
-        let (next_project, totals) = (AtomicU64::new(0), Mutex::new(Totals::default()));
-        let load_projects = || loop {
-            let project = next_project.fetch_add(1, Ordering::Relaxed);
-            if project >= population.project_count {
-                return Ok::<_, StoreError>(());
-            }
-            import.import_rows(|transaction| {
-                load_project(transaction, &population, project)?;
-                totals.lock().map_err(convert_error)?.add_state(transaction)
-            })?;
-            if (project + 1).is_multiple_of(50) {
-                eprintln!("{} files after {:.0?}", (project + 1) * PROJECT_FILE_COUNT, start_time.elapsed());
-            }
-        };
-        std::thread::scope(|scope| {
-            let threads: Vec<_> = (0..self.thread_count).map(|_| scope.spawn(load_projects)).collect();
-            threads.into_iter().try_for_each(|thread| thread.join().expect("a loader thread does not panic"))
+        let id_count = count_preceding_ids(&population, population.get_file_count());
+        ensure!(id_count <= u32::MAX.into(), "{id_count} replicas exceed the loader's limit of 2^32");
+        let import = StateImport::open(&get_directory(0))?;
+        let parts = run_in_parallel(self.thread_count, population.get_directory_count(), |indexes| {
+            load_files(&import, &population, indexes)
         })?;
-        let totals = totals.into_inner().map_err(convert_error)?;
-        import.import_rows(|transaction| {
-            synthetic::set_last_file(transaction, population.get_preceding_file(population.project_count))?;
-            synthetic::skip_ids(transaction, count_preceding_ids(&population, population.project_count))?;
-            totals.store_totals(transaction)
+        run_in_parallel(self.thread_count, SERVER_COUNT.into(), |targets| {
+            load_index(&import, &parts, targets)
         })?;
-        import.finish_import()?;
+        let count_replicas = |target| parts.iter().map(|part| Vec::len(&part[target]) as u64).sum();
+        let replica_counts: Vec<u64> = (0..SERVER_COUNT as usize).map(count_replicas).collect();
+        import.finish_import(|transaction| {
+            load_directories(transaction, &population, &replica_counts)
+                .map_err(|error| StoreError(error.to_string()))
+        })?;
         let mut state_bytes = 0;
         for index in 1..options.metadata_replica_count {
             let destination = get_directory(index).join("state");
@@ -170,7 +191,7 @@ impl Load {
         population.save(&self.directory)?;
         let report = json!({
             "file_count": population.get_file_count(),
-            "object_count": totals.object_count,
+            "object_count": replica_counts.iter().sum::<u64>() / 2,
             "state_bytes": state_bytes,
             "load_s": start_time.elapsed().as_secs(),
         });

@@ -1,6 +1,7 @@
 //! The loaded files, as a function of their numbers, so that any answer can be checked.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::Result;
@@ -10,11 +11,10 @@ use stripefs_protocol::metadata::{DiskIdentity, RegisterServer, TargetUsage};
 
 pub const SERVER_COUNT: u32 = 400;
 const RACK_SIZE: u32 = 20;
-const WIDE_STRIPE_COUNT: u32 = 32;
-/// The files of one top-level directory. Half are directly in it, and the rest in its subdirectories.
-pub const PROJECT_FILE_COUNT: u64 = 100_000;
-pub const SUBDIRECTORY_COUNT: u64 = 100;
-const PROJECT_ID_COUNT: u64 = PROJECT_FILE_COUNT + SUBDIRECTORY_COUNT;
+/// The directories repeat in groups: one with half of a group's files, and 100 that share the rest.
+pub const GROUP_FILE_COUNT: u64 = 100_000;
+const SMALL_DIRECTORY_SIZE: u64 = 500;
+pub const GROUP_DIRECTORY_COUNT: u64 = 1 + GROUP_FILE_COUNT / 2 / SMALL_DIRECTORY_SIZE;
 const FILE_NAME: &str = "population.json";
 pub const USAGE: TargetUsage = TargetUsage {
     capacity_bytes: 65_536 * GIB,
@@ -25,24 +25,50 @@ pub const USAGE: TargetUsage = TargetUsage {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Population {
-    pub project_count: u64,
+    pub group_count: u64,
     /// One file in this many is large, and has 33 objects. The others have one.
     pub large_file_interval: u64,
     /// Of all storage servers.
     pub server_address: SocketAddr,
 }
 
-pub struct FileDescription {
-    pub file: FileId,
-    pub parent: FileId,
-    pub name: String,
-    pub size: u64,
-}
-
 pub fn hash_number(number: u64) -> u64 {
     let product = (number + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     let product = (product ^ (product >> 29)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     product ^ (product >> 32)
+}
+
+pub fn get_directory_id(index: u64) -> FileId {
+    FileId(FileId::ROOT.0 + 1 + index)
+}
+
+/// Returns the numbers of the files in the directory with `index`.
+pub fn list_directory_files(index: u64) -> Range<u64> {
+    let get_start = |index: u64| {
+        let offset = (index % GROUP_DIRECTORY_COUNT).checked_sub(1);
+        index / GROUP_DIRECTORY_COUNT * GROUP_FILE_COUNT
+            + offset.map_or(0, |offset| GROUP_FILE_COUNT / 2 + offset * SMALL_DIRECTORY_SIZE)
+    };
+    get_start(index)..get_start(index + 1)
+}
+
+pub fn get_parent(number: u64) -> FileId {
+    let offset = (number % GROUP_FILE_COUNT).checked_sub(GROUP_FILE_COUNT / 2);
+    let index = offset.map_or(0, |offset| 1 + offset / SMALL_DIRECTORY_SIZE);
+    get_directory_id(number / GROUP_FILE_COUNT * GROUP_DIRECTORY_COUNT + index)
+}
+
+pub fn get_name(number: u64) -> String {
+    format!("step-{:06}-{:08x}.nc", number % GROUP_FILE_COUNT, hash_number(number) >> 32)
+}
+
+/// An object's two copies are in different racks.
+pub fn place_replica(number: u64, object_index: usize, copy_index: usize) -> TargetId {
+    let hash = hash_number(!number - 1);
+    let distance = RACK_SIZE * (1 + (hash >> 40) as u32 % 8);
+    TargetId(
+        (hash as u32 % SERVER_COUNT + object_index as u32 * 37 + copy_index as u32 * distance) % SERVER_COUNT,
+    )
 }
 
 impl Population {
@@ -55,49 +81,24 @@ impl Population {
     }
 
     pub fn get_file_count(&self) -> u64 {
-        self.project_count * PROJECT_FILE_COUNT
+        self.group_count * GROUP_FILE_COUNT
     }
 
-    pub fn get_project_directory(&self, project: u64) -> FileId {
-        FileId(FileId::ROOT.0 + 1 + project)
+    pub fn get_directory_count(&self) -> u64 {
+        self.group_count * GROUP_DIRECTORY_COUNT
     }
 
-    /// Returns the file ID before those of the project's subdirectories and files.
-    pub fn get_preceding_file(&self, project: u64) -> FileId {
-        FileId(FileId::ROOT.0 + self.project_count + project * PROJECT_ID_COUNT)
+    pub fn get_file_id(&self, number: u64) -> FileId {
+        get_directory_id(self.get_directory_count() + number)
     }
 
-    pub fn describe_file(&self, number: u64) -> FileDescription {
-        let (project, index) = (number / PROJECT_FILE_COUNT, number % PROJECT_FILE_COUNT);
-        let first_subdirectory = self.get_preceding_file(project).0 + 1;
+    pub fn is_large(&self, number: u64) -> bool {
+        number.is_multiple_of(self.large_file_interval)
+    }
+
+    pub fn get_size(&self, number: u64) -> u64 {
         let hash = hash_number(number);
-        FileDescription {
-            file: FileId(first_subdirectory + SUBDIRECTORY_COUNT + index),
-            parent: match index % 2 {
-                0 => self.get_project_directory(project),
-                _ => FileId(first_subdirectory + index * SUBDIRECTORY_COUNT / PROJECT_FILE_COUNT),
-            },
-            name: format!("step-{index:06}-{:08x}.nc", hash >> 32),
-            size: match number % self.large_file_interval {
-                0 => GIB + hash % (10 * GIB),
-                _ => 1 + hash % DEFAULT_STRIPE_SIZE,
-            },
-        }
-    }
-
-    /// Returns the write sets of each component of the default striping. Copies are in different racks.
-    pub fn place_file(&self, number: u64) -> Vec<Vec<Vec<TargetId>>> {
-        let hash = hash_number(!number - 1);
-        let place_object = |index: u32| {
-            let primary = (hash as u32 % SERVER_COUNT + index * 37) % SERVER_COUNT;
-            let backup = (primary + RACK_SIZE * (1 + (hash >> 40) as u32 % 8)) % SERVER_COUNT;
-            vec![TargetId(primary), TargetId(backup)]
-        };
-        let mut components = vec![vec![place_object(0)]];
-        if number.is_multiple_of(self.large_file_interval) {
-            components.push((1..=WIDE_STRIPE_COUNT).map(place_object).collect());
-        }
-        components
+        if self.is_large(number) { GIB + hash % (10 * GIB) } else { 1 + hash % DEFAULT_STRIPE_SIZE }
     }
 
     /// Every run sends the same registration, which therefore is no restart.

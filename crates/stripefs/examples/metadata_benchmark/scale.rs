@@ -15,7 +15,7 @@ use stripefs_protocol::metadata::{ClusterStatus, MetadataReplicaStatus, ServerSt
 
 use crate::calls::{create_directory, create_file, measure_changes};
 use crate::meter::{Meter, describe_latencies, round_figure};
-use crate::population::{Population, SERVER_COUNT};
+use crate::population::{Population, SERVER_COUNT, get_name, get_parent};
 use crate::stub_servers::start_stub_servers;
 
 const CONCURRENCY: usize = 512;
@@ -60,13 +60,11 @@ struct Run {
 }
 
 async fn look_up_random_file(client: &Client, population: &Population) -> Result<()> {
-    let expected = population.describe_file(rand::random_range(0..population.get_file_count()));
-    let attributes = client.lookup(&get_current_user(), expected.parent, expected.name.as_bytes()).await?;
-    ensure!(
-        (attributes.file, attributes.size) == (expected.file, expected.size),
-        "{} has {attributes:?}",
-        expected.name
-    );
+    let number = rand::random_range(0..population.get_file_count());
+    let attributes =
+        client.lookup(&get_current_user(), get_parent(number), get_name(number).as_bytes()).await?;
+    let expected = (population.get_file_id(number), population.get_size(number));
+    ensure!((attributes.file, attributes.size) == expected, "file number {number} has {attributes:?}");
     Ok(())
 }
 

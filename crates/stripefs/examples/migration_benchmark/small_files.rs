@@ -169,19 +169,24 @@ impl SmallFiles {
 
         bench.cluster.kill_node(NodeName { kind: NodeKind::Storage, index: 0 })?;
         let files = std::sync::Arc::new(files);
-        let verify_file = move |client: Client, index: usize| {
-            let file = files[index];
+        let read_files = files.clone();
+        let read_file = move |client: Client, index: usize| {
+            let file = read_files[index];
             async move {
-                let data = client
-                    .open(&get_current_user(), file, READ_MASK)
-                    .await?
-                    .read_at(0, file_size as usize + 1)
-                    .await?;
+                let file = client.open(&get_current_user(), file, READ_MASK).await?;
+                let data = file.read_at(0, file_size as usize + 1).await?;
                 ensure!(data == generate_block(index as u64, file_size), "file {index} has wrong bytes");
-                verify_backup(&client, file, file_size).await
+                Ok(())
             }
         };
-        let (verified, period) = measure_period(run_on_clients(&bench, 0..file_count, verify_file)).await;
+        let (read, read_period) = measure_period(run_on_clients(&bench, 0..file_count, read_file)).await;
+        eprintln!("read {} files in {:.1?}", read?.len(), read_period.end - read_period.start);
+        // A comparison is background I/O, which concurrent reads would limit to its floor of 2 MiB/s.
+        let compare_copies = move |client: Client, index: usize| {
+            let file = files[index];
+            async move { verify_backup(&client, file, file_size).await }
+        };
+        let (verified, period) = measure_period(run_on_clients(&bench, 0..file_count, compare_copies)).await;
         Ok(json!({
             "object_count": object_count,
             "created_files_s": (file_count as f64 / create_seconds).round(),
@@ -190,7 +195,8 @@ impl SmallFiles {
             "metadata_memory_mib": memory[0],
             "storage_memory_mib": memory[1],
             "verified_file_count": verified?.len(),
-            "verify_s": round_figure((period.end - period.start).as_secs_f64()),
+            "read_s": round_figure((read_period.end - read_period.start).as_secs_f64()),
+        "compare_s": round_figure((period.end - period.start).as_secs_f64()),
         }))
     }
 }

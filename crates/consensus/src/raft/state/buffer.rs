@@ -50,7 +50,7 @@ impl Buffer {
             for (key, value) in changes.by_ref().take(LOCK_ROW_COUNT) {
                 let index = *hashed.entry(key).or_insert_with_key(|key| {
                     size += ROW_OVERHEAD + if key.spilled() { 2 * key.len() } else { 0 };
-                    sorted.insert(key.clone(), versions.len());
+                    sorted.insert(RowKey::from_slice(key), versions.len());
                     versions.push(Versions::new());
                     versions.len() - 1
                 });
@@ -81,9 +81,11 @@ impl Buffer {
             page_size = LOCK_ROW_COUNT.min(2 * page_size);
             let page = keys.by_ref().take(page_size);
             let changes: Vec<_> = page
-                .filter_map(|(key, index)| Some((key.clone(), rows.find_version(*index, version)?)))
+                .filter_map(|(key, index)| {
+                    Some((RowKey::from_slice(key), rows.find_version(*index, version)?))
+                })
                 .collect();
-            start = keys.next().map(|(key, _)| key.clone());
+            start = keys.next().map(|(key, _)| RowKey::from_slice(key));
             Some(changes)
         };
         std::iter::from_fn(read_page).flatten()

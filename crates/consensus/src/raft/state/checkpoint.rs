@@ -104,9 +104,7 @@ impl Checkpoint {
             }
         }
         ingestion.write(PROGRESS_KEY, encode_value(progress))?;
-        ingestion.finish()?;
-        self.tree.start_compaction();
-        Ok(())
+        Ok(ingestion.finish()?)
     }
 
     /// Newest first. A table has at most one version of a key.

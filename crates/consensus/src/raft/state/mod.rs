@@ -139,6 +139,7 @@ impl State {
         view.checkpoint
             .write_changes(frozen.iterate_changes(&[]..PROGRESS_KEY, view.version), &view.progress)?;
         let checkpoint = Arc::new(Checkpoint::load(view.checkpoint.tree.clone())?);
+        checkpoint.tree.start_compaction();
         self.update_view(|view| {
             view.frozen = None;
             view.checkpoint = checkpoint.clone();

@@ -19,7 +19,7 @@ const BLOCK_CACHE_SIZE: u64 = 512 << 20;
 const MAX_OPEN_FILE_COUNT: usize = 512;
 const TABLE_SIZE: u64 = 32 << 20;
 /// Checkpoints wait while this many await compaction. Each slows reads, and the manifest holds only 255.
-pub(super) const MAX_UNCOMPACTED_RUN_COUNT: usize = 32;
+pub(super) const MAX_UNCOMPACTED_RUN_COUNT: usize = 64;
 const COMPACTION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 impl From<lsm_tree::Error> for StoreError {
@@ -107,10 +107,6 @@ impl Tree {
         let result =
             result.map_err(|error| self.directory.report_failure(format_args!("cannot compact: {error}")));
         result.is_ok() && self.lsm.current_version().id() != version
-    }
-
-    pub fn is_compacting(&self) -> bool {
-        matches!(&self.lsm, AnyTree::Standard(tree) if tree.is_compacting())
     }
 
     /// Blocks until another run may be added.
