@@ -74,7 +74,12 @@ impl Leader {
             Request::ReadLink(request) => {
                 self.answer_query(request, |view, request| namespace::read_link(view, request.file)).await?
             }
-            Request::ReadDirectory(request) => self.answer_query(request, namespace::read_directory).await?,
+            Request::ReadDirectory(request) => {
+                let read = move |view: &dyn View| {
+                    namespace::read_directory(view, &request).map(encode_response::<ReadDirectory>)
+                };
+                self.run_with_confirmation(self.read_applied_state(read)).await?
+            }
             Request::GetExtendedAttribute(request) => {
                 self.answer_query(request, namespace::get_extended_attribute).await?
             }

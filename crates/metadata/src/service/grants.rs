@@ -22,7 +22,7 @@ fn build_layout_request(session: SessionId, file: FileId, mode: AccessMode) -> G
 
 /// Request tasks are never cancelled, so each `begin_` call below reaches its `end_` call.
 impl Leader {
-    /// The caller has confirmed the term, or the client's read lease.
+    /// Before it answers, the caller confirms the term or the client's read lease.
     async fn grant_layout(&self, request: GetLayout) -> Result<LayoutGrant> {
         let GetLayout { file, mode, .. } = request;
         let Some(session) = request.session else { return Ok(self.controller.get_layout(&request).await?) };
@@ -83,7 +83,10 @@ impl Leader {
     }
 
     pub async fn get_layout(&self, request: GetLayout) -> Result<LayoutGrant> {
-        self.confirm_term().await?;
+        self.run_with_confirmation(self.check_and_grant_layout(request)).await
+    }
+
+    async fn check_and_grant_layout(&self, request: GetLayout) -> Result<LayoutGrant> {
         if request.mode == AccessMode::ReadWrite {
             self.check_write_access(request.session.ok_or(FileError::AccessDenied)?, request.file).await?;
         } else {

@@ -14,6 +14,7 @@ use stripefs_runtime::Runtime;
 
 use super::Replica;
 use super::leases::{Conflicts, Leases};
+use super::point_reads::PointReads;
 use crate::failure::{Failure, Result};
 use crate::session::{LockWaiters, ReportTable, SessionTable};
 use crate::state::tables::SESSIONS;
@@ -29,6 +30,7 @@ pub(super) struct Leader {
     sessions: Arc<SharedSessions>,
     pub lock_waiters: Mutex<LockWaiters>,
     pub leases: Leases,
+    point_reads: PointReads,
     pub reports: Mutex<ReportTable>,
 }
 
@@ -96,6 +98,7 @@ impl Leader {
             controller,
             sessions,
             lock_waiters: Mutex::default(),
+            point_reads: PointReads::default(),
             reports: Mutex::default(),
             leases,
         }))
@@ -150,12 +153,28 @@ impl Leader {
         self.runtime.run_blocking(move || read(&*store.get_view())).await
     }
 
-    /// Reads a state that includes every change committed before the call.
+    /// Like [`Self::read_applied_state`], for a few rows.
+    pub async fn read_applied_rows<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&dyn View) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let store = self.store.clone();
+        self.point_reads.run_read(&self.runtime, move || read(&*store.get_view())).await
+    }
+
+    /// Runs `read` to its end beside a confirmation of the term, without which its result is discarded. The result
+    /// is linearizable: no later leader had been elected before the call, and this one answers a change only after
+    /// it has applied it.
+    pub async fn run_with_confirmation<T>(&self, read: impl Future<Output = Result<T>>) -> Result<T> {
+        let (confirmation, result) = futures::future::join(self.confirm_term(), read).await;
+        confirmation.and(result)
+    }
+
+    /// Reads a few rows of a state that includes every change answered before the call.
     pub async fn read_state<T: Send + 'static>(
         &self,
         read: impl FnOnce(&dyn View) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        self.confirm_term().await?;
-        self.read_applied_state(read).await
+        self.run_with_confirmation(self.read_applied_rows(read)).await
     }
 }

@@ -19,7 +19,7 @@ use crate::session::LeaseTable;
 use crate::state::Change;
 use crate::{LeaseDefect, MetadataOptions};
 
-const NAME_LOCK_COUNT: usize = 1024;
+const NAME_LOCK_COUNT: usize = 8192;
 const GRACE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) struct Leases {
@@ -131,8 +131,7 @@ impl Leader {
         let result = if matches!(query, LeaseQuery::Directory(_) | LeaseQuery::Listing(_)) {
             self.read_applied_state(move |view| namespace::list_lease_candidates(view, &query)).await
         } else {
-            // A few point reads cost less than a hop to another thread.
-            namespace::list_lease_candidates(&*self.store.get_view(), &query)
+            self.read_applied_rows(move |view| namespace::list_lease_candidates(view, &query)).await
         };
         let (is_current, result) = {
             let (mut table, now) = (self.leases.table.lock(), self.runtime.get_boot_time());

@@ -8,6 +8,7 @@ mod leader;
 mod leases;
 mod maintenance;
 mod monitoring;
+mod point_reads;
 mod relay;
 mod sessions;
 

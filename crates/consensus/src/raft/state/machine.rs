@@ -7,7 +7,7 @@ use futures::{Stream, StreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::{RaftSnapshotBuilder, Snapshot, SnapshotMeta};
-use tokio::task::spawn_blocking;
+use tokio::task::{block_in_place, spawn_blocking};
 
 use super::transfer::StagedSnapshot;
 use super::{Checkpoint, State};
@@ -56,8 +56,8 @@ impl RaftStateMachine<Types> for StateHandle {
         let mut chunks = entries.ready_chunks(APPLY_ENTRY_COUNT);
         while let Some(chunk) = chunks.next().await {
             let (entries, responders): (Vec<_>, Vec<_>) = chunk.into_iter().collect::<io::Result<_>>()?;
-            let Self { state, state_machine } = self.clone();
-            let replies = spawn_blocking(move || state.apply_entries(&*state_machine, entries)).await??;
+            // Unlike with `spawn_blocking`, the entries do not wait for another thread to wake.
+            let replies = block_in_place(|| self.state.apply_entries(&*self.state_machine, entries))?;
             for (responder, replies) in responders.into_iter().zip(replies) {
                 if let Some(responder) = responder {
                     responder.send(replies);
