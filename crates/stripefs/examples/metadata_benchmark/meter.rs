@@ -90,8 +90,8 @@ impl Meter {
     ) -> Result<u64> {
         let (start_time, cpu_times) = (Instant::now(), self.read_cpu_times()?);
         let (next_index, mut tasks) = (Arc::new(AtomicU64::new(0)), JoinSet::new());
-        for client in self.clients.iter().cycle().take(concurrency).cloned() {
-            let (next_index, call) = (next_index.clone(), call.clone());
+        for client in self.clients.iter().cycle().take(concurrency) {
+            let (client, next_index, call) = (client.clone(), next_index.clone(), call.clone());
             tasks.spawn(async move {
                 let mut latencies = Vec::new();
                 while start_time.elapsed() < duration

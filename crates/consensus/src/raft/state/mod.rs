@@ -4,6 +4,8 @@ mod buffer;
 mod checkpoint;
 mod import;
 mod machine;
+#[cfg(test)]
+mod tests;
 mod transfer;
 mod tree;
 mod view;
