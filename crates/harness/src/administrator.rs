@@ -134,6 +134,7 @@ mod tests {
             state: ServerState::Active,
             is_up: true,
             targets: vec![target],
+            omitted_targets: Vec::new(),
             drain_obstacle: None,
         };
         let mut status = ClusterStatus {

@@ -121,6 +121,11 @@ pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
             check_limit("server name length", request.name.len(), MAX_LABEL_LENGTH)?;
             check_limit("failure domain length", request.failure_domain.len(), MAX_LABEL_LENGTH)?;
             check_limit("pool name length", request.pool.as_ref().map_or(0, String::len), MAX_LABEL_LENGTH)?;
+            check_limit(
+                "omitted target size",
+                request.omitted_targets.iter().map(|path| path.len() + 1).sum(),
+                MAX_LIST_LENGTH,
+            )?;
             check_limit("disk count", request.disks.len(), MAX_DISK_COUNT)
         }
         Server(ServerRequest::Heartbeat(request)) => {

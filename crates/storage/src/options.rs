@@ -17,6 +17,8 @@ pub struct StorageOptions {
     /// No two replicas of an object are placed in one failure domain.
     pub failure_domain: String,
     pub pool: Option<String>,
+    /// The configured directories that could not be opened, for `status` to report.
+    pub omitted_targets: Vec<String>,
     /// Bytes per second of file data that the server receives, and as many that it sends.
     pub bandwidth_limit: Option<NonZeroU64>,
     /// An unused replica leaves memory after this.
@@ -38,6 +40,7 @@ impl StorageOptions {
             name,
             address,
             pool: None,
+            omitted_targets: Vec::new(),
             bandwidth_limit: None,
             idle_timeout: Duration::from_secs(10),
             scrub_interval: Duration::from_secs(3600),

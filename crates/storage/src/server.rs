@@ -61,6 +61,7 @@ impl StorageServer {
             address: options.address,
             failure_domain: options.failure_domain.clone(),
             pool: options.pool.clone(),
+            omitted_targets: options.omitted_targets.clone(),
             disks: stores.iter().map(|store| (store.get_identity(), store.get_usage())).collect(),
         };
         let registration = loop {
@@ -108,6 +109,11 @@ impl StorageServer {
             _ = this.shutdown.set(());
         });
         Ok(server)
+    }
+
+    /// Returns the ID of each store, in the order in which [`Self::start`] got them.
+    pub fn list_target_ids(&self) -> Vec<TargetId> {
+        self.targets.iter().map(|target| target.id).collect()
     }
 
     pub fn get_id(&self) -> ServerId {

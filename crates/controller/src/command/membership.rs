@@ -40,8 +40,16 @@ pub(super) fn store_membership_change(transaction: &mut dyn Transaction, mut cou
 
 pub fn register_server(transaction: &mut dyn Transaction, register: Register) -> Result<(), UpdateError> {
     let Register { request, observed_counters } = register;
-    let RegisterServer { name, incarnation, previous_registration, address, failure_domain, pool, disks } =
-        request;
+    let RegisterServer {
+        name,
+        incarnation,
+        previous_registration,
+        address,
+        failure_domain,
+        pool,
+        disks,
+        omitted_targets,
+    } = request;
     let servers = SERVERS.scan_rows(transaction, &(), None, usize::MAX)?;
     let (server, state, current, mut incarnations) =
         match servers.iter().find(|(_, server)| server.name == name) {
@@ -101,8 +109,17 @@ pub fn register_server(transaction: &mut dyn Transaction, register: Register) ->
         TARGETS.put_row(transaction, id, target);
     }
     let drain_budget = servers.iter().find(|(id, _)| *id == server).and_then(|(_, old)| old.drain_budget);
-    let record =
-        ServerRecord { name, address, failure_domain, pool, state, drain_budget, registration, incarnations };
+    let record = ServerRecord {
+        name,
+        address,
+        failure_domain,
+        pool,
+        state,
+        drain_budget,
+        registration,
+        incarnations,
+        omitted_targets,
+    };
     SERVERS.put_row(transaction, &server, &record);
     store_membership_change(transaction, counters);
     Ok(())

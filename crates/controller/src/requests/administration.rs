@@ -71,6 +71,7 @@ impl Controller {
                     state: server.record.state,
                     is_up: server.is_up,
                     targets,
+                    omitted_targets: server.record.omitted_targets.clone(),
                     drain_obstacle: if is_draining && counters.are_migrations_paused {
                         Some(WaitReason::AllPaused.to_string())
                     } else {

@@ -22,6 +22,8 @@ pub struct ServerRecord {
     pub registration: Epoch,
     /// The most recent processes that registered, the current one last.
     pub incarnations: Vec<u64>,
+    /// The configured directories that the server could not open when it started.
+    pub omitted_targets: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -39,6 +39,7 @@ impl StateMachine for SingleCommand {
 /// Returns a registration of the server with `index`, whose disk has the same number.
 pub fn build_registration(index: u32, incarnation: u64, durable_counter: u64) -> RegisterServer {
     RegisterServer {
+        omitted_targets: Vec::new(),
         name: format!("server-{index}"),
         incarnation,
         previous_registration: Epoch::default(),

@@ -96,6 +96,8 @@ pub struct ServerStatus {
     pub state: ServerState,
     pub is_up: bool,
     pub targets: Vec<TargetStatus>,
+    /// The configured directories that the server could not open when it started.
+    pub omitted_targets: Vec<String>,
     /// Why a drain makes no progress.
     pub drain_obstacle: Option<String>,
 }

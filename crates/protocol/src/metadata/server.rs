@@ -54,6 +54,8 @@ pub struct RegisterServer {
     pub failure_domain: String,
     pub pool: Option<String>,
     pub disks: Vec<(DiskIdentity, TargetUsage)>,
+    /// The configured directories that the server could not open when it started.
+    pub omitted_targets: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -94,11 +94,14 @@ pub fn evaluate_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
         summarize_subjects(replicas.map(|replica| replica.address.to_string()))
     };
     let find_targets = |predicate: fn(&TargetStatus) -> bool| {
-        summarize_subjects(list_needed_servers().filter(|server| server.is_up).flat_map(|server| {
+        list_needed_servers().filter(|server| server.is_up).flat_map(move |server| {
             let targets = server.targets.iter().filter(move |target| predicate(target));
             targets.map(|target| format!("target {} on {}", target.id, escape_text(&server.name)))
-        }))
+        })
     };
+    let omitted_targets = list_needed_servers().flat_map(|server| {
+        server.omitted_targets.iter().map(|path| escape_text(format!("{path} on {}", server.name)))
+    });
     let describe_obstacle = |server: &ServerStatus| {
         Some(format!("{} ({})", escape_text(&server.name), escape_text(server.drain_obstacle.as_ref()?)))
     };
@@ -157,19 +160,19 @@ pub fn evaluate_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
     add_check(
         Severity::Warning,
         "TARGET_FAILED",
-        find_targets(|target| target.health == DiskHealth::Failed),
+        summarize_subjects(omitted_targets.chain(find_targets(|target| target.health == DiskHealth::Failed))),
         "replace the disk and restart the server",
     );
     add_check(
         Severity::Warning,
         "TARGET_STALLED",
-        find_targets(|target| target.health == DiskHealth::Stalled),
+        summarize_subjects(find_targets(|target| target.health == DiskHealth::Stalled)),
         "check the disk and the server's kernel log",
     );
     add_check(
         Severity::Warning,
         "TARGET_NEARLY_FULL",
-        find_targets(is_nearly_full),
+        summarize_subjects(find_targets(is_nearly_full)),
         "run `df -h`; then `rebalance` if other targets have space, or else delete files or add servers",
     );
     add_check(
@@ -217,6 +220,7 @@ pub mod tests {
                 usage: TargetUsage { capacity_bytes: 1000, available_bytes: 500, ..Default::default() },
                 referenced_replica_count: 0,
             }],
+            omitted_targets: Vec::new(),
             drain_obstacle: None,
         };
         ClusterStatus {

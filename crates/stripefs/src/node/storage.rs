@@ -23,21 +23,24 @@ use crate::monitoring::send_node_reports;
 ///
 /// The controller repairs the replicas of a target that is left out, and `status` reports it. Any other
 /// error is a mistake of the operator, which must not cost a repair.
-fn open_targets(directories: &[PathBuf], options: DiskOptions) -> Result<Vec<Arc<dyn Store>>> {
+fn open_targets(directories: &[PathBuf], options: DiskOptions) -> Result<Vec<(PathBuf, Arc<dyn Store>)>> {
     let results: Vec<_> = std::thread::scope(|scope| {
         let open = |directory| scope.spawn(move || DiskStore::open(directory, options));
         let threads: Vec<_> = directories.iter().map(PathBuf::as_path).map(open).collect();
         threads.into_iter().map(|thread| thread.join().expect("a panic aborts the process")).collect()
     });
     let has_intact_target = results.iter().any(Result::is_ok);
-    let mut stores: Vec<Arc<dyn Store>> = Vec::new();
+    let mut stores: Vec<(PathBuf, Arc<dyn Store>)> = Vec::new();
     for (directory, result) in directories.iter().zip(results) {
         match result {
             Err(error @ (OpenError::Corrupt(_) | OpenError::Io(_))) if has_intact_target => {
                 tracing::error!(?directory, %error, "cannot open a target; starting without it");
             }
             result => {
-                stores.push(result.with_context(|| format!("cannot open target {directory:?}"))?);
+                stores.push((
+                    directory.clone(),
+                    result.with_context(|| format!("cannot open target {directory:?}"))?,
+                ));
                 restrict_directory(directory)?;
             }
         }
@@ -90,10 +93,10 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
     let address = resolve_own_address(address, configuration)?;
     configuration.validate_settings()?;
     let (directories, target_errors) = partition_targets(configuration)?;
-    let target_count = directories.len();
+
     let credential = load_server_credential(configuration)?;
     let name = settings.name.clone().unwrap_or_else(|| credential.get_name().into());
-    let options = StorageOptions {
+    let mut options = StorageOptions {
         failure_domain: settings.failure_domain.clone().unwrap_or_else(|| address.ip().to_string()),
         bandwidth_limit: settings.bandwidth_limit.map(|limit| limit.0),
         pool: settings.pool.clone(),
@@ -113,7 +116,10 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
                 capacity_bytes: settings.capacity_bytes,
                 write_cache_bytes: settings.write_cache_bytes,
             };
-            let stores = runtime.run_blocking(move || open_targets(&directories, disk_options)).await?;
+            let opened = runtime.run_blocking(move || open_targets(&directories, disk_options)).await?;
+            let (directories, stores): (Vec<_>, _) = opened.into_iter().unzip();
+            let omitted = settings.targets.iter().filter(|target| !directories.contains(target));
+            options.omitted_targets = omitted.map(|target| target.to_string_lossy().into_owned()).collect();
             let listener = Listener::bind(address, &credential)
                 .with_context(|| format!("cannot listen on {address}"))?;
             let transport = TlsTransport::new(&credential);
@@ -127,6 +133,9 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
             ));
             let server =
                 StorageServer::start(runtime.clone(), transport, metadata.clone(), options, stores).await?;
+            for (target, directory) in server.list_target_ids().into_iter().zip(&directories) {
+                tracing::info!(%target, ?directory, "serving a target");
+            }
             runtime.spawn(send_node_reports(
                 runtime.clone(),
                 metadata.clone(),
@@ -148,7 +157,7 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
             add_storage_metrics(&scrape, &source);
             async {}
         });
-        tracing::info!(name, %address, target_count, "the storage server is ready");
+        tracing::info!(name, %address, "the storage server is ready");
         context.report_ready()?;
         if context.run_until_signal(server.wait_for_shutdown()).await.is_some() {
             bail!(

@@ -68,7 +68,7 @@ fn server_starts_without_its_damaged_target() {
     cluster.run_command("cluster start storage-0");
     let count_targets = || cluster.query_json("status")["servers"][0]["targets"].as_array().unwrap().len();
     wait_until("the damaged target's replicas are rebuilt", || {
-        count_targets() == 1 && cluster.list_health_codes().is_empty()
+        count_targets() == 1 && cluster.list_health_codes() == ["TARGET_FAILED"]
     });
     for (name, expected) in files.iter().zip(&contents) {
         assert_content(&cluster.open_file(0, name), expected);

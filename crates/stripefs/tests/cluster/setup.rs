@@ -202,6 +202,7 @@ fn failed_disk_is_replaced_and_its_empty_mount_point_is_never_formatted() {
     machines.wait_for_log("s11", "its disk is not mounted");
     wait_until("the lost replicas are rebuilt", || count_targets(&machines) == 1);
     machines.run_command("wait");
+    assert_contains(&machines.run_command("status"), "disk0 on s11");
     assert_eq!(fs::read_dir(machines.get_path("disk0")).unwrap().count(), 0);
 
     machines.stop_node("s11");
@@ -209,6 +210,7 @@ fn failed_disk_is_replaced_and_its_empty_mount_point_is_never_formatted() {
     machines.start_node("s11");
     machines.run_command("wait");
     assert_eq!(count_targets(&machines), 2);
+    assert_contains(&machines.run_command("status"), "health: ok");
     machines.run_command("fsck");
     machines.run_command("mirror verify stripefs:/file");
     assert!(fs::read(machines.get_path("mnt/file")).unwrap() == expected);
