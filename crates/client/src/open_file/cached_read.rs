@@ -23,7 +23,8 @@ const BLOCK_SIZE: u64 = 64 << 10;
 /// Random reads soon cover a file up to this size.
 const SMALL_FILE_SIZE: u64 = 4 << 20;
 const MAX_EXTENT_SIZE: u64 = 1 << 20;
-const MAX_READ_AHEAD: u64 = 16 << 20;
+/// Eight stripe units of the default size, so that one stream keeps as many servers busy.
+const MAX_READ_AHEAD: u64 = 32 << 20;
 /// A longer read is parallel by itself, and would evict much of the cache.
 const MAX_CACHED_READ_SIZE: u64 = 16 << 20;
 const LEASE_REQUEST_INTERVAL: Duration = Duration::from_millis(250);
