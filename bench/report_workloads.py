@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Prints the JSON lines of workloads, library_benchmark or commands as a table of medians and ranges."""
+"""Reads the JSON lines of workloads, library_benchmark or commands, and prints their medians and ranges."""
 
-import fileinput
 import json
 import statistics
+import sys
 from collections import defaultdict
 
 
@@ -21,7 +21,7 @@ def format_cell(values: list[float]) -> str:
 
 def main() -> None:
     rows: dict[tuple[str, str], dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
-    for result in map(json.loads, fileinput.input()):
+    for result in map(json.loads, sys.stdin):
         value = result.get("rate", result["seconds"])
         rows[result["case"], result.get("unit", "s")][result["system"]].append(value)
     systems = list(dict.fromkeys(system for row in rows.values() for system in row))
