@@ -104,6 +104,7 @@ impl Population {
     /// Every run sends the same registration, which therefore is no restart.
     pub fn build_registration(&self, index: u32) -> RegisterServer {
         RegisterServer {
+            omitted_targets: Vec::new(),
             name: format!("server-{index}"),
             incarnation: 1,
             previous_registration: Default::default(),
