@@ -136,6 +136,7 @@ define_settings!(ServerSettings {
     capacity_bytes: Option<u64>,
     /// How much of each target's newest data stays in the page cache [default: 1G]
     #[arg(long = "write-cache", value_name = "SIZE", value_parser = crate::size::parse_size)]
+    #[serde(deserialize_with = "crate::size::deserialize_size")]
     write_cache_bytes: Option<u64>,
     /// The pool that `setstripe -p` and `migrate -p` select
     #[arg(long, value_name = "NAME")]
