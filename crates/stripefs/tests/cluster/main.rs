@@ -11,6 +11,7 @@ mod machines;
 mod migration;
 mod monitoring;
 mod recovery;
+mod release_fixture;
 mod restripe;
 mod rolling_restart;
 mod s3_server;
