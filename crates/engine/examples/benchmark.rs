@@ -1,4 +1,4 @@
-//! Measures the engine alone: writers in a closed loop, each write durable on two stores.
+//! Measures the engine alone: writers in a closed loop, each write durable on two stores if there are two.
 //!
 //! `cargo run --release -p stripefs-engine --example benchmark -- DIRECTORY`
 
@@ -81,7 +81,7 @@ struct Object<'a> {
     arguments: &'a Arguments,
     payloads: &'a [Payload],
     replica: ReplicaId,
-    stores: [&'a DiskStore; 2],
+    stores: Vec<&'a DiskStore>,
     /// The last write of each record.
     sequences: Vec<AtomicU64>,
 }
@@ -106,7 +106,7 @@ impl Object<'_> {
         let (count, depth) =
             (self.sequences.len() as u64, self.arguments.writer_count.div_ceil(self.arguments.object_count));
         let mut random = StdRng::seed_from_u64(pass << 32 | self.replica.0);
-        let channels = [mpsc::channel(), mpsc::channel()];
+        let channels: Vec<_> = self.stores.iter().map(|_| mpsc::channel()).collect();
         let (first, mut starts, mut latencies) = (pass * count + 1, Vec::new(), Vec::new());
         for index in 0..count {
             for sequence in first + starts.len() as u64..first + count.min(index + depth) {
@@ -229,8 +229,14 @@ fn run_phases(arguments: &Arguments, stores: &[Arc<DiskStore>]) -> Result<(), Bo
     };
     let payloads: Vec<_> = (0..PAYLOAD_POOL_BYTES.div_ceil(record_bytes)).map(create_payload).collect();
     let create_object = |index: u64| {
-        let stores = [index, index + 1].map(|index| &*stores[index as usize % stores.len()]);
-        for store in stores {
+        let stores: Vec<_> = stores
+            .iter()
+            .cycle()
+            .skip(index as usize)
+            .take(stores.len().min(2))
+            .map(|store| &**store)
+            .collect();
+        for store in &stores {
             store.submit_change(ReplicaId(index), Change::Create(ObjectIdentity::default()), Box::new(drop));
         }
         let record_count = (arguments.file_mib << 20).div_ceil(object_count * record_bytes);
