@@ -155,6 +155,9 @@ pub struct Read {
     pub access: ObjectAccess,
     /// At most `MAX_STRIPE_SIZE` bytes.
     pub range: Range<u64>,
+    /// The generation is sealed, and a read lease proves that its data is current. Any complete replica in
+    /// exactly that generation may answer without a confirmation.
+    pub is_leased: bool,
 }
 
 /// One atomic snapshot of the object.

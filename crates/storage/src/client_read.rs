@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use stripefs_engine::{ReadOutput, StoreError};
-use stripefs_layout::{Generation, ReplicaId, Sequence};
+use stripefs_layout::Sequence;
 use stripefs_protocol::history::Data;
-use stripefs_protocol::storage::{Read, ReadResponse, StorageError};
+use stripefs_protocol::storage::{ObjectAccess, Read, ReadResponse, StorageError};
+use stripefs_replication::RequestKind;
 use stripefs_rpc::Responder;
 
 use crate::backing::{FetchedData, read_unfilled};
-use crate::client_requests::respond_with_error;
+use crate::client_requests::{Continuation, Token, respond_with_error};
 use crate::repair::repair_range;
 use crate::target::Target;
 
@@ -23,20 +24,38 @@ struct Progress {
 }
 
 pub(crate) struct ClientRead {
-    replica: ReplicaId,
+    access: ObjectAccess,
     range: Range<u64>,
-    generation: Generation,
+    pub is_leased: bool,
     progress: Mutex<Progress>,
 }
 
 impl ClientRead {
-    pub fn new(Read { access, range }: &Read) -> Arc<Self> {
-        Arc::new(Self {
-            replica: access.replica,
-            range: range.clone(),
-            generation: access.capability.generation,
-            progress: Mutex::default(),
-        })
+    pub fn new(Read { access, range, is_leased }: Read) -> Arc<Self> {
+        Arc::new(Self { access, range, is_leased, progress: Mutex::default() })
+    }
+
+    /// Answers from the store alone if that is in the request's sealed generation, whose data never changes.
+    /// The range and the capability must have been checked.
+    pub fn start_leased_read(self: &Arc<Self>, target: &Arc<Target>, responder: Responder) {
+        let (read, target) = (self.clone(), target.clone());
+        target.reads.clone().submit_read(move || match read.read_store(&target) {
+            Ok(output)
+                if output.generation == read.access.capability.generation
+                    && output.is_complete
+                    && output.unfilled_ranges.is_empty() =>
+            {
+                read.finish_read(&target, Ok(output), None, responder)
+            }
+            _ => {
+                let (access, range) = (read.access, read.range.clone());
+                let continuation = Continuation::Read(Self::new(Read { access, range, is_leased: false }));
+                // A runtime may have run this closure under the replica's lock.
+                target.node.runtime.clone().spawn(async move {
+                    target.submit_request(access, RequestKind::ReadData, Token { responder, continuation });
+                });
+            }
+        });
     }
 
     /// The range and the capability must have been checked.
@@ -78,7 +97,7 @@ impl ClientRead {
 
     fn read_store(&self, target: &Target) -> Result<ReadOutput, StoreError> {
         let start_time = target.node.runtime.get_boot_time();
-        let result = target.store.read_range(self.replica, self.range.clone());
+        let result = target.store.read_range(self.access.replica, self.range.clone());
         let size = result.as_ref().map_or(0, |output| output.data.get_length());
         let latency = target.node.runtime.get_boot_time() - start_time;
         target.scheduler.record_request(size, latency);
@@ -111,7 +130,7 @@ impl ClientRead {
             Err(StoreError::Corrupt { range, sequence }) => {
                 let (read, target) = (self.clone(), target.clone());
                 target.node.runtime.clone().spawn(async move {
-                    match repair_range(&target, read.replica, sequence, range).await {
+                    match repair_range(&target, read.access.replica, sequence, range).await {
                         Ok(()) => read.repeat_read(&target, fetched, responder),
                         Err(error) => respond_with_error(responder, error),
                     }
@@ -122,13 +141,13 @@ impl ClientRead {
             Ok(output) if !output.is_complete => respond_with_error(responder, StorageError::NotReady),
             // A truncate can commit between the confirmation and the snapshot. The client must not mistake
             // the result for a state of its own generation, in which the size never shrinks.
-            Ok(output) if output.generation > self.generation => {
+            Ok(output) if output.generation > self.access.capability.generation => {
                 respond_with_error(responder, StorageError::StaleGeneration { current: output.generation })
             }
             Ok(output) if !output.unfilled_ranges.is_empty() && fetched.is_none() => {
                 let (read, target) = (self.clone(), target.clone());
                 target.node.runtime.clone().spawn(async move {
-                    match read_unfilled(&target, read.replica, output.unfilled_ranges).await {
+                    match read_unfilled(&target, read.access.replica, output.unfilled_ranges).await {
                         Ok(fetched) => read.repeat_read(&target, Some(fetched), responder),
                         Err(error) => respond_with_error(responder, error),
                     }

@@ -69,6 +69,9 @@ impl Target {
         self.run_action(access.replica, None, move |driver| match driver {
             Ok(driver) if driver.replica.get_state().identity.file == access.capability.file => {
                 if let Continuation::Read(read) = &token.continuation {
+                    if read.is_leased {
+                        return read.start_leased_read(&target, token.responder);
+                    }
                     read.start_early_read(&target);
                 }
                 let request = Request {

@@ -232,8 +232,12 @@ impl Service for StorageServer {
             }
             StorageRequest::Read(read) => {
                 let kind = check_range(&read.range, MAX_STRIPE_SIZE).map(|()| RequestKind::ReadData);
-                let continuation = Continuation::Read(ClientRead::new(&read));
-                self.submit_client_request(read.access, kind, continuation, responder);
+                self.submit_client_request(
+                    read.access,
+                    kind,
+                    Continuation::Read(ClientRead::new(read)),
+                    responder,
+                );
             }
             StorageRequest::MapObject(map) => {
                 let kind = check_range(&map.range, MAX_FILE_SIZE).map(|()| RequestKind::ReadData);

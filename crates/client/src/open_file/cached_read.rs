@@ -1,6 +1,6 @@
 //! Reads of a sealed file through the cache, with read-ahead.
 //!
-//! The cache is filled by ordinary reads. They all return the same bytes for as long as the lease lasts.
+//! The reads that fill the cache all return the same bytes for as long as the lease lasts.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use stripefs_layout::BootTime;
+use stripefs_layout::{BootTime, Generation};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{LeaseQuery, RequestSeal};
 
@@ -39,6 +39,8 @@ pub(super) struct LeaseRequests {
     next_seal_time: BootTime,
     seal_interval: Duration,
     uncached_read_count: u32,
+    /// A lease's number, and the sealed generation that a read has confirmed under it.
+    pub(super) confirmed_generation: Option<(u64, Generation)>,
 }
 
 /// The duty to fill an extent. Dropping it unfinished sends the extent's other readers to the servers.
@@ -50,7 +52,7 @@ struct Fetch {
 
 impl Fetch {
     async fn fill_extent(self) {
-        let result = self.file.read_at(self.extent.range.clone()).await;
+        let result = self.file.read_leased(self.extent.range.clone(), self.lease_number).await;
         // A copy keeps no larger buffer alive.
         let detach = |data: Bytes| {
             if data.len() as u64 <= SMALL_READ_SIZE { Bytes::copy_from_slice(&data) } else { data }

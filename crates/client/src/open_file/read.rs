@@ -58,6 +58,26 @@ impl OpenFile {
         Ok(if parts.len() == 1 { parts.swap_remove(0) } else { parts.concat().into() })
     }
 
+    /// Like [`Self::read_at`], but the result is valid only while the lease `lease_number` lasts, which must
+    /// have begun before the call.
+    ///
+    /// No write starts before every object refuses a sealed generation. So one confirmed read proves that the
+    /// generation has the leased data, and the later ones need no confirmation.
+    pub(super) async fn read_leased(self: &Arc<Self>, range: Range<u64>, lease_number: u64) -> Result<Bytes> {
+        let view = self.get_view();
+        let unit =
+            view.layout.get_unit(range.start).filter(|unit| view.is_sealed && range.end <= unit.range.end);
+        if let Some(object) = unit.and_then(|unit| unit.object) {
+            let proof = Some((lease_number, view.get_generation()));
+            let is_leased = self.lease_requests.lock().confirmed_generation == proof;
+            if let Some(response) = self.send_read(&view, object, range.clone(), is_leased).await? {
+                self.lease_requests.lock().confirmed_generation = proof;
+                return Ok(fit_to_size(response.data.data, &range, view.get_known_size().max(response.size)));
+            }
+        }
+        Box::pin(self.read_at(range)).await
+    }
+
     /// Returns `None` if `range` is no longer within one stripe unit, because the striping has changed.
     async fn read_piece(self: &Arc<Self>, range: Range<u64>) -> Result<Option<Bytes>> {
         loop {
@@ -117,7 +137,17 @@ impl OpenFile {
         object: ObjectId,
         range: Range<u64>,
     ) -> Result<Option<ReadResponse>> {
-        let build_call = |access| Read { access, range: range.clone() };
+        self.send_read(view, object, range, false).await
+    }
+
+    async fn send_read(
+        self: &Arc<Self>,
+        view: &LayoutView,
+        object: ObjectId,
+        range: Range<u64>,
+        is_leased: bool,
+    ) -> Result<Option<ReadResponse>> {
+        let build_call = |access| Read { access, range: range.clone(), is_leased };
         self.query_object(view, object, Lane::Data(object.0), build_call, |response| {
             response.data.is_intact()
         })

@@ -202,3 +202,30 @@ async fn small_reads_of_a_file_that_was_just_closed_are_cached() {
     }
     assert!(take_count() < 100);
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_the_first_read_under_each_lease_is_confirmed() {
+    let cluster = Cluster::start().await;
+    let (writer, reader, link) = start_clients(&cluster).await;
+    let file = reader.open_path(ROOT, "/file", &OpenOptions::for_reading()).await.unwrap();
+    let (sender, receiver) = std::sync::mpsc::channel();
+    link.set_interceptor(move |request| {
+        if let Request::Storage(StorageRequest::Read(read)) = request {
+            sender.send(read.is_leased).unwrap();
+        }
+        Fault::None
+    });
+    for first_value in [1, 9] {
+        // This takes a lease, but leaves the handle with the generation from before the write.
+        reader.stat_path(ROOT, "/file").await.unwrap();
+        assert_eq!(file.read_at(0, 1).await.unwrap(), create_data(first_value, 1));
+        assert_eq!(receiver.try_recv(), Ok(false));
+        for index in [4, 2] {
+            _ = receiver.try_iter().count();
+            assert_eq!(file.read_at(u64::from(index) * UNIT, 1).await.unwrap(), create_data(index + 1, 1));
+        }
+        assert_eq!(receiver.try_iter().collect::<Vec<_>>(), [true]);
+        time_first_write(&writer).await;
+        sleep_seconds(30).await;
+    }
+}

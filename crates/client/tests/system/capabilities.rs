@@ -53,7 +53,9 @@ async fn storage_server_checks_the_capability_and_the_role() {
     for capability in [grant.capability, forged, upgraded, foreign] {
         write.access.capability = capability;
         assert_eq!(transport.call(address, Lane::Control, write.clone()).await.map(drop), denied);
-        let read = transport.call(address, Lane::Control, Read { access: write.access, range: 0..10 }).await;
+        let read = transport
+            .call(address, Lane::Control, Read { access: write.access, range: 0..10, is_leased: false })
+            .await;
         assert_eq!(read.map(drop), if capability == grant.capability { Ok(()) } else { denied.clone() });
     }
 

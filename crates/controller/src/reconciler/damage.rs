@@ -105,6 +105,7 @@ impl Reconciler {
                     capability,
                 };
                 let read = Read {
+                    is_leased: false,
                     access,
                     range: range.start..range.end.min(range.start.saturating_add(MAX_STRIPE_SIZE)),
                 };

@@ -99,7 +99,10 @@ impl SealedFile<'_> {
         let (start, end) = (first.start, last.end);
         self.target.scheduler.admit_bytes(IoClass::Copy(CopyPriority::Rebalance), end - start).await;
         let _permit = self.target.scheduler.acquire_upload_permit(end - start).await;
-        let payload = self.call_primary(object, |access| Read { access, range: start..end }).await?.data;
+        let payload = self
+            .call_primary(object, |access| Read { access, range: start..end, is_leased: false })
+            .await?
+            .data;
         if !payload.is_intact() {
             return Err(SourceFailure(object, StorageError::ChecksumMismatch));
         }
