@@ -27,6 +27,11 @@ impl HeadSegment {
         Ok(Self { file, end: LogPosition { segment, offset: 0 }, recycled_length })
     }
 
+    /// Returns the offset from which nothing more is appended. The unused rest of a recycled file would be garbage.
+    pub fn get_limit(&self, engine: &Engine) -> u64 {
+        engine.limits.segment_bytes.max(self.recycled_length)
+    }
+
     /// Returns by how much `length` more bytes increase the size of the log. The first append adds the whole
     /// of a recycled segment.
     fn compute_allocation(&self, length: u64) -> u64 {
@@ -81,7 +86,7 @@ impl LogWriter {
         operations: Operations<BlobData>,
     ) -> io::Result<WrittenBatch> {
         let mut is_file_new = false;
-        let head = match self.head.take().filter(|head| head.end.offset < engine.limits.segment_bytes) {
+        let head = match self.head.take().filter(|head| head.end.offset < head.get_limit(engine)) {
             Some(head) => head,
             None => {
                 let (segment, file, is_recycled) = engine.pool.open_next_segment()?;

@@ -51,10 +51,8 @@ impl CopyWriter {
     }
 
     fn open_head(&mut self, engine: &Engine) -> io::Result<&mut HeadSegment> {
-        let has_room =
-            |head: &HeadSegment| head.end.offset < engine.limits.segment_bytes.max(head.recycled_length);
         let head = match self.head.take() {
-            Some(head) if has_room(&head) => head,
+            Some(head) if head.end.offset < head.get_limit(engine) => head,
             full_head => {
                 full_head.map_or(Ok(()), |head| head.file.evict_cache())?;
                 let segment = self.next_segment;
@@ -74,7 +72,7 @@ impl CopyWriter {
     ) -> io::Result<Operations<BlobData>> {
         let head = self.open_head(engine)?;
         let (mut next, mut operations, mut contents) = (head.end, Vec::new(), Vec::new());
-        while next.offset < engine.limits.segment_bytes.max(head.recycled_length)
+        while next.offset < head.get_limit(engine)
             && let Some((part, start, data)) = copies.pop_front()
         {
             let copy = Blob::new(engine.nonce, next, data.bytes.len() as u64);
