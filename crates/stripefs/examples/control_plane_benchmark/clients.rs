@@ -8,7 +8,9 @@ use anyhow::Result;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use stripefs::configuration::Configuration;
-use stripefs_client::{Bytes, Client, File, OpenOptions, get_current_user};
+use stripefs_client::{
+    Bytes, Client, File, LockFamily, LockKind, LockRequest, OpenOptions, get_current_user,
+};
 use stripefs_layout::{FileId, KIB};
 use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
@@ -25,6 +27,7 @@ pub enum Operation {
     Read,
     Write,
     Stat,
+    Lock,
     /// Creates and writes a file in the directory that all clients have looked into.
     Create,
 }
@@ -66,6 +69,11 @@ impl Job {
             Operation::Read => file.read_at(offset, block.len()).await.map(drop),
             Operation::Write => file.write_at(offset, block).await,
             Operation::Stat => self.client.get_attributes(FileId::ROOT).await.map(drop),
+            Operation::Lock => {
+                let (family, kind, range) =
+                    (LockFamily::Fcntl, LockKind::Exclusive, self.index..self.index + 1);
+                file.set_lock(LockRequest { owner: 0, pid: 0, family, kind, range }).await
+            }
             Operation::Create => {
                 let path = format!("/{:x}", rand::random::<u64>());
                 self.client.open_path(&user, path, &options).await?.write_at(0, block).await

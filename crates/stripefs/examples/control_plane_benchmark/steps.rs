@@ -25,6 +25,8 @@ pub enum Step {
     Open,
     /// All clients read from it at once
     Read,
+    /// All clients lock a range of it at once
+    Lock,
     /// All clients create and write a file in one directory at once
     Create,
     Idle,
@@ -47,6 +49,7 @@ impl Testbed {
             Step::Open => drop(send_order(&mut self.groups, Order::RunOnce(Operation::Open)).await?),
             Step::Read => drop(send_order(&mut self.groups, Order::RunOnce(Operation::Read)).await?),
             Step::Create => drop(send_order(&mut self.groups, Order::RunOnce(Operation::Create)).await?),
+            Step::Lock => drop(send_order(&mut self.groups, Order::RunOnce(Operation::Lock)).await?),
             Step::Idle => sleep(3 * SECOND).await,
             Step::Swap => return self.swap_shared_file().await,
             Step::Queue => return self.migrate_many_files().await,
@@ -124,13 +127,13 @@ impl Testbed {
         let files: Vec<_> =
             stream::iter(0..QUEUED_FILE_COUNT).map(create_file).buffer_unordered(256).try_collect().await?;
         let create_ms = start_time.elapsed().as_millis();
-        eprintln!("created {create_ms}");
+
         self.start_load().await?;
         let (this, start_time, start_cpu_time) =
             (&*self, Instant::now(), self.measure_leader_cpu_time().await?);
         let starts = stream::iter(files).map(|file| this.start_migration(file));
         let ids: Vec<_> = starts.buffered(1024).try_collect().await?;
-        eprintln!("queued {:?}", start_time.elapsed());
+
         stream::iter(ids).map(|id| this.fetch_report(id)).buffered(16).try_collect::<Vec<_>>().await?;
         let (duration, cpu_time) =
             (start_time.elapsed(), self.measure_leader_cpu_time().await? - start_cpu_time);
