@@ -37,13 +37,13 @@ Not tried:
 
 ## Liveness
 
-A timeout per call cannot tell a queue from a failure. So the accepting side sends a keepalive every 200 ms
+A timeout per call cannot tell a queue from a failure. So the accepting side sends a keepalive every 400 ms
 while it owes a reply or receives bytes, and the caller counts 100 ms ticks without any received byte. TCP's own
 keepalive would not do: the kernel of a paused process still answers it.
 
 A handshake continues after its calls have failed. If it restarted each second, a server with more than a
-second of queued handshakes would complete only abandoned ones. This is reasoning; the largest test connects
-200 clients at once.
+second of queued handshakes would complete only abandoned ones. [control-plane-scale.md](control-plane-scale.md) has the
+runs with 3,000 clients.
 
 ## Finding the metadata leader
 

@@ -20,12 +20,14 @@ use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use stripefs_layout::{BootTime, FileId};
 use stripefs_protocol::metadata::{Attributes, DirectoryPage, LeaseHolder, MAX_NAME_LENGTH, Name, User};
-use tokio::sync::SetOnce;
+use tokio::sync::{Notify, SetOnce};
 
 #[derive(Default)]
 pub(crate) struct Cache {
     enablement: SetOnce<()>,
     is_opening_session: AtomicBool,
+    /// Ends the pause of the renewals.
+    expired_use: Notify,
     state: Mutex<CacheState>,
     listings: Mutex<Listings>,
 }
@@ -42,6 +44,7 @@ pub(crate) struct CacheState {
     change_count: u64,
     /// Later, the entries are kept but not used, until a renewal says which of them were recalled.
     expiry: BootTime,
+    last_use_time: BootTime,
     /// The leader bounds their number.
     files: FxHashMap<FileId, CachedFile>,
     last_lease_number: u64,
@@ -101,7 +104,14 @@ impl Cache {
 
     /// Returns the state if its leases are unexpired at `now`, which must be a time within the user's call.
     pub(crate) fn lock_unexpired_state(&self, now: BootTime) -> Option<MutexGuard<'_, CacheState>> {
-        Some(self.state.lock()).filter(|state| now < state.expiry)
+        let mut state = self.state.lock();
+        state.last_use_time = now;
+        if now < state.expiry {
+            return Some(state);
+        }
+        drop(state);
+        self.expired_use.notify_one();
+        None
     }
 
     pub(crate) fn record_leader_term(&self, term: u64) {
@@ -122,6 +132,7 @@ impl CacheState {
     fn replace_holder(&mut self, holder: Option<LeaseHolder>) {
         *self = Self {
             leader_term: self.leader_term,
+            last_use_time: self.last_use_time,
             last_lease_number: self.last_lease_number,
             change_count: self.change_count,
             holder,

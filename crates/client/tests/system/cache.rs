@@ -56,6 +56,33 @@ async fn open_and_read(client: &Client) -> File {
     file
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_idle_client_renews_rarely_delays_no_change_and_keeps_what_has_not_changed() {
+    let cluster = Cluster::start().await;
+    let (writer, reader, link) = start_clients(&cluster).await;
+    let (file, kept) = (open_and_read(&reader).await, reader.get_attributes(FileId::ROOT).await.unwrap());
+    sleep_seconds(20).await;
+    let renewal_count = Arc::new(AtomicUsize::new(0));
+    let counter = renewal_count.clone();
+    link.set_interceptor(move |request| {
+        let is_renewal =
+            matches!(request, Request::Metadata(MetadataRequest::Lease(LeaseRequest::RenewLeases(_))));
+        counter.fetch_add(is_renewal.into(), Ordering::Relaxed);
+        Fault::None
+    });
+    sleep_seconds(60).await;
+    assert!(renewal_count.load(Ordering::Relaxed) <= 13, "{renewal_count:?}");
+
+    let start = Instant::now();
+    open_striped(&writer, 3).await.write_at(0, create_data(9, 1)).await.unwrap();
+    assert!(start.elapsed() < Duration::from_millis(100));
+    assert_eq!(file.read_at(0, 1).await.unwrap(), create_data(9, 1));
+    tokio::time::sleep(Duration::from_millis(20)).await;
+    let take_request_count = count_requests(&link);
+    assert_eq!(reader.get_attributes(FileId::ROOT).await, Ok(kept));
+    assert_eq!(take_request_count(), 0);
+}
+
 async fn time_first_write(client: &Client) -> Duration {
     let (file, start) = (open_striped(client, 3).await, Instant::now());
     file.write_at(0, create_data(9, 1)).await.unwrap();
@@ -76,6 +103,10 @@ async fn small_reads_fetch_each_stripe_unit_once() {
         assert_eq!(list_runs(&content), (1..=UNIT_COUNT).map(|value| (value, UNIT)).collect::<Vec<_>>());
         assert_eq!(take_count(), expected_count);
         sleep_seconds(60).await;
+        // The first call of an idle client bypasses the cache, and revives it.
+        reader.get_attributes(FileId::ROOT).await.unwrap();
+        sleep_seconds(1).await;
+        assert_eq!(take_count(), 1);
     }
 }
 

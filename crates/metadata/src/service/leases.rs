@@ -101,15 +101,20 @@ impl Leader {
     pub async fn renew_leases(&self, request: RenewLeases) -> Result<LeaseRenewal> {
         let table = &self.leases.table;
         table.lock().acknowledge_recalls(&request);
+        // A client without a usable cache gets its answer at once.
+        let is_held = request
+            .holder
+            .is_some_and(|holder| table.lock().is_unexpired(holder, self.runtime.get_boot_time()));
         // The client times its leases from the send, so any later leader starts its wait after that.
-        if request.holder.is_some_and(|holder| holder.leader_term == self.term) {
-            self.confirm_term_lazily().await?;
-        } else {
-            self.confirm_term().await?;
+        match (request.is_idle, is_held) {
+            (true, _) => {}
+            (false, true) => self.confirm_term_lazily().await?,
+            (false, false) => self.confirm_term().await?,
         }
         self.check_session(request.session).await?;
         let holder = table.lock().extend_leases(&request, self.runtime.get_boot_time());
-        let recall = table.lock().wait_for_recall(holder).filter(|_| request.holder == Some(holder));
+        let recall =
+            table.lock().wait_for_recall(holder).filter(|_| is_held && request.holder == Some(holder));
         if let Some(recall) = recall {
             self.runtime.run_with_timeout(LEASE_POLL_INTERVAL, recall).await.unwrap_or_default();
         }

@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 /// A file gets no lease for this long after a change that recalled one, so a busy file costs at most one
 /// recall per interval.
 const CHANGE_COOLDOWN: Duration = Duration::from_secs(1);
-/// How long after its expiry a holder can still renew its leases.
+/// How long after its expiry, or its last idle renewal, a holder can still renew its leases.
 const HOLDER_RETENTION: Duration = Duration::from_secs(10);
 /// Bounds a client's cache of attributes. A holder that reaches it loses all of its leases.
 const MAX_HOLDER_LEASE_COUNT: usize = 1 << 18;
@@ -23,6 +23,7 @@ const MAX_LEASE_COUNT: usize = 1 << 22;
 struct Holder {
     session: SessionId,
     expiry: BootTime,
+    renewal_time: BootTime,
     files: FxHashSet<FileId>,
     /// The recalls after the first `acknowledged_count`.
     recalls: VecDeque<FileId>,
@@ -63,6 +64,7 @@ pub(crate) struct LeaseTable {
     term: u64,
     holders: BTreeMap<u64, Holder>,
     last_holder: u64,
+    /// Sorted by holder.
     leases: FxHashMap<FileId, Vec<Lease>>,
     lease_count: usize,
     /// The files with a change that is running or that ended within the cooldown.
@@ -82,7 +84,10 @@ impl LeaseTable {
     fn remove_leases(&mut self, holder: u64, files: impl IntoIterator<Item = FileId>) {
         for file in files {
             let Some(leases) = self.leases.get_mut(&file) else { continue };
-            self.lease_count -= leases.extract_if(.., |lease| lease.holder == holder).count();
+            if let Ok(index) = leases.binary_search_by_key(&holder, |lease| lease.holder) {
+                leases.remove(index);
+                self.lease_count -= 1;
+            }
             if leases.is_empty() {
                 self.leases.remove(&file);
             }
@@ -100,7 +105,7 @@ impl LeaseTable {
     }
 
     pub fn remove_expired_entries(&mut self, now: BootTime) {
-        self.remove_holders(|holder| now - holder.expiry > HOLDER_RETENTION);
+        self.remove_holders(|holder| now - holder.expiry.max(holder.renewal_time) > HOLDER_RETENTION);
         self.changes
             .retain(|_, changes| changes.running_count > 0 || now - changes.end_time < CHANGE_COOLDOWN);
     }
@@ -119,17 +124,30 @@ impl LeaseTable {
         }
     }
 
-    /// Extends the holder's leases, or creates a holder. The caller has confirmed the term.
+    pub fn is_unexpired(&mut self, id: LeaseHolder, now: BootTime) -> bool {
+        self.get_holder(id).is_some_and(|holder| now < holder.expiry)
+    }
+
+    /// Extends the holder's leases, or creates a holder. The caller has confirmed the term, unless it is idle.
     pub fn extend_leases(&mut self, request: &RenewLeases, now: BootTime) -> LeaseHolder {
-        let expiry = now + LEASE_DURATION;
+        let expiry = if request.is_idle { BootTime::default() } else { now + LEASE_DURATION };
         if let Some((id, holder)) = request.holder.and_then(|id| Some((id, self.get_holder(id)?))) {
             // The end of an earlier session must not remove leases that are in use.
             (holder.session, holder.expiry) = (request.session, holder.expiry.max(expiry));
+            holder.renewal_time = now;
             return id;
         }
         self.last_holder += 1;
         let (files, recalls, acknowledged_count, signal) = Default::default();
-        let holder = Holder { session: request.session, expiry, files, recalls, acknowledged_count, signal };
+        let holder = Holder {
+            session: request.session,
+            expiry,
+            renewal_time: now,
+            files,
+            recalls,
+            acknowledged_count,
+            signal,
+        };
         self.holders.insert(self.last_holder, holder);
         LeaseHolder { leader_term: self.term, number: self.last_holder }
     }
@@ -223,12 +241,16 @@ impl LeaseTable {
         }
         holder.files.insert(file);
         let leases = self.leases.entry(file).or_insert_with(|| Vec::with_capacity(1));
-        leases.push(Lease {
-            holder: id.number,
-            recall_deadline: None,
-            grant_count: holder.acknowledged_count,
-            suspension: None,
-        });
+        let index = leases.partition_point(|lease| lease.holder < id.number);
+        leases.insert(
+            index,
+            Lease {
+                holder: id.number,
+                recall_deadline: None,
+                grant_count: holder.acknowledged_count,
+                suspension: None,
+            },
+        );
         self.lease_count += 1;
         true
     }
@@ -257,8 +279,12 @@ impl LeaseTable {
             let mut has_recalled = false;
             let leases = self.leases.get_mut(&file).into_iter().flatten();
             for lease in leases.filter(|lease| request.is_none() || lease.suspension != request) {
-                if let Some(holder) = self.holders.get_mut(&lease.holder) {
-                    deadline = deadline.max(holder.recall_lease(file, lease));
+                // Every waiting change repeats this loop, so a recalled lease costs no lookup.
+                let lease_deadline = lease
+                    .recall_deadline
+                    .or_else(|| Some(self.holders.get_mut(&lease.holder)?.recall_lease(file, lease)));
+                if let Some(lease_deadline) = lease_deadline {
+                    deadline = deadline.max(lease_deadline);
                     has_recalled = true;
                 }
             }
@@ -276,7 +302,9 @@ impl LeaseTable {
 }
 
 fn find_lease(leases: &mut FxHashMap<FileId, Vec<Lease>>, file: FileId, holder: u64) -> Option<&mut Lease> {
-    leases.get_mut(&file)?.iter_mut().find(|lease| lease.holder == holder)
+    let leases = leases.get_mut(&file)?;
+    let index = leases.binary_search_by_key(&holder, |lease| lease.holder).ok()?;
+    Some(&mut leases[index])
 }
 
 #[cfg(test)]
@@ -292,7 +320,7 @@ mod tests {
         recall_count: u64,
         now: BootTime,
     ) -> LeaseRenewal {
-        let request = RenewLeases { session: SessionId(1), holder, recall_count };
+        let request = RenewLeases { session: SessionId(1), holder, recall_count, is_idle: false };
         table.acknowledge_recalls(&request);
         let holder = table.extend_leases(&request, now);
         table.answer_renewal(holder).unwrap()

@@ -32,6 +32,8 @@ pub struct RenewLeases {
     pub holder: Option<LeaseHolder>,
     /// The [`LeaseRenewal::recall_count`] that the client has applied.
     pub recall_count: u64,
+    /// Extends nothing, but keeps the leases renewable. It waits for recalls only until they expire.
+    pub is_idle: bool,
 }
 
 /// The client applies this before it extends its leases.

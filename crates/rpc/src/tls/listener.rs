@@ -13,6 +13,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use super::admission::{HandshakeQueue, read_server_marker};
 use super::descriptors::{DESCRIPTOR_LIMIT, SocketGuard, has_spare_descriptor, wait_for_eviction};
@@ -29,6 +30,8 @@ const ACCEPT_BACKLOG: u32 = 65_535;
 /// A peer in the backlog gets no sign of life, so this many are accepted before other tasks run.
 const ACCEPT_BATCH_SIZE: usize = 1024;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A call gets a keepalive at the first tick after this. More of them would add load to a busy server.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(350);
 /// A connection without progress is closed. The connecting side closes an idle one earlier.
 const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(90);
 /// A connection is not read while its unanswered calls and unsent replies hold more bytes than this.
@@ -183,6 +186,7 @@ struct Connection {
     /// Its backlog is the size of unanswered calls and unsent replies.
     outbox: Outbox,
     message_count: AtomicU64,
+    packet_count: AtomicU64,
     /// The part of the backlog that belongs to unanswered polls.
     poll_size: AtomicUsize,
 }
@@ -198,6 +202,7 @@ impl Connection {
             self.outbox.backlog.wait_until_within(MAX_HELD_SIZE).await;
             let Packet { kind, id, frame } =
                 wire::read_packet(&mut reader, wire::get_request_limit(peer.role)).await?;
+            self.packet_count.fetch_add(1, Ordering::Relaxed);
             match kind {
                 Kind::Call | Kind::Poll => {
                     let size = frame.get_size() + CALL_OVERHEAD;
@@ -222,7 +227,9 @@ impl Connection {
     async fn send_keepalives(&self, progress: &Progress, role: Role) -> io::Result<Infallible> {
         let mut ticker = create_ticker(TICK_INTERVAL);
         let mut inactive_tick_count = 0;
-        let mut acknowledged_count = 0;
+        let (mut acknowledged_count, mut last_packet_count) = (0, 0);
+        // The peer has waited for a sign of life since `quiet_since` at most.
+        let (mut tick_time, mut quiet_since) = (Instant::now(), Instant::now());
         while inactive_tick_count < count_ticks(INACTIVITY_TIMEOUT) {
             ticker.tick().await;
             let (has_received, has_sent) = (progress.received.take(), progress.sent.take());
@@ -230,7 +237,15 @@ impl Connection {
             let message_count = self.message_count.load(Ordering::Relaxed);
             let backlog_size = self.outbox.backlog.get_size();
             let is_owing = backlog_size > self.poll_size.load(Ordering::Relaxed);
-            let needs_sign_of_life = (has_received || is_owing) && !has_sent;
+            let last_tick_time = std::mem::replace(&mut tick_time, Instant::now());
+            if has_sent {
+                quiet_since = last_tick_time;
+            }
+            let packet_count = self.packet_count.load(Ordering::Relaxed);
+            let has_new_packet = std::mem::replace(&mut last_packet_count, packet_count) != packet_count;
+            // The next part of a packet on a congested link may be late, so it gets its keepalive at once.
+            let needs_sign_of_life = (has_received && !has_new_packet && !has_sent)
+                || (is_owing && tick_time - quiet_since >= KEEPALIVE_INTERVAL);
             if (needs_sign_of_life || message_count > acknowledged_count)
                 && !self.outbox.has_queued_keepalive()
             {
@@ -248,6 +263,7 @@ impl Connection {
                     () = wait_for_eviction(), if role != Role::Server && backlog_size == 0 => break,
                 }
                 ticker.reset();
+                (tick_time, quiet_since) = (Instant::now(), Instant::now());
             }
         }
         Err(io::ErrorKind::TimedOut.into())

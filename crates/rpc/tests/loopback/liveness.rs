@@ -2,17 +2,24 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use stripefs_protocol::Frame;
-use stripefs_protocol::timing::SILENCE_TIMEOUT;
+use stripefs_protocol::timing::{POLL_QUIET_DURATION, SILENCE_TIMEOUT};
 use stripefs_rpc::{Lane, RpcError, TlsTransport, Transport};
 
 use crate::support::{LinkState, Proxy, Server, create_frame, wait_until};
 
+const EMPTY_PACKET_SIZE: usize = 39;
+
 #[tokio::test]
 async fn a_slow_service_does_not_fail_the_call() {
     let mut server = Server::start();
-    let reply = server.create_transport().call_frame(server.address, Lane::Control, Frame::default());
+    let proxy = Proxy::start(server.address).await;
+    let reply = server.create_transport().call_frame(proxy.address, Lane::Control, Frame::default());
+    let call = server.receive_frame().await;
+    let (start_count, start_time) = (proxy.get_byte_count(), Instant::now());
     tokio::time::sleep(SILENCE_TIMEOUT * 3).await;
-    server.echo_call().await;
+    let keepalive_count = (proxy.get_byte_count() - start_count) / EMPTY_PACKET_SIZE;
+    assert!(keepalive_count as f64 <= 3.0 * start_time.elapsed().as_secs_f64(), "{keepalive_count}");
+    call.responder.unwrap().respond_with_frame(call.frame);
     assert_eq!(reply.await, Ok(Frame::default()));
 }
 
@@ -120,11 +127,14 @@ async fn a_held_poll_costs_few_packets_and_still_notices_a_silent_peer() {
     let (proxy, transport) = (Proxy::start(server.address).await, server.create_transport());
     let mut reply = transport.call_frame(proxy.address, Lane::Poll, Frame::default());
     let _unanswered = server.receive_frame().await;
-    let get_byte_count = || proxy.byte_count.load(std::sync::atomic::Ordering::Relaxed);
-    let start_count = get_byte_count();
+    let (start_count, start_time) = (proxy.get_byte_count(), Instant::now());
     assert!(tokio::time::timeout(SILENCE_TIMEOUT * 3, &mut reply).await.is_err());
-    // An empty packet has 39 bytes, and a call would get 15 keepalives in this time.
-    assert!(get_byte_count() - start_count <= 7 * 39, "{} bytes", get_byte_count() - start_count);
+    // Only a poll that is overdue costs a ping and its answer.
+    let packet_count = (proxy.get_byte_count() - start_count) / EMPTY_PACKET_SIZE;
+    assert!(
+        packet_count as f64 <= 2.0 * start_time.elapsed().div_duration_f64(POLL_QUIET_DURATION),
+        "{packet_count}"
+    );
     proxy.set_state(LinkState::Stalled);
     assert!(matches!(reply.await, Err(RpcError::ConnectionLost { reason, .. }) if reason.contains("silent")));
 }

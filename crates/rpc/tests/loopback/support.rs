@@ -101,8 +101,7 @@ pub enum LinkState {
 pub struct Proxy {
     pub address: SocketAddr,
     state: watch::Sender<LinkState>,
-    /// The bytes forwarded in both directions.
-    pub byte_count: Arc<AtomicUsize>,
+    byte_count: Arc<AtomicUsize>,
 }
 
 impl Proxy {
@@ -120,6 +119,11 @@ impl Proxy {
             }
         });
         Self { address, state, byte_count }
+    }
+
+    /// Returns the bytes forwarded in both directions.
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count.load(Ordering::Relaxed)
     }
 
     pub fn set_state(&self, state: LinkState) {

@@ -31,6 +31,9 @@ struct Arguments {
     /// Groups of 100 clients
     #[arg(long, default_value_t = 30)]
     group_count: usize,
+    /// The `thread_count` of each metadata replica
+    #[arg(long, default_value = "4")]
+    thread_count: std::num::NonZeroUsize,
     /// Make the clients cache under read leases, as mounts do
     #[arg(long)]
     cache: bool,

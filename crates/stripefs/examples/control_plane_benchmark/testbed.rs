@@ -1,7 +1,7 @@
 //! The processes of one run, and what each step costs them.
 
 use std::fs;
-use std::num::NonZeroUsize;
+
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
@@ -19,7 +19,6 @@ use crate::clients::{Order, SHARED_PATH, STRIPE_COUNT, STRIPE_SIZE, Totals};
 use crate::steps::Step;
 
 pub const PROGRAM_NAME: &str = "stripefs";
-const METADATA_THREAD_COUNT: usize = 4;
 
 /// A rack or a group of clients.
 pub struct Worker {
@@ -89,7 +88,7 @@ impl Testbed {
         for node in cluster.list_nodes(NodeKind::Metadata)? {
             let directory = cluster.get_node_directory(node);
             let mut configuration = Configuration::read(&directory)?;
-            configuration.process.thread_count = NonZeroUsize::new(METADATA_THREAD_COUNT);
+            configuration.process.thread_count = Some(arguments.thread_count);
             configuration.save(&directory)?;
             cluster.start_node(node)?;
         }
