@@ -200,6 +200,8 @@ async fn collect_orphans(controller: &Arc<Controller>, target: TargetId) -> Resu
         let page = listing.await.map_err(convert_call_error)?;
         let Some(last) = page.last() else { return Ok(()) };
         after = Some(last.replica);
+        let turn = controller.orphan_check_turn.lock().await;
+        let start_time = controller.runtime.get_boot_time();
         let replicas = controller
             .read_state_in_background(move |view, _| {
                 let mut orphans = Vec::new();
@@ -211,6 +213,10 @@ async fn collect_orphans(controller: &Arc<Controller>, target: TargetId) -> Resu
                 Ok(orphans)
             })
             .await?;
+        // A new leader checks every replica of the cluster, so all targets together get a fifth of one core.
+        let duration = controller.runtime.get_boot_time() - start_time;
+        controller.runtime.sleep((4 * duration).min(MIN_RESCAN_DELAY)).await;
+        drop(turn);
         if !replicas.is_empty() {
             controller.propose_command(&Command::RetireOrphans { target, replicas }).await?;
         }

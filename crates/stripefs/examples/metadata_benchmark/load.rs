@@ -38,11 +38,6 @@ fn get_creation_time(number: u64) -> Timestamp {
     (SystemTime::UNIX_EPOCH + Duration::from_secs(1_700_000_000) + offset).into()
 }
 
-/// Returns a bound on the epochs, objects and replicas of the files before `number`.
-fn count_preceding_ids(population: &Population, number: u64) -> u64 {
-    u64::from(SERVER_COUNT) + 2 * number + 64 * number.div_ceil(population.large_file_interval)
-}
-
 fn create_cluster(transaction: &mut dyn Transaction, population: &Population) -> Result<()> {
     synthetic::create_root(transaction, CapabilityKey(rand::random()), get_creation_time(0))?;
     for index in 0..SERVER_COUNT {
@@ -58,10 +53,10 @@ fn load_files(import: &StateImport, population: &Population, indexes: Range<u64>
         let (inode, small) = InodeTemplate::create_file(transaction, b"small"[..].into())?;
         let (_, large) = InodeTemplate::create_file(transaction, b"large"[..].into())?;
         let small = RecordTemplate::write_file(transaction, small, &[1])?;
-        anyhow::Ok((inode, [small, RecordTemplate::write_file(transaction, large, &[1, 32])?]))
+        anyhow::Ok((inode, [small, RecordTemplate::write_file(transaction, large, &[1, WIDE_STRIPE_COUNT])?]))
     })?;
     let mut replicas = vec![Vec::new(); SERVER_COUNT as usize];
-    let mut last_id = count_preceding_ids(population, list_directory_files(indexes.start).start);
+    let mut last_id = population.count_preceding_ids(list_directory_files(indexes.start).start);
     import.import_sorted_rows(indexes, |transaction, index| {
         let describe_file = |number| {
             (population.get_file_id(number), get_name(number).as_bytes().into(), get_creation_time(number))
@@ -114,7 +109,7 @@ fn load_directories(
     synthetic::set_last_file(transaction, population.get_file_id(population.get_file_count() - 1))?;
     Ok(synthetic::put_totals(
         transaction,
-        count_preceding_ids(population, population.get_file_count()),
+        population.count_preceding_ids(population.get_file_count()),
         replica_counts,
     )?)
 }
@@ -167,7 +162,7 @@ impl Load {
             server_address: cluster.get_address(NodeName::for_storage(0))?.parse()?,
         };
         let get_directory = |index| cluster.get_data_directory(NodeName::for_metadata(index));
-        let id_count = count_preceding_ids(&population, population.get_file_count());
+        let id_count = population.count_preceding_ids(population.get_file_count());
         ensure!(id_count <= u32::MAX.into(), "{id_count} replicas exceed the loader's limit of 2^32");
         let import = StateImport::open(&get_directory(0))?;
         let parts = run_in_parallel(self.thread_count, population.get_directory_count(), |indexes| {

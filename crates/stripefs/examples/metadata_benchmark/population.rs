@@ -6,10 +6,11 @@ use std::path::Path;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{DEFAULT_STRIPE_SIZE, FileId, GIB, TargetId};
+use stripefs_layout::{DEFAULT_STRIPE_SIZE, FileId, GIB, ReplicaId, TargetId};
 use stripefs_protocol::metadata::{DiskIdentity, RegisterServer, TargetUsage};
 
 pub const SERVER_COUNT: u32 = 400;
+pub const WIDE_STRIPE_COUNT: usize = 32;
 const RACK_SIZE: u32 = 20;
 /// The directories repeat in groups: one with half of a group's files, and 100 that share the rest.
 pub const GROUP_FILE_COUNT: u64 = 100_000;
@@ -99,6 +100,34 @@ impl Population {
     pub fn get_size(&self, number: u64) -> u64 {
         let hash = hash_number(number);
         if self.is_large(number) { GIB + hash % (10 * GIB) } else { 1 + hash % DEFAULT_STRIPE_SIZE }
+    }
+
+    /// Returns the last replica ID of the files before `number`. It bounds their epochs and object IDs too.
+    pub fn count_preceding_ids(&self, number: u64) -> u64 {
+        u64::from(SERVER_COUNT)
+            + 2 * (number + WIDE_STRIPE_COUNT as u64 * number.div_ceil(self.large_file_interval))
+    }
+
+    /// Returns the replicas that were loaded on `target`, in ascending order from above `after`.
+    pub fn list_replicas(
+        &self,
+        target: TargetId,
+        after: ReplicaId,
+    ) -> impl Iterator<Item = (FileId, ReplicaId)> {
+        let period_id_count = 2 * (self.large_file_interval + WIDE_STRIPE_COUNT as u64);
+        let first_number =
+            after.0.saturating_sub(SERVER_COUNT.into()) / period_id_count * self.large_file_interval;
+        let list_file_replicas = move |number| {
+            let replica_count = 2 * (1 + WIDE_STRIPE_COUNT * usize::from(self.is_large(number)));
+            let indexes =
+                (0..replica_count).filter(move |index| place_replica(number, index / 2, index % 2) == target);
+            indexes.map(move |index| {
+                (self.get_file_id(number), ReplicaId(self.count_preceding_ids(number) + 1 + index as u64))
+            })
+        };
+        (first_number..self.get_file_count())
+            .flat_map(list_file_replicas)
+            .filter(move |(_, replica)| *replica > after)
     }
 
     /// Every run sends the same registration, which therefore is no restart.

@@ -1,4 +1,5 @@
-//! Storage servers that store nothing. They register, send heartbeats, and report success at once.
+//! Storage servers that store nothing. They register, send heartbeats, list the loaded replicas, and report success
+//! at once.
 
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -9,18 +10,52 @@ use stripefs::local::{LocalCluster, NodeName};
 use stripefs_layout::Epoch;
 use stripefs_protocol::Frame;
 use stripefs_protocol::metadata::{DiskHealth, Heartbeat, TargetHeartbeat};
+use stripefs_protocol::object::ObjectIdentity;
 use stripefs_protocol::storage::*;
 use stripefs_protocol::timing::HEARTBEAT_INTERVAL;
 use stripefs_rpc::{Listener, MetadataClient, Peer, Responder, Service, TlsTransport};
 use stripefs_runtime::Runtime;
+use tokio::sync::Semaphore;
 
 use crate::population::{Population, SERVER_COUNT, USAGE};
 
-struct StubService(Runtime);
+const LIST_PAGE_SIZE: usize = 1024;
+
+struct StubService {
+    runtime: Runtime,
+    population: Population,
+    /// A listing takes milliseconds, and all 400 may be requested at once.
+    list_permits: Semaphore,
+}
+
+impl StubService {
+    async fn list_replicas(&self, ListReplicas { target, after }: ListReplicas) -> Vec<StoredReplica> {
+        let (_permit, population) = (self.list_permits.acquire().await, self.population);
+        let describe_replica = |(file, replica)| {
+            let identity = ObjectIdentity {
+                object: Default::default(),
+                file,
+                component_index: 0,
+                stripe_index: 0,
+                stripe: Default::default(),
+            };
+            StoredReplica { replica, identity, stored_bytes: 0 }
+        };
+        self.runtime
+            .run_blocking(move || {
+                population
+                    .list_replicas(target, after.unwrap_or_default())
+                    .take(LIST_PAGE_SIZE)
+                    .map(describe_replica)
+                    .collect()
+            })
+            .await
+    }
+}
 
 impl Service for StubService {
     fn handle_call(self: Arc<Self>, _: &Peer, request: Frame, responder: Responder) {
-        let clock = ServerClock { registration: Epoch(1), time: self.0.get_boot_time() };
+        let clock = ServerClock { registration: Epoch(1), time: self.runtime.get_boot_time() };
         match request.decode() {
             Ok(StorageRequest::ReadClock(_)) => responder.respond::<ReadClock>(Ok(clock)),
             Ok(StorageRequest::Mutate(_)) => {
@@ -40,7 +75,11 @@ impl Service for StubService {
                     .respond::<CatchUp>(Ok(CatchUpStatus { has_finished_pass: true, ..Default::default() }));
             }
             Ok(StorageRequest::DeleteReplicas(_)) => responder.respond::<DeleteReplicas>(Ok(())),
-            Ok(StorageRequest::ListReplicas(_)) => responder.respond::<ListReplicas>(Ok(Vec::new())),
+            Ok(StorageRequest::ListReplicas(call)) => {
+                tokio::spawn(
+                    async move { responder.respond::<ListReplicas>(Ok(self.list_replicas(call).await)) },
+                );
+            }
             _ => responder
                 .respond::<ReadClock>(Err(StorageError::InvalidRequest("this is a stub server".into()))),
         }
@@ -55,7 +94,9 @@ pub async fn start_stub_servers(cluster: &LocalCluster, population: &Population)
     let (credential, runtime) =
         (configuration.load_credential()?, Runtime::from_tokio(tokio::runtime::Handle::current()));
     let listener = Listener::bind(population.server_address, &credential)?;
-    tokio::spawn(listener.serve(Arc::new(StubService(runtime.clone()))));
+    let service =
+        StubService { runtime: runtime.clone(), population: *population, list_permits: Semaphore::new(4) };
+    tokio::spawn(listener.serve(Arc::new(service)));
     let client = MetadataClient::new(
         runtime,
         TlsTransport::new(&credential),
