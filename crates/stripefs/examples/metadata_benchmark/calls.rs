@@ -12,6 +12,7 @@ use stripefs_protocol::AccessMode;
 use crate::meter::Meter;
 use crate::population::hash_number;
 
+const WARM_UP_FILE_COUNT: u64 = 512;
 const FILE_CONTENT: &[u8] = &[7; 1024];
 
 /// Measures calls through the library, on a temporary cluster with 8 storage servers
@@ -61,6 +62,13 @@ pub async fn measure_changes(meter: &Meter, concurrency: usize, duration: Durati
         Ok(client.unlink(&get_current_user(), empty, index.to_string().as_bytes()).await?)
     };
     meter.measure_calls("unlink", concurrency, (duration, file_count), unlink).await?;
+    // Opens the connections to the storage servers and between them.
+    let warm_up_directory = create_directory(&meter.clients[0]).await?;
+    let clients = (0..WARM_UP_FILE_COUNT).zip(meter.clients.iter().take(concurrency).cycle());
+    futures::future::try_join_all(
+        clients.map(|(index, client)| create_file(client, warm_up_directory, index, true)),
+    )
+    .await?;
     let write = move |client, index| async move { create_file(&client, written, index, true).await };
     meter.measure_calls("create and write", concurrency, (duration, u64::MAX), write).await.map(drop)
 }
