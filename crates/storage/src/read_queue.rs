@@ -1,7 +1,7 @@
 //! Runs short reads of a store on threads that may block, without waking one thread for each.
 //!
 //! Waking a thread costs more than a cached read. While reads are queued, exactly one more thread is on its
-//! way, so a burst shares few threads and still no read waits for another one's disk.
+//! way, so a burst shares few threads. Up to `MAX_THREAD_COUNT` reads wait for the disk at once.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,10 +9,15 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use stripefs_runtime::Runtime;
 
+/// Enough to fill a disk's queue. The allocator keeps partly used pages for each thread, so more cost memory.
+const MAX_THREAD_COUNT: usize = 48;
+
 #[derive(Default)]
 struct State {
     reads: VecDeque<Box<dyn FnOnce() + Send>>,
     is_thread_starting: bool,
+    /// Includes the one that is starting.
+    thread_count: usize,
 }
 
 pub(crate) struct ReadQueue {
@@ -37,7 +42,11 @@ impl ReadQueue {
     }
 
     fn start_thread_if_needed(self: &Arc<Self>, mut state: MutexGuard<State>) {
-        if !state.reads.is_empty() && !std::mem::replace(&mut state.is_thread_starting, true) {
+        if !state.reads.is_empty()
+            && state.thread_count < MAX_THREAD_COUNT
+            && !std::mem::replace(&mut state.is_thread_starting, true)
+        {
+            state.thread_count += 1;
             drop(state);
             let queue = self.clone();
             self.runtime.spawn_blocking(move || queue.run_reads());
@@ -52,5 +61,31 @@ impl ReadQueue {
             read();
             state = self.state.lock();
         }
+        state.thread_count -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_burst_of_slow_reads_shares_a_bounded_number_of_threads() {
+        let queue = ReadQueue::new(Runtime::from_tokio(tokio::runtime::Handle::current()));
+        let (disk, (sender, receiver)) = (Arc::new(Mutex::new(())), std::sync::mpsc::channel());
+        let stall = disk.lock();
+        for _ in 0..4 * MAX_THREAD_COUNT {
+            let (disk, sender) = (disk.clone(), sender.clone());
+            queue.submit_read(move || {
+                sender.send(format!("{:?}", std::thread::current().id())).unwrap();
+                drop(disk.lock());
+            });
+        }
+        let mut threads: BTreeSet<_> = receiver.iter().take(MAX_THREAD_COUNT).collect();
+        drop((stall, sender));
+        threads.extend(receiver);
+        assert_eq!(threads.len(), MAX_THREAD_COUNT);
     }
 }
