@@ -26,17 +26,64 @@ other changes are included. The parts of the cache were not measured separately.
 Request counts, from `crates/client/tests/system/cache.rs`: reading six stripe units in 1,000-byte calls takes 6
 requests, and none the second time. Listing 201 entries, then looking up and querying each, takes 4, and then 1.
 
-## What got worse or stayed slow
+In that version cold random reads lost 30%, because a small read fetched its 64 KiB block, and unlink was slower,
+because the kernel's lookup leased the file that the unlink then recalled. `ls -l` was slow even when warm.
 
-- **Cold random reads lost about 30%.** A read below 16 KiB fetches its 64 KiB block, which was assumed to cost little
-  more. The likely fix, not tried, is to fetch whole blocks only for small files or after repeated misses.
-- **Unlink was slower in both runs.** The likely cause, not isolated, is that the kernel's lookup leases the file and
-  the unlink then recalls it. Granting no lease from a lookup in a changing directory would avoid that, but costs
-  each `stat` there a request.
-- **Creates gained little.** The kernel asks for the changing directory's attributes several times per create, and
-  holds its lock meanwhile.
-- **`ls -l` is slow even when warm.** It was not profiled. The kernel repeats the lookup and the permission check of
-  every component, for each of an entry's system calls.
+## Requests per system call
+
+For a file at depth d. The FUSE counts follow from `fs/namei.c` and `fs/fuse/dir.c`; the metadata requests after the
+change are asserted by the tests in `cache.rs`, except the first `GETATTR` of a new file.
+
+| Call | FUSE requests | Metadata requests before | After | By |
+|---|---|---|---|---|
+| `stat`, warm | 2d + 1 | 0 | 0 | |
+| `ls -l`, per entry | 4d + 1, now 2d + 1 | 0 | 0 | Refusing `security.selinux`: `ls` then stops asking |
+| Open, read and close, warm | 2d + 5 | 1, with a quorum | 0 | Keeping the layout lock for 10 s |
+| The same, cold | 2d + 5 | 2, one with a quorum | 2, none with a quorum | The lease replaces the quorum |
+| Create, by the directory's only user | 2d + 5 | 6 or more | 1 | Suspending the own lease; counting the cached names; answering the kernel's last `GETATTR` from the create |
+| Unlink, likewise | 2d + 2 | 5 or more, and a recall | 2 | Suspending the own leases |
+| Listing, warm | 1 per buffer | 1 per page, with a quorum | 0 | Caching pages |
+
+A lookup by a user other than root also read `/proc/PID/status` for the groups. A cached lookup now matches the user
+and group IDs alone, since the kernel has just checked the permission. That was not timed.
+
+## The FUSE round trip
+
+On this virtual machine, waking a thread on an idle core takes 50 to 180 µs, and that is 63% of the mount's CPU time
+in a profile of `ls -l` (`finish_task_switch` and the unlock after a wake-up); its own code is 18%. One process,
+µs per call, two runs in one quiet period, at depth 4. The rows after the first have the savings above.
+
+| Variant | 1 KiB `pread` | `stat` | Open, read, close | Create | Unlink |
+|---|--:|--:|--:|--:|--:|
+| Before | 53–86 | 2,470–3,120 | 3,370–3,570 | 8,160–8,330 | 7,480–8,050 |
+| 4 session threads | 50–68 | 510–740 | 820–1,080 | 4,470–4,550 | 5,180–5,390 |
+| 4 threads, one polls for 50 µs after a reply | 87–111 | 830–1,010 | 1,330–1,620 | 5,030–5,830 | 5,390–6,100 |
+| 1 thread that polls | 41–47 | 1,310–1,320 | 1,350–1,420 | 5,260–5,670 | 4,960–6,280 |
+| 1 thread | 15–16 | 440–560 | 870–1,090 | 5,580–5,890 | 5,400–5,810 |
+| Chosen: 4 threads, 3 parked for a single caller (a later run) | 17–61 | 141 | 440–450 | 3,370–3,560 | 3,730–3,800 |
+
+Polling was expected to halve the round trip, and lost. The likely reason is that a thread that sleeps at once lets the
+caller run on the same core, whereas a polling one sends it to an idle core. Several threads lose because the kernel
+wakes the one that has waited longest. The scheduler does not always keep the pair together, hence the two values of
+the last `pread`. The parent of the test file had just changed in each run, so the first row's `stat` includes its second without a lease.
+
+## The kernel's size
+
+From the source of Linux 6.12.y, and tests on 6.18. `copy_file_range`, asynchronous reads and `sendfile` compare the
+offset with the kernel's size before they send a request, so the mount can only correct that size beforehand.
+
+| Gap | Outcome |
+|---|---|
+| After `open`, if the same mount is writing the file: the kernel discards each refresh, and `cp` or `sendfile` ended at the old size | Closed. The open checks the size through a writer's descriptor, and repeats the refresh with writes paused. |
+| After the first lock on a descriptor without `O_DIRECT` or pages | Closed, at the cost of one size query per lock |
+| A `copy_file_range` loop ended at the old size | Closed, unless its first call starts there |
+| `sendfile` and `splice` through an old descriptor | Open on 6.18.44. The 6.12.y source reads them directly, which would close it. |
+| Mapped pages and asynchronous reads through an old descriptor | Open: each write would have to wait for every mount that has the file open |
+| `RWF_APPEND` | Open. The request does not carry the flag. `/proc/PID/syscall` has it for `pwritev2` alone, and every sequential write would have to read it. Not built. |
+
+Each closed row has a test in `tests/mount/coherence.rs` that failed with the refresh turned off.
+
+MISSES
 
 ## Choices
 
@@ -47,9 +94,11 @@ These come from reasoning. The alternatives were not built.
 | One expiry per client, and a recall list | An expiry per file | 100,000 entries would expire during one `ls -l` |
 | Recall before the commit | Commit, and delay only the reply | One client could see the change while another still reads the old value |
 | Delay the writer's capability | Delay the unseal | A restripe's swap unseals, and must not wait for a client |
-| No lease for 1 s after a change | Always grant | Each create in a shared directory would recall from every mount |
+| No lease for 1 s after a change that recalled one | Always grant | Each create in a shared directory would recall from every mount |
 | A request of its own for renewals | The session's renewal | That one pauses 20 ms between rounds, which a change would wait for |
 | Cache in the daemon | Kernel timeouts | A daemon that is paused before its reply extends a relative timeout |
+| `default_permissions` | Checks in the daemon alone, which halve a path's requests | The kernel opens FIFOs and sockets without a request |
+| Seal for a reader | Lease an unsealed file without writers | Its size is unknown, and a failed write may still arrive |
 | Off by default in the library | On | Each program that exits without closing would delay others by 1.5 s |
 
 Three races shaped the rules:
@@ -65,6 +114,8 @@ Three races shaped the rules:
 The simulator passed 3,000 seeds with the cache; the slowest call under a single fault took 2.2 s. Without the wait
 for recalls, 6 of 60 seeds failed under `--fault stale-route`, one of them on a file's size. Without the new leader's
 wait, 35 of 60 failed under `--fault leader-change`. It has one writer per directory, so it does not check the first race.
+
+With suspended leases, cached listings and a directory writer that also reads, it passed 600 seeds.
 
 The test of damaged archive copies failed once the cache existed: it got the intact bytes of its previous pass. It now
 empties the cache first.
