@@ -260,3 +260,28 @@ async fn only_the_first_read_under_each_lease_is_confirmed() {
         sleep_seconds(30).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn consecutive_recalls_wait_for_no_timer() {
+    let cluster = Cluster::start().await;
+    let (writer, reader, _) = start_clients(&cluster).await;
+    let paths: Vec<_> = (0..50).map(|index| format!("/{index}")).collect();
+    for path in &paths {
+        writer.create_path(ROOT, path, 0o755, NewFile::Directory).await.unwrap();
+    }
+    let mut durations = Vec::new();
+    for is_leased in [false, true] {
+        sleep_seconds(2).await;
+        let mut files = Vec::new();
+        for path in &paths {
+            files.push(if is_leased { &reader } else { &writer }.resolve_path(ROOT, path).await.unwrap());
+        }
+        let start = Instant::now();
+        for file in files {
+            let changes = AttributeChanges { mode: Some(0o700), ..Default::default() };
+            writer.set_attributes(ROOT, file, changes, false).await.unwrap();
+        }
+        durations.push(start.elapsed());
+    }
+    assert!(durations[1] < durations[0] + Duration::from_millis(300), "{durations:?}");
+}

@@ -100,13 +100,14 @@ impl Conflicts {
 impl Leader {
     pub async fn renew_leases(&self, request: RenewLeases) -> Result<LeaseRenewal> {
         let table = &self.leases.table;
-        table.lock().acknowledge_recalls(&request);
+        // A holder with recalls is likely to get more, for which a change then waits.
+        let has_recalls = table.lock().acknowledge_recalls(&request);
         // A client without a usable cache gets its answer at once.
         let is_held = request
             .holder
             .is_some_and(|holder| table.lock().is_unexpired(holder, self.runtime.get_boot_time()));
         // The client times its leases from the send, so any later leader starts its wait after that.
-        match (request.is_idle, is_held) {
+        match (request.is_idle, is_held && !has_recalls) {
             (true, _) => {}
             (false, true) => self.confirm_term_lazily().await?,
             (false, false) => self.confirm_term().await?,

@@ -110,10 +110,12 @@ impl LeaseTable {
             .retain(|_, changes| changes.running_count > 0 || now - changes.end_time < CHANGE_COOLDOWN);
     }
 
-    pub fn acknowledge_recalls(&mut self, request: &RenewLeases) {
+    /// Returns whether the holder had any recalls.
+    pub fn acknowledge_recalls(&mut self, request: &RenewLeases) -> bool {
         let Some((id, holder)) = request.holder.and_then(|id| Some((id, self.get_holder(id)?))) else {
-            return;
+            return false;
         };
+        let has_recalls = !holder.recalls.is_empty();
         let count =
             request.recall_count.saturating_sub(holder.acknowledged_count).min(holder.recalls.len() as u64);
         if count > 0 {
@@ -122,6 +124,7 @@ impl LeaseTable {
             files.iter().for_each(|file| _ = holder.files.remove(file));
             self.remove_leases(id.number, files);
         }
+        has_recalls
     }
 
     pub fn is_unexpired(&mut self, id: LeaseHolder, now: BootTime) -> bool {
