@@ -83,7 +83,32 @@ offset with the kernel's size before they send a request, so the mount can only 
 
 Each closed row has a test in `tests/mount/coherence.rs` that failed with the refresh turned off.
 
-MISSES
+## What stays behind, and why
+
+[performance.md](../docs/performance.md#other-workloads) has the figures.
+
+- **Creates and unlinks in one directory.** The kernel holds the directory's lock until the reply, so a mount makes one
+  commit at a time. A create is now one request, and still took 3.4 ms. A profile of all nodes during 1,000 creates has
+  31% in context switches and wake-ups, and no function above 3% otherwise. Not built: replying to `CREATE` with a
+  preallocated ID, and waiting for the commit in the `GETATTR` that follows outside the lock.
+- **Small reads, `stat` and `ls -l` against MooseFS.** It lets the kernel answer, for a second or from the page cache.
+  We pay a round trip for each read and two for each path component. Through the library, 1 KiB reads run at 229,000
+  a second and a long listing at 85,000 names. A kernel timeout starts when the reply is applied, so a pause after
+  the lease check would extend it past the lease. It was not built.
+- **Cold random reads.** Fetching pages instead of blocks, on the caller's task, changed little by itself (811 to 842
+  a second). The rest is the wake-ups of a storage request.
+- **A single writer** waits for two durable copies in each call, which both peers buffer.
+- **Rereading more than 256 MiB** misses, because the cache evicts in insertion order.
+
+A renewal that waited for a shared confirmation round delayed each following recall, so an unlink of a file that other
+mounts had cached took 25 ms (160 a second over 4 mounts). A holder with recalls now skips that wait (606 a second).
+
+## Commands
+
+`getstripe` and `setstripe` handled one path at a time, and `getstripe -r` and `restore` looked up every component
+of each listed file. They now work on 32 paths at once and reuse the listing's IDs; the old code was not timed.
+Of a small command's 0.1 s, over 60% of the CPU samples are AWS-LC seeding its generator from CPU jitter. Building with
+`AWS_LC_SYS_NO_JITTER_ENTROPY=1` should remove that, and was not tried.
 
 ## Choices
 
