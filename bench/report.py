@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints the write bandwidths in a CSV file from `compare` as a table, and plots those on disk."""
+"""Prints the write bandwidths in a CSV file from `compare` as tables, and plots those on disk."""
 
 import argparse
 import csv
@@ -12,24 +12,36 @@ SYSTEM_COLORS = {
     "baseline": "#56b4e9",
     "ceph": "#d55e00",
     "moosefs": "#e69f00",
+    "roofline": "#999999",
 }
 CASES = [
     "drain-growing",
     "drain-small",
     "drain",
+    "overwrite",
     "segmented",
     "wide-strided",
     "small-strided",
 ]
 BAR_HEIGHT, PLOT_LEFT, PLOT_WIDTH = 15, 180, 480
 
+DETAIL_COLUMNS = {
+    "write_s": "Duration (s)",
+    "cpu_s_per_gb": "CPU s/GB",
+    "p50_ms": "Median (ms)",
+    "p99_ms": "p99",
+    "max_ms": "Maximum",
+    "drain_s": "Drain (s)",
+}
+
+Row = dict[str, str]
 Rates = dict[tuple[str, str, str], list[int]]
 
 
-def load_rates(path: Path) -> Rates:
+def collect_rates(rows: list[Row]) -> Rates:
     """Returns the rates of the successful runs by medium, case and system."""
     rates: Rates = defaultdict(list)
-    for row in csv.DictReader(path.read_text().splitlines()):
+    for row in rows:
         if row["exit_status"] == "0" and row["case"] in CASES:
             rates[row["medium"], row["case"], row["system"]].append(
                 int(row["write_mib_s"])
@@ -54,6 +66,30 @@ def print_table(rates: Rates) -> None:
             ]
             if any(cells):
                 print(f"| {medium} | `{case}` | " + " | ".join(cells) + " |")
+
+
+def format_range(texts: list[str]) -> str:
+    values = sorted({float(text) for text in texts if text})
+    return "–".join(f"{value:,g}" for value in values[:1] + values[1:][-1:])
+
+
+def print_details(rows: list[Row]) -> None:
+    """Prints the ranges of all runs of stripefs, whether or not they succeeded."""
+    groups: dict[tuple[str, str], list[Row]] = defaultdict(list)
+    for row in rows:
+        if row["system"] == "stripefs":
+            groups[row["medium"], row["case"]].append(row)
+    headings = " | ".join(DETAIL_COLUMNS.values())
+    print(f"| Medium | Case | {headings} | Drain ended first |")
+    print("|---|---|" + "--:|" * (len(DETAIL_COLUMNS) + 1))
+    for (medium, case), runs in sorted(groups.items()):
+        cells = [
+            format_range([run.get(column, "") for run in runs])
+            for column in DETAIL_COLUMNS
+        ]
+        count = sum(run.get("drain_ended_first") == "true" for run in runs)
+        cells.append(f"{count} of {len(runs)}" if case.startswith("drain") else "")
+        print(f"| {medium} | `{case}` | " + " | ".join(cells) + " |")
 
 
 def draw_plot(rates: Rates) -> str:
@@ -91,8 +127,11 @@ def main() -> None:
     parser.add_argument("csv_path", type=Path)
     parser.add_argument("svg_path", type=Path)
     arguments = parser.parse_args()
-    rates = load_rates(arguments.csv_path)
+    rows = list(csv.DictReader(arguments.csv_path.read_text().splitlines()))
+    rates = collect_rates(rows)
     print_table(rates)
+    print()
+    print_details(rows)
     arguments.svg_path.write_text(draw_plot(rates))
 
 
