@@ -20,3 +20,6 @@ pub use tls::{
     get_network_usage,
 };
 pub use transport::{CallError, Lane, Peer, Responder, Role, RpcError, Service, Transport};
+pub use tls::batch_sends;
+pub static ACTIVITY: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);
+pub use stripefs_layout::knob;

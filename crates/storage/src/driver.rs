@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefs_engine::{Change, StoreError};
-use stripefs_layout::{BootTime, ReplicaId};
-use stripefs_protocol::storage::StorageError;
+use stripefs_layout::{BootTime, FileId, ReplicaId};
+use stripefs_protocol::storage::{CopyPriority, StorageError};
 use stripefs_replication::{Conditions, Output, Record, Replica, ReplicaOptions, ReplicaState};
 use tokio::sync::oneshot;
 
@@ -66,6 +66,15 @@ impl Driver {
         }
     }
 
+    pub fn get_file(&self) -> FileId {
+        self.replica.get_state().identity.file
+    }
+
+    /// Notes that a chunk of this replica is about to be copied.
+    pub fn record_copy(&self, priority: CopyPriority) {
+        self.target.scheduler.record_copy(self.get_file(), priority);
+    }
+
     /// Runs `action`, and then everything that it has made the state machine ask for.
     pub fn run_action(&mut self, action: impl FnOnce(&mut Self)) {
         // The clock is read under the lock, so no version is assigned after the time that a deadline saw.
@@ -114,8 +123,8 @@ impl Driver {
                 Output::Persist(record) => self.submit_record(record),
                 Output::Commit { last, versions, extents } => {
                     self.target.store.commit_entries(self.id, last);
-                    let write_set = &self.replica.get_state().write_set;
-                    self.subscribers.forward_extents(&self.target, write_set, versions, extents);
+                    if self.replica.is_serving() && let Some(t) = self.replica.get_state().committed.attributes.modification_time { stripefs_layout::probe(5, t); }
+                    self.subscribers.forward_extents(&self.target, self.replica.get_state(), versions, extents);
                 }
                 Output::Send(message) => self.target.node.send_message(&message),
                 Output::Reply(token, result) => token.finish_request(&self.target, self.id, result),
@@ -134,7 +143,9 @@ impl Driver {
         self.submitted_count += 1;
         let slot = self.slot.clone();
         let load = RecordLoad::new(&record, self.conditions.now);
-        let completion = move |result| finish_record(&slot, load, result);
+        let time = if let Record::Append(entry) = &record { entry.modification_time } else { None };
+        let index = if self.replica.is_serving() { 2 } else { 4 };
+        let completion = move |result| { time.into_iter().for_each(|t| stripefs_layout::probe(index, t)); stripefs_rpc::batch_sends(|| finish_record(&slot, load, result)) };
         self.target.store.submit_change(self.id, Change::Apply(record), Box::new(completion));
     }
 }
@@ -146,7 +157,7 @@ fn finish_record(slot: &Weak<Mutex<SlotState>>, load: RecordLoad, result: Result
     match result {
         Ok(()) => driver.run_action(|driver| {
             driver.durable_count += 1;
-            driver.written_bytes += load.record_completion(&driver.target, driver.conditions.now);
+            driver.written_bytes += load.record_completion(&driver.target, driver.get_file(), driver.conditions.now);
             driver.replica.handle_durable(driver.conditions);
             driver.wake_flush_waiters();
         }),

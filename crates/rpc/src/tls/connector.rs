@@ -69,7 +69,7 @@ struct Channel {
     address: SocketAddr,
     state: Mutex<ChannelState>,
     /// Packets enter and are discarded under the lock of `state`.
-    outbox: Outbox,
+    outbox: Arc<Outbox>,
     became_busy: Notify,
 }
 
@@ -130,7 +130,7 @@ impl TlsTransport {
         };
         let lane = match lane {
             Lane::Poll => Lane::Control,
-            Lane::Data(key) => Lane::Data(mix_bits(key) % self.0.options.data_connection_count),
+            Lane::Data(key) => Lane::Data(mix_bits(key) % crate::knob!("K_CONN", self.0.options.data_connection_count.get() as usize) as u64),
             other => other,
         };
         if let Some(channel) = self.0.channels.read().get(&(address, lane)) {
@@ -142,10 +142,10 @@ impl TlsTransport {
             let channel = Arc::new(Channel {
                 address,
                 state: Mutex::default(),
-                outbox: Outbox::default(),
+                outbox: Arc::default(),
                 became_busy: Notify::new(),
             });
-            self.0.runtime.spawn(self.0.clone().run_channel(channel.clone(), lane));
+            super::get_shard().unwrap_or(self.0.runtime.clone()).spawn(self.0.clone().run_channel(channel.clone(), lane));
             channel
         });
         channel.queue_frame(kind, frame, reply);

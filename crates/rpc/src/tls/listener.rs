@@ -1,8 +1,10 @@
 //! The accepting side: authenticates peers, passes their frames to a service and returns its replies.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
@@ -19,6 +21,7 @@ use super::admission::{HandshakeQueue, read_server_marker};
 use super::descriptors::{DESCRIPTOR_LIMIT, SocketGuard, has_spare_descriptor, wait_for_eviction};
 use super::handshake::accept_tls;
 use super::outbox::Outbox;
+use super::send_batch::{batch_sends, write_batch};
 use super::socket::{Progress, SocketPair, TlsStream, split_socket};
 use super::wire::{self, Kind, MAX_FRAME_SIZE, Packet};
 use super::{TICK_INTERVAL, count_ticks, create_ticker, sleep_in_ticks};
@@ -130,14 +133,17 @@ async fn accept_connection(
             result = read_server_marker(&mut stream) => result?,
             () = sleep_in_ticks(HANDSHAKE_TIMEOUT) => return Err(io::ErrorKind::TimedOut.into()),
         };
-        if is_server {
+        let shard = super::get_shard();
+        if is_server && shard.is_none() {
             return Box::pin(serve_connection(&shared, stream, address)).await;
         }
         let (stream, client_runtime, mut task) =
-            (stream.into_std()?, shared.client_runtime.clone(), JoinSet::new());
+            (stream.into_std()?, shard.unwrap_or(shared.client_runtime.clone()), JoinSet::new());
         let serve_client = async move {
             let mut stream = TcpStream::from_std(stream)?;
-            shared.handshakes.wait_for_admission(&mut stream).await?;
+            if !is_server {
+                shared.handshakes.wait_for_admission(&mut stream).await?;
+            }
             serve_connection(&shared, stream, address).await
         };
         task.spawn_on(serve_client, &client_runtime);
@@ -161,8 +167,9 @@ async fn serve_connection(shared: &Shared, stream: TcpStream, address: SocketAdd
         () = sleep_in_ticks(HANDSHAKE_TIMEOUT) => return Err(io::ErrorKind::TimedOut.into()),
     };
     let connection = Arc::new(Connection::default());
+    let mut receive = pin!(connection.receive_requests(reader, &peer, shared.service.clone()));
     tokio::select! {
-        result = connection.receive_requests(reader, &peer, shared.service.clone()) => result,
+        result = poll_fn(|context| batch_sends(|| receive.as_mut().poll(context))) => result,
         result = connection.outbox.run_writer(writer) => result,
         result = connection.send_keepalives(&progress, peer.role) => result,
     }
@@ -184,7 +191,7 @@ async fn run_handshake(
 #[derive(Default)]
 struct Connection {
     /// Its backlog is the size of unanswered calls and unsent replies.
-    outbox: Outbox,
+    outbox: Arc<Outbox>,
     message_count: AtomicU64,
     packet_count: AtomicU64,
     /// The part of the backlog that belongs to unanswered polls.
@@ -203,6 +210,7 @@ impl Connection {
             let Packet { kind, id, frame } =
                 wire::read_packet(&mut reader, wire::get_request_limit(peer.role)).await?;
             self.packet_count.fetch_add(1, Ordering::Relaxed);
+            let has_data = !frame.attachments.is_empty();
             match kind {
                 Kind::Call | Kind::Poll => {
                     let size = frame.get_size() + CALL_OVERHEAD;
@@ -219,6 +227,10 @@ impl Connection {
                     service.clone().handle_message(peer, frame);
                 }
                 _ => return Err(wire::create_protocol_error(format!("unexpected packet kind {kind:?}"))),
+            }
+            // Forwarded data is still in this core's cache. Small packets wait until nothing is left to read.
+            if has_data {
+                write_batch(crate::knob!("K_RB", 2 << 20));
             }
         }
     }

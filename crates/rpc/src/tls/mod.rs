@@ -10,6 +10,7 @@ mod handshake;
 mod listener;
 mod outbox;
 mod record;
+mod send_batch;
 mod socket;
 #[cfg(test)]
 mod tests;
@@ -20,6 +21,7 @@ use std::time::Duration;
 
 pub use connector::{TlsTransport, TransportOptions};
 pub use listener::Listener;
+pub use send_batch::batch_sends;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 pub use usage::get_network_usage;
 pub use wire::{MAX_CLIENT_FRAME_SIZE, MAX_FRAME_SIZE, MAX_HEADER_SIZE};
@@ -43,4 +45,17 @@ async fn sleep_in_ticks(duration: Duration) {
 
 const fn count_ticks(duration: Duration) -> u128 {
     duration.as_millis() / TICK_INTERVAL.as_millis()
+}
+
+pub(crate) fn get_shard() -> Option<tokio::runtime::Handle> {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    static SHARDS: std::sync::OnceLock<Vec<tokio::runtime::Handle>> = std::sync::OnceLock::new();
+    static NEXT: AtomicUsize = AtomicUsize::new(0);
+    let shards = SHARDS.get_or_init(|| (0..crate::knob!("K_SHARD", 0)).map(|_| {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let handle = runtime.handle().clone();
+        std::thread::Builder::new().name("shard".into()).spawn(move || runtime.block_on(std::future::pending::<()>())).unwrap();
+        handle
+    }).collect());
+    shards.get(NEXT.fetch_add(1, Relaxed) % shards.len().max(1)).cloned()
 }

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::io::AsyncWrite;
 use tokio::sync::Notify;
 
+use super::send_batch::add_to_batch;
 use super::wire::{self, Kind, Packet};
 
 /// A caller, which may hold a lock, writes less than this itself. `journal/write-path.md` compares other values.
@@ -119,10 +120,17 @@ impl Outbox {
     }
 
     /// Writes the queued packets or has the task write them. It never waits for the peer.
-    pub fn start_writing(&self) {
+    pub fn start_writing(self: &Arc<Self>) {
+        if !add_to_batch(self) {
+            self.write_directly(crate::knob!("K_DIRECT", MAX_DIRECT_SIZE));
+        }
+    }
+
+    /// Leaves the packets to the task unless they are smaller than `max_size` together.
+    pub fn write_directly(&self, max_size: usize) {
         let Some(mut slot) = self.writer.try_lock() else { return };
         let mut queue = self.queue.lock();
-        let is_small = queue.size < MAX_DIRECT_SIZE && !queue.packets.is_empty();
+        let is_small = queue.size < max_size && !queue.packets.is_empty();
         match mem::take(&mut *slot) {
             WriterSlot::Idle(writer) if is_small => {
                 let mut write = self.write_queue(writer, mem::take(&mut *queue));

@@ -217,8 +217,9 @@ impl Copier<'_> {
         &mut self,
         source: ReplicaLocation,
     ) -> Result<Result<bool, StorageError>, StorageError> {
-        let replica = self.call.destination.replica;
-        let local_state = self.target.query_replica(replica, None, |driver| {
+        let (replica, priority) = (self.call.destination.replica, self.call.priority);
+        let local_state = self.target.query_replica(replica, None, move |driver| {
+            driver.record_copy(priority);
             let state = driver.replica.get_state();
             (state.get_committed_prefix(), state.covered.is_empty() && state.tail.is_empty())
         });

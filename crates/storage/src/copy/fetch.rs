@@ -43,10 +43,11 @@ pub(crate) async fn serve_fetch(
     mut fetch: Fetch,
 ) -> Result<FetchResponse, StorageError> {
     let (replica, committed, subscriber) = (fetch.source.replica, fetch.committed.clone(), fetch.subscriber);
+    let priority = fetch.priority;
     // Subscribing comes before reading, so each version is either forwarded or among those read.
     let preparation = target.query_replica(replica, None, move |driver| {
         driver.replica.handle_committed_prefix(&committed);
-
+        driver.record_copy(priority);
         let skipped_bytes = subscriber
             .map_or(0, |subscriber| driver.subscribers.renew_subscription(subscriber, driver.conditions.now));
         // A serving primary always has records in flight, and none that the caller needs.

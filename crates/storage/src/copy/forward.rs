@@ -7,8 +7,9 @@ use std::time::Duration;
 use stripefs_layout::{BootTime, MIB};
 use stripefs_protocol::VersionSet;
 use stripefs_protocol::history::Extent;
-use stripefs_protocol::object::{Member, ReplicaLocation};
+use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::storage::{Forward, StorageError};
+use stripefs_replication::ReplicaState;
 use stripefs_rpc::Lane;
 
 use super::fetch::{count_data_bytes, import_extents, verify_extents};
@@ -58,14 +59,14 @@ impl Subscribers {
     pub fn forward_extents(
         &mut self,
         target: &Target,
-        write_set: &[Member],
+        state: &ReplicaState,
         versions: VersionSet,
         extents: Vec<Extent>,
     ) {
         let node = &target.node;
         self.0.retain(|subscriber| {
             subscriber.expiry > node.runtime.get_boot_time()
-                && write_set.iter().all(|member| member.location.replica != subscriber.location.replica)
+                && state.write_set.iter().all(|member| member.location.replica != subscriber.location.replica)
         });
         for subscriber in &mut self.0 {
             let (counters, size) = (subscriber.counters.clone(), count_data_bytes(&extents));
@@ -76,7 +77,7 @@ impl Subscribers {
                 continue;
             }
             counters.in_flight_bytes.fetch_add(size + CALL_OVERHEAD_BYTES, Ordering::Relaxed);
-            target.scheduler.record_forward(size);
+            target.scheduler.record_forward(state.identity.file, size);
             let forward = Forward {
                 destination: subscriber.location,
                 extents: extents.clone(),
@@ -104,9 +105,10 @@ pub(crate) async fn store_forwarded(target: Arc<Target>, forward: Forward) -> Re
     }
     let size = count_data_bytes(&extents);
     target.node.link.wait_for_transfer(Direction::Receive, TrafficClass::Forward, size).await;
-    target.scheduler.record_forward(size);
     import_extents(&target, destination.replica, extents, versions).await?;
+    let scheduler = target.scheduler.clone();
     let count_bytes = move |driver: &mut Driver| {
+        scheduler.record_forward(driver.get_file(), size);
         driver.catch_up.iter().for_each(|progress| progress.count_forwarded_bytes(size));
     };
     target.query_replica(destination.replica, None, count_bytes).await

@@ -22,6 +22,8 @@ pub(super) struct Sample {
     pub application_bytes: u64,
     /// A part of `application_bytes`.
     pub forwarded_bytes: u64,
+    /// The part of `application_bytes` that was written to files that a drain is moving.
+    pub drained_file_bytes: u64,
     /// The mean, if any request ended.
     pub application_latency: Option<Duration>,
     pub background_bytes: u64,
@@ -34,6 +36,7 @@ pub(super) struct Feedback {
     pub spare_rate: f64,
     pub application_rate: f64,
     pub forward_rate: f64,
+    pub drained_file_rate: f64,
     pub application_latency: f64,
     background_rate: f64,
     /// The application latency without background work, or with as little as the classes allow.
@@ -49,6 +52,7 @@ impl Default for Feedback {
             spare_rate: f64::INFINITY,
             application_rate: 0.0,
             forward_rate: 0.0,
+            drained_file_rate: 0.0,
             application_latency: 0.0,
             background_rate: 0.0,
             baseline: None,
@@ -64,6 +68,7 @@ impl Feedback {
         let seconds = sample.duration.as_secs_f64().max(1e-3);
         self.application_rate = self.application_rate.midpoint(sample.application_bytes as f64 / seconds);
         self.forward_rate = self.forward_rate.midpoint(sample.forwarded_bytes as f64 / seconds);
+        self.drained_file_rate = self.drained_file_rate.midpoint(sample.drained_file_bytes as f64 / seconds);
         self.background_rate = self.background_rate.midpoint(sample.background_bytes as f64 / seconds);
         self.background_absence =
             if sample.background_bytes > 0 { 0.0 } else { self.background_absence + seconds };
@@ -110,6 +115,7 @@ mod tests {
                 duration: Duration::from_millis(100),
                 application_bytes: (application_share * CAPACITY / 10.0) as u64,
                 forwarded_bytes: 0,
+                drained_file_bytes: 0,
                 application_latency: (application_share > 0.0).then(|| Duration::from_secs_f64(latency)),
                 background_bytes: (share * CAPACITY / 10.0) as u64,
             });

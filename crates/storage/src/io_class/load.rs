@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use stripefs_layout::BootTime;
+use stripefs_layout::{BootTime, FileId};
 use stripefs_protocol::history::{Data, Mutation};
 use stripefs_protocol::storage::{LoadCounters, MeasureLoad, StorageError};
 use stripefs_replication::Record;
@@ -33,10 +33,11 @@ impl RecordLoad {
     }
 
     /// Returns the size of the record's file data.
-    pub fn record_completion(self, target: &Target, now: BootTime) -> u64 {
+    pub fn record_completion(self, target: &Target, file: FileId, now: BootTime) -> u64 {
         target.written_bytes.fetch_add(self.size, Ordering::Relaxed);
         if let Some(start_time) = self.write_start {
             target.scheduler.record_request(self.size, now - start_time);
+            target.scheduler.record_file_write(file, self.size);
             target.traffic.writes.record_request(self.size, now - start_time);
         } else {
             target.traffic.record_copy(self.size);

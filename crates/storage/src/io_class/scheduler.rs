@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use stripefs_layout::{BootTime, KIB, MIB};
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
+use stripefs_layout::{BootTime, FileId, KIB, MIB};
 use stripefs_protocol::storage::CopyPriority;
 use stripefs_replication::TICK_INTERVAL;
 use stripefs_runtime::Runtime;
@@ -32,6 +33,8 @@ const BURST_CHUNK_COUNT: u64 = 4;
 const YIELD_FACTOR: f64 = 0.125;
 /// A class runs for this long after its last chunk.
 const ACTIVITY_DURATION: Duration = Duration::from_millis(300);
+/// A file counts as being drained for this long after its last chunk.
+const DRAINED_FILE_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum IoClass {
@@ -66,8 +69,15 @@ impl IoClass {
             Self::Copy(_) => 0.5,
             Self::Scrub => 0.0,
         };
-        self.get_guaranteed_ratio() * feedback.application_rate.max(1.0)
-            + forward_ratio * feedback.forward_rate
+        let application_rate = feedback.application_rate.max(1.0);
+        let mut rate = self.get_guaranteed_ratio() * application_rate + forward_ratio * feedback.forward_rate;
+        if self == Self::Copy(CopyPriority::Drain) {
+            // A file's own writers store a third copy until it has moved, so yielding to them gains them
+            // nothing. The bonus fades with their share of the load, which protects other applications.
+            let share = feedback.drained_file_rate / application_rate;
+            rate += stripefs_layout::knob!("K_OWN", 4) as f64 * share.powi(4) * feedback.drained_file_rate;
+        }
+        rate
     }
 }
 
@@ -105,9 +115,12 @@ pub(crate) struct IoScheduler {
     upload_read_bytes: Semaphore,
     state: Mutex<State>,
     queues: [ClassQueue; CLASS_COUNT],
+    /// The files that a drain moves from or to this target, with the time of their last chunk.
+    drained_files: RwLock<FxHashMap<FileId, BootTime>>,
     // The applications' totals since the last tick.
     application_bytes: AtomicU64,
     forwarded_bytes: AtomicU64,
+    drained_file_bytes: AtomicU64,
     request_count: AtomicU64,
     latency_nanoseconds: AtomicU64,
 }
@@ -120,7 +133,7 @@ impl IoScheduler {
             // A chunk occupies the link for at most 100 ms.
             max_chunk_bytes: link_rate
                 .map_or(u64::MAX, |rate| rate.get() / 10)
-                .clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES),
+                .clamp(MIN_CHUNK_BYTES, stripefs_layout::knob!("K_CHUNK", MAX_CHUNK_BYTES as usize) as u64),
             max_prefetch_bytes: max_prefetch_bytes.into(),
             upload_read_bytes: Semaphore::new(max_prefetch_bytes as usize),
             state: Mutex::new(State { tick_time: runtime.get_boot_time(), ..State::default() }),
@@ -128,6 +141,8 @@ impl IoScheduler {
             queues: Default::default(),
             application_bytes: AtomicU64::new(0),
             forwarded_bytes: AtomicU64::new(0),
+            drained_file_bytes: AtomicU64::new(0),
+            drained_files: RwLock::default(),
             request_count: AtomicU64::new(0),
             latency_nanoseconds: AtomicU64::new(0),
         })
@@ -154,13 +169,29 @@ impl IoScheduler {
     }
 
     /// Counts a forwarded write, which no application waits for, but which moves at an application's rate.
-    pub fn record_forward(&self, size: u64) {
+    pub fn record_forward(&self, file: FileId, size: u64) {
+        self.record_file_write(file, size);
         self.forwarded_bytes.fetch_add(size, Ordering::Relaxed);
         self.application_bytes.fetch_add(size, Ordering::Relaxed);
     }
 
+    /// Attributes to `file` the bytes of a write that is also counted as a request or a forward.
+    pub fn record_file_write(&self, file: FileId, size: u64) {
+        if self.drained_files.read().contains_key(&file) {
+            self.drained_file_bytes.fetch_add(size, Ordering::Relaxed);
+        }
+    }
+
+    /// Notes that a chunk of `file` is about to be copied from or to this target.
+    pub fn record_copy(&self, file: FileId, priority: CopyPriority) {
+        if priority == CopyPriority::Drain {
+            self.drained_files.write().insert(file, self.runtime.get_boot_time());
+        }
+    }
+
     pub fn handle_tick(&self, link_wait: WaitTotal) {
         let (now, state) = (self.runtime.get_boot_time(), &mut *self.state.lock());
+        self.drained_files.write().retain(|_, time| now - *time < DRAINED_FILE_DURATION);
         let request_count = self.request_count.swap(0, Ordering::Relaxed);
         let disk_latency = self.latency_nanoseconds.swap(0, Ordering::Relaxed).checked_div(request_count);
         let link_latency = link_wait.compute_mean_since(std::mem::replace(&mut state.link_wait, link_wait));
@@ -168,6 +199,7 @@ impl IoScheduler {
             duration: now - std::mem::replace(&mut state.tick_time, now),
             application_bytes: self.application_bytes.swap(0, Ordering::Relaxed),
             forwarded_bytes: self.forwarded_bytes.swap(0, Ordering::Relaxed),
+            drained_file_bytes: self.drained_file_bytes.swap(0, Ordering::Relaxed),
             application_latency: disk_latency.map(|latency| Duration::from_nanos(latency) + link_latency),
             background_bytes: std::mem::take(&mut state.background_bytes),
         });
