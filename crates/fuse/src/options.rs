@@ -97,7 +97,7 @@ impl MountOptions {
         ];
         config.acl = if self.allows_other_users { SessionACL::All } else { SessionACL::Owner };
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        config.n_threads = Some(stripefs_layout::knob!("K_FUSE", core_count.clamp(2, MAX_SESSION_THREAD_COUNT)));
+        config.n_threads = Some(core_count.clamp(2, MAX_SESSION_THREAD_COUNT));
         config.clone_fd = true;
         config
     }

@@ -23,7 +23,7 @@ impl Wake for DeferredSpawn {
     fn wake(self: Arc<Self>) {
         let state = mem::replace(&mut *self.state.lock(), State::Woken);
         if let State::Waiting(task) = state {
-            Handle::try_current().as_ref().unwrap_or(&self.runtime).spawn(task);
+            self.runtime.spawn(task);
         }
     }
 }

@@ -75,7 +75,7 @@ pub enum StripingError {
 impl Default for Striping {
     /// Keeps a small file on one object and spreads the rest of a large one.
     fn default() -> Self {
-        let mut striping = Self::new(crate::knob!("K_STRIPE", 4096) as u64 * 1024, StripeCount::AtMost(DEFAULT_WIDE_STRIPE_COUNT));
+        let mut striping = Self::new(DEFAULT_STRIPE_SIZE, StripeCount::AtMost(DEFAULT_WIDE_STRIPE_COUNT));
         let first = ComponentStriping {
             end: DEFAULT_STRIPE_SIZE,
             stripe_size: DEFAULT_STRIPE_SIZE,

@@ -17,9 +17,6 @@ pub use metadata_client::MetadataClient;
 pub use revocation::RevocationFilter;
 pub use tls::{
     Listener, MAX_CLIENT_FRAME_SIZE, MAX_FRAME_SIZE, MAX_HEADER_SIZE, TlsTransport, TransportOptions,
-    get_network_usage,
+    batch_sends, get_network_usage,
 };
 pub use transport::{CallError, Lane, Peer, Responder, Role, RpcError, Service, Transport};
-pub use tls::batch_sends;
-pub static ACTIVITY: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);
-pub use stripefs_layout::knob;

@@ -9,6 +9,7 @@ use stripefs_engine::{Change, StoreError};
 use stripefs_layout::{BootTime, FileId, ReplicaId};
 use stripefs_protocol::storage::{CopyPriority, StorageError};
 use stripefs_replication::{Conditions, Output, Record, Replica, ReplicaOptions, ReplicaState};
+use stripefs_rpc::batch_sends;
 use tokio::sync::oneshot;
 
 use crate::backing::BackedObject;
@@ -123,8 +124,12 @@ impl Driver {
                 Output::Persist(record) => self.submit_record(record),
                 Output::Commit { last, versions, extents } => {
                     self.target.store.commit_entries(self.id, last);
-                    if self.replica.is_serving() && let Some(t) = self.replica.get_state().committed.attributes.modification_time { stripefs_layout::probe(5, t); }
-                    self.subscribers.forward_extents(&self.target, self.replica.get_state(), versions, extents);
+                    self.subscribers.forward_extents(
+                        &self.target,
+                        self.replica.get_state(),
+                        versions,
+                        extents,
+                    );
                 }
                 Output::Send(message) => self.target.node.send_message(&message),
                 Output::Reply(token, result) => token.finish_request(&self.target, self.id, result),
@@ -143,9 +148,7 @@ impl Driver {
         self.submitted_count += 1;
         let slot = self.slot.clone();
         let load = RecordLoad::new(&record, self.conditions.now);
-        let time = if let Record::Append(entry) = &record { entry.modification_time } else { None };
-        let index = if self.replica.is_serving() { 2 } else { 4 };
-        let completion = move |result| { time.into_iter().for_each(|t| stripefs_layout::probe(index, t)); stripefs_rpc::batch_sends(|| finish_record(&slot, load, result)) };
+        let completion = move |result| batch_sends(|| finish_record(&slot, load, result));
         self.target.store.submit_change(self.id, Change::Apply(record), Box::new(completion));
     }
 }
@@ -157,7 +160,8 @@ fn finish_record(slot: &Weak<Mutex<SlotState>>, load: RecordLoad, result: Result
     match result {
         Ok(()) => driver.run_action(|driver| {
             driver.durable_count += 1;
-            driver.written_bytes += load.record_completion(&driver.target, driver.get_file(), driver.conditions.now);
+            driver.written_bytes +=
+                load.record_completion(&driver.target, driver.get_file(), driver.conditions.now);
             driver.replica.handle_durable(driver.conditions);
             driver.wake_flush_waiters();
         }),

@@ -225,7 +225,6 @@ impl Service for StorageServer {
         match request {
             StorageRequest::ReadClock(_) => responder.respond::<ReadClock>(Ok(self.node.get_clock())),
             StorageRequest::Mutate(Mutate { access, id, deadline, modification_time, operation }) => {
-                stripefs_layout::probe(1, modification_time);
                 let kind = check_operation(&operation).map(|()| {
                     RequestKind::Mutate(MutationRequest { id, deadline, modification_time, operation })
                 });
@@ -333,7 +332,6 @@ impl Service for StorageServer {
         let Some(message): Option<PeerMessage> = message else {
             return tracing::warn!(peer = %peer.address, "dropped a replication message that is malformed, corrupt or not from a server");
         };
-        if let PeerBody::ToMember(PrimaryMessage::Append { entry, .. }) = &message.body && let Some(t) = entry.modification_time { stripefs_layout::probe(3, t); }
         if is_ordered(&message) {
             let server = self.clone();
             let deliver = move || server.deliver_message(message);

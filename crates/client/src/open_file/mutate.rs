@@ -120,10 +120,8 @@ impl OpenFile {
                 modification_time: context.runtime.get_wall_time(),
                 operation: mutation.operation.clone(),
             };
-            let t = call.modification_time;
             let error = match self.send_attempt(target, Lane::Data(object.0), call).await {
                 Ok(response) => {
-                    stripefs_layout::probe(6, t);
                     target.server.clock.record_sample(response.clock, context.runtime.get_boot_time());
                     return Ok(Outcome::Applied { offset: response.offset });
                 }

@@ -155,7 +155,7 @@ impl Store for DiskStore {
         let mut data_bytes = 0;
         let operation = operation.map_data(|payload| {
             data_bytes += payload.data.len() as u64;
-            BlobData { early: (stripefs_layout::knob!("K_CRC", 0) == 1).then(|| payload.data.chunks(4096).map(stripefs_protocol::compute_checksum).collect()), bytes: payload.data, corrupt_blocks: Vec::new() }
+            BlobData { bytes: payload.data, corrupt_blocks: Vec::new() }
         });
         self.engine.pipeline.submit_change(QueuedOperation { replica, operation, data_bytes, completion });
     }

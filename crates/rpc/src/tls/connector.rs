@@ -130,7 +130,7 @@ impl TlsTransport {
         };
         let lane = match lane {
             Lane::Poll => Lane::Control,
-            Lane::Data(key) => Lane::Data(mix_bits(key) % crate::knob!("K_CONN", self.0.options.data_connection_count.get() as usize) as u64),
+            Lane::Data(key) => Lane::Data(mix_bits(key) % self.0.options.data_connection_count),
             other => other,
         };
         if let Some(channel) = self.0.channels.read().get(&(address, lane)) {
@@ -145,7 +145,7 @@ impl TlsTransport {
                 outbox: Arc::default(),
                 became_busy: Notify::new(),
             });
-            super::get_shard().unwrap_or(self.0.runtime.clone()).spawn(self.0.clone().run_channel(channel.clone(), lane));
+            self.0.runtime.spawn(self.0.clone().run_channel(channel.clone(), lane));
             channel
         });
         channel.queue_frame(kind, frame, reply);

@@ -21,7 +21,7 @@ use super::admission::{HandshakeQueue, read_server_marker};
 use super::descriptors::{DESCRIPTOR_LIMIT, SocketGuard, has_spare_descriptor, wait_for_eviction};
 use super::handshake::accept_tls;
 use super::outbox::Outbox;
-use super::send_batch::{batch_sends, write_batch};
+use super::send_batch::{batch_sends, finish_packet};
 use super::socket::{Progress, SocketPair, TlsStream, split_socket};
 use super::wire::{self, Kind, MAX_FRAME_SIZE, Packet};
 use super::{TICK_INTERVAL, count_ticks, create_ticker, sleep_in_ticks};
@@ -133,17 +133,14 @@ async fn accept_connection(
             result = read_server_marker(&mut stream) => result?,
             () = sleep_in_ticks(HANDSHAKE_TIMEOUT) => return Err(io::ErrorKind::TimedOut.into()),
         };
-        let shard = super::get_shard();
-        if is_server && shard.is_none() {
+        if is_server {
             return Box::pin(serve_connection(&shared, stream, address)).await;
         }
         let (stream, client_runtime, mut task) =
-            (stream.into_std()?, shard.unwrap_or(shared.client_runtime.clone()), JoinSet::new());
+            (stream.into_std()?, shared.client_runtime.clone(), JoinSet::new());
         let serve_client = async move {
             let mut stream = TcpStream::from_std(stream)?;
-            if !is_server {
-                shared.handshakes.wait_for_admission(&mut stream).await?;
-            }
+            shared.handshakes.wait_for_admission(&mut stream).await?;
             serve_connection(&shared, stream, address).await
         };
         task.spawn_on(serve_client, &client_runtime);
@@ -228,10 +225,7 @@ impl Connection {
                 }
                 _ => return Err(wire::create_protocol_error(format!("unexpected packet kind {kind:?}"))),
             }
-            // Forwarded data is still in this core's cache. Small packets wait until nothing is left to read.
-            if has_data {
-                write_batch(crate::knob!("K_RB", 2 << 20));
-            }
+            finish_packet(has_data);
         }
     }
 

@@ -46,16 +46,3 @@ async fn sleep_in_ticks(duration: Duration) {
 const fn count_ticks(duration: Duration) -> u128 {
     duration.as_millis() / TICK_INTERVAL.as_millis()
 }
-
-pub(crate) fn get_shard() -> Option<tokio::runtime::Handle> {
-    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-    static SHARDS: std::sync::OnceLock<Vec<tokio::runtime::Handle>> = std::sync::OnceLock::new();
-    static NEXT: AtomicUsize = AtomicUsize::new(0);
-    let shards = SHARDS.get_or_init(|| (0..crate::knob!("K_SHARD", 0)).map(|_| {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        let handle = runtime.handle().clone();
-        std::thread::Builder::new().name("shard".into()).spawn(move || runtime.block_on(std::future::pending::<()>())).unwrap();
-        handle
-    }).collect());
-    shards.get(NEXT.fetch_add(1, Relaxed) % shards.len().max(1)).cloned()
-}

@@ -18,8 +18,8 @@ use tokio::sync::Notify;
 use super::send_batch::add_to_batch;
 use super::wire::{self, Kind, Packet};
 
-/// A caller, which may hold a lock, writes less than this itself. `journal/write-path.md` compares other values.
-const MAX_DIRECT_SIZE: usize = 16 << 10;
+/// A caller writes less than this itself. `journal/write-path.md` compares other values.
+pub(super) const MAX_DIRECT_SIZE: usize = 128 << 10;
 
 type Writer = Box<dyn AsyncWrite + Send + Unpin>;
 
@@ -122,7 +122,7 @@ impl Outbox {
     /// Writes the queued packets or has the task write them. It never waits for the peer.
     pub fn start_writing(self: &Arc<Self>) {
         if !add_to_batch(self) {
-            self.write_directly(crate::knob!("K_DIRECT", MAX_DIRECT_SIZE));
+            self.write_directly(MAX_DIRECT_SIZE);
         }
     }
 

@@ -1,14 +1,22 @@
 //! Lets a thread queue packets under its locks, and write them itself once it has released those.
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::mem;
 use std::sync::Arc;
 
-use super::outbox::Outbox;
+use super::outbox::{MAX_DIRECT_SIZE, Outbox};
+
+/// A reader writes less than this itself. The task of the other connection would wait behind it on its thread.
+const MAX_FORWARDED_SIZE: usize = 2 << 20;
+/// A reader whose input never pauses still writes after this many packets.
+const MAX_PACKET_COUNT: usize = 16;
 
 #[derive(Default)]
 struct SendBatch {
     is_open: bool,
-    outboxes: Vec<Arc<Outbox>>,
+    outboxes: VecDeque<Arc<Outbox>>,
+    received_packet_count: usize,
 }
 
 thread_local! {
@@ -16,9 +24,10 @@ thread_local! {
 }
 
 /// Runs `work`, and then starts to write the frames that it has sent, with one system call per connection
-/// if they are small. The caller must hold no lock that other senders need.
+/// if they are small. `work` must not block until one of them is answered.
 pub fn batch_sends<T>(work: impl FnOnce() -> T) -> T {
-    let _guard = BatchGuard { was_open: BATCH.with_borrow_mut(|batch| std::mem::replace(&mut batch.is_open, true)) };
+    let _guard =
+        BatchGuard { was_open: BATCH.with_borrow_mut(|batch| mem::replace(&mut batch.is_open, true)) };
     work()
 }
 
@@ -30,25 +39,69 @@ impl Drop for BatchGuard {
     fn drop(&mut self) {
         if !self.was_open {
             BATCH.with_borrow_mut(|batch| batch.is_open = false);
-            write_batch(crate::knob!("K_BATCH", 128 << 10));
+            write_batch(MAX_DIRECT_SIZE);
         }
     }
 }
 
-/// Starts to write what this thread has queued so far, oldest first.
-pub(super) fn write_batch(max_size: usize) {
-    while let Some(outbox) = BATCH.with_borrow_mut(|batch| (!batch.outboxes.is_empty()).then(|| batch.outboxes.remove(0))) {
-        outbox.write_directly(max_size);
+/// Called by a reader after each packet. Forwarded data leaves at once, while it is in this core's cache.
+pub(super) fn finish_packet(has_data: bool) {
+    let packet_count = BATCH.with_borrow_mut(|batch| {
+        batch.received_packet_count += 1;
+        batch.received_packet_count
+    });
+    if has_data {
+        write_batch(MAX_FORWARDED_SIZE);
+    } else if packet_count >= MAX_PACKET_COUNT {
+        write_batch(MAX_DIRECT_SIZE);
+    }
+}
+
+fn write_batch(max_direct_size: usize) {
+    BATCH.with_borrow_mut(|batch| batch.received_packet_count = 0);
+    while let Some(outbox) = BATCH.with_borrow_mut(|batch| batch.outboxes.pop_front()) {
+        outbox.write_directly(max_direct_size);
     }
 }
 
 /// Returns `false` unless this thread is within [`batch_sends`].
 pub(super) fn add_to_batch(outbox: &Arc<Outbox>) -> bool {
     BATCH.with_borrow_mut(|batch| {
-        let is_open = batch.is_open && crate::knob!("K_BATCH", 1) > 0;
-        if is_open && !batch.outboxes.iter().any(|other| Arc::ptr_eq(other, outbox)) {
-            batch.outboxes.push(outbox.clone());
+        // Only the last one is compared, so that sending to thousands of peers takes linear time.
+        if batch.is_open && batch.outboxes.back().is_none_or(|last| !Arc::ptr_eq(last, outbox)) {
+            batch.outboxes.push_back(outbox.clone());
         }
-        is_open
+        batch.is_open
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use stripefs_protocol::Frame;
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+    use crate::tls::wire::{Kind, MAX_FRAME_SIZE, Packet, read_packet};
+
+    #[tokio::test]
+    async fn packets_leave_in_order_when_the_outermost_batch_ends() {
+        let (outbox, (writer, mut reader)) = (Arc::new(Outbox::default()), tokio::io::duplex(1 << 20));
+        // It is polled only once, so every later write is the sender's own.
+        let mut task = Box::pin(outbox.run_writer(writer));
+        assert!((&mut task).now_or_never().is_none());
+        let send_packet = |id| {
+            outbox.push_packet(Packet { kind: Kind::Message, id, frame: Frame::default() }, 0);
+            outbox.start_writing();
+        };
+        batch_sends(|| {
+            send_packet(0);
+            batch_sends(|| send_packet(1));
+            assert!(reader.read_u8().now_or_never().is_none());
+        });
+        send_packet(2);
+        for id in 0..3 {
+            assert_eq!(read_packet(&mut reader, MAX_FRAME_SIZE).now_or_never().unwrap().unwrap().id, id);
+        }
+    }
 }

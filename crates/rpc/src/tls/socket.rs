@@ -58,7 +58,6 @@ pub(super) type TlsStream = (RecordReader<Socket<OwnedReadHalf>>, RecordWriter<S
 
 pub(super) fn split_socket(stream: TcpStream, progress: Arc<Progress>) -> io::Result<SocketPair> {
     stream.set_nodelay(true)?;
-    if crate::knob!("K_CC", 0) == 1 { rustix::net::sockopt::set_tcp_congestion(&stream, "reno")?; }
     let (reader, writer) = stream.into_split();
     Ok((
         Socket { half: reader, progress: progress.clone(), _connection: Some(ConnectionGuard::new()) },
@@ -76,7 +75,6 @@ impl AsyncRead for Socket<OwnedReadHalf> {
         ready!(Pin::new(&mut self.half).poll_read(context, output))?;
         Counter::ReceivedBytes.add_count(capacity - output.remaining());
         self.progress.received.set();
-        crate::ACTIVITY.store(true, Ordering::Relaxed);
         Poll::Ready(Ok(()))
     }
 }

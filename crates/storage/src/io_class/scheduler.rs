@@ -33,6 +33,8 @@ const BURST_CHUNK_COUNT: u64 = 4;
 const YIELD_FACTOR: f64 = 0.125;
 /// A class runs for this long after its last chunk.
 const ACTIVITY_DURATION: Duration = Duration::from_millis(300);
+/// The further bytes that a drain may copy for each byte written to the files that it moves, if nothing else is.
+const DRAINED_FILE_RATIO: f64 = 2.0;
 /// A file counts as being drained for this long after its last chunk.
 const DRAINED_FILE_DURATION: Duration = Duration::from_secs(2);
 
@@ -73,9 +75,9 @@ impl IoClass {
         let mut rate = self.get_guaranteed_ratio() * application_rate + forward_ratio * feedback.forward_rate;
         if self == Self::Copy(CopyPriority::Drain) {
             // A file's own writers store a third copy until it has moved, so yielding to them gains them
-            // nothing. The bonus fades with their share of the load, which protects other applications.
+            // nothing. The bonus is below a tenth once other applications have half of the load.
             let share = feedback.drained_file_rate / application_rate;
-            rate += stripefs_layout::knob!("K_OWN", 4) as f64 * share.powi(4) * feedback.drained_file_rate;
+            rate += DRAINED_FILE_RATIO * share.powi(4) * feedback.drained_file_rate;
         }
         rate
     }
@@ -133,7 +135,7 @@ impl IoScheduler {
             // A chunk occupies the link for at most 100 ms.
             max_chunk_bytes: link_rate
                 .map_or(u64::MAX, |rate| rate.get() / 10)
-                .clamp(MIN_CHUNK_BYTES, stripefs_layout::knob!("K_CHUNK", MAX_CHUNK_BYTES as usize) as u64),
+                .clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES),
             max_prefetch_bytes: max_prefetch_bytes.into(),
             upload_read_bytes: Semaphore::new(max_prefetch_bytes as usize),
             state: Mutex::new(State { tick_time: runtime.get_boot_time(), ..State::default() }),
@@ -309,5 +311,32 @@ impl Drop for Grant {
         if self.used_size < self.size {
             self.scheduler.queues[index].refund.notify_one();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the guaranteed bytes per application byte, if `share` of those go to a file that `priority` moves.
+    fn measure_guarantee(priority: CopyPriority, share: f64) -> f64 {
+        let scheduler = IoScheduler::new(Runtime::from_tokio(tokio::runtime::Handle::current()), None);
+        scheduler.record_copy(FileId(1), priority);
+        for (file, share) in [(FileId(1), share), (FileId(2), 1.0 - share)] {
+            let size = (share * MIB as f64) as u64;
+            scheduler.record_request(size, Duration::from_millis(1));
+            scheduler.record_file_write(file, size);
+        }
+        scheduler.handle_tick(WaitTotal::default());
+        let feedback = &scheduler.state.lock().feedback;
+        IoClass::Copy(priority).compute_guaranteed_rate(feedback) / feedback.application_rate
+    }
+
+    #[tokio::test]
+    async fn a_drain_yields_to_other_applications_but_less_to_the_writers_of_its_file() {
+        assert_eq!(measure_guarantee(CopyPriority::Drain, 0.0), 0.5);
+        assert!(measure_guarantee(CopyPriority::Drain, 0.5) < 0.6);
+        assert!(measure_guarantee(CopyPriority::Drain, 1.0) > 2.4);
+        assert!(measure_guarantee(CopyPriority::Rebalance, 1.0) < 0.11);
     }
 }

@@ -70,34 +70,8 @@ fn get_thread_count(settings: &ProcessSettings) -> usize {
 }
 
 fn build_tokio_runtime(settings: &ProcessSettings) -> io::Result<tokio::runtime::Runtime> {
-    let thread_count = settings.thread_count.map_or_else(get_default_thread_count, NonZeroUsize::get);
-    let arguments: Vec<String> = std::env::args().collect();
-    let (is_mount, is_storage) = (arguments.iter().any(|a| a.contains("mount-")), arguments.iter().any(|a| a.contains("storage-")));
-    let thread_count = if is_mount { stripefs_layout::knob!("K_MT", thread_count) } else if is_storage { stripefs_layout::knob!("K_ST", thread_count) } else { thread_count };
-    let spin = std::time::Duration::from_micros(stripefs_layout::knob!("K_SPIN", 0) as u64);
-    static WAKE: tokio::sync::Notify = tokio::sync::Notify::const_new();
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    let spins = !spin.is_zero() && (is_mount || is_storage);
-    if spins {
-        builder.on_thread_park(|| if stripefs_rpc::ACTIVITY.load(std::sync::atomic::Ordering::Relaxed) { WAKE.notify_waiters() });
-    }
-    let runtime = builder.worker_threads(thread_count).enable_all().build()?;
-    if spins {
-        runtime.spawn(async move {
-            loop {
-                WAKE.notified().await;
-                let mut last = std::time::Instant::now();
-                while last.elapsed() < spin {
-                    if stripefs_layout::knob!("K_YIELD", 0) == 1 { std::thread::yield_now(); }
-                    tokio::task::yield_now().await;
-                    if stripefs_rpc::ACTIVITY.swap(false, std::sync::atomic::Ordering::Relaxed) {
-                        last = std::time::Instant::now();
-                    }
-                }
-            }
-        });
-    }
-    Ok(runtime)
+    let thread_count = get_thread_count(settings);
+    tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()
 }
 
 /// The allocator returns free pages to the kernel only during later calls, which an idle node does not make.

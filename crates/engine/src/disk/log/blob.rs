@@ -51,13 +51,12 @@ pub struct BlobData {
     pub bytes: Bytes,
     /// The blocks that get a wrong checksum, so that a copy of corrupt data stays corrupt.
     pub corrupt_blocks: Vec<u64>,
-    pub early: Option<Vec<u32>>,
 }
 
 impl BlobData {
     pub fn encode_checksums(&self, tag: u32) -> Vec<u8> {
         let checksums = self.bytes.chunks(BLOCK_BYTES as usize).map(|block| compute_checksum(block) ^ tag);
-        let mut table: Vec<_> = match &self.early { Some(e) => e.iter().map(|c| (c ^ tag).to_le_bytes()).collect(), None => checksums.map(u32::to_le_bytes).collect() };
+        let mut table: Vec<_> = checksums.map(u32::to_le_bytes).collect();
         for &block in &self.corrupt_blocks {
             table[block as usize][0] ^= 1;
         }
@@ -237,8 +236,8 @@ impl<'a> BlobReader<'a> {
             // A small slice would keep its whole blocks in memory.
             let bytes =
                 if bytes.len() < BLOCK_BYTES as usize { Bytes::copy_from_slice(&bytes) } else { bytes };
-            return Ok((range.start, BlobData { early: None, bytes, corrupt_blocks }));
+            return Ok((range.start, BlobData { bytes, corrupt_blocks }));
         }
-        Ok((start, BlobData { early: None, bytes, corrupt_blocks }))
+        Ok((start, BlobData { bytes, corrupt_blocks }))
     }
 }

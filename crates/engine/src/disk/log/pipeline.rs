@@ -30,10 +30,6 @@ pub const MAX_BATCH_OPERATION_COUNT: usize = 2048;
 const MAX_WRITTEN_BYTES: u64 = 32 << 20;
 /// During a flush, less data than this waits for more, because each batch is padded.
 const MIN_EARLY_BATCH_BYTES: u64 = 32 << 10;
-/// A shorter flush is over before a woken thread could start to write.
-const MAX_SHORT_FLUSH_DURATION: Duration = Duration::from_micros(50);
-/// This much queued data is worth a wake-up even beside a short flush.
-const MIN_WAKE_BYTES: u64 = 512 << 10;
 
 pub struct QueuedOperation {
     pub replica: ReplicaId,
@@ -66,7 +62,6 @@ struct PipelineState {
     written: Vec<PendingBatch>,
     written_bytes: u64,
     flush_start: Option<Instant>,
-    was_flush_short: bool,
     flushed: Vec<PendingBatch>,
     is_applying: bool,
     last_change_time: Option<Instant>,
@@ -83,13 +78,6 @@ enum Stage {
 impl PipelineState {
     fn is_change_admitted(&self, engine: &Engine) -> bool {
         self.changes.front().is_some_and(|change| self.is_stopping || engine.admit_change(change.data_bytes))
-    }
-
-    /// Returns whether a running thread is about to take the queued work, sooner than a woken one would.
-    fn is_thread_returning(&self) -> bool {
-        stripefs_layout::knob!("K_SHORT", 1) == 1 && self.was_flush_short
-            && (self.flush_start.is_some() || self.is_applying)
-            && self.queued_bytes < MIN_WAKE_BYTES
     }
 
     fn select_stage(&self, engine: &Engine) -> Option<Stage> {
@@ -147,9 +135,9 @@ impl Pipeline {
             state.last_change_time = Some(now);
         }
         state.changes.push_back(change);
-        let needs_thread = state.writer.is_some() && !state.is_thread_returning();
+        let is_writer_idle = state.writer.is_some();
         drop(state);
-        if needs_thread {
+        if is_writer_idle {
             self.has_work.notify_one();
         }
     }
@@ -230,7 +218,7 @@ impl Pipeline {
 
     /// Runs `work` without the lock, after waking a thread for any other stage that is ready.
     fn run_unlocked<T>(&self, engine: &Engine, state: &mut StateGuard<'_>, work: impl FnOnce() -> T) -> T {
-        let has_other_work = !state.is_thread_returning() && state.select_stage(engine).is_some();
+        let has_other_work = state.select_stage(engine).is_some();
         MutexGuard::unlocked(state, || {
             if has_other_work {
                 self.has_work.notify_one();
@@ -277,7 +265,7 @@ impl Pipeline {
             }
         });
         state.flushed.append(&mut batches);
-        state.was_flush_short = state.flush_start.take().is_some_and(|start| start.elapsed() <= MAX_SHORT_FLUSH_DURATION);
+        state.flush_start = None;
     }
 
     fn run_apply_stage(&self, engine: &Engine, state: &mut StateGuard<'_>) {
