@@ -18,8 +18,10 @@ use crate::target::Target;
 
 /// The I/O classes of the source and the destination lower this.
 const MAX_CHUNK_BYTES: u64 = 8 * MIB;
-/// The next chunks are fetched while this many are being flushed.
+/// The next chunks are fetched while this many are being flushed, or more behind a long queue.
 const MAX_UNFLUSHED_CHUNK_COUNT: usize = 3;
+/// A smaller import counts as this much, which bounds the number of unflushed ones.
+const MIN_IMPORT_BYTES: u64 = 64 * KIB;
 /// How long an interrupted pass keeps its replica in memory, and with it its position.
 const PASS_RETENTION: Duration = Duration::from_secs(3600);
 
@@ -102,7 +104,8 @@ struct Copier<'a> {
     call: &'a CatchUp,
     pass: Pass,
     status: CatchUpStatus,
-    unflushed: VecDeque<BoxFuture<'static, Result<(), StorageError>>>,
+    /// The size and the completion of each import.
+    unflushed: VecDeque<(u64, BoxFuture<'static, Result<(), StorageError>>)>,
 }
 
 pub(crate) async fn run_catch_up(target: Arc<Target>, call: CatchUp) -> Result<CatchUpStatus, StorageError> {
@@ -129,7 +132,7 @@ pub(crate) async fn run_catch_up(target: Arc<Target>, call: CatchUp) -> Result<C
     };
     let outcome = copier.continue_pass().await;
     // The cursor is worth keeping only if everything before it is stored.
-    copier.wait_for_imports(0).await?;
+    copier.wait_for_imports(0, 0).await?;
     let Copier { mut pass, status, .. } = copier;
     let (pass_bytes, source_stored_bytes) = (pass.copied_bytes, pass.source_stored_bytes);
     pass.last_use = runtime.get_boot_time();
@@ -270,7 +273,8 @@ impl Copier<'_> {
             self.pass.next_fetch = self.pass.next_fetch.max(earliest)
                 + Duration::from_secs_f64(size as f64 / limit.max(1) as f64);
         }
-        self.wait_for_imports(MAX_UNFLUSHED_CHUNK_COUNT.max(2 * fetch_count)).await?;
+        let window = self.target.scheduler.get_import_window(IoClass::Copy(priority));
+        self.wait_for_imports(MAX_UNFLUSHED_CHUNK_COUNT.max(2 * fetch_count), window).await?;
         Ok(error.map_or(Ok(self.pass.cursor.is_none()), Err))
     }
 
@@ -310,19 +314,22 @@ impl Copier<'_> {
         let finished = self.pass.cursor.take_if(|cursor| cursor.pending.is_empty());
         let versions = finished.map(|cursor| cursor.get_copied_versions()).unwrap_or_default();
         if !response.extents.is_empty() || !versions.is_empty() {
-            self.unflushed.push_back(Box::pin(import_extents(
-                self.target,
-                self.call.destination.replica,
-                response.extents,
-                versions,
-            )));
+            let import =
+                import_extents(self.target, self.call.destination.replica, response.extents, versions);
+            self.unflushed.push_back((size.max(MIN_IMPORT_BYTES), Box::pin(import)));
         }
         size
     }
 
-    async fn wait_for_imports(&mut self, allowed_count: usize) -> Result<(), StorageError> {
+    /// Waits until the unflushed imports are within `allowed_count`, or within `allowed_bytes`.
+    async fn wait_for_imports(
+        &mut self,
+        allowed_count: usize,
+        allowed_bytes: u64,
+    ) -> Result<(), StorageError> {
         while self.unflushed.len() > allowed_count
-            && let Some(import) = self.unflushed.pop_front()
+            && self.unflushed.iter().map(|(size, _)| size).sum::<u64>() > allowed_bytes
+            && let Some((_, import)) = self.unflushed.pop_front()
         {
             if let Err(error) = import.await {
                 self.pass.cursor = None;

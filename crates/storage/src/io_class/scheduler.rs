@@ -221,6 +221,13 @@ impl IoScheduler {
         }
     }
 
+    /// Returns how many bytes a copy must keep in the disk's queue to reach its guaranteed rate.
+    pub fn get_import_window(&self, class: IoClass) -> u64 {
+        let feedback = &self.state.lock().feedback;
+        let size = class.compute_guaranteed_rate(feedback) * feedback.application_latency;
+        if size.is_finite() { (size as u64).min(MAX_CONCURRENCY * self.max_chunk_bytes) } else { 0 }
+    }
+
     /// Waits until `class` may read or write a chunk of up to `max_bytes`.
     pub async fn admit_chunk(self: &Arc<Self>, class: IoClass, max_bytes: u64) -> Grant {
         let queue = &self.queues[class.get_index()];
