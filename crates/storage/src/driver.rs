@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stripefs_engine::{Change, StoreError};
 use stripefs_layout::{BootTime, FileId, ReplicaId};
-use stripefs_protocol::storage::{CopyPriority, StorageError};
+use stripefs_protocol::storage::StorageError;
 use stripefs_replication::{Conditions, Output, Record, Replica, ReplicaOptions, ReplicaState};
 use stripefs_rpc::batch_sends;
 use tokio::sync::oneshot;
@@ -69,11 +69,6 @@ impl Driver {
 
     pub fn get_file(&self) -> FileId {
         self.replica.get_state().identity.file
-    }
-
-    /// Notes that a chunk of this replica is about to be copied.
-    pub fn record_copy(&self, priority: CopyPriority) {
-        self.target.scheduler.record_copy(self.get_file(), priority);
     }
 
     /// Runs `action`, and then everything that it has made the state machine ask for.

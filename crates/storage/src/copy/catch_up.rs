@@ -9,7 +9,7 @@ use futures::future::{BoxFuture, join_all};
 use stripefs_layout::{BootTime, KIB, MIB, ReplicaId, Sequence};
 use stripefs_protocol::VersionSet;
 use stripefs_protocol::object::ReplicaLocation;
-use stripefs_protocol::storage::{CatchUp, CatchUpStatus, Fetch, FetchResponse, StorageError};
+use stripefs_protocol::storage::{CatchUp, CatchUpStatus, CopyPriority, Fetch, FetchResponse, StorageError};
 
 use super::fetch::{count_data_bytes, fetch_extents, import_extents};
 use super::ranges::PendingRanges;
@@ -222,11 +222,14 @@ impl Copier<'_> {
     ) -> Result<Result<bool, StorageError>, StorageError> {
         let (replica, priority) = (self.call.destination.replica, self.call.priority);
         let local_state = self.target.query_replica(replica, None, move |driver| {
-            driver.record_copy(priority);
             let state = driver.replica.get_state();
-            (state.get_committed_prefix(), state.covered.is_empty() && state.tail.is_empty())
+            (
+                state.identity.file,
+                state.get_committed_prefix(),
+                state.covered.is_empty() && state.tail.is_empty(),
+            )
         });
-        let (committed, is_empty) = local_state.await?;
+        let (file, committed, is_empty) = local_state.await?;
         // Several rounds per second keep the subscription alive, and the rate smooth.
         let round_bytes = self.call.bandwidth_limit.map_or(u64::MAX, |limit| (limit / 8).max(4 * KIB));
         let fetch_count = self.target.scheduler.get_concurrency(IoClass::Copy(self.call.priority));
@@ -258,6 +261,9 @@ impl Copier<'_> {
         let (results, mut size, mut error) = (join_all(fetches).await, 0, None);
         for (range, result) in ranges.into_iter().zip(results) {
             let Ok(mut response) = result.map_err(|cause| error = Some(cause)) else { continue };
+            if priority == CopyPriority::Drain {
+                self.target.scheduler.record_drain_fetch(file, source.replica, response.stored_bytes);
+            }
             if is_new_source {
                 let cursor = self.create_cursor(source.replica, &response).await?;
                 if is_inquiry && !cursor.versions.is_empty() {

@@ -47,13 +47,16 @@ pub(crate) async fn serve_fetch(
     // Subscribing comes before reading, so each version is either forwarded or among those read.
     let preparation = target.query_replica(replica, None, move |driver| {
         driver.replica.handle_committed_prefix(&committed);
-        driver.record_copy(priority);
         let skipped_bytes = subscriber
             .map_or(0, |subscriber| driver.subscribers.renew_subscription(subscriber, driver.conditions.now));
         // A serving primary always has records in flight, and none that the caller needs.
-        (skipped_bytes, (!driver.replica.is_serving()).then(|| driver.wait_until_flushed()))
+        (
+            driver.get_file(),
+            skipped_bytes,
+            (!driver.replica.is_serving()).then(|| driver.wait_until_flushed()),
+        )
     });
-    let (skipped_bytes, flush) = preparation.await?;
+    let (file, skipped_bytes, flush) = preparation.await?;
     if let Some(flush) = flush {
         flush.await?;
     }
@@ -62,6 +65,9 @@ pub(crate) async fn serve_fetch(
     let grant = admit_fetch(&target, &mut fetch).await;
     let response = target.read_store(move |store| read_response(store, &fetch)).await;
     let response = response.map_err(|error| target.convert_error(error))?;
+    if priority == CopyPriority::Drain {
+        target.scheduler.record_drain_fetch(file, replica, response.stored_bytes);
+    }
     if let Some((sequence, range)) = response.corrupt.clone().filter(|_| is_scan) {
         let target = target.clone();
         // The result reaches the controller as a report.

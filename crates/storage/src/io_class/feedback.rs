@@ -24,6 +24,8 @@ pub(super) struct Sample {
     pub forwarded_bytes: u64,
     /// The part of `application_bytes` that was written to files that a drain is moving.
     pub drained_file_bytes: u64,
+    /// By how much the sources of those drains were found to have grown.
+    pub drained_growth_bytes: u64,
     /// The mean, if any request ended.
     pub application_latency: Option<Duration>,
     pub background_bytes: u64,
@@ -37,6 +39,7 @@ pub(super) struct Feedback {
     pub application_rate: f64,
     pub forward_rate: f64,
     pub drained_file_rate: f64,
+    pub drained_growth_rate: f64,
     pub application_latency: f64,
     background_rate: f64,
     /// The application latency without background work, or with as little as the classes allow.
@@ -53,6 +56,7 @@ impl Default for Feedback {
             application_rate: 0.0,
             forward_rate: 0.0,
             drained_file_rate: 0.0,
+            drained_growth_rate: 0.0,
             application_latency: 0.0,
             background_rate: 0.0,
             baseline: None,
@@ -69,6 +73,9 @@ impl Feedback {
         self.application_rate = self.application_rate.midpoint(sample.application_bytes as f64 / seconds);
         self.forward_rate = self.forward_rate.midpoint(sample.forwarded_bytes as f64 / seconds);
         self.drained_file_rate = self.drained_file_rate.midpoint(sample.drained_file_bytes as f64 / seconds);
+        // Growth is seen only by fetches, which can be several ticks apart.
+        self.drained_growth_rate +=
+            (sample.drained_growth_bytes as f64 / seconds - self.drained_growth_rate) / 4.0;
         self.background_rate = self.background_rate.midpoint(sample.background_bytes as f64 / seconds);
         self.background_absence =
             if sample.background_bytes > 0 { 0.0 } else { self.background_absence + seconds };
@@ -116,6 +123,7 @@ mod tests {
                 application_bytes: (application_share * CAPACITY / 10.0) as u64,
                 forwarded_bytes: 0,
                 drained_file_bytes: 0,
+                drained_growth_bytes: 0,
                 application_latency: (application_share > 0.0).then(|| Duration::from_secs_f64(latency)),
                 background_bytes: (share * CAPACITY / 10.0) as u64,
             });

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
-use stripefs_layout::{BootTime, FileId, KIB, MIB};
+use stripefs_layout::{BootTime, FileId, KIB, MIB, ReplicaId};
 use stripefs_protocol::storage::CopyPriority;
 use stripefs_replication::TICK_INTERVAL;
 use stripefs_runtime::Runtime;
@@ -33,8 +33,14 @@ const BURST_CHUNK_COUNT: u64 = 4;
 const YIELD_FACTOR: f64 = 0.125;
 /// A class runs for this long after its last chunk.
 const ACTIVITY_DURATION: Duration = Duration::from_millis(300);
-/// The further bytes that a drain may copy for each byte written to the files that it moves, if nothing else is.
-const DRAINED_FILE_RATIO: f64 = 2.0;
+/// The further bytes that a copy other than a drain may move for each forwarded byte.
+const FORWARD_RATIO: f64 = 0.5;
+/// A drain's ratio for the writes to the files that it moves. Their writers already pay for a third copy, and
+/// an overwrite spares the drain that range.
+const DRAINED_FILE_RATIO: f64 = 0.1;
+/// The further bytes that a drain may copy for each byte by which its sources grow. Those bytes spare it
+/// nothing, so their third copy is a pure loss until the file has moved.
+const DRAINED_GROWTH_RATIO: f64 = 4.0;
 /// A file counts as being drained for this long after its last chunk.
 const DRAINED_FILE_DURATION: Duration = Duration::from_secs(2);
 
@@ -64,22 +70,18 @@ impl IoClass {
     }
 
     fn compute_guaranteed_rate(self, feedback: &Feedback) -> f64 {
-        // Further bytes for each forwarded byte. Forwarding lasts as long as the copy does, so a slower
-        // copy of a hot file costs applications more in total.
-        let forward_ratio = match self {
-            Self::Copy(CopyPriority::Drain) => 2.0,
-            Self::Copy(_) => 0.5,
+        let (ratio, application_rate) = (self.get_guaranteed_ratio(), feedback.application_rate.max(1.0));
+        match self {
+            Self::Copy(CopyPriority::Drain) => {
+                let drained_file_rate = feedback.drained_file_rate.min(application_rate);
+                ratio * (application_rate - drained_file_rate)
+                    + DRAINED_FILE_RATIO * drained_file_rate
+                    + DRAINED_GROWTH_RATIO * feedback.drained_growth_rate
+            }
+            // Forwarding lasts as long as the copy does, so a slower copy costs applications more in total.
+            Self::Copy(_) => ratio * application_rate + FORWARD_RATIO * feedback.forward_rate,
             Self::Scrub => 0.0,
-        };
-        let application_rate = feedback.application_rate.max(1.0);
-        let mut rate = self.get_guaranteed_ratio() * application_rate + forward_ratio * feedback.forward_rate;
-        if self == Self::Copy(CopyPriority::Drain) {
-            // A file's own writers store a third copy until it has moved, so yielding to them gains them
-            // nothing. The bonus is below a tenth once other applications have half of the load.
-            let share = feedback.drained_file_rate / application_rate;
-            rate += DRAINED_FILE_RATIO * share.powi(4) * feedback.drained_file_rate;
         }
-        rate
     }
 }
 
@@ -103,6 +105,13 @@ struct State {
 }
 
 #[derive(Default)]
+struct DrainedFile {
+    fetch_time: BootTime,
+    /// The most that each source has stored.
+    source_bytes: FxHashMap<ReplicaId, u64>,
+}
+
+#[derive(Default)]
 struct ClassQueue {
     /// Held by the first waiter. It is fair, so the copies of one class take turns.
     turn: tokio::sync::Mutex<()>,
@@ -117,12 +126,13 @@ pub(crate) struct IoScheduler {
     upload_read_bytes: Semaphore,
     state: Mutex<State>,
     queues: [ClassQueue; CLASS_COUNT],
-    /// The files that a drain moves from or to this target, with the time of their last chunk.
-    drained_files: RwLock<FxHashMap<FileId, BootTime>>,
+    /// The files that a drain moves from or to this target.
+    drained_files: RwLock<FxHashMap<FileId, DrainedFile>>,
     // The applications' totals since the last tick.
     application_bytes: AtomicU64,
     forwarded_bytes: AtomicU64,
     drained_file_bytes: AtomicU64,
+    drained_growth_bytes: AtomicU64,
     request_count: AtomicU64,
     latency_nanoseconds: AtomicU64,
 }
@@ -144,6 +154,7 @@ impl IoScheduler {
             application_bytes: AtomicU64::new(0),
             forwarded_bytes: AtomicU64::new(0),
             drained_file_bytes: AtomicU64::new(0),
+            drained_growth_bytes: AtomicU64::new(0),
             drained_files: RwLock::default(),
             request_count: AtomicU64::new(0),
             latency_nanoseconds: AtomicU64::new(0),
@@ -184,16 +195,19 @@ impl IoScheduler {
         }
     }
 
-    /// Notes that a chunk of `file` is about to be copied from or to this target.
-    pub fn record_copy(&self, file: FileId, priority: CopyPriority) {
-        if priority == CopyPriority::Drain {
-            self.drained_files.write().insert(file, self.runtime.get_boot_time());
-        }
+    /// Notes a fetch for a drain of `file`, from or to this target, that found `stored_bytes` in `source`.
+    pub fn record_drain_fetch(&self, file: FileId, source: ReplicaId, stored_bytes: u64) {
+        let (time, mut files) = (self.runtime.get_boot_time(), self.drained_files.write());
+        let file = files.entry(file).or_default();
+        file.fetch_time = time;
+        let highest_bytes = file.source_bytes.entry(source).or_insert(stored_bytes);
+        self.drained_growth_bytes.fetch_add(stored_bytes.saturating_sub(*highest_bytes), Ordering::Relaxed);
+        *highest_bytes = stored_bytes.max(*highest_bytes);
     }
 
     pub fn handle_tick(&self, link_wait: WaitTotal) {
         let (now, state) = (self.runtime.get_boot_time(), &mut *self.state.lock());
-        self.drained_files.write().retain(|_, time| now - *time < DRAINED_FILE_DURATION);
+        self.drained_files.write().retain(|_, file| now - file.fetch_time < DRAINED_FILE_DURATION);
         let request_count = self.request_count.swap(0, Ordering::Relaxed);
         let disk_latency = self.latency_nanoseconds.swap(0, Ordering::Relaxed).checked_div(request_count);
         let link_latency = link_wait.compute_mean_since(std::mem::replace(&mut state.link_wait, link_wait));
@@ -202,6 +216,7 @@ impl IoScheduler {
             application_bytes: self.application_bytes.swap(0, Ordering::Relaxed),
             forwarded_bytes: self.forwarded_bytes.swap(0, Ordering::Relaxed),
             drained_file_bytes: self.drained_file_bytes.swap(0, Ordering::Relaxed),
+            drained_growth_bytes: self.drained_growth_bytes.swap(0, Ordering::Relaxed),
             application_latency: disk_latency.map(|latency| Duration::from_nanos(latency) + link_latency),
             background_bytes: std::mem::take(&mut state.background_bytes),
         });
@@ -325,25 +340,23 @@ impl Drop for Grant {
 mod tests {
     use super::*;
 
-    /// Returns the guaranteed bytes per application byte, if `share` of those go to a file that `priority` moves.
-    fn measure_guarantee(priority: CopyPriority, share: f64) -> f64 {
+    /// Returns a drain's guaranteed bytes per byte written to `file`, while the source of file 1 grows so much.
+    fn measure_guarantee(file: FileId, growth_bytes: u64) -> f64 {
         let scheduler = IoScheduler::new(Runtime::from_tokio(tokio::runtime::Handle::current()), None);
-        scheduler.record_copy(FileId(1), priority);
-        for (file, share) in [(FileId(1), share), (FileId(2), 1.0 - share)] {
-            let size = (share * MIB as f64) as u64;
-            scheduler.record_request(size, Duration::from_millis(1));
-            scheduler.record_file_write(file, size);
-        }
+        scheduler.record_drain_fetch(FileId(1), ReplicaId(1), 100 * MIB);
+        scheduler.record_request(MIB, Duration::from_millis(1));
+        scheduler.record_file_write(file, MIB);
+        scheduler.record_drain_fetch(FileId(1), ReplicaId(1), 100 * MIB + growth_bytes);
         scheduler.handle_tick(WaitTotal::default());
         let feedback = &scheduler.state.lock().feedback;
-        IoClass::Copy(priority).compute_guaranteed_rate(feedback) / feedback.application_rate
+        let rate = IoClass::Copy(CopyPriority::Drain).compute_guaranteed_rate(feedback);
+        (10.0 * rate / feedback.application_rate).round() / 10.0
     }
 
     #[tokio::test]
-    async fn a_drain_yields_to_other_applications_but_less_to_the_writers_of_its_file() {
-        assert_eq!(measure_guarantee(CopyPriority::Drain, 0.0), 0.5);
-        assert!(measure_guarantee(CopyPriority::Drain, 0.5) < 0.6);
-        assert!(measure_guarantee(CopyPriority::Drain, 1.0) > 2.4);
-        assert!(measure_guarantee(CopyPriority::Rebalance, 1.0) < 0.11);
+    async fn a_drain_is_slower_behind_overwrites_of_its_file_and_faster_while_that_grows() {
+        assert_eq!(measure_guarantee(FileId(2), 0), 0.5);
+        assert_eq!(measure_guarantee(FileId(1), 0), 0.1);
+        assert_eq!(measure_guarantee(FileId(1), MIB), 4.1);
     }
 }
