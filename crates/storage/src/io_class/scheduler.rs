@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU64;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -107,6 +107,7 @@ struct State {
 #[derive(Default)]
 struct DrainedFile {
     fetch_time: BootTime,
+    is_written: AtomicBool,
     /// The most that each source has stored.
     source_bytes: FxHashMap<ReplicaId, u64>,
 }
@@ -190,7 +191,8 @@ impl IoScheduler {
 
     /// Attributes to `file` the bytes of a write that is also counted as a request or a forward.
     pub fn record_file_write(&self, file: FileId, size: u64) {
-        if self.drained_files.read().contains_key(&file) {
+        if let Some(file) = self.drained_files.read().get(&file) {
+            file.is_written.store(true, Ordering::Relaxed);
             self.drained_file_bytes.fetch_add(size, Ordering::Relaxed);
         }
     }
@@ -208,6 +210,10 @@ impl IoScheduler {
     pub fn handle_tick(&self, link_wait: WaitTotal) {
         let (now, state) = (self.runtime.get_boot_time(), &mut *self.state.lock());
         self.drained_files.write().retain(|_, file| now - file.fetch_time < DRAINED_FILE_DURATION);
+        // No overwrite advances the drain of an idle file, which therefore keeps the full ratio.
+        let are_all_written =
+            self.drained_files.read().values().all(|file| file.is_written.load(Ordering::Relaxed));
+        let drained_file_bytes = self.drained_file_bytes.swap(0, Ordering::Relaxed);
         let request_count = self.request_count.swap(0, Ordering::Relaxed);
         let disk_latency = self.latency_nanoseconds.swap(0, Ordering::Relaxed).checked_div(request_count);
         let link_latency = link_wait.compute_mean_since(std::mem::replace(&mut state.link_wait, link_wait));
@@ -215,7 +221,7 @@ impl IoScheduler {
             duration: now - std::mem::replace(&mut state.tick_time, now),
             application_bytes: self.application_bytes.swap(0, Ordering::Relaxed),
             forwarded_bytes: self.forwarded_bytes.swap(0, Ordering::Relaxed),
-            drained_file_bytes: self.drained_file_bytes.swap(0, Ordering::Relaxed),
+            drained_file_bytes: if are_all_written { drained_file_bytes } else { 0 },
             drained_growth_bytes: self.drained_growth_bytes.swap(0, Ordering::Relaxed),
             application_latency: disk_latency.map(|latency| Duration::from_nanos(latency) + link_latency),
             background_bytes: std::mem::take(&mut state.background_bytes),
@@ -340,10 +346,11 @@ impl Drop for Grant {
 mod tests {
     use super::*;
 
-    /// Returns a drain's guaranteed bytes per byte written to `file`, while the source of file 1 grows so much.
-    fn measure_guarantee(file: FileId, growth_bytes: u64) -> f64 {
+    /// Returns a drain's guaranteed bytes per byte written to `file`. Files 1 to `drained_count` are being
+    /// drained, and the source of file 1 grows by `growth_bytes`.
+    fn measure_guarantee(file: FileId, drained_count: u64, growth_bytes: u64) -> f64 {
         let scheduler = IoScheduler::new(Runtime::from_tokio(tokio::runtime::Handle::current()), None);
-        scheduler.record_drain_fetch(FileId(1), ReplicaId(1), 100 * MIB);
+        (1..=drained_count).for_each(|id| scheduler.record_drain_fetch(FileId(id), ReplicaId(id), 100 * MIB));
         scheduler.record_request(MIB, Duration::from_millis(1));
         scheduler.record_file_write(file, MIB);
         scheduler.record_drain_fetch(FileId(1), ReplicaId(1), 100 * MIB + growth_bytes);
@@ -355,8 +362,9 @@ mod tests {
 
     #[tokio::test]
     async fn a_drain_is_slower_behind_overwrites_of_its_file_and_faster_while_that_grows() {
-        assert_eq!(measure_guarantee(FileId(2), 0), 0.5);
-        assert_eq!(measure_guarantee(FileId(1), 0), 0.1);
-        assert_eq!(measure_guarantee(FileId(1), MIB), 4.1);
+        assert_eq!(measure_guarantee(FileId(2), 1, 0), 0.5);
+        assert_eq!(measure_guarantee(FileId(1), 2, 0), 0.5);
+        assert_eq!(measure_guarantee(FileId(1), 1, 0), 0.1);
+        assert_eq!(measure_guarantee(FileId(1), 1, MIB), 4.1);
     }
 }
