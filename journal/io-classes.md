@@ -55,6 +55,47 @@ cost the writers 22%. A ratio of 2 halves the drain, but its bandwidth overlaps 
 guarantee a drain four times a repair's share. A much higher guarantee per forwarded byte would affect only servers that
 move a file while it is written. We have not measured that.
 
+## Overwrites and growth
+
+The conclusion above was wrong: the throttle did not cause that regression. The long drain only ran into the VM's
+[slow fresh memory](write-path.md#long-runs-measure-the-hypervisors-memory), and was compared with a run that had not.
+
+With 2 of 8 servers draining, writers store 2.5 copies instead of 2, so on a saturated disk they keep at most 80%. They keep
+75% only if the copy moves under a sixth of their bytes. That suffices when they overwrite the file, because each forwarded
+write replaces a part of the copy. When they extend it, nothing is replaced, and the shortest drain costs least.
+Single runs on disk, each against the overwrites without a drain in its session:
+
+| Guarantee for writes to the drained file | `drain`: MiB/s | Without a drain | p99 / median | Drain (s) |
+|---|--:|--:|--:|--:|
+| 0.5, and 2 per forwarded byte (before) | 297 | 345 | 4.3 | 5.1 |
+| … and 4 more | 267 | 345 | 6.2 | 3.7 |
+| … and 2 more | 614 | 877 | 5.2 | 2.0 |
+| … and 2 more, with the import window below | 465 | 692, 852 | 7.0 | 2.6 |
+| 0.1, and 4 per byte of growth, with that window (chosen) | 786 | 692, 852 | 3.8 | 5.4 |
+
+Without a drain p99 was 3.5 to 4.4 times the median. Writes to other files still count 0.5.
+
+Two defects kept the drain of a growing file from its guarantee, so that on tmpfs it took 7.8 to 10.4 s and ended with the writes:
+
+- The credit for forwarded bytes ended with the mirror phase, which then copied 10 MiB/s. Growth counts in both phases.
+- A copy kept three chunks unflushed. The source sized them by its own short queue, as small as 320 KiB, while an import waited
+  200 to 500 ms behind the applications at the destination. The window is now the guaranteed rate times that wait.
+
+The drain of a 4 GiB `drain-growing` on disk now takes 2.1 s of 5.0.
+On tmpfs, with the window and an earlier guarantee, a 10 GiB run's drain took 2.8 s of 5.2.
+
+`migration_benchmark` with the chosen guarantee, at a load average of about 65:
+
+| Arguments | Result | Before |
+|---|---|---|
+| `drain --writer-count 64` | 3.7 x the idle time. It was 5.0 x while the ratio of 0.1 also slowed the copy of an idle file. | 2.1 to 2.8 x |
+| `checkpoint --link-rate 100 --size 2048` | The drain took 6.6 and 7.5 s, and so ended **after** the writes (6.5 and 6.2 s, at 234 and 248 MiB/s) | 4.8 to 7.0 of 7 s, at 218 |
+| `rebalance --file-count 2500` | Throughput 88%; p99 1.3 x for data and 1.4 x for metadata | 86 and 98% |
+| `slow-destination overwrite` | Writers keep 100%; back-off after 3.7 s | 99 to 100% |
+
+We did not build the alternative that removes the draining server from the write set at once. It has no third copy, but until
+the copy ends, a failure of the remaining replica would block reads.
+
 ## What went wrong
 
 - **Chunks of 5 ms of the spare rate.** With one fetch in flight and fetches that took longer, a copy could not reach its

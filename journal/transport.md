@@ -28,9 +28,7 @@ Large reads were expected to gain much more than the 10% that they did.
 In a profile of the chosen variant, AES-GCM takes 12% of the CPU time, copies in user space 12%, copies in the
 kernel 9%, and two kernel functions of the scheduler and its locks 17%.
 
-Not tried:
-- A record layer of our own on the keys from rustls. It would remove most copies and allocations in user space,
-  about 20% by the profile, but we would maintain cryptographic code.
+A record layer of our own came later; see [write-path.md](write-path.md#what-was-kept). Not tried:
 - Separate tasks for reading and writing one connection. A rustls session needs one lock for both, and data
   flows mostly one way, so parallelism comes from several connections instead.
 - The `ring` provider. The profile shows aws-lc using its AVX-512 code, and it builds with only a C compiler.

@@ -55,7 +55,6 @@ In another run, the limit of 16 KiB kept the latency gain (0.61 to 0.52 ms) with
 - No gain beyond the noise: one connection per peer, transparent huge pages, a longer purge delay in the allocator, and
   allocating the next segment on another thread.
 - We guessed that small records were limited by one hot object. Stripes of 1 MiB and 256 KiB gave 819 and 792 against 835.
-- FUSE over io_uring was not built: it is off by default in the kernel, and its library lacks the store notification.
 
 ## What limits tmpfs
 
@@ -66,9 +65,8 @@ Shares of all 32 CPUs while writing, with a runtime per thread, on a CPU without
 | Wide, 2,752 | 18% | 14% | 9% | 9% | 13% | 8% | 9 |
 | Small, 824 | 44% | 4% | 3% | 2% | 3% | 14% | 20 |
 
-Most copies in user space are rustls's, so TLS takes about a quarter of the busy time with large records. We did not run
-without it. A record layer of our own could remove those copies, but not reach 4 x the peer. With small records, half of
-the busy time is in functions below 0.2% each; we suspect cold caches, but the VM has no hardware counters to show it.
+Most copies in user space were rustls's. With small records, half of the busy time is in functions below 0.2% each; we
+suspect cold caches, but the VM has no hardware counters to show it.
 
 ## Overwrites during a drain
 
@@ -77,4 +75,116 @@ with no drain and with reclamation switched off. fio shows it too: 962 over 20 G
 not discards, which we suspected first: there were none while the writers ran. Two runs escaped the slowdown (904 with a
 drain, 1,473 without), perhaps because recycled segments touch no new blocks. That is unconfirmed.
 
-In that state, one write of a 10 GiB `drain-growing` took 5.2 s, with 512 MiB in flight. We have not profiled it.
+In that state, one write of a 10 GiB `drain-growing` took 5.2 s, with 512 MiB in flight. The host's write cache was a wrong
+guess too; see [Long runs](#long-runs-measure-the-hypervisors-memory).
+
+# Second attempt
+
+These figures are from builds without LTO, on Linux 6.18 and 32 vCPUs with AVX-512. Other jobs were suspended, but the host
+was shared and some tests kept running. Runs last 1 to 3 s, and equal settings differed by up to 25% between sessions.
+The commit "Try threading and drain variants behind environment variables" has most of the variants.
+
+## A measured limit
+
+`bench/peers/roofline` does the least that a write needs: FUSE, two TCP hops, and an append and a flush on each server.
+Each stream has its own threads and files. It has no TLS, checksums, order, index or reads. On tmpfs, one run each:
+
+| | Roofline | CPU s/GB | Median (ms) | stripefs | CPU s/GB | Median (ms) |
+|---|--:|--:|--:|--:|--:|--:|
+| 64 writers of 47,008 B | 3,355 | 6.4 | 0.64 | 1,100 to 1,290 | 13.7 to 16 | 1.8 to 2.0 |
+| 512 writers of 1 MiB | 2,539 | 10.9 | 86 | 2,360 to 3,180 | 6.7 to 8.5 | 122 to 132 |
+| One writer of 1 MiB | 199 | | 3.5 | 170 to 190 | | 4.2 to 5.1 |
+| One writer of 4 KiB | 12 | | 0.30 | 4 | | 0.84 to 1.08 |
+
+With 1 MiB records it is no upper bound, because it suffers from fresh memory like any other program (see below).
+The better bound is the engine's write stage, which is serial per target at about 1.35 GB/s: 5.4 GB/s for 8 servers.
+
+## What was kept
+
+| Change | Small | CPU s/GB | 128 writers of 1 MiB | CPU s/GB |
+|---|--:|--:|--:|--:|
+| Before (session A) | 882–1,023 | 18.2–21.0 | 1,507–1,933 | 8.4–10.0 |
+| Records without copies | 1,049–1,105 | 16.2–17.5 | 1,404–2,616 | 6.9–10.2 |
+| … and sending from the thread that has the data | 993–1,268 | 15.1–19.2 | 1,556–2,873 | 7.0–9.5 |
+| Before (session B) | 844–967 | 18.1–19.5 | 1,300–1,655 | 8.3–10.1 |
+| Both | 1,080–1,131 | 15.5–16.0 | 1,658–1,894 | 7.6–8.6 |
+| Both, with a copy in place of AES-GCM (a temporary patch) | 1,138–1,199 | 14.5–15.6 | 1,787–1,930 | 7.3–8.2 |
+
+Each range is three alternating runs. So the two changes gain 16% with small records, and encryption now costs 4 to 5%.
+
+- **Records without copies.** rustls runs the handshake and derives the keys; we frame records around aws-lc's AES-GCM.
+  Copies in user space fell from 4.5% to 1% of all CPUs. Encryption rose from 2% to 4%, because it now takes the cache misses.
+  Buffers are kept per thread: the allocator maps a page for each one of 256 KiB. This kernel has no TLS module.
+  The unbuffered API of rustls panics if it is called again after an error with another input, so a test mutates handshakes.
+- **Sending from the thread that has the data.** The first attempt sent 47 KB under the replica's lock, and lost. Now a thread
+  sends once it has released its locks. Alone this gained 6% and 14% in two single runs, and nothing certain in session A.
+
+## Small records: why the goal of 2,900 is missed
+
+Timestamps along one write, as means in µs since the client sent it:
+
+| | At the primary | Durable there | At the backup | Durable there | Committed | At the client |
+|---|--:|--:|--:|--:|--:|--:|
+| One writer of 4 KiB | 179 | 418 | 428 | 596 | 759 | 975 |
+| 64 writers of 47,008 B | 514 | 1,053 | 944 | 1,510 | 1,755 | 2,153 |
+
+No stage dominates, no thread is over half busy, and 42% of the CPUs are idle. Each hand-over costs 170 to 250 µs on an idle
+machine, and twice that under load. Wake-ups and context switches take 27% of the busy time, and AES-GCM and CRC-32C 5%.
+
+| Variant, against the default of its session | Small | CPU s/GB | Segmented |
+|---|--:|--:|--:|
+| Work stealing (the default) | 1,247 | 13.7 | 2,413 |
+| Two workers, and block checksums before the engine's queue | 1,265 | 13.8 | 2,394 |
+| Two threads with a runtime each | 1,366 | 12.0 | 2,259 |
+| Four such threads | 1,091 | 14.6 | 2,458 |
+| One such thread, two FUSE threads | 1,385 | 10.6 | 1,687 |
+| One thread of each kind (another session) | 1,681 | 10.2 | |
+| … each pinned to a core | 1,653 | 9.7 | |
+| … pinned, with the engine polling for 300 µs | 1,896 | 9.8 | |
+| … pinned, with stripes of 512 KiB | 1,960 | 9.3 | |
+| One worker, polling sockets and the engine's queue for 300 µs (against 1,235 and 11.2) | 1,513 | 12.8 | |
+
+Thread-per-core wins only with so few threads that large records lose 6 to 30%, so work stealing stays. Polling gained 15 to 23%
+when each poller had a core, and lost 15 to 35% with default thread counts on a busy host. No variant came near 2,900. The
+roofline gets there with a thread and a file per stream, which gives up group commit and does not scale to thousands of clients.
+
+No gain: not waking a second engine thread beside a short flush (20% fewer context switches, the same rate), Reno instead of
+BBR, huge pages, a shorter scheduler slice, stripes of 256 KiB with default threads, and one connection per peer.
+
+## FUSE transports
+
+`FUSE_TRANSPORT=… DATA_DIRECTORY=-` with the roofline discards the writes of 64 processes on 4 mounts. One run each.
+
+| Transport | 47,008 B | CPU s/GB | 512 KiB | CPU s/GB | 47,008 B through both copies |
+|---|--:|--:|--:|--:|--:|
+| One descriptor | 15,620 | 1.91 | 40,989 | 0.71 | |
+| Cloned descriptors (kept) | 14,808 | 1.93 | 39,496 | 0.72 | 3,355 |
+| splice | 15,312 | 1.88 | 36,983 | 0.79 | |
+| io_uring, threads pinned to their queue's CPU | 43,283 | 0.70 | 83,249 | 0.36 | 2,961 |
+
+splice saves nothing, because encryption needs the data in memory. io_uring would save at most 1.2 of our 15 CPU s/GB, saved
+none behind real I/O, and is off by default in the kernel. So it was built only for the roofline.
+
+## Long runs measure the hypervisor's memory
+
+A 10 GiB `drain-growing` on tmpfs fell from 3,700 to about 400 after 2 s, with two thirds of the CPUs idle. We suspected the
+inode lock, TCP pacing and the drain. But a lone `dd` of 32 MiB to tmpfs beside it fell from 1,300 to 165–230 at the same time.
+This VM returns free blocks of 2 MiB to its host (free page reporting). Once the smaller free blocks are used up, each new page
+is a fault in the host. Six serial write stages at that rate give the 400. fio shows it too: 4,226 on its first 19 GiB, and
+10,500 when repeated at once. On disk the growing page cache did the same, which the engine now
+[avoids](storage-engine.md). A tail that spans both states says nothing about our queues: the median comes from the fast one.
+
+The drain that ended after its writes was our fault; see [io-classes.md](io-classes.md#overwrites-and-growth).
+The 5.2 s write on disk has not been reproduced, but no disk run of 10 GiB was repeated. At 4 GiB, `drain-growing` had a median
+of 554 ms, a p99 of 1,208 and a maximum of 1,373. We did not build fair queueing between clients at the primary.
+
+## Not solved
+
+- **First writes after a barrier.** With 512 writers that open, wait for 100 ms and then write 2 GiB, the rate is 1,282 and p99
+  1.3 s, 20 times the median. Each of them has chosen the exclusive lock before the mount sees any write. Inflating the size
+  earlier makes the kernel discard the reply to a concurrent `lseek(SEEK_END)`, which then returns the inflated size.
+- **One streaming process.** A call of 1 MiB takes 0.55 ms per hop, 0.5 to 1.1 ms in the engine and about 1.4 ms in FUSE. It went from
+  5.5 to 4.7 ms. Sending it from the FUSE thread gained nothing. Splitting it into mutations would break the atomicity of a call
+  within a stripe unit. Cut-through forwarding was not built: it can hide one hop, 12%, and the peers lead by 3 x because they
+  return before anything is durable. The kernel splits larger calls into sequential requests of 1 MiB.
+  The mount accepts 8 MiB if `fs.fuse.max_pages_limit` is raised, which we did not measure.
