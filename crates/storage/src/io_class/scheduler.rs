@@ -365,6 +365,7 @@ mod tests {
         assert_eq!(measure_guarantee(FileId(2), 1, 0), 0.5);
         assert_eq!(measure_guarantee(FileId(1), 2, 0), 0.5);
         assert_eq!(measure_guarantee(FileId(1), 1, 0), 0.1);
-        assert_eq!(measure_guarantee(FileId(1), 1, MIB), 4.1);
+        // After one tick, the smoothed growth has reached half of the smoothed application rate.
+        assert_eq!(measure_guarantee(FileId(1), 1, MIB), 2.1);
     }
 }
