@@ -1,12 +1,14 @@
 //! Blocking administrator requests, and the checks of a cluster's health.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use stripefs::configuration::Configuration;
+use stripefs::local::NodeName;
 use stripefs_client::{Administration, Client};
 use stripefs_protocol::Call;
 use stripefs_protocol::metadata::{ClusterStatus, DiskHealth, GetStatus, MetadataError, ServerState};
@@ -15,11 +17,13 @@ use crate::workload::ROOT_DIRECTORY_NAME;
 
 /// Longer than the expiry of a killed mount's session, which delays the deletion of replicas.
 const HEALING_TIMEOUT: Duration = Duration::from_secs(180);
+const DETECTION_DELAY: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct Administrator {
     pub requests: Administration,
     runtime: tokio::runtime::Runtime,
+    cluster_directory: PathBuf,
 }
 
 /// Returns why the cluster could not survive the loss of any one node.
@@ -34,9 +38,13 @@ fn find_redundancy_problem(status: &ClusterStatus) -> Option<String> {
     }) {
         Some(format!("a server is unusable: {server:?}"))
     } else {
-        let is_degraded = status.data.degraded_object_count > 0 || !status.data.damaged_files.is_empty();
-        is_degraded.then(|| format!("objects lack copies: {:?}", status.data))
+        find_degraded_data(status)
     }
+}
+
+fn find_degraded_data(status: &ClusterStatus) -> Option<String> {
+    let is_degraded = status.data.degraded_object_count > 0 || !status.data.damaged_files.is_empty();
+    is_degraded.then(|| format!("objects lack copies: {:?}", status.data))
 }
 
 /// Returns what still uses space in a cluster without files.
@@ -64,7 +72,8 @@ impl Administrator {
     pub fn connect(cluster_directory: &Path) -> Result<Self> {
         let options = Configuration::load(cluster_directory)?.get_client_options()?;
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        Ok(Self { requests: runtime.block_on(Client::connect(&options))?.get_administration(), runtime })
+        let requests = runtime.block_on(Client::connect(&options))?.get_administration();
+        Ok(Self { requests, runtime, cluster_directory: cluster_directory.into() })
     }
 
     pub fn block_on<T>(&self, request: impl Future<Output = T>) -> T {
@@ -98,10 +107,50 @@ impl Administrator {
         self.wait_for_status(find_redundancy_problem).context("redundancy was not restored")
     }
 
-    /// Requires full redundancy, removes the workloads' files, and requires that nothing stays stored.
+    /// Waits until all objects have their copies, even if a server is down.
+    pub fn wait_for_repair(&self) -> Result<()> {
+        // The leader first has to notice the last failure.
+        thread::sleep(DETECTION_DELAY);
+        self.wait_for_status(find_degraded_data).map(drop).context("the data was not rebuilt")
+    }
+
+    fn run_command(&self, arguments: &[&str]) -> Result<Output> {
+        let mut command = Command::new(std::env::current_exe()?);
+        Ok(command.args(arguments).arg("--cluster").arg(&self.cluster_directory).output()?)
+    }
+
+    /// Repeats `wait`, and `ok-to-stop` for `server`, until both succeed.
+    pub fn wait_until_stoppable(&self, server: Option<NodeName>) -> Result<()> {
+        let deadline = Instant::now() + HEALING_TIMEOUT;
+        loop {
+            let mut output =
+                self.run_command(&["wait", &format!("--timeout={}", HEALING_TIMEOUT.as_secs())])?;
+            if let Some(server) = server.filter(|_| output.status.success()) {
+                output = self.run_command(&["server", "ok-to-stop", &server.to_string()])?;
+            }
+            if output.status.success() {
+                return Ok(());
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "no node may be stopped after {HEALING_TIMEOUT:?}: {output:?}"
+            );
+        }
+    }
+
+    /// Runs `fsck`, which may find nothing, and returns its summary.
+    pub fn check_consistency(&self) -> Result<String> {
+        let Output { status, stdout, stderr } = self.run_command(&["fsck"])?;
+        let report = String::from_utf8_lossy(&[stdout, stderr].concat()).trim_end().to_owned();
+        ensure!(status.success(), "fsck ended with {status}:\n{report}");
+        Ok(report)
+    }
+
+    /// Requires full redundancy and a clean `fsck`, removes the workloads' files, and requires that nothing stays stored.
     pub fn settle_cluster(&self, mount_point: &Path) -> Result<()> {
         let object_count = self.wait_for_redundancy()?.data.object_count;
         println!("all {object_count} objects have all their copies");
+        println!("fsck {}", self.check_consistency()?);
         let directory = mount_point.join(ROOT_DIRECTORY_NAME);
         fs::remove_dir_all(&directory).with_context(|| format!("cannot remove {directory:?}"))?;
         self.wait_for_status(find_leak).context("space was leaked")?;

@@ -25,6 +25,9 @@ pub struct Fault {
     /// The indices of the mounts whose process was killed: their calls may fail.
     #[serde(default)]
     pub killed_mounts: Vec<usize>,
+    /// The indices of the mounts that lost their session, and with it their locks and their unlinked files.
+    #[serde(default)]
+    pub expired_mounts: Vec<usize>,
 }
 
 /// Returns the faults in the order of their start.

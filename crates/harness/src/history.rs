@@ -5,6 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
+use std::ops::Range;
 use std::path::Path;
 use std::time::{Instant, SystemTime};
 
@@ -47,6 +48,8 @@ pub enum Operation {
     Stat {
         size: u64,
     },
+    /// A blocking request for a file lock.
+    WaitForLock,
     /// A call of which the checker uses only the duration and the error.
     Other(String),
 }
@@ -68,6 +71,17 @@ pub enum Event {
         file: FileNumber,
         path: String,
         stripe_size: u64,
+    },
+    /// Calls on this file may fail when their mount loses its session, because it is locked or unlinked.
+    SessionFile(FileNumber),
+    /// The index of a mount with the option `soft`.
+    SoftMount(usize),
+    /// A period in which the workload had no rate limit.
+    Saturation(Range<Time>),
+    /// The cluster has stopped using a storage server, or has replaced its leader.
+    Failover {
+        time: Time,
+        node: String,
     },
     Call(Call),
     /// A scenario found a wrong result by itself.

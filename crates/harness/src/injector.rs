@@ -1,11 +1,12 @@
 //! Injects faults into a local cluster, one at a time, and only while the cluster is fully redundant.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::process::Command;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
@@ -13,15 +14,27 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use stripefs::local::{LocalCluster, NodeKind, NodeName};
-use stripefs_protocol::metadata::ClusterStatus;
+use stripefs_protocol::metadata::{EvictSession, ListClients};
 
+use crate::administrator::Administrator;
+use crate::disk_image::{DiskImage, copy_directory};
 use crate::fault::Fault;
 use crate::history::get_unix_time;
 
 /// Durations below, near and above the failure detectors' timeouts and the stall limit.
 const FAULT_SECONDS: [f64; 5] = [0.0, 0.7, 1.3, 3.0, 6.5];
-/// How long a disk's copy ages, and how long corrupt bytes are exposed to reads.
+/// Outlasts the timeout of a soft mount, and the last attempt of its writes.
+const LONG_FAULT_DURATION: Duration = Duration::from_secs(12);
+/// Outlasts a session, and the locks that remain after it.
+const SESSION_FAULT_DURATION: Duration = Duration::from_secs(40);
+/// How long a disk's copy ages, corrupt bytes are exposed to reads, and a client takes to notice its eviction.
 const EXPOSURE_DURATION: Duration = Duration::from_secs(4);
+/// A slow disk alternates between these times in which it is frozen and in which it works.
+const SLOW_DISK_CYCLE: [Duration; 2] = [Duration::from_millis(400), Duration::from_millis(20)];
+/// Less than the reserve of a target, which must then take no more data but stay healthy.
+const FULL_DISK_FREE_BYTES: u64 = 100 << 20;
+/// The default of the metadata service.
+pub const REPAIR_GRACE_PERIOD: Duration = Duration::from_secs(300);
 const CORRUPTED_BYTE_COUNT_PER_FILE: usize = 32;
 const SEGMENT_NAME_PREFIX: &str = "segment";
 
@@ -32,6 +45,7 @@ pub enum FaultKind {
     RollBackStorage,
     EmptyStorage,
     CorruptStorage,
+    LoseStorage,
     KillLeader,
     PauseLeader,
     RollBackLeader,
@@ -40,26 +54,48 @@ pub enum FaultKind {
     PauseFollower,
     KillMount,
     PauseMount,
+    ExpireMount,
+    EvictMount,
+    RollingRestart,
+    PauseAllStorage,
     KillAllServers,
     KillEverything,
+    FillStorageDisk,
+    ExhaustStorageDisk,
+    SlowStorageDisk,
+    StallStorageDisk,
+    FailStorageDisk,
+    StallLeaderDisk,
+    FailLeaderDisk,
+    CutStoragePower,
+    CutAllPower,
 }
 
 impl FaultKind {
     pub fn get_name(self) -> String {
         self.to_possible_value().map(|value| value.get_name().into()).unwrap_or_default()
     }
+
+    pub fn needs_disk_images(self) -> bool {
+        self as u8 >= Self::FillStorageDisk as u8
+    }
 }
 
 pub struct Injector<'a> {
     pub cluster: &'a LocalCluster,
+    pub administrator: &'a Administrator,
+    pub disks: &'a BTreeMap<NodeName, DiskImage>,
     pub random: SmallRng,
+    /// Gets one line of JSON for each fault.
+    pub output: File,
 }
 
 impl Injector<'_> {
-    fn choose_nodes(&mut self, kind: FaultKind, status: &ClusterStatus) -> Result<Vec<NodeName>> {
+    fn choose_nodes(&mut self, kind: FaultKind) -> Result<Vec<NodeName>> {
         use FaultKind::*;
         let [replicas, servers, mounts] = NodeKind::ALL.map(|kind| self.cluster.list_nodes(kind));
         let (replicas, servers, mounts) = (replicas?, servers?, mounts?);
+        let status = self.administrator.wait_for_redundancy()?;
         let leader =
             status.metadata_replicas.iter().find(|replica| replica.is_leader).context("no leader")?;
         let is_leader = |node: &NodeName| {
@@ -67,72 +103,175 @@ impl Injector<'_> {
         };
         let (leaders, followers): (Vec<_>, Vec<_>) = replicas.iter().copied().partition(is_leader);
         let candidates = match kind {
-            KillStorage | PauseStorage | RollBackStorage | EmptyStorage | CorruptStorage => servers,
-            KillLeader | PauseLeader | RollBackLeader | EmptyLeader => leaders,
+            KillStorage | PauseStorage | RollBackStorage | EmptyStorage | CorruptStorage | LoseStorage
+            | FillStorageDisk | ExhaustStorageDisk | SlowStorageDisk | StallStorageDisk | FailStorageDisk
+            | CutStoragePower => servers,
+            KillLeader | PauseLeader | RollBackLeader | EmptyLeader | StallLeaderDisk | FailLeaderDisk => {
+                leaders
+            }
             KillFollower | PauseFollower => followers,
-            KillMount | PauseMount => mounts,
-            KillAllServers => return Ok([replicas, servers].concat()),
+            KillMount | PauseMount | ExpireMount | EvictMount => mounts,
+            PauseAllStorage => return Ok(servers),
+            RollingRestart | KillAllServers | CutAllPower => return Ok([replicas, servers].concat()),
             KillEverything => return Ok([replicas, servers, mounts].concat()),
         };
         Ok(vec![*candidates.choose(&mut self.random).with_context(|| format!("no node for {kind:?}"))?])
     }
 
-    /// Injects and undoes one fault. `status` is the current one.
-    pub fn inject_fault(&mut self, mut kind: FaultKind, status: &ClusterStatus) -> Result<Fault> {
+    /// Waits for full redundancy, and then injects and undoes one fault.
+    pub fn inject_fault(&mut self, kind: FaultKind) -> Result<()> {
+        let nodes = self.choose_nodes(kind)?;
+        match kind {
+            FaultKind::RollingRestart => self.restart_in_turn(&nodes),
+            FaultKind::LoseStorage => self.lose_server(nodes[0]),
+            _ => self.run_fault(kind, &nodes),
+        }
+    }
+
+    fn run_fault(&mut self, mut kind: FaultKind, nodes: &[NodeName]) -> Result<()> {
         use FaultKind::*;
-        let cluster = self.cluster;
-        let nodes = self.choose_nodes(kind, status)?;
-        let node = nodes[0];
-        let duration =
-            Duration::from_secs_f64(FAULT_SECONDS[self.random.random_range(0..FAULT_SECONDS.len())]);
-        let disk = cluster.get_data_directory(node);
-        let disk_copy = disk.with_extension("copy");
+        let (cluster, disks, node) = (self.cluster, self.disks, nodes[0]);
+        let duration = match kind {
+            PauseAllStorage | FillStorageDisk | SlowStorageDisk => LONG_FAULT_DURATION,
+            ExpireMount => SESSION_FAULT_DURATION,
+            _ => Duration::from_secs_f64(FAULT_SECONDS[self.random.random_range(0..FAULT_SECONDS.len())]),
+        };
+        let directory = cluster.get_data_directory(node);
         let start = get_unix_time();
-        let is_pause = matches!(kind, PauseStorage | PauseLeader | PauseFollower | PauseMount);
-        if is_pause {
-            cluster.pause_node(node)?;
+        let freeze_disk = |duration| {
+            disks[&node].set_frozen(true)?;
             thread::sleep(duration);
-            cluster.resume_node(node)?;
-        } else {
-            if matches!(kind, RollBackStorage | RollBackLeader) {
+            disks[&node].set_frozen(false)
+        };
+        let restart_nodes = |change_disks: &dyn Fn() -> Result<()>| {
+            cluster.kill_nodes(nodes)?;
+            change_disks()?;
+            thread::sleep(duration);
+            nodes.iter().try_for_each(|&node| cluster.start_node(node))
+        };
+        match kind {
+            PauseStorage | PauseLeader | PauseFollower | PauseMount | ExpireMount | PauseAllStorage => {
+                nodes.iter().try_for_each(|&node| cluster.pause_node(node))?;
+                thread::sleep(duration);
+                nodes.iter().try_for_each(|&node| cluster.resume_node(node))?;
+            }
+            KillStorage | KillLeader | KillFollower | KillMount | KillAllServers | KillEverything => {
+                restart_nodes(&|| Ok(()))?
+            }
+            RollBackStorage | RollBackLeader => {
+                let copy = directory.with_extension("copy");
                 cluster.pause_node(node)?;
-                let copy_status = Command::new("cp").arg("-a").args([&disk, &disk_copy]).status()?;
-                ensure!(copy_status.success(), "cannot copy {disk:?}: {copy_status}");
+                copy_directory(&directory, &copy)?;
                 cluster.resume_node(node)?;
                 thread::sleep(EXPOSURE_DURATION);
-            } else if kind == CorruptStorage {
+                restart_nodes(&|| {
+                    empty_directory(&directory).and_then(|()| copy_directory(&copy, &directory))
+                })?;
+                fs::remove_dir_all(copy)?;
+            }
+            EmptyStorage => restart_nodes(&|| empty_targets(&directory))?,
+            EmptyLeader => restart_nodes(&|| empty_directory(&directory))?,
+            CorruptStorage => {
                 // A drained server has nothing to corrupt.
-                if self.corrupt_segments(&disk)? == 0 {
+                if self.corrupt_segments(&directory)? == 0 {
                     kind = EmptyStorage;
                 }
                 thread::sleep(EXPOSURE_DURATION);
-            }
-            cluster.kill_nodes(&nodes)?;
-            match kind {
-                RollBackStorage | RollBackLeader => {
-                    fs::remove_dir_all(&disk)?;
-                    fs::rename(&disk_copy, &disk)?;
-                }
                 // Corruption that nothing has read yet would combine with the next fault into a double one.
-                EmptyStorage | CorruptStorage => {
-                    fs::read_dir(&disk)?.try_for_each(|target| empty_directory(&target?.path()))?
-                }
-                EmptyLeader => empty_directory(&disk)?,
-                _ => {}
+                restart_nodes(&|| empty_targets(&directory))?;
             }
-            thread::sleep(duration);
-            nodes.iter().try_for_each(|&node| cluster.start_node(node))?;
+            EvictMount => self.evict_mount(node)?,
+            FillStorageDisk => {
+                disks[&node].fill_free_space(FULL_DISK_FREE_BYTES)?;
+                thread::sleep(duration);
+                disks[&node].remove_filler()?;
+            }
+            ExhaustStorageDisk => {
+                disks[&node].fill_free_space(0)?;
+                thread::sleep(EXPOSURE_DURATION);
+                // A failed write takes the target offline until its server restarts.
+                restart_nodes(&|| disks[&node].remove_filler())?;
+            }
+            SlowStorageDisk => {
+                let [frozen_duration, thawed_duration] = SLOW_DISK_CYCLE;
+                let deadline = Instant::now() + duration;
+                while Instant::now() < deadline {
+                    freeze_disk(frozen_duration)?;
+                    thread::sleep(thawed_duration);
+                }
+            }
+            StallStorageDisk | StallLeaderDisk => freeze_disk(duration)?,
+            FailStorageDisk | FailLeaderDisk => {
+                disks[&node].shut_down()?;
+                thread::sleep(EXPOSURE_DURATION);
+                restart_nodes(&|| disks[&node].remount_image())?;
+            }
+            CutStoragePower | CutAllPower => restart_nodes(&|| {
+                nodes.iter().try_for_each(|node| disks[node].shut_down())?;
+                nodes.iter().try_for_each(|node| disks[node].remount_image())
+            })?,
+            RollingRestart | LoseStorage => unreachable!("{kind:?} consists of several faults"),
         }
-        let killed_mounts = nodes.iter().filter(|node| node.kind == NodeKind::Mount && !is_pause);
-        Ok(Fault {
+        self.record_fault(kind, nodes, start)
+    }
+
+    fn record_fault(&mut self, kind: FaultKind, nodes: &[NodeName], start: f64) -> Result<()> {
+        use FaultKind::*;
+        let list_mounts = |kinds: &[FaultKind]| {
+            let mounts = nodes.iter().filter(|node| node.kind == NodeKind::Mount && kinds.contains(&kind));
+            mounts.map(|node| node.index).collect()
+        };
+        let line = serde_json::to_string(&Fault {
             kind: kind.get_name(),
-            target: if nodes.len() == 1 { node.to_string() } else { String::new() },
+            target: if let [node] = nodes { node.to_string() } else { String::new() },
             start,
             end: get_unix_time(),
-            is_outage: matches!(kind, KillAllServers | KillEverything),
-            paused_mounts: Vec::from_iter((kind == PauseMount).then_some(node.index)),
-            killed_mounts: killed_mounts.map(|node| node.index).collect(),
-        })
+            is_outage: matches!(kind, PauseAllStorage | KillAllServers | KillEverything | CutAllPower),
+            paused_mounts: list_mounts(&[PauseMount, ExpireMount]),
+            killed_mounts: list_mounts(&[KillMount, KillEverything]),
+            expired_mounts: list_mounts(&[ExpireMount, EvictMount]),
+        })?;
+        eprintln!("{line}");
+        Ok(writeln!(self.output, "{line}")?)
+    }
+
+    /// Follows the procedure in docs/operations.md.
+    fn restart_in_turn(&mut self, nodes: &[NodeName]) -> Result<()> {
+        for &node in nodes {
+            self.administrator.wait_until_stoppable((node.kind == NodeKind::Storage).then_some(node))?;
+            let start = get_unix_time();
+            self.cluster.stop_nodes(&[node])?;
+            self.cluster.start_node(node)?;
+            self.record_fault(FaultKind::RollingRestart, &[node], start)?;
+        }
+        Ok(())
+    }
+
+    /// Keeps a server down until its data is rebuilt. The loss of a second disk must then lose nothing.
+    fn lose_server(&mut self, node: NodeName) -> Result<()> {
+        let start = get_unix_time();
+        self.cluster.kill_node(node)?;
+        thread::sleep(REPAIR_GRACE_PERIOD);
+        self.administrator.wait_for_repair()?;
+        let mut others = self.cluster.list_nodes(NodeKind::Storage)?;
+        others.retain(|&other| other != node);
+        let other = *others.choose(&mut self.random).context("no second server")?;
+        self.run_fault(FaultKind::EmptyStorage, &[other])?;
+        self.administrator.wait_for_repair()?;
+        self.cluster.start_node(node)?;
+        self.record_fault(FaultKind::LoseStorage, &[node], start)
+    }
+
+    fn evict_mount(&self, node: NodeName) -> Result<()> {
+        let process_id = self.cluster.find_process_id(node)?.context("the mount is not running")?;
+        let mut clients = self.administrator.call(ListClients { sessions: None })?;
+        clients.retain(|client| client.description.pid == process_id as u32);
+        ensure!(!clients.is_empty(), "{node} has no session");
+        for client in clients {
+            self.administrator.call(EvictSession { session: client.session })?;
+        }
+        thread::sleep(EXPOSURE_DURATION);
+        Ok(())
     }
 
     /// Inverts random bytes in all segment files of a running server, and returns the number of files.
@@ -160,7 +299,15 @@ impl Injector<'_> {
     }
 }
 
-fn empty_directory(directory: &Path) -> std::io::Result<()> {
-    fs::remove_dir_all(directory)?;
-    fs::create_dir(directory)
+/// Keeps `directory` itself, which may be a mount point.
+fn empty_directory(directory: &Path) -> Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        if path.is_dir() { fs::remove_dir_all(path)? } else { fs::remove_file(path)? }
+    }
+    Ok(())
+}
+
+fn empty_targets(data_directory: &Path) -> Result<()> {
+    fs::read_dir(data_directory)?.try_for_each(|target| empty_directory(&target?.path()))
 }

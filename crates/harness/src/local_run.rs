@@ -1,7 +1,7 @@
 //! A whole run on one machine: a cluster, the workload, the faults and the checks.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
@@ -14,32 +14,40 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rustix::process::{Signal, set_parent_process_death_signal};
-use stripefs::configuration::Bandwidth;
-use stripefs::local::{ClusterOptions, Launcher, LocalCluster, NodeKind, ServerOptions};
+use stripefs::configuration::{Bandwidth, Configuration};
+use stripefs::local::{ClusterOptions, Launcher, LocalCluster, NodeKind, NodeName, ServerOptions};
 use stripefs_protocol::archive::TierLocation;
 use stripefs_protocol::metadata::ConfigureTier;
 
 use crate::administrator::Administrator;
-use crate::injector::{FaultKind, Injector};
+use crate::disk_image::DiskImage;
+use crate::injector::{FaultKind, Injector, REPAIR_GRACE_PERIOD};
 use crate::workload::LoadOptions;
 
 /// Keeps a fault's stall apart from the previous fault's.
 const FAULT_GAP: Duration = Duration::from_millis(3500);
+
+/// Makes half of the servers evict their data from the page cache, and read it from the disk.
+const SMALL_WRITE_CACHE_BYTES: u64 = 16 << 20;
 
 /// Run a local cluster under load and random faults, and check every guarantee
 #[derive(clap::Args)]
 pub struct RunArguments {
     #[command(flatten)]
     load: LoadOptions,
-    /// The kinds of fault, which are injected in random order [default: all]
+    /// The kinds of fault, which are injected in random order [default: all that the other options permit]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<FaultKind>,
     #[arg(long, default_value_t = 6)]
     servers: usize,
     #[arg(long, default_value_t = 5)]
     metadata_replicas: usize,
-    #[arg(long, default_value_t = 3)]
+    /// The number of mounts that wait for unreachable data
+    #[arg(long, default_value_t = 2)]
     mounts: usize,
+    /// Put each server's disk on a loop device, which the faults of disks and power need; needs root and mkfs.xfs
+    #[arg(long)]
+    disk_images: bool,
     /// Each storage server's bandwidth limit, in MiB/s unless it has a suffix
     #[arg(long, value_name = "RATE")]
     bandwidth_limit: Option<Bandwidth>,
@@ -64,82 +72,112 @@ fn check_processes(cluster: &LocalCluster) -> Result<()> {
 impl RunArguments {
     /// The workload is another process, so that the nodes that this one forks inherit no file of a mount.
     fn start_workload(&self, cluster: &LocalCluster, history_path: &Path) -> Result<Child> {
-        let LoadOptions { seconds, seed, rate, skip } = &self.load;
+        let LoadOptions { seconds, seed, rate, saturating_threads, soft_mounts, skip } = &self.load;
         let mut command = Command::new(std::env::current_exe()?);
         command.args([
             "workload".into(),
             format!("--seconds={seconds}"),
             format!("--seed={seed}"),
             format!("--rate={rate}"),
+            format!("--saturating-threads={saturating_threads}"),
+            format!("--soft-mounts={soft_mounts}"),
         ]);
         command.args(skip.iter().map(|name| format!("--skip={name}")));
         command.arg("--cluster").arg(cluster.get_directory()).arg("--history").arg(history_path);
-        command.args((0..self.mounts).map(|index| cluster.get_mount_point(index)));
+        command.args((0..self.mounts + soft_mounts).map(|index| cluster.get_mount_point(index)));
         // SAFETY: the closure only makes a system call, which is safe between fork and exec.
         unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
         Ok(command.spawn()?)
     }
 
-    fn inject_faults(
-        &self,
-        cluster: &LocalCluster,
-        administrator: &Administrator,
-        mut output: File,
-    ) -> Result<()> {
+    fn list_fault_kinds(&self) -> Vec<FaultKind> {
+        let is_possible = |kind: &&FaultKind| match kind {
+            FaultKind::LoseStorage => self.load.seconds >= 4 * REPAIR_GRACE_PERIOD.as_secs(),
+            _ => self.disk_images || !kind.needs_disk_images(),
+        };
+        let all_kinds = FaultKind::value_variants().iter().filter(is_possible);
+        if self.faults.is_empty() { all_kinds.copied().collect() } else { self.faults.clone() }
+    }
+
+    /// Injects faults until the load ends, and returns the failures of the `fsck` runs between them.
+    fn inject_faults(&self, mut injector: Injector) -> Result<Vec<anyhow::Error>> {
         let deadline = Instant::now() + Duration::from_secs(self.load.seconds);
-        let mut injector = Injector { cluster, random: SmallRng::seed_from_u64(self.load.seed) };
-        let mut kinds =
-            if self.faults.is_empty() { FaultKind::value_variants().to_vec() } else { self.faults.clone() };
-        loop {
+        let (mut kinds, mut failures) = (self.list_fault_kinds(), Vec::new());
+        while !kinds.is_empty() {
             kinds.shuffle(&mut injector.random);
             for &kind in &kinds {
                 thread::sleep(FAULT_GAP);
-                check_processes(cluster)?;
-                let status = administrator.wait_for_redundancy()?;
+                check_processes(injector.cluster)?;
+                injector.administrator.wait_for_redundancy()?;
+                let result = injector.administrator.check_consistency();
+                failures.extend(result.inspect_err(|error| eprintln!("{error}")).err());
                 if Instant::now() > deadline {
-                    return Ok(());
+                    return Ok(failures);
                 }
-                let line = serde_json::to_string(&injector.inject_fault(kind, &status)?)?;
-                eprintln!("{line}");
-                writeln!(output, "{line}")?;
+                injector.inject_fault(kind)?;
             }
+            // It would otherwise take most of the run.
+            kinds.retain(|&kind| kind != FaultKind::LoseStorage);
         }
+        Ok(failures)
     }
 
-    fn run_cluster(&self, cluster: &LocalCluster) -> Result<()> {
+    fn prepare_nodes(&self, cluster: &LocalCluster, disks: &mut BTreeMap<NodeName, DiskImage>) -> Result<()> {
+        for kind in NodeKind::ALL {
+            for node in cluster.list_nodes(kind)? {
+                let directory = cluster.get_node_directory(node);
+                let mut configuration = Configuration::read(&directory)?;
+                if kind == NodeKind::Mount && node.index >= self.mounts {
+                    configuration.mount.options.push("soft".into());
+                } else if kind == NodeKind::Storage && node.index % 2 == 1 {
+                    configuration.server.write_cache_bytes = Some(SMALL_WRITE_CACHE_BYTES);
+                }
+                configuration.save(&directory)?;
+                if self.disk_images && kind != NodeKind::Mount {
+                    disks.insert(node, DiskImage::create(&cluster.get_data_directory(node))?);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn run_cluster(&self, cluster: &LocalCluster, disks: &BTreeMap<NodeName, DiskImage>) -> Result<()> {
         cluster.start()?;
-        let administrator = Administrator::connect(cluster.get_directory())?;
+        let administrator = &Administrator::connect(cluster.get_directory())?;
         let path = cluster.get_directory().join("archive");
         fs::create_dir(&path)?;
         let location = TierLocation::Directory { path, link: Default::default() };
         administrator.call(ConfigureTier { location, abandons_copies: false })?;
         let (history_path, faults_path) =
             (self.directory.join("history"), self.directory.join("faults.jsonl"));
-        let faults_file = File::create(&faults_path)?;
+        let (random, output) = (SmallRng::seed_from_u64(self.load.seed), File::create(&faults_path)?);
         let mut workload = self.start_workload(cluster, &history_path)?;
-        let injection_result = self.inject_faults(cluster, &administrator, faults_file);
-        if injection_result.is_err() {
-            workload.kill()?;
-            return injection_result;
-        }
+        let injection_result = self.inject_faults(Injector { cluster, administrator, disks, random, output });
+        let fsck_failures = injection_result.inspect_err(|_| drop(workload.kill()))?;
         workload.wait()?;
         crate::check_files(&history_path, Some(&faults_path))?;
+        fsck_failures.into_iter().try_for_each(Err)?;
         administrator.settle_cluster(&cluster.get_mount_point(0))?;
         check_processes(cluster)
     }
 
     pub fn run(self) -> Result<()> {
+        if let Some(kind) = self.faults.iter().find(|kind| kind.needs_disk_images()) {
+            ensure!(self.disk_images, "the fault {} needs --disk-images", kind.get_name());
+        }
         fs::create_dir(&self.directory).with_context(|| format!("cannot create {:?}", self.directory))?;
         let options = ClusterOptions {
             metadata_replica_count: self.metadata_replicas,
             server_count: self.servers,
-            mount_count: self.mounts,
+            mount_count: self.mounts + self.load.soft_mounts,
             server: ServerOptions { bandwidth_limit: self.bandwidth_limit, ..ServerOptions::default() },
         };
         let launcher = Launcher { executable: std::env::current_exe()?, stops_with_parent: true };
         let cluster = LocalCluster::create(&self.directory, launcher, &options)?;
-        let result = self.run_cluster(&cluster);
-        let cleanup_result = if result.is_ok() { cluster.delete() } else { cluster.stop() };
-        result.and(cleanup_result)
+        let mut disks = BTreeMap::new();
+        let result =
+            self.prepare_nodes(&cluster, &mut disks).and_then(|()| self.run_cluster(&cluster, &disks));
+        let stop_result = cluster.stop().and_then(|()| disks.values().try_for_each(DiskImage::unmount_image));
+        result.and(stop_result).and_then(|()| cluster.delete())
     }
 }

@@ -3,6 +3,7 @@
 mod administrator;
 mod cell;
 mod check;
+mod disk_image;
 mod fault;
 mod history;
 mod injector;
@@ -20,8 +21,8 @@ use crate::administrator::Administrator;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// The `stripefs` commands that start a node. This binary runs them too, so it tests the code it was built with.
-const NODE_COMMANDS: [&str; 3] = ["metadata", "server", "mount"];
+/// The `stripefs` commands that this binary runs too, so that it tests the code it was built with.
+const PRODUCT_COMMANDS: [&str; 5] = ["metadata", "server", "mount", "wait", "fsck"];
 
 /// Record client calls while nodes fail, and check them against the guarantees
 #[derive(Parser)]
@@ -32,11 +33,11 @@ enum Command {
     Check {
         history: PathBuf,
         /// One JSON object per fault, with kind, start and end (Unix seconds), and optionally target,
-        /// is_outage, paused_mounts and killed_mounts
+        /// is_outage, paused_mounts, killed_mounts and expired_mounts
         #[arg(long, value_name = "FILE")]
         faults: Option<PathBuf>,
     },
-    /// Wait for full redundancy, remove the workloads' files, and require that the cluster stores nothing
+    /// Require full redundancy and a clean fsck, remove the workloads' files, and require that the cluster stores nothing
     Settle {
         /// An administrator's directory
         #[arg(long, value_name = "DIR")]
@@ -65,7 +66,8 @@ fn run_command(command: Command) -> Result<()> {
 }
 
 fn main() -> ExitCode {
-    if std::env::args_os().nth(1).is_some_and(|name| NODE_COMMANDS.iter().any(|command| name == *command)) {
+    if std::env::args_os().nth(1).is_some_and(|name| PRODUCT_COMMANDS.iter().any(|command| name == *command))
+    {
         return stripefs::commands::run_program();
     }
     match run_command(Command::parse()) {

@@ -18,7 +18,9 @@ fn guarantees_hold_under_random_faults() {
         "migrations finished: ",
         "releases ",
         "-storage ",
+        "increments under a lock: ",
         "violations: 0",
+        "0 missing, 0 orphaned",
         "no replica remains",
     ] {
         assert!(report.contains(expected), "expected {expected:?} in:\n{report}");

@@ -1,27 +1,127 @@
 //! Checks that calls neither fail nor stall, and measures the stall of each kind of fault.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::{fmt, io};
 
 use super::{Violation, ViolationKind};
+use crate::cell::FileNumber;
 use crate::fault::Fault;
-use crate::history::{Call, History, Operation};
+use crate::history::{Call, Event, History, Operation, Time};
 
 /// The guarantee for a migration or a single failure.
 const STALL_LIMIT_SECONDS: f64 = 5.0;
 /// How long a call may still wait after an outage has ended.
 const RECOVERY_LIMIT_SECONDS: f64 = 30.0;
+/// How long a wait for a lock may last after a client has failed. That client's locks remain for 36 s.
+const LOCK_WAIT_LIMIT_SECONDS: f64 = 90.0;
+/// A soft mount gives up after 5 s, and then waits up to 4.2 s for the expiry of a write's last attempt.
+const SOFT_FAILURE_SECONDS: Range<f64> = 4.5..11.0;
 /// Calls that start this soon after a fault is undone count as that fault's.
 const RECOVERY_WINDOW_SECONDS: f64 = 3.0;
 /// The error of the fault times, which may come from another machine's clock.
 const FAULT_TIME_TOLERANCE_SECONDS: f64 = 0.25;
 
-/// In seconds. For an outage, only the time after its end counts.
+/// The slowest call of each fault in seconds, without and with saturation. For an outage, only the time after
+/// its end counts.
 #[derive(Default)]
 pub struct Stalls {
-    /// The slowest call of each fault.
-    by_kind: BTreeMap<String, Vec<f64>>,
-    without_fault: f64,
+    by_kind: BTreeMap<String, [Vec<f64>; 2]>,
+}
+
+/// What the workload has declared about its mounts, files and load.
+#[derive(Default)]
+struct Declarations {
+    soft_mounts: BTreeSet<usize>,
+    session_files: BTreeSet<FileNumber>,
+    saturated_periods: Vec<Range<Time>>,
+}
+
+impl Declarations {
+    fn new(history: &History) -> Self {
+        let mut declarations = Self::default();
+        for event in &history.events {
+            match event {
+                Event::SoftMount(index) => drop(declarations.soft_mounts.insert(*index)),
+                Event::SessionFile(file) => drop(declarations.session_files.insert(*file)),
+                Event::Saturation(period) => declarations.saturated_periods.push(period.clone()),
+                _ => {}
+            }
+        }
+        declarations
+    }
+}
+
+/// A call with its times in Unix seconds.
+struct TimedCall<'a> {
+    call: &'a Call,
+    start: f64,
+    end: f64,
+    faults: &'a [Fault],
+}
+
+impl<'a> TimedCall<'a> {
+    fn new(call: &'a Call, history: &History, faults: &'a [Fault]) -> Self {
+        let [start, end] = [call.start, call.end].map(|time| history.convert_to_unix_time(time));
+        Self { call, start, end, faults }
+    }
+
+    /// Returns the last matching fault that overlaps the call if it lasts `slack` seconds longer.
+    fn find_fault(&self, slack: f64, is_match: impl Fn(&Fault) -> bool) -> Option<(usize, &'a Fault)> {
+        self.faults.iter().enumerate().rfind(|(_, fault)| {
+            fault.start - FAULT_TIME_TOLERANCE_SECONDS <= self.end
+                && self.start <= fault.end + slack
+                && is_match(fault)
+        })
+    }
+
+    fn find_outage(&self) -> Option<(usize, &'a Fault)> {
+        self.find_fault(RECOVERY_WINDOW_SECONDS, |fault| {
+            fault.is_outage || fault.paused_mounts.contains(&self.call.mount_index)
+        })
+    }
+
+    fn is_mount_killed(&self) -> bool {
+        let is_killed = |fault: &Fault| fault.killed_mounts.contains(&self.call.mount_index);
+        self.find_fault(FAULT_TIME_TOLERANCE_SECONDS, is_killed).is_some()
+    }
+
+    fn is_error_permitted(&self, errno: i32, declarations: &Declarations) -> bool {
+        let is_expired = |fault: &Fault| fault.expired_mounts.contains(&self.call.mount_index);
+        let is_soft_timeout = matches!(errno, libc::EAGAIN | libc::ENOLCK)
+            && declarations.soft_mounts.contains(&self.call.mount_index)
+            && self.end - self.start >= SOFT_FAILURE_SECONDS.start
+            && self.find_outage().is_some();
+        let is_session_loss = matches!(errno, libc::EIO | libc::ESTALE)
+            && declarations.session_files.contains(&self.call.file)
+            && self.find_fault(RECOVERY_WINDOW_SECONDS, is_expired).is_some();
+        is_soft_timeout || is_session_loss || self.is_mount_killed()
+    }
+
+    /// Returns whether a soft mount has waited for data although it should have given up.
+    fn has_missed_timeout(&self, declarations: &Declarations) -> bool {
+        let is_paused = |fault: &Fault| fault.paused_mounts.contains(&self.call.mount_index);
+        // Other calls can queue in the kernel behind a truncate, which waits on any mount.
+        matches!(self.call.operation, Operation::Read { length, .. } if length <= super::content::REQUEST_SIZE)
+            && declarations.soft_mounts.contains(&self.call.mount_index)
+            && self.end - self.start > SOFT_FAILURE_SECONDS.end
+            && self.find_fault(0.0, is_paused).is_none()
+    }
+
+    /// Returns how long the call has waited since the last failure of a client or the last outage.
+    fn measure_lock_wait(&self) -> f64 {
+        let delays_locks = |fault: &Fault| {
+            fault.is_outage
+                || [&fault.killed_mounts, &fault.expired_mounts].iter().any(|mounts| !mounts.is_empty())
+        };
+        self.end
+            - self.find_fault(0.0, delays_locks).map_or(self.start, |(_, fault)| self.start.max(fault.end))
+    }
+}
+
+/// Returns whether `call` has failed because the process of its mount was killed.
+pub fn is_mount_killed(call: &Call, history: &History, faults: &[Fault]) -> bool {
+    TimedCall::new(call, history, faults).is_mount_killed()
 }
 
 fn describe_call(call: &Call) -> String {
@@ -33,28 +133,27 @@ fn describe_call(call: &Call) -> String {
 }
 
 pub fn check_availability(history: &History, faults: &[Fault], violations: &mut Vec<Violation>) -> Stalls {
-    let mut stalls = Stalls::default();
-    let mut fault_stalls = vec![None::<f64>; faults.len()];
+    let declarations = Declarations::new(history);
+    let mut fault_stalls: BTreeMap<(Option<usize>, bool), f64> = BTreeMap::new();
     for call in history.list_calls() {
-        let (start, end) = (history.convert_to_unix_time(call.start), history.convert_to_unix_time(call.end));
-        let list_overlapping = |slack: f64| {
-            let is_overlapping = move |fault: &Fault| {
-                fault.start - FAULT_TIME_TOLERANCE_SECONDS <= end && start <= fault.end + slack
-            };
-            faults.iter().enumerate().filter(move |(_, fault)| is_overlapping(fault))
-        };
-        let outage = list_overlapping(RECOVERY_WINDOW_SECONDS)
-            .rfind(|(_, fault)| fault.is_outage || fault.paused_mounts.contains(&call.mount_index));
+        let timed = TimedCall::new(call, history, faults);
+        let (outage, duration) = (timed.find_outage(), timed.end - timed.start);
+        let cause = outage.or_else(|| timed.find_fault(RECOVERY_WINDOW_SECONDS, |_| true));
         let (stall, limit) = match outage {
-            Some((_, outage)) => (end - start.max(outage.end), RECOVERY_LIMIT_SECONDS),
-            None => (end - start, STALL_LIMIT_SECONDS),
+            _ if call.operation == Operation::WaitForLock => {
+                (timed.measure_lock_wait(), LOCK_WAIT_LIMIT_SECONDS)
+            }
+            Some((_, outage)) => (timed.end - timed.start.max(outage.end), RECOVERY_LIMIT_SECONDS),
+            None => (duration, STALL_LIMIT_SECONDS),
         };
-        let cause = outage.or_else(|| list_overlapping(RECOVERY_WINDOW_SECONDS).next_back());
-        let slowest = match cause {
-            Some((index, _)) => fault_stalls[index].get_or_insert(0.0),
-            None => &mut stalls.without_fault,
-        };
-        *slowest = slowest.max(stall);
+        if call.operation != Operation::WaitForLock {
+            let is_saturated = declarations
+                .saturated_periods
+                .iter()
+                .any(|period| period.start < call.end && call.start < period.end);
+            let slowest = fault_stalls.entry((cause.map(|(index, _)| index), is_saturated)).or_default();
+            *slowest = slowest.max(stall);
+        }
         let mut add_violation = |kind, problem: String| {
             let cause =
                 cause.map_or("no fault".into(), |(_, fault)| format!("{} {}", fault.kind, fault.target));
@@ -63,35 +162,48 @@ pub fn check_availability(history: &History, faults: &[Fault], violations: &mut 
         };
         if stall > limit {
             add_violation(ViolationKind::Stall, format!("stalled for {stall:.2} s; the limit is {limit} s"));
+        } else if timed.has_missed_timeout(&declarations) {
+            add_violation(ViolationKind::Stall, format!("waited for {duration:.2} s on a soft mount"));
         }
-        if let Some(errno) = call.errno
-            && !list_overlapping(FAULT_TIME_TOLERANCE_SECONDS)
-                .any(|(_, fault)| fault.killed_mounts.contains(&call.mount_index))
-        {
-            add_violation(ViolationKind::Error, format!("failed: {}", io::Error::from_raw_os_error(errno)));
+        if let Some(errno) = call.errno.filter(|&errno| !timed.is_error_permitted(errno, &declarations)) {
+            let error = io::Error::from_raw_os_error(errno);
+            add_violation(ViolationKind::Error, format!("failed after {duration:.2} s: {error}"));
         }
     }
-    for (fault, stall) in faults.iter().zip(fault_stalls) {
-        let suffix = if fault.is_outage || !fault.paused_mounts.is_empty() { " (after its end)" } else { "" };
-        stalls.by_kind.entry(format!("{}{suffix}", fault.kind)).or_default().extend(stall);
+    let mut stalls = Stalls::default();
+    for ((fault_index, is_saturated), stall) in fault_stalls {
+        let kind = match fault_index.map(|index| &faults[index]) {
+            Some(fault) if fault.is_outage || !fault.paused_mounts.is_empty() => {
+                format!("{} (after its end)", fault.kind)
+            }
+            Some(fault) => fault.kind.clone(),
+            None => "no fault".into(),
+        };
+        stalls.by_kind.entry(kind).or_default()[usize::from(is_saturated)].push(stall);
     }
-    stalls.by_kind.values_mut().for_each(|values| values.sort_by(f64::total_cmp));
+    stalls.by_kind.values_mut().flatten().for_each(|values| values.sort_by(f64::total_cmp));
     stalls
 }
 
 impl fmt::Display for Stalls {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(
-            formatter,
-            "{:<44} {:>5} {:>7} {:>7}",
-            "slowest call per fault, in seconds", "count", "median", "maximum"
-        )?;
-        for (kind, values) in &self.by_kind {
-            if let Some(maximum) = values.last() {
-                let (count, median) = (values.len(), values[values.len() / 2]);
-                writeln!(formatter, "{kind:<44} {count:>5} {median:>7.2} {maximum:>7.2}")?;
+        let title = "slowest call per fault, in seconds";
+        writeln!(formatter, "{title:<44}     count  median maximum saturated  median maximum")?;
+        for (kind, columns) in &self.by_kind {
+            write!(formatter, "{kind:<44}")?;
+            for values in columns {
+                match values.last() {
+                    Some(maximum) => write!(
+                        formatter,
+                        " {:>9} {:>7.2} {maximum:>7.2}",
+                        values.len(),
+                        values[values.len() / 2]
+                    )?,
+                    None => write!(formatter, " {:>9} {:>7} {:>7}", 0, "-", "-")?,
+                }
             }
+            writeln!(formatter)?;
         }
-        writeln!(formatter, "{:<58} {:>7.2}", "no fault", self.without_fault)
+        Ok(())
     }
 }

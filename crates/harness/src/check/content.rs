@@ -10,7 +10,7 @@ use crate::cell::{Content, Run, WriteId};
 use crate::history::{Call, Operation};
 
 /// The kernel splits a call with a page-aligned buffer at multiples of this size, at the most.
-const REQUEST_SIZE: u64 = 1 << 20;
+pub const REQUEST_SIZE: u64 = 1 << 20;
 
 /// Splits `range` into the pieces that are atomic: one request within one stripe unit.
 fn split_range(range: Range<u64>, stripe_size: u64) -> impl Iterator<Item = Range<u64>> {
@@ -156,7 +156,7 @@ pub fn check_file(calls: &[BoundedCall], stripe_size: u64) -> Vec<Violation> {
                     minimum..=if end < offset + length { end } else { u64::MAX },
                 ));
             }
-            Operation::Other(_) => {}
+            Operation::WaitForLock | Operation::Other(_) => {}
         }
     }
     for (unit_index, mut accesses) in units {

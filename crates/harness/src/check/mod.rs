@@ -2,6 +2,7 @@
 
 mod availability;
 mod content;
+mod failovers;
 mod linearizability;
 mod size;
 #[cfg(test)]
@@ -38,6 +39,8 @@ pub enum ViolationKind {
     Mismatch,
     Error,
     Stall,
+    /// Many failovers that no fault explains.
+    FailoverStorm,
     /// The history is too incomplete or too concurrent to prove anything.
     Inconclusive,
 }
@@ -66,7 +69,8 @@ struct BoundedCall<'a> {
 
 impl<'a> BoundedCall<'a> {
     fn new(call: &'a Call, history: &History, faults: &[Fault]) -> Self {
-        if call.errno.is_none() {
+        // A mount that runs returns an error only once the call can no longer take effect.
+        if call.errno.is_none() || !availability::is_mount_killed(call, history, faults) {
             return Self { call, deadline: call.end };
         }
         // A mutation that is in a log when its server stops takes effect after the restart.
@@ -124,9 +128,12 @@ fn count_events(history: &History) -> BTreeMap<String, u64> {
     let mut counters: BTreeMap<String, u64> =
         counters.into_iter().map(|(name, count)| (name.into(), count)).collect();
     for event in &history.events {
-        if let Event::Progress(name) = event {
-            *counters.entry(name.clone()).or_default() += 1;
-        }
+        let name = match event {
+            Event::Progress(name) => name,
+            Event::Failover { .. } => "failovers",
+            _ => continue,
+        };
+        *counters.entry(name.into()).or_default() += 1;
     }
     counters
 }
@@ -134,6 +141,9 @@ fn count_events(history: &History) -> BTreeMap<String, u64> {
 pub fn check_history(history: &History, faults: &[Fault]) -> Report {
     let mut violations = Vec::new();
     let stalls = availability::check_availability(history, faults, &mut violations);
+    let mut counters = count_events(history);
+    let false_failover_count = failovers::check_failovers(history, faults, &mut violations);
+    counters.insert("failovers without a fault".into(), false_failover_count as u64);
     let mut calls_by_file: BTreeMap<FileNumber, Vec<BoundedCall>> = BTreeMap::new();
     for call in history.list_calls() {
         calls_by_file.entry(call.file).or_default().push(BoundedCall::new(call, history, faults));
@@ -163,7 +173,7 @@ pub fn check_history(history: &History, faults: &[Fault]) -> Report {
         violations.push(Violation { kind: ViolationKind::Inconclusive, time, description });
     }
     violations.sort_by_key(|violation| (violation.kind, violation.time));
-    Report { violations, unix_origin: history.unix_origin, stalls, counters: count_events(history) }
+    Report { violations, unix_origin: history.unix_origin, stalls, counters }
 }
 
 impl fmt::Display for Report {

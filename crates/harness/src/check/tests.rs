@@ -26,7 +26,11 @@ fn build_content(id: WriteId, origin: i64) -> Content {
 }
 
 fn list_violations_under(faults: &[Fault], calls: &[Call]) -> Vec<ViolationKind> {
-    let mut events = vec![Event::FileDeclared { file: 1, path: "file".into(), stripe_size: UNIT }];
+    list_violations_after(Vec::new(), faults, calls)
+}
+
+fn list_violations_after(mut events: Vec<Event>, faults: &[Fault], calls: &[Call]) -> Vec<ViolationKind> {
+    events.push(Event::FileDeclared { file: 1, path: "file".into(), stripe_size: UNIT });
     events.extend(calls.iter().cloned().map(Event::Call).chain([Event::Finished]));
     let report = check_history(&History { unix_origin: 0.0, events }, faults);
     let mut kinds: Vec<_> = report.violations.iter().map(|violation| violation.kind).collect();
@@ -140,7 +144,7 @@ fn a_failed_write_is_excused_by_a_killed_mount_and_must_not_apply_late() {
     };
     assert_eq!(list_violations_under(&faults, &build_calls(SECOND)), []);
     assert_eq!(list_violations_under(&faults, &build_calls(9 * SECOND)), [NotLinearizable]);
-    assert_eq!(list_violations(&build_calls(SECOND)), [Error]);
+    assert_eq!(list_violations(&build_calls(SECOND)), [NotLinearizable, Error]);
 }
 
 #[test]
@@ -153,6 +157,58 @@ fn only_an_outage_excuses_a_stall() {
     assert_eq!(check_stall(false, 6), [Stall]);
     assert_eq!(check_stall(true, 12), []);
     assert_eq!(check_stall(true, 41), [Stall]);
+}
+
+#[test]
+fn a_soft_mount_fails_only_in_an_outage_and_a_failed_write_never_applies_later() {
+    let check_write = |is_outage, failure_seconds, calls: &[Call]| {
+        let write =
+            Call { errno: Some(libc::EAGAIN), ..build_write(SECOND, failure_seconds * SECOND, 1, 0, 32) };
+        let faults = [Fault { start: 1.0, end: 20.0, is_outage, ..Fault::default() }];
+        list_violations_after(vec![Event::SoftMount(0)], &faults, &[&[write], calls].concat())
+    };
+    let old_read = |seconds| build_read(seconds * SECOND, seconds * SECOND, &[]);
+    let new_read = |seconds| build_read(seconds * SECOND, seconds * SECOND, &[(32, build_content(1, 0))]);
+    assert_eq!(check_write(true, 7, &[old_read(8), old_read(9)]), []);
+    assert_eq!(check_write(true, 7, &[old_read(6), new_read(8)]), []);
+    assert_eq!(check_write(true, 7, &[old_read(8), new_read(9)]), [NotLinearizable]);
+    assert_eq!(check_write(true, 2, &[]), [Error]);
+    assert_eq!(check_write(false, 7, &[]), [Error, Stall]);
+    assert_eq!(check_write(true, 7, &[build_read(8 * SECOND, 21 * SECOND, &[])]), [Stall]);
+}
+
+#[test]
+fn a_lost_session_excuses_only_errors_on_locked_or_unlinked_files() {
+    let check_write = |file, mount_index| {
+        let faults = [Fault { end: 1.0, expired_mounts: vec![mount_index], ..Fault::default() }];
+        let write = Call { errno: Some(libc::EIO), ..build_write(1, 2, 1, 0, 32) };
+        list_violations_after(vec![Event::SessionFile(file)], &faults, &[write])
+    };
+    assert_eq!(check_write(1, 0), []);
+    assert_eq!(check_write(2, 0), [Error]);
+    assert_eq!(check_write(1, 1), [Error]);
+}
+
+#[test]
+fn the_locks_of_a_dead_client_must_be_released() {
+    let check_wait = |seconds| {
+        let faults = [Fault { start: 10.0, end: 20.0, killed_mounts: vec![1], ..Fault::default() }];
+        list_violations_under(&faults, &[build_call(0, seconds * SECOND, Operation::WaitForLock)])
+    };
+    assert_eq!(check_wait(100), []);
+    assert_eq!(check_wait(120), [Stall]);
+}
+
+#[test]
+fn frequent_failovers_without_a_fault_are_a_storm() {
+    let check_failovers = |interval_seconds, faults: &[Fault]| {
+        let build_event =
+            |index: u64| Event::Failover { time: index * interval_seconds * SECOND, node: String::new() };
+        list_violations_after((0..7).map(build_event).collect(), faults, &[])
+    };
+    assert_eq!(check_failovers(1, &[]), [FailoverStorm]);
+    assert_eq!(check_failovers(20, &[]), []);
+    assert_eq!(check_failovers(1, &[Fault::default()]), []);
 }
 
 #[test]

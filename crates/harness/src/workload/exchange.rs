@@ -3,16 +3,12 @@
 //! All workloads write interleaved records of one file. After each pass, a workload publishes the pass's
 //! number in a second file. Whoever has read that number must then find it, or a later one, in the records.
 
-use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
 
 use rand::RngExt;
-use stripefs_fuse::control;
-use stripefs_layout::MIB;
 
+use super::ROOT_DIRECTORY_NAME;
 use super::worker::{CallResult, TestFile, Worker};
-use super::{LiveFile, ROOT_DIRECTORY_NAME};
 use crate::cell::{Content, Run, decode_runs, fill_cells};
 
 pub const MAX_WORKLOAD_COUNT: u32 = 16;
@@ -29,18 +25,8 @@ fn is_record_fresh(runs: &[Run], offset: u64, pass_number: u32) -> bool {
 }
 
 pub fn exchange_records(worker: &mut Worker) {
-    let files = ["records", "passes"].map(|name| {
-        let path = Path::new(ROOT_DIRECTORY_NAME).join(name);
-        let identity = worker.retry_task(|worker| {
-            worker.call_on_mount(0, "create", |root| {
-                File::options().write(true).create(true).truncate(false).open(root.join(&path))?;
-                control::get_file_identity(&root.join(&path)).map_err(std::io::Error::other)
-            })
-        });
-        let number = worker.workload.allocate_number();
-        worker.workload.live_files.lock().insert(number, LiveFile { id: identity.file, stripe_size: MIB });
-        TestFile { number, path, stripe_size: 0 }
-    });
+    let files =
+        ["records", "passes"].map(|name| worker.create_common_file(&format!("{ROOT_DIRECTORY_NAME}/{name}")));
     let mut pass_number = 0;
     while worker.workload.is_running() {
         pass_number += 1;

@@ -4,8 +4,10 @@
 
 mod archive;
 mod exchange;
+mod locks;
 mod models;
 mod movement;
+mod saturation;
 mod shared_files;
 mod worker;
 
@@ -30,6 +32,7 @@ use crate::history::{Event, Recorder};
 pub const ROOT_DIRECTORY_NAME: &str = "harness";
 /// The scenarios' threads that do I/O, among which the rate limit is divided.
 const IO_THREAD_COUNT: f64 = 25.0;
+const MAX_MOUNT_COUNT: usize = 8;
 /// How long the scenarios may take to verify their files after the run's duration.
 const FINISH_TIMEOUT: Duration = Duration::from_secs(180);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -44,6 +47,7 @@ const SCENARIOS: &[Scenario] = &[
     ("truncate", shared_files::truncate_under_writes),
     ("append", shared_files::append_records),
     ("cold", shared_files::revisit_cold_files),
+    ("cached", shared_files::change_cached_file),
     ("bytes", models::edit_bytes),
     ("names", models::change_names),
     ("race", models::race_for_ownership),
@@ -56,6 +60,10 @@ const SCENARIOS: &[Scenario] = &[
     ("drain", movement::drain_server),
     ("rebalance", movement::rebalance_targets),
     ("mirror", movement::mirror_file),
+    ("cached-names", models::change_cached_names),
+    ("locks", locks::increment_counters),
+    ("saturate", saturation::saturate_cluster),
+    ("watch", saturation::watch_failovers),
 ];
 
 /// The options that `run` passes on to its workload.
@@ -70,6 +78,12 @@ pub struct LoadOptions {
     /// Limits the bytes read and written, in MB/s; 0 is unlimited
     #[arg(long, value_name = "MB/S", default_value_t = 100)]
     pub rate: u32,
+    /// Threads without a rate limit, which run for 30 s of every 90 s
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    pub saturating_threads: usize,
+    /// How many mounts have the option `soft`; they are the last ones
+    #[arg(long, value_name = "COUNT", default_value_t = 1)]
+    pub soft_mounts: usize,
     /// Scenarios to leave out
     #[arg(long, value_delimiter = ',', value_parser = Vec::from_iter(SCENARIOS.iter().map(|(name, _)| *name)))]
     pub skip: Vec<String>,
@@ -90,12 +104,13 @@ pub struct WorkloadArguments {
     #[arg(long, value_name = "FILE")]
     history: PathBuf,
     /// Mounts of the same cluster on this machine
-    #[arg(required = true, num_args = 2.., value_name = "MOUNT_POINT")]
+    #[arg(required = true, num_args = 2..=MAX_MOUNT_COUNT, value_name = "MOUNT_POINT")]
     mount_points: Vec<PathBuf>,
 }
 
 pub struct Mount {
     path: PathBuf,
+    is_soft: bool,
     /// Changes when a call finds the mount's process dead, which invalidates all its handles.
     generation: AtomicU32,
 }
@@ -117,6 +132,9 @@ pub struct Workload {
     deadline: Instant,
     /// Bytes per second.
     thread_rate: Option<f64>,
+    saturating_thread_count: usize,
+    /// The number of the last file of the scenario `saturate`.
+    saturated_file: AtomicU32,
     last_number: AtomicU32,
     live_files: Mutex<BTreeMap<FileNumber, LiveFile>>,
     administrator: Option<Administrator>,
@@ -155,19 +173,30 @@ impl WorkloadArguments {
         fs::create_dir_all(self.mount_points[0].join(ROOT_DIRECTORY_NAME))?;
         fs::create_dir(&path)
             .with_context(|| format!("cannot create {path:?}; `settle` removes an earlier run's files"))?;
+        let hard_mount_count = self.mount_points.len().saturating_sub(self.load.soft_mounts);
+        let build_mount =
+            |(index, path)| Mount { path, is_soft: index >= hard_mount_count, generation: 0.into() };
+        let mounts = self.mount_points.into_iter().enumerate().map(build_mount).collect();
         let workload = Arc::new(Workload {
             index: self.index,
-            mounts: self.mount_points.into_iter().map(|path| Mount { path, generation: 0.into() }).collect(),
+            mounts,
             directory,
             recorder: Recorder::create(&self.history)?,
             deadline: Instant::now() + Duration::from_secs(self.load.seconds),
             thread_rate: (self.load.rate > 0).then(|| f64::from(self.load.rate) * 1e6 / IO_THREAD_COUNT),
+            saturating_thread_count: self.load.saturating_threads,
+            saturated_file: 0.into(),
             last_number: 0.into(),
             live_files: Mutex::default(),
             administrator: self.cluster.as_deref().map(Administrator::connect).transpose()?,
         });
+        for mount_index in hard_mount_count..workload.mounts.len() {
+            workload.recorder.record_event(&Event::SoftMount(mount_index));
+        }
         let is_enabled = |name: &str| {
-            !self.load.skip.iter().any(|skipped| skipped == name) && (name != "drain" || self.index == 0)
+            !self.load.skip.iter().any(|skipped| skipped == name)
+                && (name != "drain" || self.index == 0)
+                && (name != "saturate" || self.load.saturating_threads > 0)
         };
         let mut threads = Vec::new();
         for (scenario_index, &(name, run_round)) in

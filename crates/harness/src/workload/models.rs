@@ -9,6 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use rand::RngExt;
 use stripefs_layout::KIB;
@@ -17,6 +18,9 @@ use super::worker::{CallResult, TestFile, Worker};
 
 const STEP_COUNT: usize = 500;
 const NAME_COUNT: u32 = 8;
+/// Exceeds the time after a change in which no read lease is granted.
+const IDLE_DURATION: Duration = Duration::from_millis(1100);
+const CACHED_STEP_COUNT: usize = 60;
 const RACER_COUNT: usize = 3;
 
 /// Turns the error `expected` into `None`.
@@ -29,7 +33,8 @@ fn allow_error<T>(result: io::Result<T>, expected: ErrorKind) -> io::Result<Opti
 
 /// Writes, truncates and reads at any byte offset. The file is unlinked halfway, and stays open.
 pub fn edit_bytes(worker: &mut Worker) {
-    let file = worker.create_undeclared_file("bytes");
+    let striping = worker.choose_striping();
+    let file = worker.create_undeclared_file("bytes", striping);
     let mut is_linked = true;
     let _ = compare_bytes(worker, &file, &mut is_linked);
     if is_linked {
@@ -45,6 +50,7 @@ fn compare_bytes(worker: &mut Worker, file: &TestFile, is_linked: &mut bool) -> 
             break;
         }
         if step_index == STEP_COUNT / 2 && std::mem::take(is_linked) {
+            worker.declare_session_file(file);
             worker.remove_file(file);
         }
         let handle = &handles[worker.random.random_range(0..handles.len())];
@@ -81,30 +87,54 @@ fn compare_bytes(worker: &mut Worker, file: &TestFile, is_linked: &mut bool) -> 
 
 /// Creates, renames, unlinks, reads and lists small files in one directory.
 pub fn change_names(worker: &mut Worker) {
-    let directory = worker.workload.directory.join(format!("names-{}", worker.workload.allocate_number()));
-    let _ = compare_names(worker, &directory);
+    let _ = compare_names(worker, false);
 }
 
-fn compare_names(worker: &mut Worker, directory: &Path) -> CallResult {
+/// Like [`change_names`], with pauses and bursts of queries in which the mounts fill their caches.
+pub fn change_cached_names(worker: &mut Worker) {
+    let _ = compare_names(worker, true);
+}
+
+fn compare_names(worker: &mut Worker, fills_caches: bool) -> CallResult {
+    let directory = &worker.workload.directory.join(format!("names-{}", worker.workload.allocate_number()));
     let mount_index = worker.choose_mount();
     worker.call_on_mount(mount_index, "mkdir", |root| fs::create_dir(root.join(directory)))?;
     let mut model: BTreeMap<OsString, String> = BTreeMap::new();
-    for _ in 0..STEP_COUNT {
+    for step_index in 0..STEP_COUNT {
         if !worker.workload.is_running() {
             break;
         }
+        if fills_caches && step_index % CACHED_STEP_COUNT == 0 {
+            std::thread::sleep(IDLE_DURATION);
+        }
+        let is_query_only = fills_caches && step_index % CACHED_STEP_COUNT < CACHED_STEP_COUNT / 2;
         let mount_index = worker.choose_mount();
         let [name, new_name] =
             [(); 2].map(|()| OsString::from(worker.random.random_range(0..NAME_COUNT).to_string()));
         let get_path = |root: &Path, name: &OsString| root.join(directory).join(name);
-        let (operation, is_correct) = match worker.random.random_range(0..6) {
+        let (operation, is_correct) = match worker.random.random_range(if is_query_only {
+            4..7
+        } else {
+            0..7
+        }) {
             0 | 1 => {
                 let content = worker.workload.allocate_number().to_string();
                 let file =
                     worker.call_on_mount(mount_index, "creat", |root| File::create(get_path(root, &name)))?;
-                worker.call_on_mount(mount_index, "pwrite", |_| file.write_all_at(content.as_bytes(), 0))?;
+                let writer_index = worker.choose_mount();
+                worker.call_on_mount(writer_index, "pwrite", |root| {
+                    if writer_index == mount_index {
+                        return file.write_all_at(content.as_bytes(), 0);
+                    }
+                    File::options()
+                        .write(true)
+                        .open(get_path(root, &name))?
+                        .write_all_at(content.as_bytes(), 0)
+                })?;
+                let size = worker.call_on_mount(mount_index, "fstat", |_| file.metadata())?.len();
+                let is_correct = size == content.len() as u64;
                 model.insert(name.clone(), content);
-                continue;
+                ("fstat after the creation", is_correct)
             }
             2 => {
                 let rename = |root: &Path| {
@@ -136,6 +166,12 @@ fn compare_names(worker: &mut Worker, directory: &Path) -> CallResult {
                     worker.call_on_mount(mount_index, "open and read", read)?.as_ref() == model.get(&name),
                 )
             }
+            5 => {
+                let stat =
+                    |root: &Path| allow_error(fs::metadata(get_path(root, &name)), ErrorKind::NotFound);
+                let size = worker.call_on_mount(mount_index, "stat", stat)?.map(|metadata| metadata.len());
+                ("stat", size == model.get(&name).map(|content| content.len() as u64))
+            }
             _ => {
                 let list = |root: &Path| {
                     fs::read_dir(root.join(directory))?.map(|entry| Ok(entry?.file_name())).collect()
@@ -166,7 +202,7 @@ pub fn race_for_ownership(worker: &mut Worker) {
     let number = worker.workload.allocate_number();
     let file =
         TestFile { number, path: worker.workload.directory.join(format!("race-{number}")), stripe_size: 0 };
-    let [creator_count, holder_count, failure_count] = [0; 3].map(AtomicUsize::new);
+    let [creator_count, holder_count, writer_count, failure_count] = [0; 4].map(AtomicUsize::new);
     let barrier = Barrier::new(RACER_COUNT);
     worker.wait_for_rate_limit(128 * KIB);
     worker.run_threads(RACER_COUNT, |worker, thread_index| {
@@ -183,14 +219,24 @@ pub fn race_for_ownership(worker: &mut Worker) {
                 Err(TryLockError::Error(error)) => Err(error),
             })?;
             holder_count.fetch_add(is_locked.into(), Ordering::Relaxed);
-            Ok(handle)
+            Ok((handle, is_locked))
         });
         failure_count.fetch_add(result.is_err().into(), Ordering::Relaxed);
         // The lock is held until every thread has tried.
         barrier.wait();
+        // An earlier holder may have lost its session, but then its writes fail.
+        if let Ok((handle, true)) = &result {
+            let mut write_byte = || {
+                worker.declare_session_file(&file);
+                worker.call_on_handle(handle, "pwrite", |file| file.write_at(&[1], 0))
+            };
+            let has_lock = holder_count.load(Ordering::Relaxed) == 1 || write_byte().is_ok();
+            writer_count.fetch_add(has_lock.into(), Ordering::Relaxed);
+            failure_count.fetch_add((!has_lock).into(), Ordering::Relaxed);
+        }
     });
     let has_failed = failure_count.into_inner() > 0;
-    for (count, subject) in [(creator_count.into_inner(), "created"), (holder_count.into_inner(), "locked")] {
+    for (count, subject) in [(creator_count.into_inner(), "created"), (writer_count.into_inner(), "locked")] {
         if count > 1 || (count == 0 && !has_failed) {
             worker.report_mismatch(format!("{count} threads {subject} {:?}; expected 1", file.path));
         }

@@ -141,6 +141,46 @@ pub fn append_records(worker: &mut Worker) {
     });
 }
 
+/// Readers on all mounts cache a sealed file, through open and through new handles. Every few seconds it is
+/// written, punched or truncated.
+pub fn change_cached_file(worker: &mut Worker) {
+    const SIZE_LIMIT: u64 = 6 * MIB;
+    let file = worker.create_file("cached");
+    let deadline = Instant::now() + 3 * ROUND_DURATION;
+    let mount_count = worker.workload.mounts.len();
+    worker.run_threads(mount_count + 1, |worker, thread_index| {
+        while Instant::now() < deadline && worker.workload.is_running() {
+            let _ = if thread_index < mount_count {
+                worker.open_file(&file, thread_index, None).and_then(|handle| {
+                    let (start, length) =
+                        (worker.choose_skewed_offset(SIZE_LIMIT), worker.choose_length(256 * KIB));
+                    (0..8).try_for_each(|index| {
+                        worker.read_cells(&handle, start + index * length, length).map(drop)
+                    })?;
+                    read_at_end(worker, &handle)
+                })
+            } else {
+                let mount_index = worker.choose_mount();
+                let (offset, length) =
+                    (worker.choose_skewed_offset(SIZE_LIMIT), worker.choose_length(SIZE_LIMIT));
+                let result = worker.open_file(&file, mount_index, Some(0)).and_then(|handle| {
+                    match worker.random.random_range(0..6) {
+                        0 => worker.truncate_file(&handle, offset),
+                        1 => worker.punch_hole(&handle, 0, length),
+                        2 => worker.write_cells(&handle, Some(offset), length),
+                        _ => worker.write_cells(&handle, Some(0), offset + MIB),
+                    }
+                });
+                let idle_duration = Duration::from_millis(worker.random.random_range(0..8000));
+                worker.workload.wait_until(idle_duration, || false);
+                result
+            };
+        }
+    });
+    worker.read_whole_file(&file);
+    worker.remove_file(&file);
+}
+
 /// Files that last for the whole run, and are closed, sealed and idle during most faults.
 pub fn revisit_cold_files(worker: &mut Worker) {
     let mut files = Vec::new();

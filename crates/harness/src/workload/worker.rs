@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rustix::fs::FallocateFlags;
-use stripefs_fuse::control;
+use stripefs_fuse::control::{self, ControlError};
 use stripefs_layout::{KIB, MIB, StripeCount, Striping};
 
 use super::{LiveFile, Workload};
@@ -47,9 +47,19 @@ pub struct Handle {
     mount_generation: u32,
 }
 
+/// Keeps the error number of a failed system call.
+fn convert_error(error: ControlError) -> io::Error {
+    match error {
+        ControlError::Io { error, .. } => error,
+        error => io::Error::other(error),
+    }
+}
+
 pub struct Worker<'a> {
     pub workload: &'a Workload,
     pub random: SmallRng,
+    /// Bytes per second.
+    pub rate_limit: Option<f64>,
     buffer: Vec<u8>,
     next_call_time: Instant,
 }
@@ -59,6 +69,7 @@ impl<'a> Worker<'a> {
         Self {
             workload,
             random: SmallRng::seed_from_u64(seed),
+            rate_limit: workload.thread_rate,
             buffer: Vec::new(),
             next_call_time: Instant::now(),
         }
@@ -98,6 +109,11 @@ impl<'a> Worker<'a> {
         self.workload.recorder.record_event(&Event::Progress(name.into()));
     }
 
+    /// Declares that `file` is locked or unlinked, so that its calls may fail when a session is lost.
+    pub fn declare_session_file(&self, file: &TestFile) {
+        self.workload.recorder.record_event(&Event::SessionFile(file.number));
+    }
+
     /// Repeats `task` until it succeeds, for example after its mount has been restarted.
     pub fn retry_task<T>(&mut self, mut task: impl FnMut(&mut Self) -> CallResult<T>) -> T {
         loop {
@@ -109,7 +125,7 @@ impl<'a> Worker<'a> {
 
     pub fn wait_for_rate_limit(&mut self, byte_count: u64) {
         // The final verification runs at full speed.
-        if let Some(rate) = self.workload.thread_rate.filter(|_| self.workload.is_running()) {
+        if let Some(rate) = self.rate_limit.filter(|_| self.workload.is_running()) {
             let cost = Duration::from_secs_f64(byte_count.max(MIN_CALL_COST) as f64 / rate);
             thread::sleep(self.next_call_time.saturating_duration_since(Instant::now()));
             self.next_call_time = Instant::now() + cost;
@@ -131,7 +147,8 @@ impl<'a> Worker<'a> {
         let call = Call { start, end, mount_index, file, operation: describe(result.as_ref().ok()), errno };
         let duration = Duration::from_nanos(end - start);
         let is_disconnected = matches!(errno, Some(libc::ENOTCONN | libc::ECONNABORTED));
-        if duration > LOGGED_CALL_DURATION || (errno.is_some() && !is_disconnected) {
+        let is_slow = duration > LOGGED_CALL_DURATION && call.operation != Operation::WaitForLock;
+        if is_slow || (errno.is_some() && !is_disconnected) {
             let operation = format!("{:?}", call.operation);
             eprintln!(
                 "{:.3} mount {mount_index} file {file} {operation:.70}: {duration:.2?}, errno {errno:?}",
@@ -167,12 +184,17 @@ impl<'a> Worker<'a> {
         name: &str,
         call: impl FnOnce(&File) -> io::Result<T>,
     ) -> CallResult<T> {
+        self.record_on_handle(handle, Operation::Other(name.into()), call)
+    }
+
+    pub fn record_on_handle<T>(
+        &mut self,
+        handle: &Handle,
+        operation: Operation,
+        call: impl FnOnce(&File) -> io::Result<T>,
+    ) -> CallResult<T> {
         self.wait_for_rate_limit(0);
-        self.record_call(
-            self.get_subject(handle)?,
-            || call(&handle.descriptor),
-            |_| Operation::Other(name.into()),
-        )
+        self.record_call(self.get_subject(handle)?, || call(&handle.descriptor), |_| operation)
     }
 
     /// Fails without a call if the handle's mount has been killed.
@@ -183,16 +205,31 @@ impl<'a> Worker<'a> {
             .ok_or(CallFailed)
     }
 
-    /// Creates a file with a random striping, and offers it for migration. The checker ignores its content.
-    pub fn create_undeclared_file(&mut self, prefix: &str) -> TestFile {
+    pub fn choose_striping(&mut self) -> Striping {
+        match self.random.random_range(0..4) {
+            3 => Striping::default(),
+            index => {
+                Striping::new((64 * KIB) << (2 * index), StripeCount::AtMost(self.random.random_range(1..=4)))
+            }
+        }
+    }
+
+    /// Creates a file, unless another workload has, and offers it for migration. The checker ignores its content.
+    pub fn create_common_file(&mut self, path: &str) -> TestFile {
+        let identity = self.retry_task(|worker| {
+            worker.call_on_mount(0, "create", |root| {
+                File::options().write(true).create(true).truncate(false).open(root.join(path))?;
+                control::get_file_identity(&root.join(path)).map_err(convert_error)
+            })
+        });
+        let number = self.workload.allocate_number();
+        self.workload.live_files.lock().insert(number, LiveFile { id: identity.file, stripe_size: MIB });
+        TestFile { number, path: path.into(), stripe_size: MIB }
+    }
+
+    /// Creates a file, and offers it for migration. The checker ignores its content.
+    pub fn create_undeclared_file(&mut self, prefix: &str, striping: Striping) -> TestFile {
         self.retry_task(|worker| {
-            let striping = match worker.random.random_range(0..4) {
-                3 => Striping::default(),
-                index => Striping::new(
-                    (64 * KIB) << (2 * index),
-                    StripeCount::AtMost(worker.random.random_range(1..=4)),
-                ),
-            };
             let stripe_size =
                 striping.components.iter().map(|component| component.stripe_size).min().unwrap_or(MIB);
             let number = worker.workload.allocate_number();
@@ -201,17 +238,22 @@ impl<'a> Worker<'a> {
             worker
                 .call_on_mount(mount_index, "create", |root| File::create_new(root.join(&path)).map(drop))?;
             let identity = worker.call_on_mount(mount_index, "setstripe", |root| {
-                control::set_striping(&root.join(&path), Some(&striping)).map_err(io::Error::other)?;
-                control::get_file_identity(&root.join(&path)).map_err(io::Error::other)
+                control::set_striping(&root.join(&path), Some(&striping)).map_err(convert_error)?;
+                control::get_file_identity(&root.join(&path)).map_err(convert_error)
             })?;
             worker.workload.live_files.lock().insert(number, LiveFile { id: identity.file, stripe_size });
             Ok(TestFile { number, path, stripe_size })
         })
     }
 
-    /// Creates a file whose content and size the checker verifies.
+    /// Creates a file with a random striping, whose content and size the checker verifies.
     pub fn create_file(&mut self, prefix: &str) -> TestFile {
-        let file = self.create_undeclared_file(prefix);
+        let striping = self.choose_striping();
+        self.create_striped_file(prefix, striping)
+    }
+
+    pub fn create_striped_file(&mut self, prefix: &str, striping: Striping) -> TestFile {
+        let file = self.create_undeclared_file(prefix, striping);
         let (path, stripe_size) = (file.path.display().to_string(), file.stripe_size);
         self.workload.recorder.record_event(&Event::FileDeclared { file: file.number, path, stripe_size });
         file
@@ -277,10 +319,17 @@ impl<'a> Worker<'a> {
         self.use_buffer(length, |worker, buffer| {
             let read = || {
                 let buffer = buffer;
-                let count = handle.descriptor.read_at(buffer, offset)?;
+                let mut count = handle.descriptor.read_at(buffer, offset)?;
                 // The kernel returns a short count if a request fails after an earlier one has succeeded.
-                if count > 0 && count < buffer.len() && (count as u64).is_multiple_of(MIB) {
-                    handle.descriptor.metadata()?;
+                while count > 0 && count < buffer.len() && (count as u64).is_multiple_of(MIB) {
+                    if !worker.workload.mounts[handle.mount_index].is_soft {
+                        handle.descriptor.metadata()?;
+                        break;
+                    }
+                    match handle.descriptor.read_at(&mut buffer[count..], offset + count as u64)? {
+                        0 => break,
+                        extra_count => count += extra_count,
+                    }
                 }
                 Ok(&buffer[..count])
             };
