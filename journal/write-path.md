@@ -82,7 +82,7 @@ guess too; see [Long runs](#long-runs-measure-the-hypervisors-memory).
 
 These figures are from builds without LTO, on Linux 6.18 and 32 vCPUs with AVX-512. Other jobs were suspended, but the host
 was shared and some tests kept running. Runs last 1 to 3 s, and equal settings differed by up to 25% between sessions.
-The commit "Try threading and drain variants behind environment variables" has most of the variants.
+`b8cb106` has most of the variants.
 
 ## A measured limit
 
