@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lsm_tree::compaction::Leveled;
+use lsm_tree::file::CURRENT_VERSION_FILE;
 use lsm_tree::{AbstractTree, SeqNo};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -89,6 +90,31 @@ fn a_corrupt_table_stops_the_replica_instead_of_reaching_another() {
     let error = std::iter::from_fn(|| chunks.blocking_recv()).find_map(Result::err).unwrap();
     assert!(error.0.contains("fails its checksum"), "{error}");
     assert!(checkpoint.tree.directory.check_failure().is_err());
+}
+
+#[test]
+fn a_corrupt_manifest_is_refused_and_no_table_is_deleted() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut checkpoint = write_changes(&open_checkpoint(&directory), [(0, Some("old".into()))]);
+    checkpoint = write_changes(&checkpoint, [(0, Some("new".into()))]);
+    let (path, version) = (checkpoint.tree.path.clone(), checkpoint.manifest.version);
+    drop(checkpoint);
+    let (manifest_path, pointer_path) = (path.join(format!("v{version}")), path.join(CURRENT_VERSION_FILE));
+    let (manifest, pointer) = (fs::read(&manifest_path).unwrap(), fs::read(&pointer_path).unwrap());
+    let locked_directory = Directory::open(directory.path()).unwrap();
+    let is_refused = || Tree::open(&locked_directory, path.clone()).is_err();
+    for offset in 0..manifest.len() {
+        let mut corrupt_manifest = manifest.clone();
+        corrupt_manifest[offset] ^= 2;
+        fs::write(&manifest_path, corrupt_manifest).unwrap();
+        assert!(is_refused(), "a flipped bit at offset {offset} is accepted");
+    }
+    fs::write(&manifest_path, manifest).unwrap();
+    fs::remove_file(&pointer_path).unwrap();
+    assert!(is_refused(), "a tree without a manifest pointer is accepted");
+    fs::write(&pointer_path, pointer).unwrap();
+    drop(locked_directory);
+    assert_eq!(open_checkpoint(&directory).get_value(&[0, 0]).unwrap().unwrap(), "new");
 }
 
 #[test]

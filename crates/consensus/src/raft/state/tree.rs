@@ -1,13 +1,16 @@
 //! One LSM tree on disk, in the directory `state/NUMBER`. The highest number is the replica's state.
 
 use std::fs;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use lsm_tree::checksum::ChecksummedWriter;
 use lsm_tree::compaction::Leveled;
 use lsm_tree::config::{CompressionPolicy, PinningPolicy};
+use lsm_tree::file::CURRENT_VERSION_FILE;
 use lsm_tree::{
     AbstractTree, AnyTree, Cache, CompressionType, DescriptorTable, SeqNo, SequenceNumberCounter,
 };
@@ -43,7 +46,7 @@ impl Tree {
         let parent = directory.path.join("state");
         create_directory(&parent)?;
         let paths: Vec<_> =
-            fs::read_dir(&parent)?.map(|entry| Ok(entry?.path())).collect::<std::io::Result<_>>()?;
+            fs::read_dir(&parent)?.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?;
         let newest =
             paths.iter().filter_map(|path| Some((parse_number(path)?, path))).max().map(|(_, path)| path);
         // A rename that a killed process made must be durable before the tree that it replaced is deleted.
@@ -54,13 +57,21 @@ impl Tree {
             None => {
                 // A tree whose creation was interrupted cannot be opened, so it gets its number last.
                 let staging_path = create_staging_directory(directory)?;
-                drop(Self::open(directory, staging_path.clone())?);
+                drop(Self::open_or_create(directory, staging_path.clone())?);
                 Self::publish(directory, &staging_path, 0)
             }
         }
     }
 
     pub fn open(directory: &Arc<Directory>, path: PathBuf) -> Result<Arc<Self>, StoreError> {
+        verify_manifest(&path)
+            .map_err(|error| StoreError(format!("cannot verify the manifest in {path:?}: {error}")))?;
+        // A manifest that a killed process named must be durable before the older ones' files are deleted.
+        sync_directory(&path)?;
+        Self::open_or_create(directory, path)
+    }
+
+    fn open_or_create(directory: &Arc<Directory>, path: PathBuf) -> Result<Arc<Self>, StoreError> {
         let sequence = SequenceNumberCounter::default();
         let lsm = lsm_tree::Config::new(&path, sequence.clone(), SequenceNumberCounter::default())
             .use_cache(Arc::new(Cache::with_capacity_bytes(BLOCK_CACHE_SIZE)))
@@ -129,11 +140,24 @@ impl Drop for Tree {
     }
 }
 
+/// lsm-tree stores the manifest's checksum but never compares it. It would delete the tables that a corrupt
+/// manifest omits, and take a directory without a manifest pointer for a new tree.
+fn verify_manifest(tree_path: &Path) -> io::Result<()> {
+    let pointer = fs::read(tree_path.join(CURRENT_VERSION_FILE))?;
+    let (version, checksum) = pointer.split_first_chunk().ok_or(io::ErrorKind::UnexpectedEof)?;
+    let mut hasher = ChecksummedWriter::new(io::sink());
+    hasher.write_all(&fs::read(tree_path.join(format!("v{}", u64::from_le_bytes(*version))))?)?;
+    if !checksum.starts_with(&hasher.checksum().into_u128().to_le_bytes()) {
+        return Err(io::Error::other("it fails its checksum"));
+    }
+    Ok(())
+}
+
 fn parse_number(path: &Path) -> Option<u64> {
     path.file_name()?.to_str()?.parse().ok()
 }
 
-pub(super) fn create_staging_directory(directory: &Directory) -> std::io::Result<PathBuf> {
+pub(super) fn create_staging_directory(directory: &Directory) -> io::Result<PathBuf> {
     let path = directory.path.join(format!("state/new-{:016x}", rand::random::<u64>()));
     create_directory(&path).map(|()| path)
 }
