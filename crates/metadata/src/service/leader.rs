@@ -1,12 +1,13 @@
 //! The state of one leadership term, and its access to the store.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use stripefs_consensus::{ReplicatedStore, View, decode_value};
-use stripefs_controller::{Controller, LayoutLocks};
+use stripefs_controller::{Controller, LayoutLocks, list_revoked_names};
 use stripefs_layout::{BootTime, FileId, Generation};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::MetadataError;
@@ -32,6 +33,8 @@ pub(super) struct Leader {
     pub leases: Leases,
     point_reads: PointReads,
     pub reports: Mutex<ReportTable>,
+    /// The credential names that were revoked when the term began.
+    pub initial_revoked_names: BTreeSet<String>,
 }
 
 /// The controller's view of the sessions. It may hold its own locks during these calls, so nothing calls
@@ -76,6 +79,8 @@ impl Leader {
         // No command of an earlier term applies from here on, so this view has every inherited session.
         let view = store.get_view();
         let rows = runtime.run_blocking(move || SESSIONS.scan_rows(&*view, &(), None, usize::MAX)).await?;
+        let view = store.get_view();
+        let initial_revoked_names = runtime.run_blocking(move || list_revoked_names(&*view)).await?;
         let inherited: Vec<_> = rows.iter().map(|(id, record)| (*id, record.client)).collect();
         let mut table = SessionTable::new(term, &inherited, runtime.get_boot_time());
         rows.iter().for_each(|(id, record)| table.inherit_silence(*id, record.silence));
@@ -101,7 +106,20 @@ impl Leader {
             point_reads: PointReads::default(),
             reports: Mutex::default(),
             leases,
+            initial_revoked_names,
         }))
+    }
+
+    /// Fails if the applied state revokes the credential `name`.
+    pub async fn check_revocation(&self, name: Arc<str>) -> Result<()> {
+        self.read_applied_rows(move |view| {
+            if list_revoked_names(view)?.contains(&*name) {
+                Err(MetadataError::Revoked.into())
+            } else {
+                Ok(())
+            }
+        })
+        .await
     }
 
     /// Calls `function` with the session table locked, then reports the files that lost their last writer.

@@ -24,7 +24,7 @@ use stripefs_protocol::Frame;
 use stripefs_protocol::metadata::{
     AdministrationRequest, ClusterStatus, MetadataError, MetadataRequest, SessionRequest,
 };
-use stripefs_rpc::{Peer, Responder, Role, Service, Transport};
+use stripefs_rpc::{Peer, Responder, Service, Transport};
 use stripefs_runtime::Runtime;
 use tokio::sync::Notify;
 
@@ -150,9 +150,19 @@ impl Replica {
         find_leader()?.ok_or_else(|| MetadataError::NotLeader { leader: None }.into())
     }
 
-    async fn answer_frame(&self, role: Role, frame: Frame) -> Result<Frame> {
-        match admission::admit_request(role, frame, self.options.squashes_root)? {
-            MetadataRequest::Relay(request) => self.answer_relay_request(role, request).await,
+    /// The listener's filter learns revocations from the applied state, which a restart sets back to its last
+    /// checkpoint. So it may have admitted a name that was revoked before this term.
+    async fn get_leader_for_peer(&self, peer: &Peer) -> Result<Arc<Leader>> {
+        let leader = self.get_leader().await?;
+        if leader.initial_revoked_names.contains(&*peer.name) {
+            leader.check_revocation(peer.name.clone()).await?;
+        }
+        Ok(leader)
+    }
+
+    async fn answer_frame(&self, peer: &Peer, frame: Frame) -> Result<Frame> {
+        match admission::admit_request(peer.role, frame, self.options.squashes_root)? {
+            MetadataRequest::Relay(request) => self.answer_relay_request(peer, request).await,
             MetadataRequest::Administration(AdministrationRequest::GetCredentialName(_)) => {
                 Ok(Frame::encode(&Ok::<_, MetadataError>(&self.options.credential_name)))
             }
@@ -161,7 +171,7 @@ impl Replica {
                     let election = self.store.wait_for_leader_change(None);
                     self.runtime.run_with_timeout(ELECTION_WAIT, election).await.unwrap_or_default();
                 }
-                self.get_leader().await?.answer_request(request).await
+                self.get_leader_for_peer(peer).await?.answer_request(request).await
             }
         }
     }
@@ -169,12 +179,12 @@ impl Replica {
 
 impl Service for MetadataService {
     fn handle_call(self: Arc<Self>, peer: &Peer, request: Frame, responder: Responder) {
-        let (replica, role) = (self.replica.clone(), peer.role);
+        let (replica, peer) = (self.replica.clone(), peer.clone());
         self.replica.runtime.spawn(async move {
             // An error has the same encoding for every response type.
             let encode_error = |failure: Failure| Frame::encode(&Err::<(), MetadataError>(failure.into()));
             responder
-                .respond_with_frame(replica.answer_frame(role, request).await.unwrap_or_else(encode_error));
+                .respond_with_frame(replica.answer_frame(&peer, request).await.unwrap_or_else(encode_error));
         });
     }
 

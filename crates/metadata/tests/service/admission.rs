@@ -2,9 +2,9 @@
 
 use stripefs_consensus::{LeaderChange, MemoryView};
 use stripefs_metadata::{MetadataOptions, MetadataStateMachine};
-use stripefs_protocol::Frame;
 use stripefs_protocol::metadata::*;
-use stripefs_rpc::Role;
+use stripefs_protocol::{Call, Frame};
+use stripefs_rpc::{Peer, Role};
 
 use crate::fixture::*;
 
@@ -74,7 +74,7 @@ async fn a_relayed_request_gains_no_permission() {
     let request = Frame::encode(&MetadataRequest::from(GetStatus)).header;
     for relay in [
         RelayRequest::Forward { leader: get_address(0), request: request.clone() },
-        RelayRequest::Deliver { request },
+        RelayRequest::Deliver { sender_name: "test".into(), request },
     ] {
         let reply = fixture.call_frame(1, Role::Client, Frame::encode(&MetadataRequest::Relay(relay))).await;
         assert_eq!(reply.decode(), Ok(Err::<(), _>(MetadataError::RoleDenied)));
@@ -88,4 +88,26 @@ async fn a_follower_relays_only_to_its_leader() {
     let relay = MetadataRequest::Relay(RelayRequest::Forward { leader: get_address(2), request });
     let reply = fixture.call_frame(1, Role::Client, Frame::encode(&relay)).await;
     assert_eq!(reply.decode(), Ok(Err::<(), _>(MetadataError::NotLeader { leader: Some(get_address(0)) })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_leader_refuses_a_revoked_name_that_a_stale_filter_has_admitted() {
+    let fixture = Fixture::start();
+    let request = Frame::encode(&MetadataRequest::from(CheckLeader));
+    let relay = RelayRequest::Deliver { sender_name: "c17".into(), request: request.header.clone() };
+    let relayed_request = Frame::encode(&MetadataRequest::Relay(relay));
+    let set_revocation = |is_revoked| fixture.call(SetRevocation { names: vec!["c17".into()], is_revoked });
+    let list_errors = async || {
+        let peer = Peer { role: Role::Client, name: "c17".into(), address: get_address(9) };
+        let replies = [
+            fixture.call_as_peer(1, peer, request.clone()).await,
+            fixture.call_frame(1, Role::Server, relayed_request.clone()).await,
+        ];
+        replies.map(|reply| reply.decode::<Result<<CheckLeader as Call>::Response>>().unwrap().err())
+    };
+    set_revocation(true).await.unwrap();
+    fixture.change_leader();
+    assert_eq!(list_errors().await, [Some(MetadataError::Revoked), Some(MetadataError::Revoked)]);
+    set_revocation(false).await.unwrap();
+    assert_eq!(list_errors().await, [None, None]);
 }

@@ -125,8 +125,16 @@ impl Fixture {
         role: Role,
         frame: Frame,
     ) -> impl Future<Output = Frame> + use<> {
+        self.call_as_peer(replica_index, Peer { role, name: "test".into(), address: get_address(9) }, frame)
+    }
+
+    pub fn call_as_peer(
+        &self,
+        replica_index: usize,
+        peer: Peer,
+        frame: Frame,
+    ) -> impl Future<Output = Frame> + use<> {
         let (sender, receiver) = tokio::sync::oneshot::channel();
-        let peer = Peer { role, name: "test".into(), address: get_address(9) };
         let responder = Responder::new(|reply| drop(sender.send(reply)));
         self.services[replica_index].clone().handle_call(&peer, frame, responder);
         async { receiver.await.unwrap() }

@@ -10,6 +10,6 @@ use serde::{Deserialize, Serialize};
 pub enum RelayRequest {
     /// To a follower, which refuses with `NotLeader` unless it follows `leader`.
     Forward { leader: SocketAddr, request: Bytes },
-    /// From that follower, which has applied the rules of the sender's role.
-    Deliver { request: Bytes },
+    /// From that follower, which has applied the rules of the role of the credential `sender_name`.
+    Deliver { sender_name: String, request: Bytes },
 }
