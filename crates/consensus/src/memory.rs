@@ -226,10 +226,6 @@ impl MemoryStore {
         cluster.open_store(0, runtime)
     }
 
-    pub fn get_cluster(&self) -> &Arc<MemoryCluster> {
-        &self.cluster
-    }
-
     fn sleep_unless_zero(&self, latency: Duration) -> BoxFuture<'static, ()> {
         if latency.is_zero() { ready(()).boxed() } else { self.runtime.sleep(latency) }
     }

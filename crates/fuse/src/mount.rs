@@ -37,13 +37,6 @@ pub enum MountError {
     SessionFailed { path: PathBuf, reason: String },
 }
 
-impl MountError {
-    /// Returns whether this process cannot mount any FUSE file system.
-    pub fn is_fuse_unavailable(&self) -> bool {
-        matches!(self, Self::FuseUnavailable(_))
-    }
-}
-
 /// A running mount. Dropping it detaches the mount point.
 pub struct Mount {
     metrics: RequestMetrics,

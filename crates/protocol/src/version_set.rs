@@ -23,10 +23,6 @@ impl VersionSet {
         set
     }
 
-    pub fn get_intervals(&self) -> &[Range<Sequence>] {
-        &self.0
-    }
-
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
