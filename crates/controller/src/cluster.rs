@@ -24,7 +24,7 @@ pub const fn count_ticks(duration: Duration) -> u64 {
 }
 
 const DOWN_TICKS: u64 = count_ticks(SILENCE_TIMEOUT);
-/// Two missed heartbeats. Enough to avoid a server, and with a complaint about it to replace it.
+/// Two missed heartbeats. Enough to avoid a server, and with a report about it to replace it.
 const SUSPECT_TICKS: u64 = 6;
 /// Applies when most servers are silent, which more likely is the leader's fault than theirs.
 const MASS_SILENCE_DOWN_TICKS: u64 = 50;
@@ -39,7 +39,7 @@ const STABLE_TICKS: u64 = 10;
 const STALL_TICKS: u64 = 5;
 /// Stalls within this time of each other count as simultaneous.
 const STALL_MEMORY_TICKS: u64 = 30;
-/// Keeps servers that come and go from saturating the leader. A client's complaint wakes its file at once.
+/// Keeps servers that come and go from saturating the leader. A client's report wakes its file at once.
 const WAKE_UPS_PER_TICK: u64 = 1000;
 pub const LINK_MEMORY_TICKS: u64 = 100;
 
@@ -87,7 +87,7 @@ pub struct ClusterMap {
     pub targets: IndexMap<TargetId, Target, FxBuildHasher>,
     /// All targets, in the order in which placement visits them.
     pub ring: Vec<TargetId>,
-    /// The tick of the last complaint about each pair of servers, lower ID first.
+    /// The tick of the last report about each pair of servers, lower ID first.
     failed_links: BTreeMap<(ServerId, ServerId), u64>,
 }
 

@@ -12,7 +12,7 @@ const LINK_RETRY_TICKS: u64 = 20;
 
 /// What was reported about an object in its current epoch, beyond what heartbeats show.
 #[derive(Clone, Debug, Default)]
-pub struct Symptoms {
+pub struct ObjectFailures {
     /// Must leave the write set, and may return.
     pub unreachable: Vec<ReplicaId>,
     /// Must leave for good.
@@ -38,7 +38,7 @@ pub struct FailoverPlanner<'a> {
 /// The copies of the next write set while they are being chosen.
 struct Draft<'a> {
     object: &'a ObjectRecord,
-    symptoms: &'a Symptoms,
+    failures: &'a ObjectFailures,
     kept: Vec<&'a Replica>,
     replacements: Vec<TargetId>,
     abandoned: Vec<ReplicaId>,
@@ -91,14 +91,14 @@ impl FailoverPlanner<'_> {
     pub fn plan_reconfiguration(
         &mut self,
         object: &ObjectRecord,
-        symptoms: &Symptoms,
+        failures: &ObjectFailures,
     ) -> Option<Reconfiguration> {
         let cluster = self.cluster;
         let can_activate = list_unfenced_write_sets(cluster, object).all(|write_set| {
             object.list_replicas(write_set).any(|replica| {
                 cluster.is_reachable(replica.target)
                     && cluster.is_reliable(replica.target, write_set.epoch)
-                    && !symptoms.missing.contains(&replica.id)
+                    && !failures.missing.contains(&replica.id)
             })
         });
         if !can_activate {
@@ -106,10 +106,10 @@ impl FailoverPlanner<'_> {
         }
         let mut draft = Draft {
             object,
-            symptoms,
-            kept: object.list_copies().filter(|replica| self.is_usable(symptoms, replica)).collect(),
+            failures,
+            kept: object.list_copies().filter(|replica| self.is_usable(failures, replica)).collect(),
             replacements: Vec::new(),
-            abandoned: symptoms.missing.clone(),
+            abandoned: failures.missing.clone(),
         };
         self.promote_destinations(&mut draft);
         self.drop_surplus_copies(&mut draft);
@@ -133,14 +133,14 @@ impl FailoverPlanner<'_> {
         let has_changed = !plan.members.iter().copied().eq(current_members)
             || !plan.promoted.is_empty()
             || object.list_destinations().any(|destination| plan.abandoned.contains(&destination.id));
-        (has_changed || symptoms.needs_epoch || is_epoch_stale(cluster, object)).then_some(plan)
+        (has_changed || failures.needs_epoch || is_epoch_stale(cluster, object)).then_some(plan)
     }
 
-    fn is_usable(&self, symptoms: &Symptoms, replica: &Replica) -> bool {
+    fn is_usable(&self, failures: &ObjectFailures, replica: &Replica) -> bool {
         !replica.is_abandoned
             && self.cluster.is_available(replica.target)
-            && !symptoms.unreachable.contains(&replica.id)
-            && !symptoms.missing.contains(&replica.id)
+            && !failures.unreachable.contains(&replica.id)
+            && !failures.missing.contains(&replica.id)
     }
 
     fn has_whole_history(&self, draft: &Draft) -> bool {
@@ -159,7 +159,7 @@ impl FailoverPlanner<'_> {
     fn promote_destinations(&self, draft: &mut Draft) {
         for destination in draft.object.list_destinations() {
             if let Some(source) = destination.replaces.filter(|&source| !draft.is_kept(source))
-                && self.is_usable(draft.symptoms, destination)
+                && self.is_usable(draft.failures, destination)
                 && self.is_compatible(destination.target, &draft.list_targets(), LINK_MEMORY_TICKS)
             {
                 draft.kept.push(destination);
@@ -183,11 +183,11 @@ impl FailoverPlanner<'_> {
     /// Adds standbys, and then new replicas, until the draft has `copy_count` copies.
     fn fill_write_set(&mut self, draft: &mut Draft, copy_count: u8, is_last_resort: bool) {
         let link_memory_ticks = if is_last_resort { LINK_RETRY_TICKS } else { LINK_MEMORY_TICKS };
-        let required_bytes = if is_last_resort { 0 } else { draft.symptoms.stored_bytes };
+        let required_bytes = if is_last_resort { 0 } else { draft.failures.stored_bytes };
         while draft.count_copies() < copy_count.into() {
             let peers = draft.list_targets();
             let standbys = draft.object.list_standbys().filter(|standby| {
-                self.is_usable(draft.symptoms, standby)
+                self.is_usable(draft.failures, standby)
                     && (is_last_resort || !self.cluster.is_suspect(self.cluster.get_server(standby.target)))
                     && self.is_compatible(standby.target, &peers, link_memory_ticks)
             });
@@ -210,7 +210,7 @@ impl FailoverPlanner<'_> {
         required_bytes: u64,
         is_last_resort: bool,
     ) -> Option<TargetId> {
-        let Draft { object, symptoms, .. } = draft;
+        let Draft { object, failures, .. } = draft;
         let cluster = self.cluster;
         let link_memory_ticks = if is_last_resort { LINK_RETRY_TICKS } else { LINK_MEMORY_TICKS };
         let placement = self.record.get_placement();
@@ -219,7 +219,7 @@ impl FailoverPlanner<'_> {
         let target = candidates.choose_target(peers, self.seed, |target| {
             let list_residents = || object.replicas.iter().filter(move |replica| replica.target == target);
             let is_excluded = list_residents().any(|replica| {
-                symptoms.unreachable.contains(&replica.id) || symptoms.unfit.contains(&replica.id)
+                failures.unreachable.contains(&replica.id) || failures.unfit.contains(&replica.id)
             });
             let displaces_destination = object
                 .list_destinations()
@@ -235,13 +235,13 @@ impl FailoverPlanner<'_> {
 
     /// Replaces one member at a time, so that the write set keeps a survivor.
     fn replace_unfit_member(&mut self, draft: &mut Draft) {
-        let Some(index) = draft.kept.iter().rposition(|replica| draft.symptoms.unfit.contains(&replica.id))
+        let Some(index) = draft.kept.iter().rposition(|replica| draft.failures.unfit.contains(&replica.id))
         else {
             return;
         };
         let unfit = draft.kept.remove(index);
         let has_survivor = draft.kept.iter().any(|replica| draft.object.is_member(replica.id));
-        let (peers, required_bytes) = (draft.list_targets(), draft.symptoms.stored_bytes);
+        let (peers, required_bytes) = (draft.list_targets(), draft.failures.stored_bytes);
         // Writes wait for a full member, so a draining server or a link that failed earlier is a last resort.
         let mut choose_target =
             |is_last_resort| self.choose_replacement(draft, &peers, required_bytes, is_last_resort);
@@ -264,7 +264,7 @@ impl FailoverPlanner<'_> {
             peers.remove(index);
             let mut others = draft.kept.iter().filter(|replica| replica.id != draft.kept[index].id);
             if others.any(|replica| object.is_member(replica.id))
-                && self.is_usable(draft.symptoms, standby)
+                && self.is_usable(draft.failures, standby)
                 && self.cluster.is_stable(standby.target)
                 && !self.cluster.is_draining(standby.target)
                 && self.is_compatible(standby.target, &peers, LINK_MEMORY_TICKS)
@@ -280,7 +280,7 @@ impl FailoverPlanner<'_> {
         let (index, _) = draft.kept.iter().enumerate().min_by_key(|(_, replica)| {
             let is_primary = replica.id == object.get_primary().id;
             let is_complete = self.cluster.is_complete(object, replica);
-            (!is_complete, replica.is_replacement, is_primary == draft.symptoms.needs_other_primary)
+            (!is_complete, replica.is_replacement, is_primary == draft.failures.needs_other_primary)
         })?;
         draft.kept[..=index].rotate_right(1);
         Some(())
@@ -302,8 +302,8 @@ impl FailoverPlanner<'_> {
                 promoted.push(destination.id);
             } else if !is_read_only
                 && destination.replaces.is_some_and(|source| draft.is_kept(source))
-                && self.is_usable(draft.symptoms, destination)
-                && !draft.symptoms.unfit.contains(&destination.id)
+                && self.is_usable(draft.failures, destination)
+                && !draft.failures.unfit.contains(&destination.id)
                 && !self.cluster.is_draining(destination.target)
                 && self.is_compatible(destination.target, &peers, 0)
             {

@@ -7,7 +7,7 @@ use stripefs_layout::{BootTime, Epoch, Generation, ReplicaId};
 use stripefs_protocol::storage::{CatchUp, CatchUpStatus, CopyPriority, StorageError};
 use stripefs_rpc::{CallError, Lane};
 
-use super::symptoms::Complaint;
+use super::failure_reports::FailureKind;
 use super::{Backoff, CallResult, Event, Reconciler, Step};
 use crate::migration::begin::is_small_file;
 use crate::migration::copy::CopyProgress;
@@ -206,10 +206,10 @@ impl Reconciler {
             Err(error) => {
                 tracing::debug!(file = %self.file, object = %object.id, replica = %id, %error, "cannot catch up");
                 copy.backoff.record_failure(now);
-                let complaint = match error {
-                    CallError::Service(StorageError::NoSpace) => Complaint::Unfit,
+                let kind = match error {
+                    CallError::Service(StorageError::NoSpace) => FailureKind::Unfit,
                     CallError::Service(StorageError::MissingReplica(missing)) if missing == id => {
-                        Complaint::Missing
+                        FailureKind::Missing
                     }
                     CallError::Rpc(_) | CallError::Service(StorageError::MemberUnreachable(_)) => {
                         copy.unreachable_count += 1;
@@ -217,11 +217,11 @@ impl Reconciler {
                         if object.is_member(id) || copy.unreachable_count < MAX_UNREACHABLE_COUNT {
                             return;
                         }
-                        Complaint::Unreachable
+                        FailureKind::Unreachable
                     }
                     CallError::Service(_) => return,
                 };
-                return self.add_complaint(object, id, complaint, now);
+                return self.add_failure_report(object, id, kind, now);
             }
         };
         (copy.complete_epoch, copy.unreachable_count) = (status.complete_epoch, 0);

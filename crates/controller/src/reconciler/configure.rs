@@ -120,7 +120,7 @@ impl Reconciler {
                         || (object.is_activated && primary.is_complete);
                     state.status = Some((generation, status));
                 }
-                tracker.complaints.record_activation();
+                tracker.reports.record_activation();
                 tracker.fill.record_configuration(now);
             }
             Err(error) => {

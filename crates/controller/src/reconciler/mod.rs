@@ -9,13 +9,13 @@ mod archive;
 mod catch_up;
 mod configure;
 mod damage;
+mod failure_reports;
 mod fill;
 mod generation;
 mod hot_file;
 mod mailbox;
 mod migration;
 mod restripe;
-mod symptoms;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -119,7 +119,7 @@ impl Step<'_> {
 struct ObjectTracker {
     epoch: Epoch,
     configure: configure::ConfigureState,
-    complaints: symptoms::Complaints,
+    reports: failure_reports::FailureReports,
     copies: BTreeMap<ReplicaId, catch_up::CopyState>,
     damage: damage::DamageState,
     fill: fill::FillState,
@@ -139,7 +139,7 @@ pub struct Reconciler {
     objects: BTreeMap<ObjectId, ObjectTracker>,
     generation: generation::GenerationState,
     migration: migration::MigrationState,
-    avoided_server: Option<symptoms::AvoidedServer>,
+    avoided_server: Option<failure_reports::AvoidedServer>,
     restripe: restripe::RestripeState,
     job: archive::JobState,
     restore: archive::RestoreState,
@@ -310,7 +310,7 @@ impl Reconciler {
             let tracker = self.objects.entry(object.id).or_default();
             if std::mem::replace(&mut tracker.epoch, object.get_epoch()) != object.get_epoch() {
                 tracker.configure.start_epoch();
-                tracker.complaints.start_epoch();
+                tracker.reports.start_epoch();
                 tracker.copies.values_mut().for_each(catch_up::CopyState::start_epoch);
                 (tracker.is_reconfiguring, tracker.damage.needs_standby) = (false, false);
             }

@@ -124,7 +124,7 @@ impl Controller {
             inconsistencies.push(Inconsistency { kind, file, object: object.id, replica });
             if repairs {
                 let address = self.cluster.read().get_server(target).record.address;
-                // A complaint is void if the server has restarted since the object's epoch. The activation
+                // A report is void if the server has restarted since the object's epoch. The activation
                 // of a new epoch then finds the replica missing.
                 let problems = [
                     Problem::MemberMissing(ReplicaLocation { replica, target, address }),

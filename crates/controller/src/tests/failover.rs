@@ -3,7 +3,7 @@ use stripefs_protocol::metadata::ServerState;
 
 use super::fixture::*;
 use crate::command::object::ObjectChange;
-use crate::planning::failover::Symptoms;
+use crate::planning::failover::ObjectFailures;
 use crate::state::tables::TargetCounts;
 use crate::truncate_file;
 
@@ -17,7 +17,7 @@ fn create_object(server_count: u32) -> (Fixture, TargetId, TargetId) {
 fn a_failed_replica_is_kept_until_its_replacement_is_complete() {
     let (mut fixture, primary, backup) = create_object(4);
     let original = fixture.get_object();
-    assert_eq!(fixture.plan_reconfiguration(&Symptoms::default()), None);
+    assert_eq!(fixture.plan_reconfiguration(&ObjectFailures::default()), None);
     fixture.fail_over(&[primary]);
     let targets = fixture.list_member_targets();
     assert_eq!((targets.len(), targets[0]), (2, backup));
@@ -41,7 +41,7 @@ fn a_standby_that_returns_takes_its_position_back() {
     fixture.fail_over(&[]);
     assert_eq!(fixture.list_member_targets(), [primary, backup]);
     fixture.activate_objects();
-    assert_eq!(fixture.plan_reconfiguration(&Symptoms::default()), None);
+    assert_eq!(fixture.plan_reconfiguration(&ObjectFailures::default()), None);
     // The replacement holds the second copy of what the standby missed.
     assert_eq!(fixture.list_retired_replicas(), []);
     fixture.complete_members();
@@ -55,7 +55,7 @@ fn a_returned_standby_and_a_replacement_outlive_the_survivor() {
     let replacement = fixture.list_member_targets()[1];
     fixture.set_down_targets(&[primary, backup]);
     assert_eq!(
-        fixture.plan_reconfiguration(&Symptoms::default()),
+        fixture.plan_reconfiguration(&ObjectFailures::default()),
         None,
         "the first write set cannot be fenced"
     );
@@ -70,7 +70,7 @@ fn observations_from_an_older_epoch_are_refused() {
     fixture.fail_over(&[backup]);
     let older = fixture.get_object();
     fixture.register_server(build_registration(primary.0, 1, 10)).unwrap();
-    fixture.reconfigure_object(&Symptoms::default());
+    fixture.reconfigure_object(&ObjectFailures::default());
     let complete_replicas = older.write_set.members.clone();
     assert!(fixture.change_object(&older, ObjectChange::RecordActivation { complete_replicas }).is_err());
     fixture.activate_objects();
@@ -85,7 +85,7 @@ fn restarts_need_new_epochs_that_do_not_accumulate() {
     let original = fixture.get_object().write_set;
     for incarnation in 1..5 {
         fixture.register_server(build_registration(primary.0, incarnation, 10)).unwrap();
-        fixture.reconfigure_object(&Symptoms::default());
+        fixture.reconfigure_object(&ObjectFailures::default());
         assert!(fixture.get_object().get_epoch() > fixture.cluster.get_registration(primary));
     }
     assert_eq!(fixture.list_member_targets(), [primary, backup]);
@@ -97,7 +97,7 @@ fn a_rolled_back_replica_is_neither_complete_nor_a_witness() {
     let (mut fixture, primary, backup) = create_object(4);
     fixture.register_server(build_registration(primary.0, 1, 9)).unwrap();
     fixture.set_down_targets(&[backup]);
-    assert_eq!(fixture.plan_reconfiguration(&Symptoms::default()), None);
+    assert_eq!(fixture.plan_reconfiguration(&ObjectFailures::default()), None);
     fixture.fail_over(&[]);
     assert_eq!(fixture.list_member_targets(), [backup, primary]);
     assert!(fixture.get_object().is_degraded(2));
@@ -117,9 +117,9 @@ fn a_completion_from_before_a_rollback_retires_nothing() {
 fn without_a_spare_domain_writes_wait_unless_one_copy_is_allowed() {
     let (mut fixture, primary, backup) = create_object(2);
     fixture.set_down_targets(&[backup]);
-    assert_eq!(fixture.plan_reconfiguration(&Symptoms::default()), None);
+    assert_eq!(fixture.plan_reconfiguration(&ObjectFailures::default()), None);
     fixture.min_copies = 1;
-    fixture.reconfigure_object(&Symptoms::default());
+    fixture.reconfigure_object(&ObjectFailures::default());
     assert_eq!(fixture.list_member_targets(), [primary]);
     assert!(!fixture.get_object().write_set.is_read_only);
 }
@@ -153,33 +153,34 @@ fn a_member_behind_a_failed_link_is_replaced_and_stays_out() {
     let (mut fixture, primary, backup) = create_object(4);
     fixture.cluster.record_link_failure(primary, backup);
     let unreachable = vec![fixture.get_object().write_set.members[1]];
-    fixture.reconfigure_object(&Symptoms { unreachable, ..Symptoms::default() });
+    fixture.reconfigure_object(&ObjectFailures { unreachable, ..ObjectFailures::default() });
     fixture.activate_objects();
     assert!(!fixture.list_member_targets().contains(&backup));
-    assert_eq!(fixture.plan_reconfiguration(&Symptoms::default()), None);
+    assert_eq!(fixture.plan_reconfiguration(&ObjectFailures::default()), None);
     fixture.advance_ticks(100);
-    fixture.reconfigure_object(&Symptoms::default());
+    fixture.reconfigure_object(&ObjectFailures::default());
     assert_eq!(fixture.list_member_targets(), [primary, backup]);
 }
 
 #[test]
 fn roles_are_swapped_only_with_a_complete_backup() {
     let (mut fixture, primary, backup) = create_object(4);
-    let symptoms = Symptoms { needs_other_primary: true, ..Symptoms::default() };
-    fixture.reconfigure_object(&symptoms);
+    let failures = ObjectFailures { needs_other_primary: true, ..ObjectFailures::default() };
+    fixture.reconfigure_object(&failures);
     assert_eq!(fixture.list_member_targets(), [backup, primary]);
     fixture.fail_over(&[primary]);
-    assert_eq!(fixture.plan_reconfiguration(&symptoms), None);
+    assert_eq!(fixture.plan_reconfiguration(&failures), None);
 }
 
 #[test]
 fn a_full_member_is_replaced_only_by_a_target_with_room() {
     let (mut fixture, primary, backup) = create_object(3);
     let unfit = vec![fixture.get_object().write_set.members[1]];
-    let mut symptoms = Symptoms { unfit, stored_bytes: USAGE.available_bytes, ..Symptoms::default() };
-    assert_eq!(fixture.plan_reconfiguration(&symptoms), None);
-    symptoms.stored_bytes /= 2;
-    fixture.reconfigure_object(&symptoms);
+    let mut failures =
+        ObjectFailures { unfit, stored_bytes: USAGE.available_bytes, ..ObjectFailures::default() };
+    assert_eq!(fixture.plan_reconfiguration(&failures), None);
+    failures.stored_bytes /= 2;
+    fixture.reconfigure_object(&failures);
     assert_eq!(fixture.list_member_targets(), [primary, TargetId(3 - primary.0 - backup.0)]);
 }
 
@@ -189,15 +190,15 @@ fn a_full_member_is_replaced_by_a_draining_server_or_over_a_retried_link() {
         let (mut fixture, primary, backup) = create_object(3);
         let spare = TargetId(3 - primary.0 - backup.0);
         let unfit = vec![fixture.get_object().write_set.members[1]];
-        let symptoms = Symptoms { unfit, ..Symptoms::default() };
+        let failures = ObjectFailures { unfit, ..ObjectFailures::default() };
         if is_draining {
             fixture.set_server_state(spare, ServerState::Draining);
         } else {
             fixture.cluster.record_link_failure(primary, spare);
-            assert_eq!(fixture.plan_reconfiguration(&symptoms), None);
+            assert_eq!(fixture.plan_reconfiguration(&failures), None);
             fixture.advance_ticks(20);
         }
-        fixture.reconfigure_object(&symptoms);
+        fixture.reconfigure_object(&failures);
         assert_eq!(fixture.list_member_targets(), [primary, spare]);
     }
 }

@@ -16,7 +16,7 @@ use crate::command::file::{FileChange, ObjectTotals, UpdateFile};
 use crate::command::membership::Register;
 use crate::command::object::{ObjectChange, Reconfiguration};
 use crate::planning::allocation::plan_component;
-use crate::planning::failover::{FailoverPlanner, Symptoms};
+use crate::planning::failover::{FailoverPlanner, ObjectFailures};
 use crate::state::tables::*;
 use crate::state::{FileRecord, ObjectRecord};
 use crate::{UpdateError, apply_command, create_file};
@@ -253,7 +253,7 @@ impl Fixture {
         self.confirm_generation(size);
     }
 
-    pub fn plan_reconfiguration(&self, symptoms: &Symptoms) -> Option<Reconfiguration> {
+    pub fn plan_reconfiguration(&self, failures: &ObjectFailures) -> Option<Reconfiguration> {
         let record = self.get_record();
         let mut planner = FailoverPlanner {
             cluster: &self.cluster,
@@ -262,17 +262,17 @@ impl Fixture {
             seed: 1,
             load: None,
         };
-        planner.plan_reconfiguration(&record.objects[0], symptoms)
+        planner.plan_reconfiguration(&record.objects[0], failures)
     }
 
     /// Applies the first object's next reconfiguration, which must exist.
-    pub fn reconfigure_object(&mut self, symptoms: &Symptoms) {
-        let plan = self.plan_reconfiguration(symptoms).expect("the object needs a reconfiguration");
+    pub fn reconfigure_object(&mut self, failures: &ObjectFailures) {
+        let plan = self.plan_reconfiguration(failures).expect("the object needs a reconfiguration");
         self.change_object(&self.get_object(), ObjectChange::Reconfigure(plan)).unwrap();
     }
 
     pub fn fail_over(&mut self, down_targets: &[TargetId]) {
         self.set_down_targets(down_targets);
-        self.reconfigure_object(&Symptoms::default());
+        self.reconfigure_object(&ObjectFailures::default());
     }
 }

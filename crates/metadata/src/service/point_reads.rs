@@ -11,11 +11,11 @@ use stripefs_runtime::Runtime;
 /// A read that takes longer has probably waited for the disk.
 const SLOW_READ_DURATION: Duration = Duration::from_micros(300);
 /// After a slow read, this many must be fast before reads run on the caller's thread again.
-const PROBATION_READ_COUNT: u32 = 16;
+const OFFLOADED_READ_COUNT: u32 = 16;
 
 #[derive(Default)]
 pub(super) struct PointReads {
-    remaining_probation: AtomicU32,
+    remaining_offload_count: AtomicU32,
 }
 
 impl PointReads {
@@ -28,16 +28,16 @@ impl PointReads {
             let start_time = runtime.get_boot_time();
             (read(), runtime.get_boot_time() - start_time)
         };
-        let (result, duration) = if self.remaining_probation.load(Relaxed) == 0 {
+        let (result, duration) = if self.remaining_offload_count.load(Relaxed) == 0 {
             measure_read(runtime)
         } else {
             let clock = runtime.clone();
             runtime.run_blocking(move || measure_read(&clock)).await
         };
         if duration >= SLOW_READ_DURATION {
-            self.remaining_probation.store(PROBATION_READ_COUNT, Relaxed);
+            self.remaining_offload_count.store(OFFLOADED_READ_COUNT, Relaxed);
         } else {
-            _ = self.remaining_probation.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1));
+            _ = self.remaining_offload_count.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1));
         }
         result
     }
@@ -62,6 +62,6 @@ mod tests {
         while !is_inline(Duration::ZERO).await {
             offloaded_count += 1;
         }
-        assert!(offloaded_count >= PROBATION_READ_COUNT);
+        assert!(offloaded_count >= OFFLOADED_READ_COUNT);
     }
 }

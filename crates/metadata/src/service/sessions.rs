@@ -69,8 +69,8 @@ impl Leader {
         if !new_files.is_empty() {
             self.revoke_outdated_locks(new_files).await?;
         }
-        if let Some(news) = self.with_sessions(|table| table.wait_for_news(request.session)) {
-            self.runtime.run_with_timeout(SESSION_POLL_INTERVAL, news).await.unwrap_or_default();
+        if let Some(notification) = self.with_sessions(|table| table.wait_for_notification(request.session)) {
+            self.runtime.run_with_timeout(SESSION_POLL_INTERVAL, notification).await.unwrap_or_default();
         }
         Ok(self.with_sessions(|table| table.answer_renewal(request.session))?)
     }

@@ -60,7 +60,7 @@ struct Session {
     /// Repeated in every renewal from the given number on, until an update for the file is accepted.
     unsettled_files: BTreeMap<FileId, u64>,
     /// The renewal in flight is to be answered at once.
-    has_news: bool,
+    has_notification: bool,
     signal: Arc<Notify>,
 }
 
@@ -69,8 +69,8 @@ impl Session {
         self.silence < SESSION_TIMEOUT && !self.is_evicted
     }
 
-    fn announce_news(&mut self) {
-        self.has_news = true;
+    fn notify_client(&mut self) {
+        self.has_notification = true;
         self.signal.notify_waiters();
     }
 
@@ -79,7 +79,7 @@ impl Session {
             return Err(FileError::TooManyLocks);
         }
         self.unsettled_files.insert(file, 0);
-        self.announce_news();
+        self.notify_client();
         Ok(())
     }
 
@@ -185,7 +185,7 @@ impl SessionTable {
     pub fn evict_session(&mut self, id: SessionId) {
         if let Some(session) = self.sessions.get_mut(&id) {
             session.is_evicted = true;
-            session.announce_news();
+            session.notify_client();
         }
     }
 
@@ -290,7 +290,7 @@ impl SessionTable {
         let is_delayed = acknowledged < session.acknowledged_number;
         session.acknowledged_number = session.acknowledged_number.max(acknowledged);
         if request.acknowledged.is_none() || acknowledged != session.answered_number {
-            session.has_news = true;
+            session.has_notification = true;
         }
         if request.acknowledged.is_none() {
             let listed_files: BTreeSet<_> = request.updates.iter().map(|update| update.file).collect();
@@ -329,7 +329,7 @@ impl SessionTable {
                     self.locks.record_revocation(file, now);
                 }
             } else if session.revocations.insert(file, generation) != Some(generation) {
-                session.announce_news();
+                session.notify_client();
             }
         }
         session.has_renewed = true;
@@ -338,14 +338,14 @@ impl SessionTable {
     }
 
     /// Returns a future that completes when the session has news, or `None` if it has some already.
-    pub fn wait_for_news(&self, id: SessionId) -> Option<impl Future<Output = ()> + use<>> {
-        let session = self.sessions.get(&id).filter(|session| !session.has_news)?;
+    pub fn wait_for_notification(&self, id: SessionId) -> Option<impl Future<Output = ()> + use<>> {
+        let session = self.sessions.get(&id).filter(|session| !session.has_notification)?;
         Some(session.signal.clone().notified_owned())
     }
 
     pub fn answer_renewal(&mut self, id: SessionId) -> Result<Renewal, MetadataError> {
         let session = get_live_session(&mut self.sessions, id)?;
-        session.has_news = false;
+        session.has_notification = false;
         session.answered_number += 1;
         let number = session.answered_number;
         let unsettled_files =
@@ -362,7 +362,7 @@ impl SessionTable {
         for id in self.locks.raise_generation(file, generation) {
             if let Some(session) = self.sessions.get_mut(&id) {
                 session.revocations.insert(file, generation);
-                session.announce_news();
+                session.notify_client();
             }
         }
     }
@@ -394,12 +394,12 @@ impl SessionTable {
         if lock.generation < granted.generation {
             session.request_later_update(file);
             // The acknowledgement travels with the next renewal, which must not wait for the one that is held.
-            session.announce_news();
+            session.notify_client();
         }
         let generation = self.locks.get_generation(file);
         if granted.generation < generation {
             session.revocations.insert(file, generation);
-            session.announce_news();
+            session.notify_client();
         }
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! Turns the complaints of clients and servers into reconfigurations.
+//! Turns the failure reports of clients and servers into reconfigurations.
 
 use std::time::Duration;
 
@@ -10,12 +10,12 @@ use stripefs_rpc::CallError;
 use super::{Backoff, ObjectTracker, Reconciler, Step};
 use crate::cluster::{ClusterMap, TICK_INTERVAL};
 use crate::command::object::ObjectChange;
-use crate::planning::failover::{FailoverPlanner, Symptoms};
+use crate::planning::failover::{FailoverPlanner, ObjectFailures};
 use crate::planning::placement::hash_pair;
 use crate::state::{FileRecord, ObjectRecord};
 
-/// Complaints are repeated while their cause lasts.
-const COMPLAINT_LIFETIME: Duration = Duration::from_secs(2);
+/// Reports are repeated while their cause lasts.
+const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 /// Keeps one badly connected client from stalling an object's other clients.
 const ROLE_SWAP_INTERVAL: Duration = Duration::from_secs(2);
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(10);
@@ -25,7 +25,7 @@ const AVOIDANCE_DURATION: Duration = Duration::from_secs(10);
 pub struct AvoidedServer {
     id: ServerId,
     registration: Epoch,
-    /// The server's heartbeat count at the first complaint.
+    /// The server's heartbeat count at the first report.
     heartbeat_count: u64,
     time: BootTime,
 }
@@ -38,7 +38,7 @@ impl AvoidedServer {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Complaint {
+pub enum FailureKind {
     /// The primary cannot reach the replica.
     Unreachable,
     /// A client or the controller cannot reach the primary.
@@ -49,14 +49,14 @@ pub enum Complaint {
 
 struct Entry {
     replica: ReplicaId,
-    complaint: Complaint,
+    kind: FailureKind,
     time: BootTime,
-    /// The heartbeat count of the replica's server at the first complaint.
+    /// The heartbeat count of the replica's server at the first report.
     heartbeat_count: u64,
 }
 
 #[derive(Default)]
-pub struct Complaints {
+pub struct FailureReports {
     entries: Vec<Entry>,
     needs_epoch: bool,
     /// Counts the epochs since the last activation.
@@ -66,7 +66,7 @@ pub struct Complaints {
     demoted_server: Option<ServerId>,
 }
 
-impl Complaints {
+impl FailureReports {
     pub fn start_epoch(&mut self) {
         self.entries.clear();
         self.needs_epoch = false;
@@ -78,26 +78,26 @@ impl Complaints {
 }
 
 impl Reconciler {
-    pub(super) fn add_complaint(
+    pub(super) fn add_failure_report(
         &mut self,
         object: &ObjectRecord,
         id: ReplicaId,
-        complaint: Complaint,
+        kind: FailureKind,
         time: BootTime,
     ) {
         let Some(replica) = object.find_replica(id) else { return };
         let heartbeat_count = {
             let mut cluster = self.controller.cluster.write();
             // A server that is down says nothing about the link to it.
-            if complaint == Complaint::Unreachable && cluster.is_reachable(replica.target) {
+            if kind == FailureKind::Unreachable && cluster.is_reachable(replica.target) {
                 cluster.record_link_failure(object.get_primary().target, replica.target);
             }
             cluster.get_server(replica.target).heartbeat_count
         };
-        let entries = &mut self.get_tracker(object).complaints.entries;
-        match entries.iter_mut().find(|entry| entry.replica == id && entry.complaint == complaint) {
+        let entries = &mut self.get_tracker(object).reports.entries;
+        match entries.iter_mut().find(|entry| entry.replica == id && entry.kind == kind) {
             Some(entry) => entry.time = time,
-            None => entries.push(Entry { replica: id, complaint, time, heartbeat_count }),
+            None => entries.push(Entry { replica: id, kind, time, heartbeat_count }),
         }
     }
 
@@ -107,7 +107,12 @@ impl Reconciler {
         }
         match record.find_object(failure.object).filter(|object| object.get_epoch() == failure.epoch) {
             Some(object) if failure.is_unreachable => {
-                self.add_complaint(object, object.get_primary().id, Complaint::PrimaryUnreachable, now);
+                self.add_failure_report(
+                    object,
+                    object.get_primary().id,
+                    FailureKind::PrimaryUnreachable,
+                    now,
+                );
             }
             Some(object) => self.get_tracker(object).configure.is_requested = true,
             None => {}
@@ -139,20 +144,22 @@ impl Reconciler {
                 self.handle_data_loss(object, range, is_conclusive)
             }
             Problem::DataLost { .. } => {}
-            Problem::ReplicaCorrupt(replica) => self.add_complaint(object, replica, Complaint::Unfit, now),
+            Problem::ReplicaCorrupt(replica) => {
+                self.add_failure_report(object, replica, FailureKind::Unfit, now)
+            }
             _ if report.epoch != object.get_epoch() => {}
             Problem::NotReady => tracker.configure.is_requested = true,
-            Problem::EpochTooOld => tracker.complaints.needs_epoch = true,
+            Problem::EpochTooOld => tracker.reports.needs_epoch = true,
             Problem::MemberUnreachable(member) => {
-                self.add_complaint(object, member.replica, Complaint::Unreachable, now)
+                self.add_failure_report(object, member.replica, FailureKind::Unreachable, now)
             }
             Problem::MemberMissing(member) => {
-                self.add_complaint(object, member.replica, Complaint::Missing, now)
+                self.add_failure_report(object, member.replica, FailureKind::Missing, now)
             }
             Problem::MemberFull(member) => {
                 // The answer tells how much space a replacement needs.
                 tracker.configure.is_requested = true;
-                self.add_complaint(object, member.replica, Complaint::Unfit, now);
+                self.add_failure_report(object, member.replica, FailureKind::Unfit, now);
             }
         }
     }
@@ -164,19 +171,19 @@ impl Reconciler {
         now: BootTime,
     ) {
         let primary = object.get_primary().id;
-        let (replica, complaint) = match error {
-            CallError::Rpc(_) => (primary, Complaint::PrimaryUnreachable),
+        let (replica, kind) = match error {
+            CallError::Rpc(_) => (primary, FailureKind::PrimaryUnreachable),
             CallError::Service(StorageError::MemberUnreachable(member)) => {
-                (member.replica, Complaint::Unreachable)
+                (member.replica, FailureKind::Unreachable)
             }
-            CallError::Service(StorageError::MissingReplica(replica)) => (replica, Complaint::Missing),
-            CallError::Service(StorageError::TargetOffline(_)) => (primary, Complaint::Missing),
+            CallError::Service(StorageError::MissingReplica(replica)) => (replica, FailureKind::Missing),
+            CallError::Service(StorageError::TargetOffline(_)) => (primary, FailureKind::Missing),
             CallError::Service(StorageError::EpochTooOld(_) | StorageError::NotPrimary { .. }) => {
-                return self.get_tracker(object).complaints.needs_epoch = true;
+                return self.get_tracker(object).reports.needs_epoch = true;
             }
             CallError::Service(_) => return,
         };
-        self.add_complaint(object, replica, complaint, now);
+        self.add_failure_report(object, replica, kind, now);
     }
 
     pub(super) fn plan_reconfigurations(&mut self, step: &mut Step) {
@@ -186,16 +193,16 @@ impl Reconciler {
         let mut planner = FailoverPlanner { cluster, record, min_copies, seed, load: None };
         for object in &record.objects {
             let tracker = self.objects.entry(object.id).or_default();
-            let symptoms = collect_symptoms(step, object, tracker, self.avoided_server);
-            let complaints = &mut tracker.complaints;
-            if let Some(plan) = planner.plan_reconfiguration(object, &symptoms)
-                && step.is_due(complaints.backoff.next_attempt)
+            let failures = collect_failures(step, object, tracker, self.avoided_server);
+            let reports = &mut tracker.reports;
+            if let Some(plan) = planner.plan_reconfiguration(object, &failures)
+                && step.is_due(reports.backoff.next_attempt)
             {
-                tracing::debug!(file = %step.file, object = %object.id, ?symptoms, ?plan, "reconfiguring");
-                complaints.backoff.record_failure(step.now);
-                if symptoms.needs_other_primary {
-                    complaints.next_role_swap = step.now + ROLE_SWAP_INTERVAL;
-                    complaints.demoted_server = Some(cluster.get_server_id(object.get_primary().target));
+                tracing::debug!(file = %step.file, object = %object.id, ?failures, ?plan, "reconfiguring");
+                reports.backoff.record_failure(step.now);
+                if failures.needs_other_primary {
+                    reports.next_role_swap = step.now + ROLE_SWAP_INTERVAL;
+                    reports.demoted_server = Some(cluster.get_server_id(object.get_primary().target));
                 }
                 tracker.is_reconfiguring = true;
                 step.change_object(object, ObjectChange::Reconfigure(plan));
@@ -204,38 +211,38 @@ impl Reconciler {
     }
 }
 
-fn collect_symptoms(
+fn collect_failures(
     step: &mut Step,
     object: &ObjectRecord,
     tracker: &mut ObjectTracker,
     avoided_server: Option<AvoidedServer>,
-) -> Symptoms {
+) -> ObjectFailures {
     let (cluster, now) = (step.cluster, step.now);
-    let complaints = &mut tracker.complaints;
+    let reports = &mut tracker.reports;
     let average_bytes = step.record.stored_bytes / step.record.objects.len() as u64;
-    let mut symptoms = Symptoms {
-        needs_epoch: complaints.needs_epoch,
+    let mut failures = ObjectFailures {
+        needs_epoch: reports.needs_epoch,
         stored_bytes: tracker
             .configure
             .status
             .as_ref()
             .map_or(average_bytes, |(_, status)| status.stored_bytes),
-        ..Symptoms::default()
+        ..ObjectFailures::default()
     };
     // The timer also keeps the reconciler, and with it the rate limit, alive.
     let primary = object.get_primary();
     // Only a migration returns the primary to the server that it just left, so that is no oscillation.
-    let may_swap_roles = step.is_due(complaints.next_role_swap)
-        || complaints.demoted_server == Some(cluster.get_server_id(primary.target));
-    symptoms.needs_other_primary = may_swap_roles
+    let may_swap_roles = step.is_due(reports.next_role_swap)
+        || reports.demoted_server == Some(cluster.get_server_id(primary.target));
+    failures.needs_other_primary = may_swap_roles
         && avoided_server.is_some_and(|avoided| {
             avoided.applies_to(cluster, primary.target, now)
                 && cluster.get_server(primary.target).heartbeat_count > avoided.heartbeat_count
         });
-    complaints.entries.retain(|entry| now - entry.time < COMPLAINT_LIFETIME);
-    for entry in &complaints.entries {
+    reports.entries.retain(|entry| now - entry.time < REPORT_LIFETIME);
+    for entry in &reports.entries {
         let Some(replica) = object.find_replica(entry.replica) else { continue };
-        // A complaint about an earlier process is void; destinations are called outside of any epoch.
+        // A report about an earlier process is void; destinations are called outside of any epoch.
         if cluster.get_registration(replica.target) > object.get_epoch()
             && (object.is_member(replica.id) || !replica.is_destination())
         {
@@ -244,26 +251,26 @@ fn collect_symptoms(
         // Failures may have left the object without a plan for now, so the cluster is polled.
         step.is_due(now + TICK_INTERVAL);
         let server = cluster.get_server(replica.target);
-        match entry.complaint {
-            Complaint::Unreachable => {
+        match entry.kind {
+            FailureKind::Unreachable => {
                 let primary_link_count = cluster.count_failed_links(primary.target);
                 let is_primary_isolated = object.is_member(replica.id)
                     && !cluster.is_suspect(server)
                     && primary_link_count > cluster.count_failed_links(replica.target).max(1);
-                symptoms.unreachable.push(if is_primary_isolated { primary.id } else { replica.id });
+                failures.unreachable.push(if is_primary_isolated { primary.id } else { replica.id });
             }
-            Complaint::PrimaryUnreachable if cluster.is_suspect(server) => {
-                symptoms.unreachable.push(replica.id)
+            FailureKind::PrimaryUnreachable if cluster.is_suspect(server) => {
+                failures.unreachable.push(replica.id)
             }
             // A dead primary must leave the write set rather than become a backup, so a heartbeat decides.
-            Complaint::PrimaryUnreachable if server.heartbeat_count == entry.heartbeat_count => {
+            FailureKind::PrimaryUnreachable if server.heartbeat_count == entry.heartbeat_count => {
                 step.is_unsettled = true
             }
-            Complaint::PrimaryUnreachable => symptoms.needs_other_primary = may_swap_roles,
-            Complaint::Missing => symptoms.missing.push(replica.id),
-            Complaint::Unfit if tracker.configure.is_requested => {}
-            Complaint::Unfit => symptoms.unfit.push(replica.id),
+            FailureKind::PrimaryUnreachable => failures.needs_other_primary = may_swap_roles,
+            FailureKind::Missing => failures.missing.push(replica.id),
+            FailureKind::Unfit if tracker.configure.is_requested => {}
+            FailureKind::Unfit => failures.unfit.push(replica.id),
         }
     }
-    symptoms
+    failures
 }
