@@ -94,7 +94,7 @@ impl Client {
     }
 
     /// Opens a regular file. `mask` has the bits of `access(2)`: 4 read, 2 write, 1 execute.
-    pub async fn open(&self, user: &User, file: FileId, mask: u8) -> Result<File> {
+    pub async fn open_file(&self, user: &User, file: FileId, mask: u8) -> Result<File> {
         let mode = if mask & WRITE_MASK == 0 { AccessMode::Read } else { AccessMode::ReadWrite };
         let layout_lock = LayoutLockReference::new(&self.context, file, mode);
         let open_file = if mode == AccessMode::Read {

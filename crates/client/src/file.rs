@@ -128,7 +128,7 @@ impl File {
     ///
     /// `data` has at most [`MAX_APPEND_SIZE`] bytes. If the call fails or is dropped after it has stored a
     /// record that crosses a stripe unit's end, the record's rest appears with the next append.
-    pub async fn append(&self, data: Bytes) -> Result<u64> {
+    pub async fn append_data(&self, data: Bytes) -> Result<u64> {
         let handle = self.get_writable_handle()?;
         match data.len() as u64 {
             0 => handle.file.query_size().await,
@@ -199,7 +199,7 @@ impl File {
     }
 
     /// Allocates the objects of `range`, and with `extends` raises the size to its end. It reserves no space.
-    pub async fn allocate(&self, range: Range<u64>, extends: bool) -> Result<()> {
+    pub async fn allocate_range(&self, range: Range<u64>, extends: bool) -> Result<()> {
         let handle = self.get_writable_handle()?;
         if range.is_empty() {
             return Err(FileError::InvalidArgument.into());
@@ -219,7 +219,7 @@ impl File {
     }
 
     /// Fails if a write on this handle has failed. Every other write that has returned is durable.
-    pub async fn sync(&self) -> Result<()> {
+    pub async fn sync_data(&self) -> Result<()> {
         self.get_handle()?;
         self.check_writes()
     }
@@ -266,7 +266,7 @@ impl File {
         handle.file.release_locks(handle.number, owner, family).await
     }
 
-    /// Releases the locks that were taken through this handle, and fails like [`Self::sync`].
+    /// Releases the locks that were taken through this handle, and fails like [`Self::sync_data`].
     pub async fn close(&self) -> Result<()> {
         let closed = State::Closed(self.get_generation());
         let state = std::mem::replace(&mut *self.state.write(), closed);

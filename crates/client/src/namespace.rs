@@ -14,7 +14,7 @@ const DIRECTORY_PAGE_ENTRY_COUNT: u32 = 1024;
 impl Client {
     /// Returns the attributes of the entry `name`, which may be `.` or `..`. They are exact, unless the file
     /// has lost an object: its name must still resolve, so that it can be deleted.
-    pub async fn lookup(&self, user: &User, parent: FileId, name: &[u8]) -> Result<Attributes> {
+    pub async fn look_up_name(&self, user: &User, parent: FileId, name: &[u8]) -> Result<Attributes> {
         loop {
             let stored = self.lookup_inexact(user, parent, name).await?;
             match self.complete_attributes(stored.clone()).await {
@@ -26,7 +26,7 @@ impl Client {
         }
     }
 
-    /// Returns the result of [`Self::lookup`] if it is cached, for a caller that has itself checked the search
+    /// Returns the result of [`Self::look_up_name`] if it is cached, for a caller that has itself checked the search
     /// permission of a user with these user and group IDs. That spares it finding the supplementary groups.
     pub fn find_cached_name(
         &self,
@@ -37,7 +37,7 @@ impl Client {
         self.context.find_cached_name(ids, parent, name)
     }
 
-    /// Like [`Self::lookup`], without asking any storage server for the size and times.
+    /// Like [`Self::look_up_name`], without asking any storage server for the size and times.
     pub(crate) async fn lookup_inexact(
         &self,
         user: &User,
@@ -74,7 +74,7 @@ impl Client {
     }
 
     /// Creates a file of any kind without opening it. Fails if `name` exists.
-    pub async fn create(
+    pub async fn create_entry(
         &self,
         user: &User,
         parent: FileId,
@@ -90,13 +90,19 @@ impl Client {
     }
 
     /// Adds the hard link `name` to `file`.
-    pub async fn link(&self, user: &User, file: FileId, parent: FileId, name: &[u8]) -> Result<Attributes> {
+    pub async fn create_link(
+        &self,
+        user: &User,
+        file: FileId,
+        parent: FileId,
+        name: &[u8],
+    ) -> Result<Attributes> {
         let build_call = |id| Link { id, user: user.clone(), file, parent, name: name.into() };
         self.complete_attributes(self.context.change_metadata(build_call).await?).await
     }
 
     /// Removes an entry that is not a directory. Open handles on any client keep working.
-    pub async fn unlink(&self, user: &User, parent: FileId, name: &[u8]) -> Result<()> {
+    pub async fn unlink_file(&self, user: &User, parent: FileId, name: &[u8]) -> Result<()> {
         self.remove_entry(user, parent, name, false).await
     }
 
@@ -112,7 +118,7 @@ impl Client {
     }
 
     /// Renames an entry atomically.
-    pub async fn rename(
+    pub async fn rename_entry(
         &self,
         user: &User,
         old_parent: FileId,

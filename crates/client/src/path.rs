@@ -127,7 +127,7 @@ impl Client {
     }
 
     async fn open_existing(&self, user: &User, file: FileId, options: &OpenOptions) -> Result<File> {
-        let file = self.open(user, file, if options.access == AccessMode::Read { 4 } else { 6 }).await?;
+        let file = self.open_file(user, file, if options.access == AccessMode::Read { 4 } else { 6 }).await?;
         if options.truncates {
             file.set_size(0).await?;
         }
@@ -149,7 +149,7 @@ impl Client {
         if resolved.requires_directory && new_file != NewFile::Directory {
             return Err(FileError::NotFound.into());
         }
-        self.create(user, resolved.parent, &resolved.name, mode, new_file).await
+        self.create_entry(user, resolved.parent, &resolved.name, mode, new_file).await
     }
 
     /// Removes a file, a symbolic link or an empty directory.
@@ -158,7 +158,7 @@ impl Client {
             self.walk_path(user, path.as_ref(), false).await?;
         match attributes.ok_or(FileError::NotFound)?.kind {
             FileKind::Directory => self.remove_directory(user, parent, &name).await,
-            _ => self.unlink(user, parent, &name).await,
+            _ => self.unlink_file(user, parent, &name).await,
         }
     }
 
@@ -172,6 +172,6 @@ impl Client {
     ) -> Result<()> {
         let (old_parent, old_name) = self.resolve_parent(user, old_path).await?;
         let (new_parent, new_name) = self.resolve_parent(user, new_path).await?;
-        self.rename(user, old_parent, &old_name, new_parent, &new_name, mode).await
+        self.rename_entry(user, old_parent, &old_name, new_parent, &new_name, mode).await
     }
 }

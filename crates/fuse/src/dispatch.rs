@@ -67,7 +67,8 @@ impl Dispatcher {
         let name = copy_name(name);
         run!(self, request, reply, |file_system, caller| {
             let user = caller.get_user();
-            let result = file_system.client.create(&user, to_file_id(parent), &name, mode, new_file).await;
+            let result =
+                file_system.client.create_entry(&user, to_file_id(parent), &name, mode, new_file).await;
             file_system.report_attributes(result)
         });
     }
@@ -174,7 +175,7 @@ impl Filesystem for Dispatcher {
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = copy_name(name);
         run!(self, request, reply, |file_system, caller| {
-            file_system.client.unlink(&caller.get_user(), to_file_id(parent), &name).await.map_err(to_errno)
+            file_system.client.unlink_file(&caller.get_user(), to_file_id(parent), &name).await.map_err(to_errno)
         });
     }
 
@@ -201,7 +202,7 @@ impl Filesystem for Dispatcher {
         let name = copy_name(name);
         run!(self, request, reply, |file_system, caller| {
             let user = caller.get_user();
-            let result = file_system.client.link(&user, to_file_id(node), to_file_id(parent), &name).await;
+            let result = file_system.client.create_link(&user, to_file_id(node), to_file_id(parent), &name).await;
             file_system.report_attributes(result)
         });
     }

@@ -12,7 +12,7 @@ use stripefs_protocol::{Call, DecodeError, Frame};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
     Control,
-    /// A call that the service holds until it has news. It shares the connection of `Control`, but costs no
+    /// A call that the service holds until an event occurs. It shares the connection of `Control`, but costs no
     /// keepalives, so a silent peer is noticed up to `POLL_QUIET_DURATION` later.
     Poll,
     /// Application data. The transport maps each key to one of a bounded number of connections.

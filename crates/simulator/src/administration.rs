@@ -122,7 +122,7 @@ impl Administrator<'_> {
                 let file = self.workload.choose_file();
                 self.workload.create_file(self.client).await?;
                 file.is_unlinked.store(true, Relaxed);
-                self.client.unlink(&ROOT_USER, FileId::ROOT, file.name.as_bytes()).await
+                self.client.unlink_file(&ROOT_USER, FileId::ROOT, file.name.as_bytes()).await
             }
         }
     }

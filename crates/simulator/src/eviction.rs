@@ -31,7 +31,7 @@ impl LockedCounter {
     }
 
     pub async fn delete(client: &Client) -> Result<(), Error> {
-        client.unlink(&ROOT_USER, FileId::ROOT, FILE_NAME).await
+        client.unlink_file(&ROOT_USER, FileId::ROOT, FILE_NAME).await
     }
 
     pub async fn run_writer(&self, workload: &Workload, client: &Client) {
@@ -54,7 +54,7 @@ impl LockedCounter {
                 cluster.executor.sleep(POLL_INTERVAL).await;
             }
         };
-        let handle = client.open(&ROOT_USER, self.file, READ_WRITE_MASK).await?;
+        let handle = client.open_file(&ROOT_USER, self.file, READ_WRITE_MASK).await?;
         handle.wait_for_lock(request, stop).await?;
         let start = handle.read_at(0, 8).await?[..].try_into().map_or(0, u64::from_le_bytes);
         for value in start + 1..start + cluster.get_random().draw_number(2..60) {

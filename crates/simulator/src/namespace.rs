@@ -103,7 +103,10 @@ pub(crate) struct TestDirectory {
 
 impl TestDirectory {
     pub async fn create(client: &Client) -> Result<Arc<Self>, Error> {
-        let id = client.create(&ROOT_USER, FileId::ROOT, b"directory", 0o755, NewFile::Directory).await?.file;
+        let id = client
+            .create_entry(&ROOT_USER, FileId::ROOT, b"directory", 0o755, NewFile::Directory)
+            .await?
+            .file;
         Ok(Arc::new(Self {
             id,
             history: Mutex::new(History { states: vec![State::default()], ..History::default() }),
@@ -157,8 +160,9 @@ impl TestDirectory {
                 state.owners.insert(group, 0);
             });
             let fifo = NewFile::Special { kind: FileKind::Fifo, device: 0 };
-            let created =
-                client.create(&User { gid: group, ..ROOT_USER.clone() }, self.id, name, 0o644, fifo).await?;
+            let created = client
+                .create_entry(&User { gid: group, ..ROOT_USER.clone() }, self.id, name, 0o644, fifo)
+                .await?;
             self.history.lock().files.insert(group, created.file);
             return Ok(());
         };
@@ -166,18 +170,18 @@ impl TestDirectory {
         match random.draw_number(0..8) {
             0 | 6 | 7 => {
                 self.begin_change(|state, _| _ = state.entries.remove(name));
-                client.unlink(user, self.id, name).await
+                client.unlink_file(user, self.id, name).await
             }
             1 if other_group != Some(group) => {
                 self.begin_change(|state, _| {
                     state.entries.remove(name);
                     state.entries.insert(other_name, group);
                 });
-                client.rename(user, self.id, name, self.id, other_name, RenameMode::Replace).await
+                client.rename_entry(user, self.id, name, self.id, other_name, RenameMode::Replace).await
             }
             2 if other_group.is_none() => {
                 self.begin_change(|state, _| _ = state.entries.insert(other_name, group));
-                client.link(user, file, self.id, other_name).await.map(drop)
+                client.create_link(user, file, self.id, other_name).await.map(drop)
             }
             3 => {
                 self.begin_change(|state, _| state.is_private = !state.is_private);
@@ -236,8 +240,8 @@ impl TestDirectory {
     async fn send_query(&self, client: &Client, query: Query) -> Result<Answer, Error> {
         let get_file = |group| self.history.lock().files[&group];
         let Attributes { gid, uid, link_count, .. } = match query {
-            Query::Lookup { name, is_root: true } => client.lookup(&ROOT_USER, self.id, name).await?,
-            Query::Lookup { name, is_root: false } => client.lookup(&READER, self.id, name).await?,
+            Query::Lookup { name, is_root: true } => client.look_up_name(&ROOT_USER, self.id, name).await?,
+            Query::Lookup { name, is_root: false } => client.look_up_name(&READER, self.id, name).await?,
             Query::Attributes(group) => client.get_attributes(get_file(group)).await?,
             Query::Listing => {
                 let entries = client.list_directory(&ROOT_USER, self.id, false).await?;

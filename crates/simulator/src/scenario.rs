@@ -78,7 +78,7 @@ impl Scenario {
             file.is_unlinked.store(true, Relaxed);
             self.require_success(
                 "an unlink",
-                self.client.unlink(&ROOT_USER, FileId::ROOT, file.name.as_bytes()),
+                self.client.unlink_file(&ROOT_USER, FileId::ROOT, file.name.as_bytes()),
             )
             .await?;
         }
@@ -142,7 +142,7 @@ impl Scenario {
     /// Reads every file completely, and writes to it.
     async fn access_files(&self) -> Result<(), Error> {
         for file in self.workload.list_linked_files() {
-            let handle = self.client.open(&ROOT_USER, file.id, READ_WRITE_MASK).await?;
+            let handle = self.client.open_file(&ROOT_USER, file.id, READ_WRITE_MASK).await?;
             let size = self.workload.observe_size(&file, handle.get_size()).await?;
             self.workload.read_cells(&handle, &file, 0..size + 1).await?;
             self.workload.run_call(&self.client, &handle, &file, CallKind::Write).await?;
@@ -156,7 +156,7 @@ impl Scenario {
         let file = self.workload.choose_file();
         // A restripe would complete the overflow of a crashed client's append, as this append does.
         self.require_success("an append", async {
-            let handle = self.client.open(&ROOT_USER, file.id, READ_WRITE_MASK).await?;
+            let handle = self.client.open_file(&ROOT_USER, file.id, READ_WRITE_MASK).await?;
             self.workload.run_call(&self.client, &handle, &file, CallKind::Append).await?;
             handle.close().await
         })

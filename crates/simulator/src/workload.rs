@@ -213,11 +213,11 @@ impl Workload {
                 ((READ_WRITE_MASK, &file.weights[..], 40), 5)
             },
         ]);
-        let handle = match self.limit_duration("Open", file.id, client.open(&ROOT_USER, file.id, mask)).await
-        {
-            Ok(handle) => handle,
-            Err(error) => return self.check_error("Open", file, &error, wait_policy, false),
-        };
+        let handle =
+            match self.limit_duration("Open", file.id, client.open_file(&ROOT_USER, file.id, mask)).await {
+                Ok(handle) => handle,
+                Err(error) => return self.check_error("Open", file, &error, wait_policy, false),
+            };
         let max_delay_milliseconds = *random.choose_item(&[2.0, 300.0, 300.0, 1500.0]);
         for _ in 0..random.draw_number(1..max_call_count) {
             let kind =
@@ -335,7 +335,7 @@ impl Workload {
             }
             CallKind::Append => {
                 let cells = allocate_cells();
-                let call = handle.append(encode_cells(cells.clone()));
+                let call = handle.append_data(encode_cells(cells.clone()));
                 self.run_mutation(file, Operation::Append { offset: None, cells }, call).await
             }
             CallKind::Punch => {
@@ -349,7 +349,8 @@ impl Workload {
                     .await
             }
             CallKind::Extend => {
-                let call = handle.allocate(convert_to_bytes(offset)..convert_to_bytes(offset + 1), true);
+                let call =
+                    handle.allocate_range(convert_to_bytes(offset)..convert_to_bytes(offset + 1), true);
                 self.run_mutation(file, Operation::Extend { size: offset + 1 }, call).await
             }
         }

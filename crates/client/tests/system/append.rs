@@ -35,7 +35,7 @@ async fn concurrent_records_stay_whole_despite_delays_and_lost_replies() {
             for index in 0..30 {
                 let value = (1 + client_index * 30 + index) as u8;
                 let length = [100, UNIT / 2, UNIT, 3 * UNIT + 1, 9 * UNIT / 2][usize::from(value) % 5];
-                records.push((file.append(create_data(value, length)).await.unwrap(), value, length));
+                records.push((file.append_data(create_data(value, length)).await.unwrap(), value, length));
             }
             records
         });
@@ -55,9 +55,9 @@ async fn the_next_appender_finishes_the_record_of_a_dead_client() {
         Some(Operation::CopyOverflow { .. }) => Fault::Delay(Duration::from_secs(2)),
         _ => Fault::None,
     });
-    assert!(timeout(Duration::from_secs(1), first.append(create_data(1, 4 * UNIT + 5))).await.is_err());
+    assert!(timeout(Duration::from_secs(1), first.append_data(create_data(1, 4 * UNIT + 5))).await.is_err());
     assert_eq!(read_runs(&second).await, [(1, UNIT)]);
-    assert_eq!(second.append(create_data(2, 9)).await, Ok(4 * UNIT + 5));
+    assert_eq!(second.append_data(create_data(2, 9)).await, Ok(4 * UNIT + 5));
     second.write_at(UNIT, create_data(3, 1)).await.unwrap();
     // The delayed copy arrives now.
     sleep_seconds(2).await;
@@ -68,7 +68,7 @@ async fn the_next_appender_finishes_the_record_of_a_dead_client() {
 async fn an_appender_that_sees_only_the_middle_of_an_overflow_does_not_split_it() {
     let cluster = Cluster::start().await;
     let ((first, first_link), (second, second_link)) = (cluster.open_file().await, cluster.open_file().await);
-    first.append(create_data(1, 10)).await.unwrap();
+    first.append_data(create_data(1, 10)).await.unwrap();
     assert_eq!(second.get_size().await, Ok(10));
     first_link.set_interceptor(|request| match get_operation(request) {
         Some(Operation::CopyOverflow { offset, .. }) if *offset == 2 * UNIT => {
@@ -89,9 +89,9 @@ async fn an_appender_that_sees_only_the_middle_of_an_overflow_does_not_split_it(
     });
     let long_append = async {
         sleep(Duration::from_millis(50)).await;
-        first.append(create_data(2, 2 * UNIT)).await
+        first.append_data(create_data(2, 2 * UNIT)).await
     };
-    assert_eq!(tokio::join!(long_append, second.append(create_data(3, 5))), (Ok(10), Ok(2 * UNIT + 10)));
+    assert_eq!(tokio::join!(long_append, second.append_data(create_data(3, 5))), (Ok(10), Ok(2 * UNIT + 10)));
     assert_eq!(read_runs(&first).await, [(1, 10), (2, 2 * UNIT), (3, 5)]);
 }
 
@@ -107,7 +107,7 @@ async fn a_truncate_discards_an_overflow_that_is_being_copied() {
         sleep_seconds(1).await;
         second.set_size(3).await.unwrap();
     };
-    assert_eq!(tokio::join!(first.append(create_data(1, 2 * UNIT)), truncate).0, Ok(0));
+    assert_eq!(tokio::join!(first.append_data(create_data(1, 2 * UNIT)), truncate).0, Ok(0));
     assert_eq!(read_runs(&second).await, [(1, 3)]);
 }
 
@@ -123,13 +123,13 @@ async fn an_overflow_is_copied_although_a_write_and_later_appends_have_passed_it
         let later_calls = async {
             sleep_seconds(1).await;
             second.write_at(UNIT + 5, create_data(2, 1)).await.unwrap();
-            second.append(create_data(3, 3 * UNIT)).await.unwrap();
-            second.append(create_data(4, 1)).await.unwrap();
+            second.append_data(create_data(3, 3 * UNIT)).await.unwrap();
+            second.append_data(create_data(4, 1)).await.unwrap();
             if truncates {
                 second.set_size(4 * UNIT + 7).await.unwrap();
             }
         };
-        assert_eq!(tokio::join!(first.append(create_data(1, UNIT + 5)), later_calls).0, Ok(0));
+        assert_eq!(tokio::join!(first.append_data(create_data(1, UNIT + 5)), later_calls).0, Ok(0));
         assert_eq!(read_runs(&second).await, [(1, UNIT + 5), (2, 1), (3, 3 * UNIT), (4, 1)]);
     }
 }
@@ -138,14 +138,14 @@ async fn an_overflow_is_copied_although_a_write_and_later_appends_have_passed_it
 async fn a_punch_is_atomic_with_an_append_that_extends_its_stripe_unit() {
     let cluster = Cluster::start().await;
     let ((first, link), (second, _)) = (cluster.open_file().await, cluster.open_file().await);
-    first.append(create_data(1, 10)).await.unwrap();
+    first.append_data(create_data(1, 10)).await.unwrap();
     link.set_interceptor(|request| match get_operation(request) {
         Some(Operation::Punch { .. }) => Fault::Delay(Duration::from_millis(500)),
         _ => Fault::None,
     });
     let append = async {
         sleep(Duration::from_millis(200)).await;
-        second.append(create_data(2, 10)).await.unwrap();
+        second.append_data(create_data(2, 10)).await.unwrap();
         assert_eq!(read_runs(&second).await, [(1, 10), (2, 10)]);
     };
     tokio::join!(first.punch_hole(5..15), append).0.unwrap();
@@ -156,7 +156,7 @@ async fn a_punch_is_atomic_with_an_append_that_extends_its_stripe_unit() {
 async fn a_delayed_append_does_not_overflow_onto_an_append_after_an_extending_write() {
     let cluster = Cluster::start().await;
     let ((first, link), (second, _)) = (cluster.open_file().await, cluster.open_file().await);
-    first.append(create_data(1, 10)).await.unwrap();
+    first.append_data(create_data(1, 10)).await.unwrap();
     link.set_interceptor(|request| match get_operation(request) {
         Some(Operation::Append { .. }) => Fault::Delay(Duration::from_millis(400)),
         _ => Fault::None,
@@ -164,8 +164,11 @@ async fn a_delayed_append_does_not_overflow_onto_an_append_after_an_extending_wr
     let later_calls = async {
         sleep(Duration::from_millis(100)).await;
         second.write_at(UNIT, create_data(3, 1)).await.unwrap();
-        second.append(create_data(4, 5)).await
+        second.append_data(create_data(4, 5)).await
     };
-    assert_eq!(tokio::join!(first.append(create_data(2, UNIT)), later_calls), (Ok(UNIT + 6), Ok(UNIT + 1)));
+    assert_eq!(
+        tokio::join!(first.append_data(create_data(2, UNIT)), later_calls),
+        (Ok(UNIT + 6), Ok(UNIT + 1))
+    );
     assert_eq!(read_runs(&second).await, [(1, 10), (0, UNIT - 10), (3, 1), (4, 5), (2, UNIT)]);
 }

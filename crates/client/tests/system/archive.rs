@@ -158,7 +158,7 @@ async fn every_kind_of_access_restores_a_released_file_but_stat_and_truncation_t
     fixture.archive_and_release().await;
     file.punch_hole(0..10).await.unwrap();
     fixture.archive_and_release().await;
-    assert_eq!(file.append(create_data(3, 5)).await, Ok(SIZE));
+    assert_eq!(file.append_data(create_data(3, 5)).await, Ok(SIZE));
     fixture.archive_and_release().await;
     file.set_size(SIZE + 2).await.unwrap();
     fixture.archive_and_release().await;
@@ -248,7 +248,7 @@ async fn a_release_is_refused_while_an_append_is_incomplete() {
         fixture.run_action(ArchiveAction::Archive).await.unwrap();
         fixture.run_action(ArchiveAction::Release).await
     };
-    let (offset, release) = tokio::join!(appender.append(create_data(2, 30)), release);
+    let (offset, release) = tokio::join!(appender.append_data(create_data(2, 30)), release);
     assert!(release.unwrap_err().contains("append"));
     assert_eq!(offset, Ok(SIZE - 10));
     assert_eq!(read_runs(&fixture.file).await, [(1, SIZE - 10), (2, 30)]);

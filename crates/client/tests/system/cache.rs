@@ -124,7 +124,10 @@ async fn a_long_listing_needs_a_few_requests_per_page() {
     let take_count = count_requests(&link);
     for expected_count in [4, 0] {
         for entry in reader.list_directory(ROOT, FileId::ROOT, false).await.unwrap() {
-            assert_eq!(reader.lookup(ROOT, FileId::ROOT, &entry.name.0).await.unwrap().file, entry.file);
+            assert_eq!(
+                reader.look_up_name(ROOT, FileId::ROOT, &entry.name.0).await.unwrap().file,
+                entry.file
+            );
             assert_eq!(reader.get_attributes(entry.file).await.unwrap().mode, 0o644);
         }
         assert_eq!(take_count(), expected_count);
@@ -212,12 +215,12 @@ async fn a_repeated_open_checks_the_user_and_a_changed_mode() {
     let (writer, reader, _) = start_clients(&cluster).await;
     let file = open_and_read(&reader).await.get_id();
     let user = User { uid: 7, gid: 7, supplementary_groups: Vec::new() };
-    reader.open(&user, file, 4).await.unwrap();
+    reader.open_file(&user, file, 4).await.unwrap();
     let changes = AttributeChanges { mode: Some(0o600), ..Default::default() };
     writer.set_attributes(ROOT, file, changes, false).await.unwrap();
     sleep_seconds(2).await;
     open_and_read(&reader).await;
-    assert_eq!(reader.open(&user, file, 4).await.err(), Some(FileError::AccessDenied.into()));
+    assert_eq!(reader.open_file(&user, file, 4).await.err(), Some(FileError::AccessDenied.into()));
 }
 
 #[tokio::test(start_paused = true)]

@@ -49,7 +49,7 @@ async fn a_failed_write_never_lands_later_and_fails_sync_and_close() {
     assert_timed_out(first.write_at(0, create_data(2, 10)).await, start);
     sleep_seconds(3).await;
     assert_eq!(read_runs(&second).await, [(1, 10)]);
-    assert_eq!(first.sync().await.unwrap_err().get_errno(), libc::EIO);
+    assert_eq!(first.sync_data().await.unwrap_err().get_errno(), libc::EIO);
     assert!(matches!(first.close().await, Err(Error::EarlierWriteFailed(_))));
     assert_eq!(second.close().await, Ok(()));
 }

@@ -48,7 +48,7 @@ async fn random_operations_from_two_clients_match_a_reference() {
                     expected[start..end].fill(value);
                 }
                 1 => {
-                    assert_eq!(file.append(create_data(value, length)).await, Ok(expected.len() as u64));
+                    assert_eq!(file.append_data(create_data(value, length)).await, Ok(expected.len() as u64));
                     expected.resize(expected.len() + length as usize, value);
                 }
                 2 => {
@@ -60,7 +60,7 @@ async fn random_operations_from_two_clients_match_a_reference() {
                     expected[existing].fill(0);
                 }
                 4 => {
-                    file.allocate(offset..offset + length, true).await.unwrap();
+                    file.allocate_range(offset..offset + length, true).await.unwrap();
                     expected.resize(expected.len().max(end), 0);
                 }
                 5 => assert_eq!(file.get_attributes().await.unwrap().size, expected.len() as u64),
@@ -188,7 +188,7 @@ async fn bad_arguments_are_refused_and_leave_the_handle_usable() {
         assert_eq!(file.read_at(offset, 10).await, Ok(Bytes::new()));
     }
     let length = MAX_APPEND_SIZE + 1;
-    assert_eq!(file.append(create_data(0, length)).await, Err(Error::AppendTooLarge(length)));
+    assert_eq!(file.append_data(create_data(0, length)).await, Err(Error::AppendTooLarge(length)));
     file.write_at(MAX_FILE_SIZE - 1, create_data(1, 1)).await.unwrap();
     let reader = client.open_path(ROOT, "/file", &OpenOptions::for_reading()).await.unwrap();
     assert_eq!(reader.write_at(0, create_data(1, 1)).await, Err(Error::NotWritable));

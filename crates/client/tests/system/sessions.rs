@@ -73,7 +73,7 @@ async fn a_holder_that_is_cut_off_stops_writing_before_its_lock_moves() {
     let ((last_success, error), ()) = tokio::join!(write_until_error, take_over);
     assert!((25..30).contains(&last_success.as_secs()), "the last write succeeded at {last_success:?}");
     assert_eq!(error, Error::LockLost(holder.get_id()));
-    assert_eq!(holder.append(create_data(1, 1)).await, Err(error));
+    assert_eq!(holder.append_data(create_data(1, 1)).await, Err(error));
     assert_eq!(read_runs(&holder).await, [(2, 10)]);
     assert_eq!(open_striped(&client, 3).await.write_at(0, create_data(3, 1)).await, Ok(()));
 }

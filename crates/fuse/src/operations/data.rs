@@ -60,7 +60,7 @@ impl FileSystem {
 
     /// Every write is durable when it returns, so this only reports earlier failures.
     pub(crate) async fn sync(&self, handle: FileHandle) -> Result<()> {
-        self.files.get(handle)?.file.sync().await.map_err(to_errno)
+        self.files.get(handle)?.file.sync_data().await.map_err(to_errno)
     }
 
     pub(crate) async fn allocate(
@@ -77,7 +77,7 @@ impl FileSystem {
         }
         if !mode.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE) {
             let extends = !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE);
-            open_file.file.allocate(range.clone(), extends).await.map_err(to_errno)?;
+            open_file.file.allocate_range(range.clone(), extends).await.map_err(to_errno)?;
             if extends {
                 open_file.inode.record_extension(range.end);
             }
@@ -145,7 +145,7 @@ impl FileSystem {
 async fn append(open_file: &OpenFile, kernel_end: u64, data: Bytes) -> Result<()> {
     let Some(&last_byte) = data.last() else { return Ok(()) };
     let length = data.len() as u64;
-    let end = open_file.file.append(data).await.map_err(to_errno)? + length;
+    let end = open_file.file.append_data(data).await.map_err(to_errno)? + length;
     if end > kernel_end {
         // Other clients have extended the file. The appender holds the inode lock, so no truncate can race.
         open_file.inode.push_size(end, last_byte).await;

@@ -17,7 +17,7 @@ impl FileSystem {
         // The kernel has just checked the search permission, with the caller's groups.
         self.report_attributes(match self.client.find_cached_name((caller.uid, caller.gid), parent, name) {
             Some(result) => result,
-            None => self.client.lookup(&caller.get_user(), parent, name).await,
+            None => self.client.look_up_name(&caller.get_user(), parent, name).await,
         })
     }
 
@@ -64,6 +64,9 @@ impl FileSystem {
             _ if flags.is_empty() => RenameMode::Replace,
             _ => return Err(Errno::EINVAL),
         };
-        self.client.rename(user, old_parent, old_name, new_parent, new_name, mode).await.map_err(to_errno)
+        self.client
+            .rename_entry(user, old_parent, old_name, new_parent, new_name, mode)
+            .await
+            .map_err(to_errno)
     }
 }

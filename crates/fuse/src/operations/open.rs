@@ -59,8 +59,11 @@ impl Drop for PendingRelease {
 impl FileSystem {
     /// The kernel implements `O_TRUNC` with a separate request, under its inode lock.
     pub(crate) async fn open(&self, caller: &Caller, file: FileId, flags: OpenFlags) -> Result<FileHandle> {
-        let file =
-            self.client.open(&caller.get_user(), file, get_access_mask(flags)).await.map_err(to_errno)?;
+        let file = self
+            .client
+            .open_file(&caller.get_user(), file, get_access_mask(flags))
+            .await
+            .map_err(to_errno)?;
         if is_appending(flags)
             && self.acquire_inode(file.get_id()).prepare_append_open(caller.thread_id).await
         {
@@ -118,11 +121,11 @@ impl FileSystem {
         flags: OpenFlags,
         clears_privileges: bool,
     ) -> stripefs_client::Result<Option<(File, stripefs_client::Attributes)>> {
-        let mut attributes = self.client.lookup(user, parent, name).await?;
+        let mut attributes = self.client.look_up_name(user, parent, name).await?;
         if attributes.kind != FileKind::Regular {
             return Ok(None);
         }
-        let file = self.client.open(user, attributes.file, get_access_mask(flags)).await?;
+        let file = self.client.open_file(user, attributes.file, get_access_mask(flags)).await?;
         if flags.0 & libc::O_TRUNC != 0 {
             let changes = AttributeChanges { size: Some(0), clears_privileges, ..Default::default() };
             attributes = self.client.set_attributes(user, attributes.file, changes, false).await?;
@@ -163,7 +166,7 @@ impl FileSystem {
                 result?;
             }
         }
-        open_file.file.sync().await.map_err(to_errno)
+        open_file.file.sync_data().await.map_err(to_errno)
     }
 
     /// Handles the last close of a handle. `close(2)` does not wait for it.

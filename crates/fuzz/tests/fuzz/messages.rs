@@ -102,7 +102,7 @@ async fn use_namespace(client: &Client, file: FileId) {
             NewFile::SymbolicLink { target: "../file".into() }
         ),
         client.stat_path(ROOT, "/directory/link"),
-        client.link(ROOT, file, FileId::ROOT, b"second"),
+        client.create_link(ROOT, file, FileId::ROOT, b"second"),
         client.rename_path(ROOT, "/second", "/directory/third", RenameMode::Replace),
         client.set_extended_attribute(ROOT, file, b"user.name", value),
         client.get_extended_attribute(ROOT, file, b"user.name"),
@@ -125,9 +125,9 @@ async fn use_data(file: &File) {
         file.write_at(UNIT - 10, create_data(1, UNIT + 20)),
         file.test_lock(lock(LockKind::Shared)),
         file.set_lock(lock(LockKind::Unlock)),
-        join_all((0..3).map(|_| file.append(create_data(2, UNIT / 2)))),
+        join_all((0..3).map(|_| file.append_data(create_data(2, UNIT / 2)))),
         file.punch_hole(100..UNIT + 5),
-        file.allocate(0..5 * UNIT, true),
+        file.allocate_range(0..5 * UNIT, true),
         file.read_at(5, 6 * UNIT as usize),
         file.seek_data(200),
         file.seek_hole(UNIT + 6),
@@ -159,7 +159,7 @@ async fn run_workload(cluster: &Cluster, client: &Client, file: &File) {
         administration.call(GetMigrations { ids: Vec::new(), waits: false }),
     ]
     .await;
-    if let Ok(Ok(file)) = timeout(STEP_TIMEOUT, client.open(ROOT, id, 6)).await {
+    if let Ok(Ok(file)) = timeout(STEP_TIMEOUT, client.open_file(ROOT, id, 6)).await {
         cluster.stop_server(([127, 0, 0, 3], 1).into());
         use_data(&file).await;
     }

@@ -73,7 +73,7 @@ impl LayoutLockIndex {
         self.files.get(&file).map(|state| state.generation).unwrap_or_default()
     }
 
-    /// Records that the layout has reached `generation`. If that is news, returns the sessions behind it.
+    /// Records that the layout has reached `generation`. If that is a change, returns the sessions behind it.
     pub(super) fn raise_generation(&mut self, file: FileId, generation: Generation) -> Vec<SessionId> {
         let Some(state) = self.files.get_mut(&file).filter(|state| state.generation < generation) else {
             return Vec::new();

@@ -337,7 +337,7 @@ impl SessionTable {
         Ok(Some(new_files))
     }
 
-    /// Returns a future that completes when the session has news, or `None` if it has some already.
+    /// Returns a future that completes when the session has a notification, or `None` if it has one already.
     pub fn wait_for_notification(&self, id: SessionId) -> Option<impl Future<Output = ()> + use<>> {
         let session = self.sessions.get(&id).filter(|session| !session.has_notification)?;
         Some(session.signal.clone().notified_owned())

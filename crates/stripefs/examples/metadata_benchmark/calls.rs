@@ -31,7 +31,7 @@ pub struct Calls {
 pub async fn create_directory(client: &Client) -> Result<FileId> {
     let name = format!("calls-{:016x}", rand::random::<u64>());
     Ok(client
-        .create(&get_current_user(), FileId::ROOT, name.as_bytes(), 0o755, NewFile::Directory)
+        .create_entry(&get_current_user(), FileId::ROOT, name.as_bytes(), 0o755, NewFile::Directory)
         .await?
         .file)
 }
@@ -53,13 +53,13 @@ pub async fn measure_changes(meter: &Meter, concurrency: usize, duration: Durati
     let file_count = meter.measure_calls("create", concurrency, (duration, u64::MAX), create).await?;
     let look_up = move |client: Client, index| async move {
         let name = (hash_number(index) % file_count).to_string();
-        let attributes = client.lookup(&get_current_user(), empty, name.as_bytes()).await?;
+        let attributes = client.look_up_name(&get_current_user(), empty, name.as_bytes()).await?;
         ensure!(attributes.size == 0 && attributes.link_count == 1, "file {name} has {attributes:?}");
         Ok(())
     };
     meter.measure_calls("lookup", concurrency, (duration / 2, u64::MAX), look_up).await?;
     let unlink = move |client: Client, index: u64| async move {
-        Ok(client.unlink(&get_current_user(), empty, index.to_string().as_bytes()).await?)
+        Ok(client.unlink_file(&get_current_user(), empty, index.to_string().as_bytes()).await?)
     };
     meter.measure_calls("unlink", concurrency, (duration, file_count), unlink).await?;
     // Opens the connections to the storage servers and between them.

@@ -62,7 +62,7 @@ struct Run {
 async fn look_up_random_file(client: &Client, population: &Population) -> Result<()> {
     let number = rand::random_range(0..population.get_file_count());
     let attributes =
-        client.lookup(&get_current_user(), get_parent(number), get_name(number).as_bytes()).await?;
+        client.look_up_name(&get_current_user(), get_parent(number), get_name(number).as_bytes()).await?;
     let expected = (population.get_file_id(number), population.get_size(number));
     ensure!((attributes.file, attributes.size) == expected, "file number {number} has {attributes:?}");
     Ok(())

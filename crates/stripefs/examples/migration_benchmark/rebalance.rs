@@ -81,7 +81,7 @@ impl Worker {
             let file = match handles.entry(index) {
                 btree_map::Entry::Occupied(entry) => entry.into_mut(),
                 btree_map::Entry::Vacant(entry) => {
-                    entry.insert(self.client.open(&user, self.files[index], READ_WRITE_MASK).await?)
+                    entry.insert(self.client.open_file(&user, self.files[index], READ_WRITE_MASK).await?)
                 }
             };
             if let Some(data) = data {
@@ -112,10 +112,15 @@ impl Worker {
             let (file, new_file) =
                 (self.files[rand::random_range(0..self.files.len())], NewFile::Regular { striping: None });
             let stat = measure_period(self.client.get_attributes(file)).await;
-            let create =
-                measure_period(self.client.create(&user, FileId::ROOT, name.as_bytes(), 0o644, new_file))
-                    .await;
-            let unlink = measure_period(self.client.unlink(&user, FileId::ROOT, name.as_bytes())).await;
+            let create = measure_period(self.client.create_entry(
+                &user,
+                FileId::ROOT,
+                name.as_bytes(),
+                0o644,
+                new_file,
+            ))
+            .await;
+            let unlink = measure_period(self.client.unlink_file(&user, FileId::ROOT, name.as_bytes())).await;
             stat.0.and(create.0).and(unlink.0)?;
             calls.extend([stat.1, create.1, unlink.1]);
         }
@@ -151,7 +156,7 @@ impl Rebalance {
             let (file, expected) = (files[index], build_content(index, &overwrites));
             async move {
                 let data = client
-                    .open(&get_current_user(), file, READ_WRITE_MASK)
+                    .open_file(&get_current_user(), file, READ_WRITE_MASK)
                     .await?
                     .read_at(0, expected.len() + 1)
                     .await?;

@@ -70,7 +70,8 @@ pub async fn create_files(
     get_size: impl Fn(usize) -> u64 + Copy + Send + Sync + 'static,
 ) -> Result<(Vec<FileId>, f64)> {
     let user = get_current_user();
-    let directory = bench.client.create(&user, FileId::ROOT, b"files", 0o755, NewFile::Directory).await?.file;
+    let directory =
+        bench.client.create_entry(&user, FileId::ROOT, b"files", 0o755, NewFile::Directory).await?.file;
     let create_file = move |client: Client, index: usize| {
         let user = user.clone();
         async move {
@@ -173,7 +174,7 @@ impl SmallFiles {
         let read_file = move |client: Client, index: usize| {
             let file = read_files[index];
             async move {
-                let file = client.open(&get_current_user(), file, READ_MASK).await?;
+                let file = client.open_file(&get_current_user(), file, READ_MASK).await?;
                 let data = file.read_at(0, file_size as usize + 1).await?;
                 ensure!(data == generate_block(index as u64, file_size), "file {index} has wrong bytes");
                 Ok(())

@@ -253,7 +253,7 @@ impl FileAccess {
                 let (client, user) = (self.get_client().await?, get_current_user());
                 let entries = client.list_directory(&user, directory, false).await?;
                 // Without search permission, each entry's own lookup reports the refusal.
-                let is_searchable = client.lookup(&user, directory, b".").await.is_ok();
+                let is_searchable = client.look_up_name(&user, directory, b".").await.is_ok();
                 let mut listed_files = self.listed_files.lock().unwrap_or_else(PoisonError::into_inner);
                 if listed_files.len() > MAX_LISTED_FILE_COUNT {
                     listed_files.clear();

@@ -42,7 +42,7 @@ impl RecordFile {
         match self {
             Self::Mounted(file) => file.sync_all()?,
             Self::Library(file) => {
-                file.sync().await?;
+                file.sync_data().await?;
                 file.close().await?;
             }
         }

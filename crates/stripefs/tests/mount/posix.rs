@@ -153,7 +153,7 @@ fn large_directory_lists_each_entry_once() {
         let parent = client.resolve_path(&user, &directory.name).await?;
         let create_entry = async |index: u32| {
             client
-                .create(
+                .create_entry(
                     &user,
                     parent,
                     index.to_string().as_bytes(),

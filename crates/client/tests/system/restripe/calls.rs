@@ -123,7 +123,7 @@ async fn an_append_whose_reply_was_lost_before_the_swap_is_stored_once() {
         sleep_seconds(1).await;
         setup.finish_restripe().await;
     };
-    assert_eq!(tokio::join!(writer.append(create_data(2, 10)), restripe).0, Ok(UNIT));
+    assert_eq!(tokio::join!(writer.append_data(create_data(2, 10)), restripe).0, Ok(UNIT));
     assert_eq!(read_runs(&writer).await, [(1, UNIT), (2, 10)]);
 }
 
@@ -136,7 +136,7 @@ async fn interrupt_overflow(other_calls: impl AsyncFnOnce(&Setup)) -> Vec<(u8, u
         sleep_seconds(1).await;
         other_calls(&setup).await;
     };
-    assert_eq!(tokio::join!(writer.append(create_data(2, 4 * UNIT)), other_calls).0, Ok(UNIT));
+    assert_eq!(tokio::join!(writer.append_data(create_data(2, 4 * UNIT)), other_calls).0, Ok(UNIT));
     read_runs(&writer).await
 }
 
@@ -144,7 +144,7 @@ async fn interrupt_overflow(other_calls: impl AsyncFnOnce(&Setup)) -> Vec<(u8, u
 async fn the_swap_completes_an_uncopied_overflow_once() {
     let runs = interrupt_overflow(async |setup| {
         setup.finish_restripe().await;
-        assert_eq!(setup.file.append(create_data(3, 10)).await, Ok(5 * UNIT));
+        assert_eq!(setup.file.append_data(create_data(3, 10)).await, Ok(5 * UNIT));
         setup.file.write_at(2 * UNIT, create_data(4, 10)).await.unwrap();
     });
     assert_eq!(runs.await, [(1, UNIT), (2, UNIT), (4, 10), (2, 3 * UNIT - 10), (3, 10)]);

@@ -36,7 +36,7 @@ async fn a_restripe_changes_nothing_that_stat_seek_or_read_reports() {
     let file = &setup.file;
     file.set_size(7 * UNIT - 5).await.unwrap();
     // The overflow is stored twice, and counts once.
-    file.append(create_data(1, UNIT + 5)).await.unwrap();
+    file.append_data(create_data(1, UNIT + 5)).await.unwrap();
     file.punch_hole(UNIT + 7..3 * UNIT + 9).await.unwrap();
     file.write_at(20 * UNIT + 1, create_data(2, 5)).await.unwrap();
     file.set_size(30 * UNIT).await.unwrap();
@@ -283,7 +283,7 @@ async fn a_second_restripe_waits_and_only_it_can_be_cancelled() {
 async fn an_unlinked_file_is_readable_until_it_is_closed_and_then_leaves_no_replica() {
     let setup = Setup::start(12).await;
     let id = setup.swap_objects(STOPPED).await;
-    setup.client.unlink(ROOT, FileId::ROOT, b"file").await.unwrap();
+    setup.client.unlink_file(ROOT, FileId::ROOT, b"file").await.unwrap();
     sleep_seconds(5).await;
     assert_eq!(setup.file.read_at(UNIT, 10).await, Ok(create_data(1, 10)));
     let Setup { cluster, client, file } = setup;

@@ -194,7 +194,7 @@ impl Part {
         let (user, file_system) = (stripefs_client::get_current_user(), self.client.get_file_system());
         let directory = file_system.get_attributes(&self.directory).await?.file;
         let entries = file_system.list_directory(&self.directory).await?;
-        let removals = entries.iter().map(|entry| self.client.unlink(&user, directory, &entry.name.0));
+        let removals = entries.iter().map(|entry| self.client.unlink_file(&user, directory, &entry.name.0));
         stream::iter(removals).buffer_unordered(8 * FILE_CONCURRENCY).try_collect::<()>().await?;
         Ok(file_system.remove_entry(&self.directory).await?)
     }

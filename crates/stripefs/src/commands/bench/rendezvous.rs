@@ -74,7 +74,7 @@ impl Rendezvous {
     async fn append_line(&self, body: Body) -> Result<()> {
         let mut line = serde_json::to_vec(&Line { version: FORMAT_VERSION, index: self.index, body })?;
         line.push(b'\n');
-        self.file.append(line.into()).await?;
+        self.file.append_data(line.into()).await?;
         Ok(())
     }
 
