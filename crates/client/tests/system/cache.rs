@@ -260,7 +260,8 @@ async fn only_the_first_read_under_each_lease_is_confirmed() {
         }
         assert_eq!(receiver.try_iter().collect::<Vec<_>>(), [true]);
         time_first_write(&writer).await;
-        sleep_seconds(30).await;
+        // The file is sealed by then, and the cache is not idle yet, so the next lookup takes a lease.
+        sleep_seconds(10).await;
     }
 }
 
