@@ -67,8 +67,61 @@ successive leaders. Callers get a count of leaders as the term, and a leader res
 its vote as the winner, and starts no election for twice the duration of its last vote's flush. Both come
 from reading the source; failover was not measured without them.
 
-**Open.** fjall holds a lock that readers need while it flushes its manifest, so each checkpoint or
-compaction delays uncached reads by a few flushes. Nothing above 5 million files was measured.
+## 100 million files
+
+Reading fjall's source, and that of its tree (`lsm-tree`), found five problems that grow with the state. The store
+now uses the tree directly.
+
+| Problem | Change |
+|---|---|
+| Readers take a lock that is held while the manifest is flushed | A checkpoint holds its tables, and reads them without the tree |
+| Ingestion has no back-pressure, and the manifest stores the run count in one byte | Checkpoints wait at 64 runs, and compaction loops until it is done |
+| Each new file leaves a tombstone in a queue that is scanned every 5 s | No tombstone for a row that no checkpoint holds; a weak one for a row with one version |
+| A snapshot was sent row by row, and stored uncompressed | Table files are copied: 20.4 GB in 43 s |
+| A new leader checked all replicas of all targets for orphans at once | One page at a time, with a fifth of one core |
+
+None was measured before its fix at this size. The persistent tree became a hash table and an ordered index that
+keep every version, so a view is a number.
+
+**Wrong guess: the real commands can load the state.** They took 56 µs of CPU time per file, over 90 CPU minutes in
+all. Sorted copies of their rows take 7 µs. So compaction under sustained growth at this size is not measured.
+
+Each change by itself, with `metadata_benchmark calls` and 512 calls in flight. These are single runs of a second, with
+20 cores busy. The cells are thousands of calls per second, and CPU microseconds on the leader and on a follower.
+
+| | Create | Unlink | Lookup |
+|---|---|---|---|
+| Before | 21.1; 129, 41 | 15.4; 127, 59 | 21.9; 216, 22 |
+| The new store | 27.8; 115, 32 | 23.4; 99, 39 | 22.1; 217, 21 |
+| A client's reply numbers as a sorted vector; faster encoding | 28.3; 111, 28 | 25.8; 96, 32 | 21.0; 226, 21 |
+| Point reads on the caller's thread, beside the confirmation; 8,192 name locks; `block_in_place` | 30.7; 102, 26 | 32.1; 89, 31 | 125; 47, 3 |
+
+A read returns to the blocking pool after one that took over 300 µs, so a cold disk cannot occupy the service's threads.
+
+**Wrong guess: Raft's thread hops are a large part of one create.** One run each, with 8 cores busy:
+
+| Entries are applied | Raft's threads | One create | 512 in flight |
+|---|--:|--:|--:|
+| With `spawn_blocking` | 4 | 2.76 ms | 30,300/s |
+| With `block_in_place` (chosen) | 4 | 2.35 ms | 29,300/s |
+| The same | 1 | 2.71 ms | 28,300/s |
+| On the runtime's thread | 4 | 2.43 ms | 29,200/s |
+| The same | 1 | 2.03 ms | 38,100/s |
+
+The last is fastest, but one slow read would stop the heartbeats. Allocating a file's first object in its create would
+save a request and a command. It was not built, because an empty file could then no longer change its striping.
+
+**The small-file benchmark's final read was slow** because it also compared the copies. A comparison is background
+I/O, and the concurrent reads held it at the floor of 2 MiB/s. In two passes, a million files take 124 s; before,
+50,000 had not finished after 20 s.
+
+**Storage servers near 1 GiB.** The first guess was the replicas that stay loaded for 10 s, so they now leave after 1 s
+when there are over 16,384. A million creates still reached 1.3 GiB, with 534 threads in the process. Once the idle
+read threads had exited, 160 MiB remained: the allocator keeps pages for each thread. A target now has at most 48 read
+threads. With 60,000 files that lowered the peak from 385 to 222 MiB (one run each); the million were not repeated.
+
+**Open.** The drain of small files stays near 8,000 objects a second; the faster store did not raise it. The
+profiles of the leader and the storage servers are flat, apart from wake-ups and the allocator.
 
 ## The start-up probe
 
