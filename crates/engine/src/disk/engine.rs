@@ -173,7 +173,7 @@ impl Engine {
         if self.failure.get().is_some() {
             return true;
         }
-        if data_bytes > 0 && self.space.lock().is_reclamation_required(data_bytes) {
+        if data_bytes > 0 && !self.space.lock().admit_data(data_bytes) {
             self.reclamation_signal.notify_thread();
             return false;
         }

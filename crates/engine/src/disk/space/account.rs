@@ -39,6 +39,8 @@ pub struct SpaceAccount {
     unwritten_bytes: [i64; 2],
     /// The part of `log_bytes` that reclamation can release. It is an estimate between checkpoints.
     pub garbage_bytes: i64,
+    /// The file data of the last change that asked for admission. It can exceed `LOW_SEGMENT_COUNT` segments.
+    requested_bytes: i64,
     /// Reclamation has found nothing to release, and no data has become garbage since.
     pub is_reclamation_exhausted: bool,
     pub stored_bytes: u64,
@@ -108,15 +110,17 @@ impl SpaceAccount {
         growth_bytes <= self.file_system_free_bytes.min(self.limit_bytes - used_bytes)
     }
 
+    /// True whenever a change waits for space, because only then does reclamation run until it is exhausted.
     pub fn is_low(&self) -> bool {
-        self.get_writable_bytes() < LOW_SEGMENT_COUNT * self.segment_bytes
+        self.get_writable_bytes() < self.requested_bytes.max(LOW_SEGMENT_COUNT * self.segment_bytes)
     }
 
-    /// Returns whether `data_bytes` of new data must wait until reclamation has released space.
-    pub fn is_reclamation_required(&self, data_bytes: u64) -> bool {
-        self.get_writable_bytes() < data_bytes as i64
-            && self.garbage_bytes > 0
-            && !self.is_reclamation_exhausted
+    /// Returns whether `data_bytes` of new data may be written, or must wait until reclamation has released space.
+    pub fn admit_data(&mut self, data_bytes: u64) -> bool {
+        self.requested_bytes = clamp_to_signed(data_bytes);
+        self.get_writable_bytes() >= self.requested_bytes
+            || self.garbage_bytes <= 0
+            || self.is_reclamation_exhausted
     }
 
     /// Garbage counts as available, because writes wait for its reclamation.

@@ -106,6 +106,26 @@ fn random_overwrites_at_85_percent_stay_within_the_capacity_and_concurrent_reads
 }
 
 #[test]
+fn a_write_that_exceeds_the_writable_space_by_many_segments_completes() {
+    let (_disk, store) = open_store();
+    create_replica(&store, REPLICA);
+    // A fifth of each record is overwritten: too little for compaction unless space is low.
+    let (mut sequence, mut end) = (0, 0);
+    while store.engine.space.lock().get_unreserved_bytes() > 1 << 20 {
+        sequence += 1;
+        write_range(&store, REPLICA, sequence, end..end + RECORD_BYTES);
+        end += RECORD_BYTES * 4 / 5;
+    }
+    let data = create_payload(0, 2 << 20);
+    assert!(store.get_usage().available_bytes > 2 * data.data.len() as u64);
+    let (completion, receiver) = create_completion();
+    let change = create_append(sequence + 1, Mutation::Write { offset: end, data });
+    store.submit_change(REPLICA, change, completion);
+    receiver.recv_timeout(Duration::from_secs(30)).expect("the write completes").unwrap();
+    assert!(store.engine.space.lock().log_bytes < CAPACITY_BYTES as i64);
+}
+
+#[test]
 fn reclamation_waits_for_a_read_that_has_looked_up_the_segment() {
     let disk = Arc::<SimulatedDisk>::default();
     let store = open_without_maintenance(&disk).unwrap();
