@@ -70,6 +70,9 @@ impl Context {
         mask: u8,
     ) -> Result<Arc<OpenFile>> {
         let session = self.sessions.get_current().map(|session| session.id);
+        // Without a quorum a deposed leader can grant the lock, so the list that its successor gets must have it.
+        // This precedes the lease check, because the successor's reply empties the cache first.
+        let needs_quorum = self.sessions.layout_locks.lock().is_reasserting();
         let mut lease = None;
         if let Some(state) = self.lock_unexpired_cache()
             && let Some(cached) = state.get_file(file)
@@ -83,6 +86,7 @@ impl Context {
             lease = state.holder.zip(Some(cached.lease_number));
         }
         let (holder, lease_number) = lease.unzip();
+        let holder = holder.filter(|_| !needs_quorum);
         let build_call = |session| Open { user: user.clone(), session, file, mask, holder };
         let open_file = OpenFile::attach(self, Box::pin(self.call_in_session(build_call)).await?.grant);
         if let Some((lease_number, session)) = lease_number.zip(session) {

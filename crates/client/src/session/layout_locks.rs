@@ -33,6 +33,8 @@ pub(crate) struct LayoutLockTable {
     changed_files: BTreeSet<FileId>,
     /// The leader may hold a lock on a file whose ID the client has not learned.
     needs_reassertion: bool,
+    /// A list of all locks is unanswered, so a new leader may have it without this client's knowledge.
+    is_reasserting: bool,
 }
 
 impl LayoutLockTable {
@@ -64,6 +66,10 @@ impl LayoutLockTable {
         self.needs_reassertion = true;
     }
 
+    pub(crate) fn is_reasserting(&self) -> bool {
+        self.is_reasserting
+    }
+
     fn add_reference(&mut self, file: FileId, mode: AccessMode) {
         let entry = self.entries.entry(file).or_default();
         entry.reference_count += 1;
@@ -91,6 +97,7 @@ impl LayoutLockTable {
         let lists_all = std::mem::take(&mut self.needs_reassertion) || lists_all;
         let mut files = std::mem::take(&mut self.changed_files);
         if lists_all {
+            self.is_reasserting = true;
             files.extend(self.entries.keys());
         }
         let create_update =
@@ -100,6 +107,7 @@ impl LayoutLockTable {
 
     /// Returns the files whose cached layout is revoked. Their update follows the new layout.
     pub(super) fn apply_renewal(&mut self, renewal: &Renewal) -> Vec<Weak<OpenFile>> {
+        self.is_reasserting = false;
         self.changed_files.extend(&renewal.unsettled_files);
         let mut revoked_files = Vec::new();
         for &(file, generation) in &renewal.revocations {

@@ -5,9 +5,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use stripefs_client::*;
-use stripefs_protocol::metadata::{LeaseRequest, MetadataRequest};
+use stripefs_protocol::metadata::{LeaseRequest, MetadataRequest, NamespaceRequest, SessionRequest};
 use stripefs_protocol::storage::StorageRequest;
-use stripefs_protocol::timing::LEASE_DURATION;
+use stripefs_protocol::timing::{LEASE_DURATION, SESSION_TIMEOUT};
 use tokio::time::Instant;
 
 use crate::fixture::*;
@@ -288,4 +288,72 @@ async fn consecutive_recalls_wait_for_no_timer() {
         durations.push(start.elapsed());
     }
     assert!(durations[1] < durations[0] + Duration::from_millis(300), "{durations:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_create_that_is_repeated_in_a_new_session_does_not_cache_a_renamed_entry() {
+    let cluster = Cluster::start().await;
+    let ((writer, _), (client, link)) =
+        (cluster.start_client(WaitPolicy::Timeout), cluster.start_client(WaitPolicy::Forever));
+    client.enable_cache();
+    client.open_session().await.unwrap();
+    sleep_seconds(2).await;
+    client.get_attributes(FileId::ROOT).await.unwrap();
+    // The first attempt commits, and the second arrives after its session has expired.
+    let mut faults = [Fault::LoseReply(Duration::ZERO), Fault::Delay(Duration::from_secs(50))].into_iter();
+    let outage_end = Instant::now() + Duration::from_secs(40);
+    link.set_interceptor(move |request| match request {
+        Request::Metadata(MetadataRequest::Lease(LeaseRequest::ChangeDirectory(_))) => {
+            faults.next().unwrap_or(Fault::None)
+        }
+        Request::Metadata(MetadataRequest::Session(SessionRequest::RenewSession(_)))
+            if Instant::now() < outage_end =>
+        {
+            Fault::Refuse
+        }
+        _ => Fault::None,
+    });
+    let create = client.create_file(ROOT, FileId::ROOT, b"old", 0o644, None, AccessMode::Read);
+    let rename_and_lease = async {
+        sleep_seconds(5).await;
+        writer.rename_path(ROOT, "/old", "/new", RenameMode::Replace).await.unwrap();
+        for _ in 0..44 {
+            sleep_seconds(1).await;
+            client.get_attributes(FileId::ROOT).await.unwrap();
+            assert_eq!(client.stat_path(ROOT, "/missing").await, Err(FileError::NotFound.into()));
+        }
+    };
+    let (file, _) = futures::join!(create, rename_and_lease).0.unwrap();
+    assert_eq!(client.resolve_path(ROOT, "/new").await, Ok(file.get_id()));
+    assert_eq!(client.resolve_path(ROOT, "/old").await, Err(FileError::NotFound.into()));
+}
+
+/// A new leader may have the client's list of locks already, and would then free the file after an unlink.
+#[tokio::test(start_paused = true)]
+async fn an_open_needs_the_quorum_while_a_list_of_all_layout_locks_is_unanswered() {
+    let cluster = Cluster::start().await;
+    let (_writer, reader, link) = start_clients(&cluster).await;
+    let file = reader.resolve_path(ROOT, "/file").await.unwrap();
+    for (uid, loses_renewal_replies) in [(1, false), (2, true), (3, false)] {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        link.set_interceptor(move |request| match request {
+            Request::Metadata(MetadataRequest::Namespace(NamespaceRequest::Open(open))) => {
+                sender.send(open.holder.is_none()).unwrap();
+                Fault::None
+            }
+            Request::Metadata(MetadataRequest::Session(SessionRequest::RenewSession(_)))
+                if loses_renewal_replies =>
+            {
+                Fault::DelayReply(SESSION_TIMEOUT)
+            }
+            _ => Fault::None,
+        });
+        for _ in 0..13 {
+            sleep_seconds(1).await;
+            reader.get_attributes(file).await.unwrap();
+        }
+        let user = User { uid, gid: uid, supplementary_groups: Vec::new() };
+        reader.open_file(&user, file, 4).await.unwrap();
+        assert_eq!(receiver.try_recv(), Ok(loses_renewal_replies), "uid {uid}");
+    }
 }

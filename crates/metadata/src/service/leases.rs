@@ -169,7 +169,8 @@ impl Leader {
 
     pub async fn change_directory(&self, request: ChangeDirectory) -> Result<ChangedDirectory> {
         let ChangeDirectory { holder, recall_count, keeps_directory, removed_file, change } = request;
-        let (id, directory, _) = change.get_subject();
+        let (id, directory, name) = change.get_subject();
+        let name = name.clone();
         let kept_directory = keeps_directory.then_some(directory);
         {
             let mut table = self.leases.table.lock();
@@ -185,11 +186,11 @@ impl Leader {
                     self.remove_name(Change::Unlink(request)).await.map(|()| None)?
                 }
             };
-            // Another client may have removed the directory meanwhile.
-            let directory = kept_directory.and_then(|file| {
-                namespace::read_candidate(&*self.store.get_view(), Name::default(), file).ok()
+            let file = created.as_ref().map(|created| created.attributes.file);
+            let directory = kept_directory.and_then(|directory| {
+                read_changed_directory(&*self.store.get_view(), directory, &name, file)
             });
-            Ok(ChangedDirectory { created, directory: directory.map(|candidate| candidate.file) })
+            Ok(ChangedDirectory { created, directory })
         };
         let result = result.await;
         if keeps_directory && !result.as_ref().is_ok_and(|changed| changed.directory.is_some()) {
@@ -268,6 +269,19 @@ impl Leader {
         }
         result
     }
+}
+
+/// Returns `None` unless `name` now refers to `file`, which the client would cache. A repeated request gets its
+/// first result, and another client may have changed the entry or removed `directory` since.
+fn read_changed_directory(
+    view: &dyn View,
+    directory: FileId,
+    name: &Name,
+    file: Option<FileId>,
+) -> Option<LeasedFile> {
+    let entry = namespace::find_entry(view, directory, name).ok()?;
+    let candidate = namespace::read_candidate(view, Name::default(), directory).ok()?;
+    (entry.map(|entry| entry.file) == file).then_some(candidate.file)
 }
 
 fn grant_candidate(candidate: LeaseCandidate, grant_lease: impl FnOnce(FileId) -> bool) -> LeasedFile {
