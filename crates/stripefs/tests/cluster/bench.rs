@@ -56,6 +56,12 @@ fn two_parts_run_every_scenario_and_merge_one_result() {
     assert!(get_figure("swap", "stale_requests") >= 1.0);
     assert_eq!(get_figure("queue", "migrated_files"), 5.0);
     assert_eq!(get_figure("idle", "storage_requests_per_client_per_second"), 0.0);
+    let nodes = scenarios.iter().flat_map(|scenario| scenario["nodes"].as_array().unwrap());
+    assert!(
+        nodes
+            .filter(|node| node["role"] == "leader")
+            .any(|node| node["max"]["connection_count"].as_u64() >= Some(5))
+    );
     cluster.run_command("server safe-to-destroy 1");
     assert_eq!(fs::read_dir(cluster.get_mount_point(0)).unwrap().count(), 0);
 }

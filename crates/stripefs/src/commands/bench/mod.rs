@@ -1,5 +1,6 @@
 //! `stripefs bench`.
 
+mod node_usage;
 mod part;
 mod rendezvous;
 mod report;
@@ -200,6 +201,7 @@ impl BenchArguments {
             );
         }
         let scenarios = self.settings.select_scenarios(introductions[0].is_administrator, count)?;
+        part.node_reports = (part.is_coordinator() && is_administrator).then(Default::default);
         let (root, mut results, mut has_passed) = (part.workspace.clone(), Vec::new(), true);
         for (scenario, number) in scenarios.into_iter().zip(0..) {
             let name = scenario.get_name();
@@ -259,7 +261,16 @@ impl BenchArguments {
             seed: 0,
         };
         let Self { index, count, .. } = *self;
-        Ok(Part { index, count, client, client_options, workspace, rendezvous, report: Default::default() })
+        Ok(Part {
+            index,
+            count,
+            client,
+            client_options,
+            workspace,
+            rendezvous,
+            report: Default::default(),
+            node_reports: None,
+        })
     }
 
     async fn run_part(&self, selector: &ClusterSelector) -> Result<()> {

@@ -12,10 +12,11 @@ use serde::de::DeserializeOwned;
 use stripefs_client::{Client, ClientOptions, File, FileId, OpenOptions, StripeCount, Striping, WaitPolicy};
 
 use super::Settings;
+use super::node_usage::{NodeReports, fetch_node_reports, summarize_usage};
 use super::rendezvous::Rendezvous;
 use super::report::ScenarioReport;
 use super::simulated_client::SimulatedClient;
-use super::statistics::{Period, Recorder};
+use super::statistics::{Period, Recorder, STALL_LIMIT};
 use crate::workload::{derive_seed, generate_block};
 
 /// How many files one part creates, verifies or deletes at once.
@@ -108,6 +109,8 @@ pub struct Part {
     pub workspace: Workspace,
     pub rendezvous: Rendezvous,
     pub report: ScenarioReport,
+    /// From the end of the previous phase. Only an administrator in part 0 collects them.
+    pub node_reports: Option<NodeReports>,
 }
 
 impl Deref for Part {
@@ -180,6 +183,16 @@ impl Part {
     pub async fn end_phase(&mut self, name: &'static str) -> Result<Period> {
         self.exchange_values(()).await?;
         let period = self.recorder.take_period();
+        if let Some(reports) = &mut self.node_reports {
+            // During an outage of the metadata service, the phase gets no figures for the nodes.
+            let result =
+                tokio::time::timeout(STALL_LIMIT, fetch_node_reports(&self.client.get_administration()))
+                    .await;
+            let start = std::mem::replace(reports, result.ok().and_then(Result::ok).unwrap_or_default());
+            self.report.nodes.extend(
+                summarize_usage(&start, reports).into_iter().map(|(role, usage)| (name, role, usage)),
+            );
+        }
         let period = Period::merge_periods(self.exchange_values(period).await?);
         self.report.phases.push((name, period.clone()));
         Ok(period)

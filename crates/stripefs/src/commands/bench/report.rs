@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde_json::{Value, json};
 
+use super::node_usage::RoleUsage;
 use super::statistics::{CallStatistics, Period, STALL_LIMIT};
 use crate::output::{escape_text, format_table};
 use crate::size::format_size;
@@ -13,6 +14,8 @@ pub struct ScenarioReport {
     pub phases: Vec<(&'static str, Period)>,
     /// Each name ends with its unit, unless the value is a count.
     pub figures: Vec<(String, f64)>,
+    /// By phase and role.
+    pub nodes: Vec<(&'static str, &'static str, RoleUsage)>,
 }
 
 fn convert_to_milliseconds(microseconds: u64) -> f64 {
@@ -75,6 +78,23 @@ impl ScenarioReport {
             ["PHASE", "TIME", "CALL", "COUNT", "BANDWIDTH", "MEDIAN", "P99", "MAX"],
             rows,
         ));
+        if !self.nodes.is_empty() {
+            let rows = self.nodes.iter().map(|(phase, role, usage)| {
+                [
+                    phase.to_string(),
+                    format!("{role} (of {})", usage.node_count),
+                    format!("{:.2}", usage.cpu_cores),
+                    format!("{:.0}/s", usage.messages_per_second),
+                    format_size(usage.resident_bytes),
+                    usage.descriptor_count.to_string(),
+                    usage.connection_count.to_string(),
+                ]
+            });
+            sections.push(format_table(
+                ["PHASE", "BUSIEST NODE", "CORES", "MESSAGES", "MEMORY", "DESCRIPTORS", "CONNECTIONS"],
+                rows,
+            ));
+        }
         if !self.figures.is_empty() {
             sections.push(format_table(["FIGURE", "VALUE"], self.figures.iter().map(format_figure)));
         }
@@ -104,6 +124,10 @@ impl ScenarioReport {
                 "timeline": Value::from_iter(timeline),
             })
         });
+        let nodes = self
+            .nodes
+            .iter()
+            .map(|(phase, role, usage)| json!({ "phase": phase, "role": role, "max": usage }));
         let total = self.merge_calls();
         json!({
             "scenario": scenario,
@@ -114,6 +138,7 @@ impl ScenarioReport {
             "max_ms": convert_to_milliseconds(total.max_microseconds),
             "figures": BTreeMap::from_iter(self.figures.iter().cloned()),
             "calls": Value::from_iter(calls),
+            "nodes": Value::from_iter(nodes),
         })
     }
 }
@@ -133,7 +158,7 @@ mod tests {
         let verdicts = changes.map(|change| {
             let mut period = Period::default();
             change(period.calls.entry("read".into()).or_default());
-            ScenarioReport { phases: vec![("verify", period)], figures: Vec::new() }.has_passed()
+            ScenarioReport { phases: vec![("verify", period)], ..Default::default() }.has_passed()
         });
         assert_eq!(verdicts, [true, false, false, false]);
     }
