@@ -9,7 +9,9 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
-use stripefs_client::{ClientOptions, File, Generation, Placement};
+use stripefs_client::{ClientOptions, File, Generation, Placement, Timestamp};
+use stripefs_protocol::metadata::GetLayoutLocks;
+use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 use tokio::sync::oneshot;
 
 use super::open::{Holder, create_shared_file, get_record_range};
@@ -88,12 +90,16 @@ async fn wait_for_revocations(holders: &[Holder], old_generation: Generation) ->
     get_unix_time()
 }
 
+fn convert_time(time: Timestamp) -> Option<Duration> {
+    SystemTime::from(time).duration_since(SystemTime::UNIX_EPOCH).ok()
+}
+
 /// Returns the new generation, and the leader's Unix times of the swap's proposal and the migration's end.
 async fn migrate_file(part: &Part, file: &File) -> Result<(Generation, Duration, Duration)> {
     let administration = part.client.get_administration();
     let id = administration.start_migration(file.get_id(), Placement::default(), None).await?;
     let report = wait_for_migrations(&administration, &[id]).await?.swap_remove(0);
-    let convert_time = |time| SystemTime::from(time).duration_since(SystemTime::UNIX_EPOCH).ok();
+
     let get_swap =
         || Some((report.new_generation?, convert_time(report.swap_time?)?, convert_time(report.end_time?)?));
     get_swap().context("the file did not move, because the cluster has no other server for it")
@@ -127,6 +133,20 @@ pub async fn run_swap(part: &mut Part) -> Result<()> {
     for (name, time) in [("all_objects_refuse_ms", end_time), ("all_live_locks_revoked_ms", revocation_time)]
     {
         part.add_figure(name, time.saturating_sub(swap_time).as_secs_f64() * 1000.0);
+    }
+    if let Some(file) = &file {
+        let administration = part.client.get_administration();
+        // The acknowledgements follow the new layouts, with the clients' next renewals.
+        tokio::time::sleep(SESSION_POLL_INTERVAL).await;
+        let locks =
+            part.run_with_timeout(administration.call(GetLayoutLocks { file: file.get_id() })).await??;
+        if let Some(time) = locks.last_revocation_time.and_then(convert_time) {
+            part.add_figure(
+                "last_revocation_acknowledged_ms",
+                time.saturating_sub(swap_time).as_secs_f64() * 1000.0,
+            );
+        }
+        part.add_figure("unacknowledged_revocations", locks.outdated_holder_count as f64);
     }
     if part.is_coordinator() && end_time.saturating_sub(swap_time) > STALL_LIMIT {
         part.recorder.record_error("swap", format_args!("the swap took more than {STALL_LIMIT:?}"));
