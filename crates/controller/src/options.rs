@@ -15,7 +15,7 @@ pub struct ControllerOptions {
     pub seal_delay: Duration,
     /// How many large files of one priority may be copied from or to one target at once.
     pub target_slot_count: u16,
-    /// How many migrations may begin each second while clients use the metadata service.
+    /// How many migrations may begin each second while clients use the metadata service, unless it is congested.
     pub busy_migration_rate: u32,
     /// How many files each scan (of a target, of the migration queue, of unfinished work) handles at once.
     pub scan_concurrency: usize,

@@ -19,6 +19,7 @@ const PAGE_SIZE: usize = 1024;
 pub fn start_tasks(controller: &Arc<Controller>) {
     controller.spawn_task(monitor::run_ticks);
     controller.spawn_task(monitor::record_heartbeats);
+    controller.spawn_task(monitor::measure_quorum_rounds);
     controller.spawn_task(monitor::leave_isolation);
     controller.spawn_task(scan::scan_unfinished_work);
     for priority in [CopyPriority::Restore, CopyPriority::Drain, CopyPriority::Rebalance] {

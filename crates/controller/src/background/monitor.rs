@@ -8,6 +8,7 @@ use super::log_failure;
 use crate::Controller;
 use crate::cluster::TICK_INTERVAL;
 use crate::command::Command;
+use crate::scheduler::pacer::SAMPLE_INTERVAL;
 
 pub async fn run_ticks(controller: Arc<Controller>) {
     loop {
@@ -30,6 +31,18 @@ pub async fn leave_isolation(controller: Arc<Controller>) {
             );
             controller.store.transfer_leadership().await;
             controller.runtime.sleep(SILENCE_TIMEOUT).await;
+        }
+    }
+}
+
+/// While clients are active, tells the pacer how long they wait for a quorum round.
+pub async fn measure_quorum_rounds(controller: Arc<Controller>) {
+    let Controller { runtime, pacer, .. } = &*controller;
+    loop {
+        runtime.sleep(SAMPLE_INTERVAL).await;
+        let start_time = runtime.get_boot_time();
+        if pacer.is_busy(start_time) && controller.confirm_leadership().await.is_ok() {
+            pacer.record_round_latency(runtime.get_boot_time() - start_time);
         }
     }
 }

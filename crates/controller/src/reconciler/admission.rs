@@ -92,11 +92,8 @@ impl Admission {
                     return None;
                 }
             };
-            let is_paced = priority >= CopyPriority::Drain;
-            if let Some(delay) = is_paced.then(|| controller.pacer.reserve_admission(runtime.get_boot_time()))
-                && !delay.is_zero()
-            {
-                runtime.sleep(delay).await;
+            if priority >= CopyPriority::Drain {
+                controller.pacer.wait_for_admission(runtime).await;
             }
             Some(permit)
         });

@@ -32,10 +32,7 @@ impl Controller {
 
     /// Precedes the command that queues a migration, so that a burst of those delays no client's commands.
     pub async fn wait_for_queueing(&self) {
-        let delay = self.pacer.reserve_queueing(self.runtime.get_boot_time());
-        if !delay.is_zero() {
-            self.runtime.sleep(delay).await;
-        }
+        self.pacer.wait_for_queueing(&self.runtime).await;
     }
 
     /// Call after [`crate::pause_migrations`] has committed.
