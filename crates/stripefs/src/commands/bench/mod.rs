@@ -16,9 +16,10 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, value_parser};
 use part::{Part, Workspace};
 use rendezvous::{RemoteFailure, Rendezvous};
+use report::ScenarioReport;
 use scenarios::Scenario;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde_json::{Value, json};
 use statistics::Recorder;
 use stripefs_client::{Client, ClientOptions, FileError, WaitPolicy};
 use stripefs_layout::{MAX_STRIPE_COUNT, MAX_STRIPE_SIZE};
@@ -188,7 +189,12 @@ impl BenchArguments {
     }
 
     /// Returns whether every scenario has passed.
-    async fn run_scenarios(&self, part: &mut Part, is_administrator: bool) -> Result<bool> {
+    async fn run_scenarios(
+        &self,
+        part: &mut Part,
+        is_administrator: bool,
+        results: &mut Vec<Value>,
+    ) -> Result<bool> {
         let (count, settings) = (self.count, self.settings.clone());
         let introductions = part
             .exchange_values(Introduction { count, settings, seed: rand::random(), is_administrator })
@@ -202,7 +208,7 @@ impl BenchArguments {
         }
         let scenarios = self.settings.select_scenarios(introductions[0].is_administrator, count)?;
         part.node_reports = (part.is_coordinator() && is_administrator).then(Default::default);
-        let (root, mut results, mut has_passed) = (part.workspace.clone(), Vec::new(), true);
+        let (root, mut has_passed) = (part.workspace.clone(), true);
         for (scenario, number) in scenarios.into_iter().zip(0..) {
             let name = scenario.get_name();
             let directory_name = format!("{number}-{name}");
@@ -219,9 +225,9 @@ impl BenchArguments {
             part.exchange_values(()).await?;
             part.recorder.take_period();
             let outcome = scenario.run(part).await;
-            let report = std::mem::take(&mut part.report);
-            // The phases before an error show its cause.
-            if part.is_coordinator() && !self.json && (outcome.is_ok() || !report.has_passed()) {
+            let report = ScenarioReport { is_aborted: outcome.is_err(), ..std::mem::take(&mut part.report) };
+            results.push(report.convert_to_json(&name));
+            if part.is_coordinator() && !self.json {
                 print_line(report.format_text(&name))?;
             }
             outcome.with_context(|| format!("scenario {name}"))?;
@@ -229,13 +235,6 @@ impl BenchArguments {
                 part.run_with_timeout(part.remove_directory()).await??;
             }
             has_passed &= report.has_passed();
-            results.push(report.convert_to_json(&name));
-        }
-        if part.is_coordinator() && self.json {
-            let settings = &self.settings;
-            print_json(
-                &json!({ "passed": has_passed, "part_count": count, "settings": settings, "scenarios": results }),
-            )?;
         }
         Ok(has_passed)
     }
@@ -284,8 +283,9 @@ impl BenchArguments {
         let mut part =
             self.join_run(&access, client_options).await.with_context(|| self.path.format_argument())?;
         let (directory, mut signals) = (part.directory.clone(), StopSignals::install()?.include_hangup()?);
+        let mut results = Vec::new();
         let result = tokio::select! {
-            result = self.run_scenarios(&mut part, is_administrator) => result,
+            result = self.run_scenarios(&mut part, is_administrator, &mut results) => result,
             () = signals.wait_for_signal() => Err(Interrupted.into()),
         };
         let finish = async {
@@ -306,6 +306,15 @@ impl BenchArguments {
             result = part.run_with_timeout(finish) => result.flatten(),
             () = signals.wait_for_signal() => Err(Interrupted.into()),
         };
+        if part.is_coordinator() && self.json {
+            print_json(&json!({
+                "passed": matches!(result, Ok(true)),
+                "error": result.as_ref().err().map(|error| format!("{error:#}")),
+                "part_count": self.count,
+                "settings": self.settings,
+                "scenarios": results,
+            }))?;
+        }
         if part.is_coordinator() && !matches!(result, Ok(true)) {
             print_diagnostic(format_args!(
                 "stripefs: the run's files remain in stripefs:{}",

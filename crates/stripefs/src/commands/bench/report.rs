@@ -11,6 +11,8 @@ use crate::size::format_size;
 
 #[derive(Default)]
 pub struct ScenarioReport {
+    /// An error has ended the scenario before its last phase.
+    pub is_aborted: bool,
     pub phases: Vec<(&'static str, Period)>,
     /// Each name ends with its unit, unless the value is a count.
     pub figures: Vec<(String, f64)>,
@@ -48,7 +50,7 @@ impl ScenarioReport {
 
     pub fn has_passed(&self) -> bool {
         let total = self.merge_calls();
-        total.wrong_byte_count + total.error_count + total.stall_count == 0
+        !self.is_aborted && total.wrong_byte_count + total.error_count + total.stall_count == 0
     }
 
     pub fn format_text(&self, scenario: &str) -> String {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
@@ -182,7 +182,14 @@ pub async fn run_checkpoint(part: &mut Part) -> Result<()> {
     if !part.settings.drained_servers.is_empty() {
         let start_time = Instant::now();
         if part.is_coordinator() {
-            part.run_with_timeout(drain_servers(part)).await.flatten().context("cannot drain the servers")?;
+            // This ends before the other parts' wait does, so that the file is verified in any case.
+            let timeout = Duration::from_secs(part.settings.timeout).mul_f64(0.9);
+            let result = tokio::time::timeout(timeout, drain_servers(part)).await;
+            if let Err(error) =
+                result.with_context(|| format!("the drain did not end within {timeout:?}")).flatten()
+            {
+                part.recorder.record_error("drain", error);
+            }
         }
         let drain_duration = start_time.elapsed();
         let bandwidth = part.end_phase("drain").await?.compute_bandwidth(WRITE_CALL);
