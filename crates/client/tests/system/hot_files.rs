@@ -28,8 +28,12 @@ struct Scenario {
 impl Scenario {
     /// Fills a file on the first two servers. The rates are in MiB/s.
     async fn start(old_rate: u64, new_rate: u64, options: MetadataOptions) -> Self {
-        let cluster = Cluster::start_with(options, |host, options| {
-            options.bandwidth_limit = NonZeroU64::new(if host <= 2 { old_rate } else { new_rate } * MIB);
+        Self::start_with_rates([old_rate, old_rate, new_rate, new_rate], options).await
+    }
+
+    async fn start_with_rates(rates: [u64; 4], options: MetadataOptions) -> Self {
+        let cluster = Cluster::start_with(options, move |host, options| {
+            options.bandwidth_limit = NonZeroU64::new(rates[host as usize - 1] * MIB);
         });
         let client = cluster.await.start_client(WaitPolicy::Timeout).0;
         let mut striping = Striping::new(MIB, StripeCount::AtMost(1));
@@ -204,4 +208,22 @@ async fn writer_that_saturates_equal_servers_does_not_starve_a_drain() {
     // Idle, the primary's link would send both copies in twice `COPY_SECONDS`.
     assert_eq!(scenario.wait_for_end(MigrationId(1), 10 * COPY_SECONDS).await, MigrationPhase::Finished);
     scenario.check_content(&writer.stop().await.0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn drain_replaces_a_slow_destination_if_a_faster_one_exists() {
+    let mut back_off_count = 0;
+    // Placement prefers the same server in both runs.
+    for rates in [[64, 64, 4, 64], [64, 64, 64, 4]] {
+        let scenario = Scenario::start_with_rates(rates, MetadataOptions::default()).await;
+        let writer = scenario.start_writer(8);
+        let request = SetServerState { servers: vec![OLD_SERVERS[0]], state: ServerState::Draining };
+        scenario.administration.call(request).await.unwrap();
+        sleep_seconds(10).await;
+        let report = scenario.get_report(MigrationId(1)).await;
+        back_off_count += u32::from(matches!(report.wait_reason, Some(WaitReason::HotFile { .. })));
+        assert_eq!(scenario.wait_for_end(MigrationId(1), 30).await, MigrationPhase::Finished);
+        scenario.check_content(&writer.stop().await.0).await;
+    }
+    assert_eq!(back_off_count, 1);
 }

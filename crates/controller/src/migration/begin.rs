@@ -45,6 +45,17 @@ pub fn plan_moves(
     intent: &MigrationIntent,
     seed: u64,
 ) -> MovePlan {
+    plan_moves_avoiding(cluster, record, intent, seed, &[])
+}
+
+/// Like [`plan_moves`], but takes one of `slow_targets` only if no other target is suitable.
+pub fn plan_moves_avoiding(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    intent: &MigrationIntent,
+    seed: u64,
+    slow_targets: &[TargetId],
+) -> MovePlan {
     let is_explicit = intent.placement != Placement::default();
     let placement = if is_explicit { intent.placement.clone() } else { record.get_placement() };
     let is_drain = intent.priority == CopyPriority::Drain;
@@ -106,7 +117,13 @@ pub fn plan_moves(
                 let (server_count, target_count) = load.get_counts(cluster, target);
                 let is_used_by_file = old_load.get_counts(cluster, target).0 > 0;
                 (!is_in_use && !object.write_set.is_read_only && (is_drain || candidates.is_listed(target)))
-                    .then_some((!is_first, server_count, is_used_by_file, target_count))
+                    .then_some((
+                        slow_targets.contains(&target),
+                        !is_first,
+                        server_count,
+                        is_used_by_file,
+                        target_count,
+                    ))
             });
             load.add_target(cluster, destination.unwrap_or(source.target));
             match destination {

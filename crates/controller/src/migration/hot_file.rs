@@ -2,7 +2,7 @@
 //!
 //! `journal/hot-files.md` has the reasons for these rules.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stripefs_layout::{BootTime, KIB, TargetId};
@@ -58,6 +58,10 @@ pub struct HotFilePolicy {
     /// With `Verdict::Mirror`: the destination lagged by itself, not because other files use it.
     pub is_destination_slow: bool,
     back_off_count: u32,
+    /// The target of each back-off so far, without repetitions.
+    lagging_targets: BTreeSet<TargetId>,
+    /// Those that have caused more than one back-off. A burst of writes causes only one.
+    pub slow_targets: Vec<TargetId>,
     bad_round_count: u32,
     /// The write rates that no mirror has slowed down.
     baseline: BTreeMap<TargetId, f64>,
@@ -109,7 +113,16 @@ impl HotFilePolicy {
         }
     }
 
+    /// Ends a back-off, because its destinations move to other targets.
+    pub fn restart_copy(&mut self) {
+        (self.verdict, self.back_off_count) = (Verdict::Converge, 0);
+        self.baseline.clear();
+    }
+
     pub fn back_off(&mut self, target: TargetId, slowdown: f64, capacity: f64, now: BootTime) {
+        if !self.lagging_targets.insert(target) && !self.slow_targets.contains(&target) {
+            self.slow_targets.push(target);
+        }
         let delay = (MIN_RETRY_DELAY * (1 << self.back_off_count.min(8))).min(MAX_RETRY_DELAY);
         self.verdict = Verdict::BackOff(BackOff { target, slowdown, capacity, retry_time: now + delay });
         self.first_back_off_time.get_or_insert(now);

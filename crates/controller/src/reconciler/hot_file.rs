@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use stripefs_layout::{BootTime, ReplicaId};
+use stripefs_layout::{BootTime, ReplicaId, TargetId};
 use stripefs_protocol::metadata::{SlowdownBudget, WaitReason};
 use stripefs_protocol::storage::{CopyPriority, LoadCounters, MeasureLoad};
 use stripefs_rpc::Lane;
@@ -14,13 +14,19 @@ use stripefs_rpc::Lane;
 use super::admission::Admission;
 use super::migration::report_drain_obstacle;
 use super::{Event, Reconciler, Step};
+use crate::command::file::FileChange;
+use crate::command::object::{MemberChoice, ObjectChange, Reconfiguration};
 use crate::migration::MigrationChange;
+use crate::migration::begin::plan_moves_avoiding;
 use crate::migration::hot_file::{BackOff, HotFilePolicy, Round, Verdict};
 use crate::state::{FileRecord, ObjectRecord, Replica, RunningMigration};
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// Most migrations end before this, and need no measurement.
 const FIRST_ROUND_DELAY: Duration = Duration::from_millis(250);
+
+/// If this many replacements have not helped, the writes are too fast for any target.
+const MAX_REPLACEMENT_COUNT: u8 = 4;
 
 pub type Measurement = BTreeMap<ReplicaId, LoadCounters>;
 
@@ -54,6 +60,10 @@ impl HotFileState {
 
     pub fn record_copy_progress(&mut self, destination: ReplicaId) {
         self.copying.insert(destination);
+    }
+
+    pub fn get_slow_targets(&self) -> &[TargetId] {
+        &self.policy.slow_targets
     }
 
     fn is_backed_off(&self) -> bool {
@@ -117,6 +127,36 @@ fn start_measurement(step: &mut Step) {
         join_all(calls).await.into_iter().flatten().collect()
     };
     step.calls.push(measurement.map(Event::Load).boxed());
+}
+
+/// Abandons the destinations on `target`, as a failover would, if targets that are not slow can replace them.
+fn plan_abandonment(
+    step: &Step,
+    migration: &RunningMigration,
+    target: TargetId,
+    slow_targets: &[TargetId],
+) -> Option<Vec<FileChange>> {
+    let mut record = step.record.clone();
+    let mut changes = Vec::new();
+    for object in &mut record.objects {
+        let abandoned: Vec<_> = object
+            .list_destinations()
+            .filter(|replica| replica.target == target)
+            .map(|replica| replica.id)
+            .collect();
+        if abandoned.is_empty() {
+            continue;
+        }
+        object.replicas.retain(|replica| !abandoned.contains(&replica.id));
+        let members = object.write_set.members.iter().copied().map(MemberChoice::Existing).collect();
+        let change =
+            ObjectChange::Reconfigure(Reconfiguration { members, abandoned, ..Reconfiguration::default() });
+        changes.push(FileChange::Object { object: object.id, epoch: object.get_epoch(), change });
+    }
+    let plan = plan_moves_avoiding(step.cluster, &record, &migration.intent, 0, slow_targets);
+    let is_improvement = plan.blocked_targets.is_empty()
+        && !plan.moves.iter().any(|planned| slow_targets.contains(&planned.destination));
+    is_improvement.then_some(changes)
 }
 
 impl Reconciler {
@@ -217,7 +257,22 @@ impl Reconciler {
         // A destination may hold the only complete copy of a degraded object.
         let is_redundant =
             |object: &ObjectRecord| object.is_activated && !object.is_degraded(record.get_copy_count());
-        (is_mirroring && list_moves(record).all(|(object, _)| is_redundant(object)))
-            .then_some(MigrationChange::LeaveMirror)
+        if !list_moves(record).all(|(object, _)| is_redundant(object)) {
+            return None;
+        }
+        if is_mirroring {
+            return Some(MigrationChange::LeaveMirror);
+        }
+        let policy = &mut self.migration.hot_file.policy;
+        if migration.retry_count < MAX_REPLACEMENT_COUNT
+            && policy.slow_targets.contains(&back_off.target)
+            && let Some(changes) = plan_abandonment(step, migration, back_off.target, &policy.slow_targets)
+        {
+            tracing::info!(file = %step.file, migration = %migration.id, %server, "replacing a slow destination");
+            policy.restart_copy();
+            step.changes.extend(changes);
+            step.is_due(step.now + ROUND_INTERVAL);
+        }
+        None
     }
 }

@@ -12,7 +12,7 @@ use super::hot_file::HotFileState;
 use super::{Reconciler, Step};
 use crate::command::file::FileChange;
 use crate::migration::MigrationChange;
-use crate::migration::begin::{create_drain_intent, is_small_file, plan_moves};
+use crate::migration::begin::{create_drain_intent, is_small_file, plan_moves, plan_moves_avoiding};
 use crate::migration::mirror::list_unmirrored_destinations;
 use crate::migration::swap::{is_ready_to_swap, plan_swap};
 use crate::planning::placement::hash_pair;
@@ -129,7 +129,13 @@ impl Reconciler {
         });
         if lacks_destination {
             let seed = hash_pair(self.get_placement_seed(), migration.retry_count.into());
-            let plan = plan_moves(cluster, record, &migration.intent, seed);
+            let plan = plan_moves_avoiding(
+                cluster,
+                record,
+                &migration.intent,
+                seed,
+                self.migration.hot_file.get_slow_targets(),
+            );
             if migration.retry_count >= MAX_RETRY_COUNT {
                 return abort("its destinations failed repeatedly");
             } else if plan.blocked_targets.is_empty() {
