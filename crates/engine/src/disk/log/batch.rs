@@ -146,7 +146,7 @@ impl Batch {
     }
 }
 
-/// Records that the batches up to `counter` are flushed. The file itself is never flushed: it can lag
+/// Records that the batches up to `counter` are flushed. No batch flushes the file itself: it can lag
 /// after a power loss, but it is exact after the crash of a process.
 pub fn write_watermark(file: &dyn File, nonce: u64, counter: u64) -> io::Result<()> {
     file.write_bytes(

@@ -30,6 +30,8 @@ pub const MAX_BATCH_OPERATION_COUNT: usize = 2048;
 const MAX_WRITTEN_BYTES: u64 = 32 << 20;
 /// During a flush, less data than this waits for more, because each batch is padded.
 const MIN_EARLY_BATCH_BYTES: u64 = 32 << 10;
+/// The longest time without a flush while a change waits for admission.
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct QueuedOperation {
     pub replica: ReplicaId,
@@ -62,6 +64,7 @@ struct PipelineState {
     written: Vec<PendingBatch>,
     written_bytes: u64,
     flush_start: Option<Instant>,
+    last_flush_end: Option<Instant>,
     flushed: Vec<PendingBatch>,
     is_applying: bool,
     last_change_time: Option<Instant>,
@@ -211,9 +214,36 @@ impl Pipeline {
                 Some(Stage::Apply) => self.run_apply_stage(engine, &mut state),
                 // The threads that still run a stage finish the remaining work.
                 None if state.is_stopping => return,
+                // Both stages are free, so the first change is not admitted.
+                None if !state.changes.is_empty()
+                    && state.writer.is_some()
+                    && state.flush_start.is_none() =>
+                {
+                    self.probe_disk_if_due(engine, &mut state)
+                }
                 None => self.has_work.wait(&mut state),
             }
         }
+    }
+
+    /// Makes [`Self::is_stalled_for`] detect a stuck disk while changes wait for compaction or a checkpoint,
+    /// whose duration alone proves nothing. Waits for work if a flush has ended within `PROBE_INTERVAL`.
+    fn probe_disk_if_due(&self, engine: &Engine, state: &mut StateGuard<'_>) {
+        let now = Instant::now();
+        if let Some(deadline) =
+            state.last_flush_end.map(|end| end + PROBE_INTERVAL).filter(|time| now < *time)
+        {
+            self.has_work.wait_until(state, deadline);
+            return;
+        }
+        state.flush_start = Some(now);
+        let probe_disk = || {
+            write_watermark(&*engine.watermark, engine.nonce, engine.get_durable_counter())?;
+            engine.watermark.flush_data()
+        };
+        // A failure admits the changes, which then get the error.
+        _ = self.run_unlocked(engine, state, || engine.run_critical_io(probe_disk));
+        (state.flush_start, state.last_flush_end) = (None, Some(Instant::now()));
     }
 
     /// Runs `work` without the lock, after waking a thread for any other stage that is ready.
@@ -265,7 +295,7 @@ impl Pipeline {
             }
         });
         state.flushed.append(&mut batches);
-        state.flush_start = None;
+        (state.flush_start, state.last_flush_end) = (None, Some(Instant::now()));
     }
 
     fn run_apply_stage(&self, engine: &Engine, state: &mut StateGuard<'_>) {

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use stripefs_protocol::metadata::DiskHealth;
 
 use super::*;
 
@@ -105,24 +106,43 @@ fn random_overwrites_at_85_percent_stay_within_the_capacity_and_concurrent_reads
     });
 }
 
-#[test]
-fn a_write_that_exceeds_the_writable_space_by_many_segments_completes() {
-    let (_disk, store) = open_store();
-    create_replica(&store, REPLICA);
+/// Fills `store`, and returns a write of 16 segments that needs compaction first.
+fn prepare_write_that_needs_compaction(store: &DiskStore) -> Change {
+    create_replica(store, REPLICA);
     // A fifth of each record is overwritten: too little for compaction unless space is low.
     let (mut sequence, mut end) = (0, 0);
     while store.engine.space.lock().get_unreserved_bytes() > 1 << 20 {
         sequence += 1;
-        write_range(&store, REPLICA, sequence, end..end + RECORD_BYTES);
+        write_range(store, REPLICA, sequence, end..end + RECORD_BYTES);
         end += RECORD_BYTES * 4 / 5;
     }
+    // This batch logs the last commit, so that no later one is pending.
+    apply_change(store, REPLICA, Change::Apply(Record::Fence(Epoch(1)))).unwrap();
     let data = create_payload(0, 2 << 20);
     assert!(store.get_usage().available_bytes > 2 * data.data.len() as u64);
+    create_append(sequence + 1, Mutation::Write { offset: end, data })
+}
+
+#[test]
+fn a_write_that_exceeds_the_writable_space_by_many_segments_completes() {
+    let (_disk, store) = open_store();
     let (completion, receiver) = create_completion();
-    let change = create_append(sequence + 1, Mutation::Write { offset: end, data });
-    store.submit_change(REPLICA, change, completion);
+    store.submit_change(REPLICA, prepare_write_that_needs_compaction(&store), completion);
     receiver.recv_timeout(Duration::from_secs(30)).expect("the write completes").unwrap();
     assert!(store.engine.space.lock().log_bytes < CAPACITY_BYTES as i64);
+}
+
+#[test]
+fn a_stuck_disk_is_reported_while_writes_wait_for_compaction() {
+    let (disk, store) = open_store();
+    let change = prepare_write_that_needs_compaction(&store);
+    let gate = disk.flush_gate.write();
+    let (completion, receiver) = create_completion();
+    store.submit_change(REPLICA, change, completion);
+    wait_until("the target is stalled", || store.get_health() == DiskHealth::Stalled);
+    drop(gate);
+    receiver.recv().unwrap().unwrap();
+    assert_eq!(store.get_health(), DiskHealth::Healthy);
 }
 
 #[test]
