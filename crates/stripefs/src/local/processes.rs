@@ -60,10 +60,11 @@ impl LocalCluster {
     pub fn stop(&self) -> Result<()> {
         let _lock = lock_directory(&self.directory)?;
         let nodes = self.list_node_directories()?;
-        // A mount needs the servers to complete its writes and to close its session.
         self.signal_nodes(&nodes, Signal::CONT)?;
-        for group in nodes.chunk_by(|left, right| left.kind == right.kind).rev() {
-            self.stop_nodes(group)?;
+        // A mount needs the servers to complete its writes and to close its session. A metadata leader would
+        // fail over from the storage servers that stop first to those that stop last.
+        for kind in [NodeKind::Mount, NodeKind::Metadata, NodeKind::Storage] {
+            self.stop_nodes(&Vec::from_iter(nodes.iter().copied().filter(|node| node.kind == kind)))?;
         }
         self.detach_mounts(&nodes)
     }
