@@ -345,6 +345,15 @@ impl ClusterMap {
             && self.tick - server.regular_since_tick >= STABLE_TICKS
     }
 
+    /// Returns whether a target that can return is not stable, and has been unavailable for less than `duration`.
+    pub fn has_recent_outage(&self, duration: Duration) -> bool {
+        self.targets.iter().any(|(&id, target)| {
+            !self.is_lost(id)
+                && !self.is_stable(id)
+                && target.outage_tick.is_none_or(|start| self.tick - start < count_ticks(duration))
+        })
+    }
+
     pub fn is_draining(&self, target: TargetId) -> bool {
         self.get_server(target).record.state == ServerState::Draining
     }

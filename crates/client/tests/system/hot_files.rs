@@ -35,7 +35,11 @@ impl Scenario {
         let cluster = Cluster::start_with(options, move |host, options| {
             options.bandwidth_limit = NonZeroU64::new(rates[host as usize - 1] * MIB);
         });
-        let client = cluster.await.start_client(WaitPolicy::Timeout).0;
+        Self::fill_file(&cluster.await).await
+    }
+
+    async fn fill_file(cluster: &Cluster) -> Self {
+        let client = cluster.start_client(WaitPolicy::Timeout).0;
         let mut striping = Striping::new(MIB, StripeCount::AtMost(1));
         striping.placement.servers = OLD_SERVERS.into();
         let options = OpenOptions { striping: Some(striping), ..OpenOptions::for_creating(0o644) };
@@ -226,4 +230,21 @@ async fn drain_replaces_a_slow_destination_if_a_faster_one_exists() {
         scenario.check_content(&writer.stop().await.0).await;
     }
     assert_eq!(back_off_count, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_queued_migration_waits_for_a_restarting_destination_but_not_for_a_dead_one() {
+    for returns in [true, false] {
+        let cluster = Cluster::start().await;
+        let scenario = Scenario::fill_file(&cluster).await;
+        let servers = scenario.administration.get_status().await.unwrap().servers;
+        let reconnect = cluster.disconnect_server(servers[3].address);
+        sleep_seconds(2).await;
+        let id = scenario.start_migration(None).await;
+        sleep_seconds(5).await;
+        if returns {
+            reconnect();
+        }
+        assert_eq!(scenario.wait_for_end(id, 30).await == MigrationPhase::Finished, returns);
+    }
 }

@@ -103,6 +103,13 @@ impl Reconciler {
         let plan = plan_moves(cluster, record, &intent, self.get_placement_seed());
         // Any other migration without a move has arrived, as far as the cluster has servers for it.
         if (plan.moves.is_empty() && !intent.moves.is_empty()) || !plan.blocked_targets.is_empty() {
+            // A restart must not abort the whole queue.
+            if cluster.has_recent_outage(DESTINATION_TIMEOUT) {
+                self.migration.admission = Admission::Unrequested;
+                self.set_wait_reason(WaitReason::NoDestination);
+                step.is_due(step.now + DRAIN_RETRY_DELAY);
+                return None;
+            }
             return Some(MigrationChange::Abort { id, reason: NO_DESTINATION.into() });
         }
         self.admit_migration(step, Some(id), &intent, plan.moves)
