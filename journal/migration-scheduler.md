@@ -72,3 +72,11 @@ reaches half its size. Doubling 4 servers moved 2,616 and 2,619 of 5,240 MiB, an
 Stopping writes, or keeping a snapshot, would cost applications time or space. Every byte carries its version,
 so two replicas must agree where the versions agree, and one that covers a version must not show an older one.
 The remaining bytes are reported as skipped; in the simulator 3% of the comparisons had any.
+
+## A queue across a restart
+
+A queued move was aborted at once when no server could take it. That went unnoticed while a restarted server counted as
+up for the first seconds of a term. With faster failure detection and the stop notice, a restart of a four-server cluster
+aborted 20 of a rebalance's 48 moves in one of three runs. A move now stays queued while any target has been down for
+less than 15 s. The rule uses the outage's age and no timer per file, because an idle file's reconciler ends and would
+restart its timer forever.
