@@ -29,8 +29,8 @@ pub(super) struct Chunk {
     is_awaited: SetOnce<()>,
     /// Includes the backing's data for every byte that was unfilled when the fetch began, or is later.
     pub fetched: SetOnce<Result<Pieces, StorageError>>,
-    /// Set once the fills are committed.
-    pub stored: SetOnce<Result<(), StorageError>>,
+    /// Set once the fills are committed, to the time that their commit took.
+    pub stored: SetOnce<Result<Duration, StorageError>>,
 }
 
 #[derive(Default)]
@@ -148,13 +148,15 @@ impl BackedObject {
         Ok(pieces)
     }
 
-    async fn store_pieces(&self, pieces: Pieces) -> Result<(), StorageError> {
+    async fn store_pieces(&self, pieces: Pieces) -> Result<Duration, StorageError> {
         if pieces.is_empty() {
-            return Ok(());
+            return Ok(Duration::ZERO);
         }
+        let runtime = &self.target.node.runtime;
+        let start_time = runtime.get_boot_time();
         let fills =
             pieces.into_iter().map(|(offset, data)| self.commit_fill(Mutation::Fill { offset, data }));
-        let result = try_join_all(fills).await.map(drop);
+        let result = try_join_all(fills).await.map(|_| runtime.get_boot_time() - start_time);
         self.chunks.lock().is_full = result == Err(StorageError::NoSpace);
         result
     }

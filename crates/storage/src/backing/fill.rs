@@ -19,6 +19,8 @@ use crate::target::Target;
 /// Half of a replica's tail, which leaves the other half to clients.
 const MAX_RUNNING_BYTES: u64 = 8 * MIB;
 const MAX_RUNNING_CHUNK_COUNT: usize = 32;
+/// Writes and generation changes commit after the fills before them, at the speed of the slowest member.
+const TARGET_COMMIT_LATENCY: Duration = Duration::from_millis(200);
 
 /// The position of the fill. Every byte before the first of `chunks`, or else before `mapped_end`, is done.
 #[derive(Default)]
@@ -29,9 +31,20 @@ pub(super) struct FillCursor {
     /// The bytes that the bandwidth limit permitted at `credit_time`.
     credit_bytes: f64,
     credit_time: Option<BootTime>,
+    /// A chunk starts while at most this many bytes are in flight.
+    window_bytes: u64,
 }
 
 impl FillCursor {
+    /// Doubles the window in each round of fast commits, and shrinks it by each slow one.
+    fn record_commit(&mut self, size: u64, latency: Duration) {
+        self.window_bytes = if latency < TARGET_COMMIT_LATENCY {
+            (self.window_bytes + size).min(MAX_RUNNING_BYTES)
+        } else {
+            self.window_bytes.saturating_sub(size)
+        };
+    }
+
     /// Takes `size` bytes of credit, or returns how long that must wait.
     fn take_credit(&mut self, call: &FillObject, now: BootTime, size: u64) -> Result<(), Duration> {
         let Some(limit) = call.bandwidth_limit.map(|limit| limit.max(1) as f64) else { return Ok(()) };
@@ -95,7 +108,10 @@ impl BackedObject {
         let max_running_bytes = self.target.scheduler.get_max_prefetch_bytes().min(MAX_RUNNING_BYTES);
         loop {
             let now = runtime.get_boot_time();
-            if now < deadline && running_bytes < max_running_bytes && running.len() < MAX_RUNNING_CHUNK_COUNT
+            if now < deadline
+                && running_bytes < max_running_bytes
+                && running_bytes <= cursor.window_bytes
+                && running.len() < MAX_RUNNING_CHUNK_COUNT
             {
                 match cursor.chunks.get(running.len()).cloned() {
                     Some((range, size)) => match cursor.take_credit(call, now, size) {
@@ -126,9 +142,10 @@ impl BackedObject {
                 }
             }
             let Some(chunk) = running.pop_front() else { return Ok(()) };
-            chunk.stored.wait().await.clone()?;
+            let latency = chunk.stored.wait().await.clone()?;
             let size = cursor.chunks.pop_front().map_or(0, |(_, size)| size);
             running_bytes -= size;
+            cursor.record_commit(size, latency);
             // Bytes that were written or faulted in earlier were not fetched.
             let pieces = chunk.fetched.get().into_iter().flatten().flatten();
             cursor.credit_bytes +=

@@ -78,6 +78,32 @@ async fn a_fill_over_a_limited_link_does_not_stall_reads() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_fill_to_a_slow_backup_does_not_stall_writes() {
+    let cluster = Cluster::start_with(Default::default(), |host, server| {
+        server.bandwidth_limit = NonZeroU64::new(if host == 4 { MIB } else { 0 })
+    })
+    .await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let mut striping = Striping::new(UNIT, StripeCount::AtMost(1));
+    striping.copy_count = 4;
+    striping.placement.first_server = Some(ServerId(0));
+    let options = OpenOptions { striping: Some(striping), ..OpenOptions::for_creating(0o644) };
+    let file = Arc::new(client.open_path(ROOT, "/file", &options).await.unwrap());
+    for index in 0..256 {
+        file.write_at(index * UNIT, create_data(1, UNIT)).await.unwrap();
+    }
+    let setup = Setup { cluster, client, file };
+    let id = setup.queue_restripe(&[(None, 4, 1)], None).await;
+    while setup.get_phase(id).await != MigrationPhase::Finished {
+        let start_time = Instant::now();
+        setup.file.write_at(0, create_data(2, 8)).await.unwrap();
+        assert!(start_time.elapsed() < Duration::from_secs(1), "a write took {:?}", start_time.elapsed());
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(read_runs(&setup.file).await, [(2, 8), (1, 256 * UNIT - 8)]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_closed_file_keeps_its_attributes() {
     let setup = Setup::start(8).await;
     setup.file.close().await.unwrap();
