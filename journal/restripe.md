@@ -48,3 +48,14 @@ A ratio below 1 arises because overwritten chunks are not copied.
 A sparse 200 GB file on 32 stripes with 10 to 16 MB of data, under writes across its range, in a debug build:
 a migration took 0.36, 0.52 and 0.40 s. A restripe to 12 stripes took 0.51, 0.86 and 0.81 s, and its slowest
 call 125, 84 and 143 ms.
+
+## A slow backup
+
+One of 100,000 simulated seeds stalled a read for over 5 s beside a fill. Its trace showed the whole file's fills starting
+at once: the window followed only the primary's link limit, and the slow link was elsewhere. With one backup limited to
+1 MiB/s, a write behind the fill took 8.0 s in virtual time. The window now follows the fills' commit latency, and that
+write takes under 1 s. The change alters the seed's schedule, so the seed itself cannot confirm it. The effect on a
+restripe's duration beside saturating writers was not measured.
+
+That read was also refused three times at its reply, because seals and unseals raised the generation while it fetched
+its chunk. Answering it anyway would mix newer bytes with an older end of file, so that rule stays.
