@@ -64,6 +64,7 @@ const SCENARIOS: &[Scenario] = &[
     ("locks", locks::increment_counters),
     ("saturate", saturation::saturate_cluster),
     ("watch", saturation::watch_failovers),
+    ("idle", shared_files::keep_idle_files),
 ];
 
 /// The options that `run` passes on to its workload.

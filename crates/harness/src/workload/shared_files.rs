@@ -16,6 +16,7 @@ const RANK_COUNT: usize = 6;
 const MAX_RANK_SIZE: u64 = 8 * MIB;
 const MAX_RECORD_COUNT: u64 = 400;
 const COLD_FILE_COUNT: usize = 48;
+const IDLE_FILE_COUNT: usize = 24;
 
 /// Repeats `step` on `thread_count` threads for a round, then reads and removes the file.
 fn run_round(
@@ -179,6 +180,22 @@ pub fn change_cached_file(worker: &mut Worker) {
     });
     worker.read_whole_file(&file);
     worker.remove_file(&file);
+}
+
+/// Files that nothing uses between the start and the end of the run, so only a repair restores their copies.
+pub fn keep_idle_files(worker: &mut Worker) {
+    let files: Vec<_> = (0..IDLE_FILE_COUNT).map(|_| worker.create_file("idle")).collect();
+    for file in &files {
+        worker.workload.live_files.lock().remove(&file.number);
+        worker.retry_task(|worker| {
+            let handle = worker.open_file(file, 0, Some(0))?;
+            worker.write_cells(&handle, Some(0), 256 * KIB)
+        });
+    }
+    while worker.workload.is_running() {
+        worker.workload.wait_until(ROUND_DURATION, || false);
+    }
+    files.iter().for_each(|file| worker.read_whole_file(file));
 }
 
 /// Files that last for the whole run, and are closed, sealed and idle during most faults.
