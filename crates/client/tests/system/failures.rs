@@ -124,6 +124,31 @@ async fn the_loss_of_a_primary_delays_calls_without_an_error() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn data_is_not_reported_as_lost_when_its_servers_return() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let file = open_striped(&client, 1).await;
+    file.write_at(0, create_data(1, 10)).await.unwrap();
+    let Ok(StripingReport::File { objects, .. }) = client.get_striping(file.get_id()).await else {
+        panic!("no file layout")
+    };
+    // Two failovers leave a write set that lacks the first write, and has no source for it.
+    let mut reconnections = Vec::new();
+    for replica in &objects[0].replicas {
+        reconnections.push(cluster.disconnect_server(replica.location.address));
+        file.write_at(10, create_data(2, 10)).await.unwrap();
+    }
+    assert!(file.read_at(0, 20).await.unwrap_err().is_retryable());
+    reconnections.into_iter().for_each(|reconnect| reconnect());
+    for _ in 0..500 {
+        let status = client.get_administration().get_status().await.unwrap();
+        assert_eq!(status.data.damaged_files, []);
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    assert_eq!(read_runs(&file).await, [(1, 10), (2, 10)]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_failed_link_costs_one_timeout_for_all_files() {
     let cluster = Cluster::start().await;
     let (client, link) = cluster.start_client(WaitPolicy::Timeout);

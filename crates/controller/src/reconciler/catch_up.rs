@@ -29,7 +29,7 @@ pub struct CopyState {
     backoff: Backoff,
     unreachable_count: u32,
     complete_epoch: Option<Epoch>,
-    /// How many consecutive passes met no error and still left the member incomplete.
+    /// How many consecutive passes had every replica as a source, met no error, and left the member incomplete.
     pub fruitless_pass_count: u32,
     /// The last call failed although every replica was a source.
     pub lacks_intact_source: bool,
@@ -234,7 +234,7 @@ impl Reconciler {
         let is_fruitless =
             status.has_finished_pass && status.copied_bytes == 0 && !copy.is_complete_in(object.get_epoch());
         if is_fruitless && object.is_member(id) {
-            copy.fruitless_pass_count += 1;
+            copy.fruitless_pass_count = if copy.has_all_sources { copy.fruitless_pass_count + 1 } else { 0 };
             return copy.backoff.record_failure(now);
         }
         (copy.backoff, copy.fruitless_pass_count) = (Backoff::default(), 0);
