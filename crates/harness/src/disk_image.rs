@@ -33,7 +33,9 @@ fn run_tool(program: &str, flags: &[&str], paths: &[&dyn AsRef<OsStr>]) -> Resul
 
 /// Copies the content of `source` into the directory `destination`, which is created if it is missing.
 pub fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
-    run_tool("cp", &["-aT"], &[&source, &destination])
+    run_tool("cp", &["-aT"], &[&source, &destination])?;
+    // A later power loss must not drop files that their node had flushed.
+    Ok(rustix::fs::syncfs(File::open(destination)?)?)
 }
 
 impl DiskImage {
@@ -47,7 +49,6 @@ impl DiskImage {
         let disk = Self { image, mount_point: directory.into() };
         disk.mount_image()?;
         copy_directory(&content, directory)?;
-        rustix::fs::syncfs(File::open(directory)?)?;
         fs::remove_dir_all(content)?;
         Ok(disk)
     }

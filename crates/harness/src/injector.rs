@@ -305,7 +305,7 @@ fn empty_directory(directory: &Path) -> Result<()> {
         let path = entry?.path();
         if path.is_dir() { fs::remove_dir_all(path)? } else { fs::remove_file(path)? }
     }
-    Ok(())
+    Ok(File::open(directory)?.sync_all()?)
 }
 
 fn empty_targets(data_directory: &Path) -> Result<()> {
