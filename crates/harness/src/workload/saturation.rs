@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use rand::RngExt;
 use stripefs_layout::{MIB, ServerId, StripeCount, Striping};
-use stripefs_protocol::metadata::{ClusterStatus, GetStriping, ReplicaRole, StripingReport};
+use stripefs_protocol::metadata::{ClusterStatus, GetStriping, ReplicaReport, ReplicaRole, StripingReport};
 
 use super::worker::Worker;
 use crate::administrator::Administrator;
@@ -63,7 +63,12 @@ fn list_failed_servers(
     if let Some(Ok(StripingReport::File { objects, .. })) =
         file.map(|file| administrator.call(GetStriping { file }))
     {
-        let replicas = objects.iter().flat_map(|object| &object.replicas);
+        // The sources of a swap are standbys too for a moment, but only a failover leaves an incomplete member.
+        let is_incomplete_member = |replica: &ReplicaReport| {
+            matches!(replica.role, ReplicaRole::Primary | ReplicaRole::Backup) && !replica.is_complete
+        };
+        let failed_objects = objects.iter().filter(|object| object.replicas.iter().any(is_incomplete_member));
+        let replicas = failed_objects.flat_map(|object| &object.replicas);
         servers.extend(
             replicas.filter(|replica| replica.role == ReplicaRole::Standby).map(|replica| replica.server),
         );
