@@ -101,6 +101,8 @@ def draw_plot(rates: Rates) -> str:
     ]
     top = 30
     for case in CASES:
+        if not any(("disk", case, system) in rates for system in SYSTEM_COLORS):
+            continue
         elements.append(f'<text x="8" y="{top + 11}" font-weight="bold">{case}</text>')
         for system, color in SYSTEM_COLORS.items():
             if not (values := rates.get(("disk", case, system))):

@@ -31,3 +31,19 @@ survey had Ceph at 383 there, against which the target would have looked met.
 
 `drain` is slower than in `baseline`. Its drain now takes 5.4 to 8.7 s instead of 2.4 to 4.2 s, so more of the run falls
 after the point at which the disk slows down. We did not isolate the change; the I/O classes are the likely one.
+
+## Runs of at least 15 s
+
+The runs above last 2 to 12 s. At `95169e5` we sized the disk runs for 15 s at the rates that we expected, and they took 26
+to 47 s. [docs/performance.md](../docs/performance.md#main-job) has the figures. `drain-small` kept its lead (2.8 x), but
+`drain-growing` fell from 1.8 x Ceph to 0.88 x, level with `baseline`, and its slowest writes took 5.9 to 9.7 s.
+
+We did not profile these runs. What the figures show:
+
+- The disk was slower: fio's better run in each round reached 963 to 1,210 MiB/s over 16 GiB, against 3,269 over 8 GiB above.
+  One round's rates do not predict each other: the round with the best fio run had the worst `drain-growing`.
+- Fewer than 8 of the 32 CPUs were busy during our 1 MiB cases (CPU s/GB x bandwidth), so CPU time was not the limit.
+- Ceph's `drain-growing` wrote 9 GiB and ours 14. If this disk slows as a run goes on, that favours Ceph; equal sizes were not run.
+  Ceph also writes into preallocated files, while our segments grow.
+- The overwrite guarantee of [io-classes.md](io-classes.md#overwrites-and-growth) makes `drain` last 34 to 44 s, against Ceph's
+  5 to 6, and yet the writers kept only 47% of `overwrite`. That reference ran for 15 s and varied from 262 to 600 MiB/s.
