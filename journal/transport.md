@@ -47,3 +47,9 @@ runs with 3,000 clients.
 
 Trying replicas in turn costs one second for each paused replica, and again for each stale hint that names one.
 Instead one caller probes all replicas in parallel with `CheckLeader`, and hints only add addresses.
+
+## An abort at exit
+
+A metadata replica sometimes ended an orderly stop with SIGABRT: 3 times in one 45 s batch of repeated stops. The backtrace
+was in AWS-LC, whose destructor frees its seed generator during `exit` while other threads still connect. The program now
+ends with `_exit`.

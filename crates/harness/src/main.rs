@@ -68,7 +68,7 @@ fn run_command(command: Command) -> Result<()> {
 fn main() -> ExitCode {
     if std::env::args_os().nth(1).is_some_and(|name| PRODUCT_COMMANDS.iter().any(|command| name == *command))
     {
-        return stripefs::commands::run_program();
+        stripefs::commands::run_program();
     }
     match run_command(Command::parse()) {
         Ok(()) => ExitCode::SUCCESS,

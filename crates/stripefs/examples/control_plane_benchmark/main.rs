@@ -68,7 +68,7 @@ async fn run_role(arguments: Arguments) -> Result<()> {
 fn main() -> Result<ExitCode> {
     // Metadata replicas run this executable through a link, so they can never be from an older build.
     if std::env::args_os().next().is_some_and(|name| Path::new(&name).ends_with(testbed::PROGRAM_NAME)) {
-        return Ok(stripefs::commands::run_program());
+        stripefs::commands::run_program();
     }
     run_role(Arguments::parse())?;
     Ok(ExitCode::SUCCESS)

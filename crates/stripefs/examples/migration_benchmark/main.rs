@@ -59,7 +59,7 @@ async fn run_scenario(Arguments { directory, scenario }: Arguments) -> Result<se
 fn main() -> Result<ExitCode> {
     // Nodes and commands run this executable through a link, so they can never be from an older build.
     if std::env::args_os().next().is_some_and(|name| Path::new(&name).ends_with(bench::PROGRAM_NAME)) {
-        return Ok(stripefs::commands::run_program());
+        stripefs::commands::run_program();
     }
     println!("{}", run_scenario(Arguments::parse())?);
     Ok(ExitCode::SUCCESS)

@@ -36,7 +36,6 @@ mod wait;
 mod web;
 
 use std::path::PathBuf;
-use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
@@ -188,20 +187,29 @@ fn run_command(matches: &ArgMatches) -> Result<()> {
     }
 }
 
-/// Parses the process's arguments and runs the command.
-pub fn run_program() -> ExitCode {
+/// Parses the process's arguments, runs the command, and ends the process.
+pub fn run_program() -> ! {
+    let status = run_arguments();
+    _ = std::io::Write::flush(&mut std::io::stdout());
+    // `exit` runs AWS-LC's destructors, after which a thread that begins a TLS handshake aborts the process.
+    // SAFETY: `_exit` has no preconditions.
+    unsafe { libc::_exit(status.into()) }
+}
+
+/// Returns the exit status.
+fn run_arguments() -> u8 {
     let program = PathBuf::from(std::env::args_os().next().unwrap_or_default());
     if program.ends_with(mount_helper::PROGRAM_NAME) {
         return mount_helper::run_mount_helper();
     }
     match run_command(&Arguments::command().get_matches()) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) if error.is::<OutputClosed>() => EXIT_OUTPUT_CLOSED.into(),
-        Err(error) if error.is::<AlreadyReported>() => ExitCode::FAILURE,
-        Err(ref error) if let Some(&ExitStatus(status)) = error.downcast_ref() => status.into(),
+        Ok(()) => 0,
+        Err(error) if error.is::<OutputClosed>() => EXIT_OUTPUT_CLOSED,
+        Err(error) if error.is::<AlreadyReported>() => 1,
+        Err(ref error) if let Some(&ExitStatus(status)) = error.downcast_ref() => status,
         Err(error) => {
             print_diagnostic(format_args!("stripefs: {error:#}"));
-            if error.is::<Interrupted>() { EXIT_INTERRUPTED.into() } else { ExitCode::FAILURE }
+            if error.is::<Interrupted>() { EXIT_INTERRUPTED } else { 1 }
         }
     }
 }

@@ -5,7 +5,7 @@ use std::io::{self, Read, Seek};
 use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::net::UnixDatagram;
 use std::path::{Path, PathBuf};
-use std::process::{Command, ExitCode, Stdio};
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -124,12 +124,12 @@ impl HelperArguments {
     }
 }
 
-pub fn run_mount_helper() -> ExitCode {
+pub fn run_mount_helper() -> u8 {
     match HelperArguments::parse().run() {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(()) => 0,
         Err(error) => {
             print_diagnostic(format_args!("{PROGRAM_NAME}: {error:#}"));
-            EXIT_MOUNT_FAILURE.into()
+            EXIT_MOUNT_FAILURE
         }
     }
 }
