@@ -26,6 +26,13 @@ records every POSIX call on real mounts while nodes fail, and checks the record.
 | 7, 13 machines | c364981, with read leases | 9 min, 22 faults, 1.3 million calls | Clean; slowest 1.51 s. The leak check was not run. |
 | 8, 13 machines | 3e94f16 | 10 min, 23 faults, 1.5 million calls | 24 calls stalled for up to 7.5 s (finding 4). No wrong result or error; full redundancy and no leak. Every other single fault stalled at most 1.42 s. |
 | 9, 13 machines | b66dd93 with fix 4 | 2.5 min, 10 faults on the links of each metadata replica in turn | Clean, with full redundancy and no leak |
+| 10, one machine | bba02b4, disk images, saturation | 15 of 30 min, 76 faults, 2.4 million calls | The harness stopped on its own bug (finding 10). No wrong result, error or stall before the cut-off last second; a false `FailoverStorm` (finding 11). |
+| 11, 14 machines | bba02b4, saturation | 30 min, 66 faults, 4.4 million calls | **Not clean.** No wrong result or unpermitted error; full redundancy, a clean `fsck` and no leak. 24 stalls: on slow disks (finding 7), under saturation (8) and on the soft mount (9). Finding 11 again. |
+| 12, 14 machines | 40db8a0 | 4.5 min, 12 faults, 0.7 million calls | Clean; slowest 3.04 s, saturated. It had no slow disk, so it does not retest finding 7. |
+| 13, one machine | 40db8a0, disk images, saturation | 13 min, 106 faults, 1.8 million calls | **Not clean:** one early `EAGAIN` on the soft mount (finding 9). No wrong result, stall or false failover; slowest 3.11 s. `fsck` was clean after each fault; the leak check did not run. |
+
+Runs 10 to 13 used release builds without link-time optimization. In run 11 a destroyed server stayed away for 8 minutes.
+All its data was rebuilt when a second one was destroyed after 6, and clients lost power and sessions meanwhile.
 
 ## Findings
 
@@ -65,7 +72,59 @@ its session.
 mount could not even delete the file if it was unsealed. Those calls now fail with `EIO`, and the name still resolves.
 There is no override that revives an older copy: it would return old bytes as current ones.
 
+**7. A slow disk is not failed over** (open). A target counts as stalled only after 2.5 s without any completed write. At
+20 operations a second calls took up to 6.1 s, and at 5 MiB/s up to 5.3 s. docs/guarantees.md states the limit. The
+harness's own slow disk, which works for 20 ms in every 420 ms, was too mild to show it.
+
+**8. Saturation alone can pass 5 s** (open). With four of six storage servers left, after their data was rebuilt, three
+reads and a rename took 6.0 to 7.2 s. We did not find the cause; 24 objects became degraded at that time, so a
+false failover on a link is possible. The third client, whose history is cut by its power losses and is not checked,
+logged 3 MiB writes of up to 7.8 s during a one-way partition under saturation.
+
+**9. A soft mount's 5 s are not exact** (open). One read of a cached file waited 14.2 s and then succeeded; we suspect
+that the cache's fetch and its fallbacks each time out in turn. An `open` failed after 3.3 s in a trial run, and one after
+0.14 s in run 13, during outages of 12 s. We attribute both to the client's shared queries: a call that joins one gets its error. That is by design, and the
+manual now says so. The harness still reports it.
+
+**10. The harness did not flush its own rollback.** A power loss 28 s later left a metadata replica with empty files, and
+it refused to start, as it should. The copy is now flushed.
+
+**11. The harness counted swaps as failovers.** It took every standby of the saturated file for a failed replica, but a
+swap's sources are standbys until they are retired. It reported 78 and 101 false failovers in run 11, while each of the
+ten servers that the surviving logs declare down had a fault. A standby now counts only beside an incomplete member,
+which left 0 and 1 in run 12. Runs 10 and 11 therefore say nothing about false failovers on links.
+
+**12. Returning servers made intact data count as lost** (simulator, 1 seed in 100,000). Catch-up passes that found no
+source while both complete replicas were down still counted when those returned. `status` listed the file as damaged,
+and a read of a corrupt block failed although the other copy was intact. A pass now counts only if it could ask every replica.
+
+## Can the checks fail?
+
+Each row removes one rule from the product, on real processes.
+
+| Defect | Result |
+|---|---|
+| `fcntl` locks never conflict | 152 mismatches in 15 s |
+| A client ignores the loss of its locks | 11 mismatches in 400 s of expiries, with lost increments and wrong sizes |
+| A client ignores recalls | Zeros, stale bytes, wrong sizes and wrong names in 25 s |
+| A server is down after 0.2 s of silence | `FailoverStorm`, with 81 false failovers in 25 s |
+| The engine does not flush | A target does not open after the first power loss. |
+| Idle objects are never repaired | Missed twice: every file was in use when the server failed. With the scenario `idle` and a later fault, "the data was not rebuilt". |
+| A change does not wait for its recalls | **Missed** in 25 s. The recall arrives within the next call's latency. |
+| Writes have no deadline | **Missed** in 400 s of paused servers. The late write is applied before any later call can tell. |
+
+The simulator has a defect for the first miss, and unit tests show that the checker rejects a late write. No defect was
+tried for `fsck`; its own tests plant missing and orphaned replicas.
+
+## Review of the simulator's corruption rule (5b5d534)
+
+The old rule was wrong. It began the next "single" fault while a corrupt copy was undetected, and then required a read of bytes
+with no reachable intact copy to return, which no system can do. The new rule keeps every limit, adds the repair within 180 s, and leaves
+that combination to the rounds with several faults, which still check its answers. Seeds 0 to 600 inject the same number of each
+fault under both rules, so it costs no coverage. The added requirement is weak: with the scrub disabled, 11 of 8,000 seeds failed,
+all in the older convergence check and none in it.
+
 ## Not covered
 
-Full disks, failed flushes and slow disks; saturating load; faults that outlast the repair grace period; `fcntl`
-locks, `mmap` and soft mounts under faults; archive tiers on several machines; power loss of a client.
+`mmap` under faults; archive tiers on several machines; a failed flush on several machines; clock rates on real machines;
+the calls in flight on a client that loses power.

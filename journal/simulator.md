@@ -59,6 +59,8 @@ missed most of them.
 | 3e94f16 | 4 | 1 truncate failed in a metadata outage and took effect 4 s later, on newer data; a truncate now waits for its outcome. 3 reads waited because one copy was corrupt, not yet detected, and the other copy's server crashed. |
 | 36e8d44 | 3 of 99,000 | The same three reads. The last 1,000 seeds had not finished when the run was stopped. |
 | b66dd93 | 0 of 48,000 | With links to the leader as single faults, and the change below. |
+| bba02b4 | 2 | 1 read waited over 5 s behind a restripe's fills on a slow link (seed 72204). 1 read failed although a returning replica was intact (seed 49848; [fault-audit.md](fault-audit.md), finding 12). |
+| 40db8a0 | 0 | With both fixes. The slowest call under a single fault took 4.91 s. |
 
-Those three reads are two failures at once, and waiting is the right answer. The simulator counted them as one, because
+The three reads of 3e94f16 are two failures at once, and waiting is the right answer. The simulator counted them as one, because
 it ended a corruption fault when it injected it. That fault now lasts until the data is repaired, which it also requires.
