@@ -52,7 +52,7 @@ pub struct Controller {
     pub(crate) slots: TargetSlots,
     pub(crate) pacer: Pacer,
     /// Why each server's drain last failed to move a replica, and when.
-    pub(crate) drain_obstacles: Mutex<BTreeMap<ServerId, (String, BootTime)>>,
+    pub(crate) drain_blockers: Mutex<BTreeMap<ServerId, (String, BootTime)>>,
     pub(crate) topology_change: Notify,
     pub(crate) queue_change: Notify,
     pub(crate) migration_end: Notify,
@@ -98,7 +98,7 @@ impl Controller {
             slots: TargetSlots::new(options.target_slot_count),
             pacer: Pacer::new(options.busy_migration_rate),
             options,
-            drain_obstacles: Mutex::default(),
+            drain_blockers: Mutex::default(),
             topology_change: Notify::new(),
             queue_change: Notify::new(),
             migration_end: Notify::new(),

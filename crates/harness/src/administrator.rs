@@ -184,7 +184,7 @@ mod tests {
             is_up: true,
             targets: vec![target],
             omitted_targets: Vec::new(),
-            drain_obstacle: None,
+            drain_blocker: None,
         };
         let mut status = ClusterStatus {
             tier: None,

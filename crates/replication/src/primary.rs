@@ -12,7 +12,7 @@ use stripefs_protocol::storage::{Operation, ServerClock, StorageError};
 
 use crate::local::Local;
 use crate::progress::{MemberFailure, MemberProgress};
-use crate::requests::{Obstacle, Requests, Uncommitted, UnconfirmedRead};
+use crate::requests::{Blocker, Requests, Uncommitted, UnconfirmedRead};
 use crate::{Defect, MutationRequest, Record, Reply, Request, RequestKind};
 
 /// The tail is held in memory and sent whole in an activation, so new mutations wait at these limits.
@@ -85,7 +85,7 @@ impl Primary {
     }
 
     pub fn handle_tick<T>(&mut self, local: &mut Local<T>, requests: &mut Requests<T>) {
-        let needs_space = requests.find_oldest_deferred(Obstacle::NoSpace).is_some();
+        let needs_space = requests.find_oldest_deferred(Blocker::NoSpace).is_some();
         self.members
             .iter_mut()
             .for_each(|member| member.handle_tick(local, self.epoch, self.round, needs_space));
@@ -112,7 +112,7 @@ impl Primary {
         tick_count: u32,
     ) {
         if request.generation > self.head.generation {
-            return requests.defer_request(request, Obstacle::NotReady, tick_count);
+            return requests.defer_request(request, Blocker::NotReady, tick_count);
         }
         match &request.kind {
             RequestKind::Mutate(mutation) => {
@@ -124,17 +124,17 @@ impl Primary {
                     && request.generation == self.head.generation
                     && matches!(find_original(local, mutation.id), Ok(None))
                 {
-                    requests.defer_request(request, Obstacle::NoSpace, tick_count);
+                    requests.defer_request(request, Blocker::NoSpace, tick_count);
                 } else {
                     requests.unassigned.push_back(request);
                 }
             }
             RequestKind::Fill(Mutation::Fill { .. }) if self.find_space_problem(local).is_some() => {
-                requests.defer_request(request, Obstacle::NoSpace, tick_count);
+                requests.defer_request(request, Blocker::NoSpace, tick_count);
             }
             RequestKind::Fill(_) => requests.unassigned.push_back(request),
             RequestKind::ReadData if local.durable.get_complete_epoch() != Some(self.epoch) => {
-                requests.defer_request(request, Obstacle::NotReady, tick_count);
+                requests.defer_request(request, Blocker::NotReady, tick_count);
             }
             RequestKind::ReadData | RequestKind::ReadAttributes => {
                 // A write that is past its deadline may have been reported as failed, and must not take

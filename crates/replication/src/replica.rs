@@ -12,7 +12,7 @@ use crate::fencing::{Fencing, Selection};
 use crate::local::Local;
 use crate::primary::Primary;
 use crate::progress::MemberFailure;
-use crate::requests::{Obstacle, Requests};
+use crate::requests::{Blocker, Requests};
 use crate::{
     BLOCKED_TICKS, Conditions, Output, REPORT_TICKS, Record, ReplicaOptions, ReplicaState, Request,
     SILENCE_TICKS,
@@ -100,7 +100,7 @@ impl<T> Replica<T> {
                 if self.requests.deferred.is_empty() && self.needs_new_epoch(request.route_epoch) {
                     self.local.outputs.push_back(Output::Report(request.route_epoch, Problem::EpochTooOld));
                 }
-                self.requests.defer_request(request, Obstacle::NotReady, 0);
+                self.requests.defer_request(request, Blocker::NotReady, 0);
             }
         }
         self.advance_role();
@@ -179,7 +179,7 @@ impl<T> Replica<T> {
             Role::Fencing(fencing) => fencing.handle_tick(&mut self.local),
             Role::Primary(primary) => primary.handle_tick(&mut self.local, &mut self.requests),
         }
-        self.report_obstacles();
+        self.report_blockers();
         self.requests.expire_deferred(&mut self.local, matches!(self.role, Role::Primary(_)));
         self.advance_role();
         if let Some((failure, tick_count)) = &mut self.failure {
@@ -313,11 +313,11 @@ impl<T> Replica<T> {
     }
 
     /// Reports why requests are deferred, once they have waited longer than a configuration normally takes.
-    fn report_obstacles(&mut self) {
-        let is_due = |obstacle| {
-            self.requests.find_oldest_deferred(obstacle).is_some_and(|ticks| ticks % REPORT_TICKS == 1)
+    fn report_blockers(&mut self) {
+        let is_due = |blocker| {
+            self.requests.find_oldest_deferred(blocker).is_some_and(|ticks| ticks % REPORT_TICKS == 1)
         };
-        let (lacks_space, is_not_ready) = (is_due(Obstacle::NoSpace), is_due(Obstacle::NotReady));
+        let (lacks_space, is_not_ready) = (is_due(Blocker::NoSpace), is_due(Blocker::NotReady));
         if let Role::Primary(primary) = &self.role
             && let Some(problem) = primary.find_space_problem(&self.local).filter(|_| lacks_space)
         {

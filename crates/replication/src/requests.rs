@@ -11,7 +11,7 @@ use crate::{BLOCKED_TICKS, Reply, Request};
 
 /// What a deferred request waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Obstacle {
+pub(crate) enum Blocker {
     /// An active epoch, the request's generation, or missing data.
     NotReady,
     NoSpace,
@@ -20,7 +20,7 @@ pub(crate) enum Obstacle {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Deferred<T> {
     pub request: Request<T>,
-    pub obstacle: Obstacle,
+    pub blocker: Blocker,
     pub tick_count: u32,
 }
 
@@ -76,8 +76,8 @@ impl<T> Requests<T> {
             && self.configure_calls.is_empty()
     }
 
-    pub fn defer_request(&mut self, request: Request<T>, obstacle: Obstacle, tick_count: u32) {
-        self.deferred.push(Deferred { request, obstacle, tick_count });
+    pub fn defer_request(&mut self, request: Request<T>, blocker: Blocker, tick_count: u32) {
+        self.deferred.push(Deferred { request, blocker, tick_count });
     }
 
     /// Makes the requests that have no version start again in the next epoch.
@@ -86,15 +86,15 @@ impl<T> Requests<T> {
         let requests = self.unassigned.drain(..).chain(reads);
         self.deferred.extend(requests.map(|request| Deferred {
             request,
-            obstacle: Obstacle::NotReady,
+            blocker: Blocker::NotReady,
             tick_count: 0,
         }));
     }
 
-    pub fn find_oldest_deferred(&self, obstacle: Obstacle) -> Option<u32> {
+    pub fn find_oldest_deferred(&self, blocker: Blocker) -> Option<u32> {
         self.deferred
             .iter()
-            .filter(|deferred| deferred.obstacle == obstacle)
+            .filter(|deferred| deferred.blocker == blocker)
             .map(|deferred| deferred.tick_count)
             .max()
     }
@@ -104,10 +104,10 @@ impl<T> Requests<T> {
         self.deferred.iter_mut().for_each(|deferred| deferred.tick_count += 1);
         for expired in self.deferred.extract_if(.., |deferred| deferred.tick_count >= BLOCKED_TICKS) {
             let token = expired.request.token;
-            match expired.obstacle {
-                Obstacle::NoSpace => local.send_reply(token, Err(StorageError::NoSpace)),
-                Obstacle::NotReady if is_serving => local.send_reply(token, Err(StorageError::NotReady)),
-                Obstacle::NotReady => local.refuse_as_not_primary(token),
+            match expired.blocker {
+                Blocker::NoSpace => local.send_reply(token, Err(StorageError::NoSpace)),
+                Blocker::NotReady if is_serving => local.send_reply(token, Err(StorageError::NotReady)),
+                Blocker::NotReady => local.refuse_as_not_primary(token),
             }
         }
     }

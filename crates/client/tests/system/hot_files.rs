@@ -194,8 +194,8 @@ async fn drain_says_why_it_waits_and_can_be_forced() {
         .await
         .unwrap();
     sleep_seconds(10).await;
-    let obstacle = get_server().await.drain_obstacle;
-    assert!(obstacle.as_ref().is_some_and(|text| text.contains("slowdown budget is 20%")), "{obstacle:?}");
+    let blocker = get_server().await.drain_blocker;
+    assert!(blocker.as_ref().is_some_and(|text| text.contains("slowdown budget is 20%")), "{blocker:?}");
     scenario.force_completion(Vec::new(), servers).await;
     sleep_seconds(COPY_SECONDS * 5 / 2).await;
     assert_eq!(get_server().await.targets[0].referenced_replica_count, 0);

@@ -190,7 +190,7 @@ impl Reconciler {
 
     fn report_drain_pause(&self, step: &Step, reason: &str) {
         let replicas = step.record.objects.iter().flat_map(|object| &object.replicas);
-        super::migration::report_drain_obstacle(
+        super::migration::report_drain_blocker(
             step,
             &replicas.map(|replica| replica.target).collect::<Vec<_>>(),
             reason,

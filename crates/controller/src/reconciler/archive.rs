@@ -45,7 +45,7 @@ pub struct JobState {
     pub admission: Admission,
     task: Option<RunningJob>,
     /// Why the last run stopped, and when the next may start.
-    obstacle: Option<(String, BootTime)>,
+    blocker: Option<(String, BootTime)>,
 }
 
 impl JobState {
@@ -58,8 +58,8 @@ impl JobState {
         if let Ok(result) = result
             && self.migration == Some(id)
         {
-            let obstacle = result.err().map(|reason| (reason, now + JOB_RETRY_DELAY));
-            *self = Self { migration: self.migration, obstacle, ..Self::default() };
+            let blocker = result.err().map(|reason| (reason, now + JOB_RETRY_DELAY));
+            *self = Self { migration: self.migration, blocker, ..Self::default() };
         }
     }
 
@@ -98,10 +98,10 @@ impl Reconciler {
         intent: &MigrationIntent,
     ) -> Option<WaitReason> {
         let (record, state) = (step.record, &mut self.job);
-        if let Some((reason, retry_time)) = &state.obstacle
+        if let Some((reason, retry_time)) = &state.blocker
             && (state.task.is_some() || !step.is_due(*retry_time))
         {
-            // A run that lasts has got past the obstacle.
+            // A run that lasts has got past the blocker.
             return Some(WaitReason::Retry(reason.clone()))
                 .filter(|_| step.now - *retry_time < 4 * JOB_RETRY_DELAY);
         } else if state.task.is_some() {

@@ -12,7 +12,7 @@ use stripefs_protocol::storage::{CopyPriority, LoadCounters, MeasureLoad};
 use stripefs_rpc::Lane;
 
 use super::admission::Admission;
-use super::migration::report_drain_obstacle;
+use super::migration::report_drain_blocker;
 use super::{Event, Reconciler, Step};
 use crate::command::file::FileChange;
 use crate::command::object::{MemberChoice, ObjectChange, Reconfiguration};
@@ -243,8 +243,8 @@ impl Reconciler {
             WaitReason::HotFile { server, slowdown_percent: (back_off.slowdown * 100.0) as u8, budget };
         let sources =
             record.objects.iter().flat_map(ObjectRecord::list_copies).filter(|copy| copy.is_leaving);
-        let obstacle = format!("migration {} waits because {reason}", migration.id);
-        report_drain_obstacle(step, &sources.map(|source| source.target).collect::<Vec<_>>(), &obstacle);
+        let blocker = format!("migration {} waits because {reason}", migration.id);
+        report_drain_blocker(step, &sources.map(|source| source.target).collect::<Vec<_>>(), &blocker);
         (self.migration.admission, self.migration.last_progress) = (Admission::Unrequested, step.now);
         let (policy, timeout) = (&self.migration.hot_file.policy, step.controller.options.hot_file_timeout);
         if policy.first_back_off_time.is_some_and(|time| step.now - time >= timeout) {

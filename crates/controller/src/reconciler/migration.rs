@@ -88,7 +88,7 @@ impl Reconciler {
         {
             let intent = create_drain_intent();
             let plan = plan_moves(cluster, record, &intent, self.get_placement_seed());
-            report_drain_obstacle(step, &plan.blocked_targets, NO_DESTINATION);
+            report_drain_blocker(step, &plan.blocked_targets, NO_DESTINATION);
             if !plan.moves.is_empty() {
                 return self.admit_migration(step, None, &intent, plan.moves);
             }
@@ -183,7 +183,7 @@ impl Reconciler {
         let reason = format!("nothing could be copied for {STALL_TIMEOUT:?}");
         let sources =
             record.objects.iter().flat_map(|object| object.list_copies()).filter(|copy| copy.is_leaving);
-        report_drain_obstacle(step, &sources.map(|source| source.target).collect::<Vec<_>>(), &reason);
+        report_drain_blocker(step, &sources.map(|source| source.target).collect::<Vec<_>>(), &reason);
         abort(&reason)
     }
 
@@ -225,10 +225,10 @@ fn is_drain_cancelled(step: &Step, migration: &RunningMigration) -> bool {
         && sources.all(|source| step.cluster.get_server(source.target).record.state == ServerState::Active)
 }
 
-pub(super) fn report_drain_obstacle(step: &Step, targets: &[TargetId], reason: &str) {
+pub(super) fn report_drain_blocker(step: &Step, targets: &[TargetId], reason: &str) {
     let cluster = step.cluster;
     for &target in targets.iter().filter(|&&target| cluster.is_draining(target)) {
-        let obstacle = format!("file {} cannot move: {reason}", step.file);
-        step.controller.drain_obstacles.lock().insert(cluster.get_server_id(target), (obstacle, step.now));
+        let blocker = format!("file {} cannot move: {reason}", step.file);
+        step.controller.drain_blockers.lock().insert(cluster.get_server_id(target), (blocker, step.now));
     }
 }

@@ -22,8 +22,8 @@ const MAX_DAMAGED_FILE_COUNT: usize = 100;
 
 const MAX_REQUESTED_MIGRATION_COUNT: usize = 100_000;
 const MIGRATION_WAIT: Duration = Duration::from_secs(1);
-/// A drain that is still blocked reports its obstacle again within this time.
-const OBSTACLE_LIFETIME: Duration = Duration::from_secs(10);
+/// A drain that is still blocked reports its blocker again within this time.
+const BLOCKER_LIFETIME: Duration = Duration::from_secs(10);
 
 impl Controller {
     /// Leaves `file_count` zero.
@@ -55,13 +55,13 @@ impl Controller {
                     targets.entry(target.record.server).or_default().push(status);
                 }
             }
-            let obstacles = self.drain_obstacles.lock();
+            let blockers = self.drain_blockers.lock();
             let servers = cluster.servers.iter().map(|(&id, server)| {
                 let targets = targets.remove(&id).unwrap_or_default();
                 let is_draining = server.record.state == ServerState::Draining
                     && targets.iter().any(|target| target.referenced_replica_count > 0);
-                let obstacle =
-                    obstacles.get(&id).filter(|(_, time)| is_draining && now - *time < OBSTACLE_LIFETIME);
+                let blocker =
+                    blockers.get(&id).filter(|(_, time)| is_draining && now - *time < BLOCKER_LIFETIME);
                 ServerStatus {
                     id,
                     name: server.record.name.clone(),
@@ -72,10 +72,10 @@ impl Controller {
                     is_up: server.is_up,
                     targets,
                     omitted_targets: server.record.omitted_targets.clone(),
-                    drain_obstacle: if is_draining && counters.are_migrations_paused {
+                    drain_blocker: if is_draining && counters.are_migrations_paused {
                         Some(WaitReason::AllPaused.to_string())
                     } else {
-                        obstacle.map(|(reason, _)| reason.clone())
+                        blocker.map(|(reason, _)| reason.clone())
                     },
                 }
             });
@@ -111,7 +111,7 @@ impl Controller {
     pub async fn set_server_state(&self, request: SetServerState) -> Result<(), MetadataError> {
         self.propose_command(&Command::SetServerState(request.clone())).await?;
         tracing::info!(servers = ?request.servers, state = ?request.state, "changed the state of storage servers");
-        self.drain_obstacles.lock().clear();
+        self.drain_blockers.lock().clear();
         self.announce_topology_change();
         Ok(())
     }

@@ -37,7 +37,7 @@ impl Controller {
 
     /// Call after [`crate::pause_migrations`] has committed.
     pub fn notify_pause_changed(&self) {
-        self.drain_obstacles.lock().clear();
+        self.drain_blockers.lock().clear();
         self.cluster.write().has_unannounced_change = true;
         self.announce_topology_change();
     }
@@ -157,8 +157,8 @@ impl Controller {
                     {
                         let (cluster, min_copies) =
                             (controller.cluster.read(), controller.options.min_copies);
-                        let obstacle = find_stop_obstacle(&cluster, &record, &stopped, min_copies);
-                        check.obstacles.extend(obstacle.map(|obstacle| (file, obstacle)));
+                        let blocker = find_stop_blocker(&cluster, &record, &stopped, min_copies);
+                        check.blockers.extend(blocker.map(|blocker| (file, blocker)));
                     }
                 }
                 if check.next.is_some() {
@@ -171,12 +171,12 @@ impl Controller {
     }
 }
 
-pub(crate) fn find_stop_obstacle(
+pub(crate) fn find_stop_blocker(
     cluster: &ClusterMap,
     record: &FileRecord,
     stopped: &BTreeSet<TargetId>,
     min_copies: u8,
-) -> Option<StopObstacle> {
+) -> Option<StopBlocker> {
     let survives =
         |replica: &Replica| !stopped.contains(&replica.target) && cluster.is_available(replica.target);
     let can_fail_over = |object: &ObjectRecord| {
@@ -189,11 +189,11 @@ pub(crate) fn find_stop_obstacle(
         .iter()
         .filter(|object| object.replicas.iter().any(|replica| stopped.contains(&replica.target)));
     if !affected.all(can_fail_over) {
-        return Some(StopObstacle::LastCopy);
+        return Some(StopBlocker::LastCopy);
     }
     let placement = Placement { pool: record.get_placement().pool, ..Placement::default() };
     let candidates = Candidates::new(cluster, &placement, 0, true);
     let spare = candidates.list_targets(0).filter(|target| !stopped.contains(target));
     let domains: BTreeSet<_> = spare.map(|target| cluster.get_domain(target)).collect();
-    (domains.len() < min_copies.into()).then_some(StopObstacle::TooFewDomains)
+    (domains.len() < min_copies.into()).then_some(StopBlocker::TooFewDomains)
 }

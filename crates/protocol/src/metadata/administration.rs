@@ -99,7 +99,7 @@ pub struct ServerStatus {
     /// The configured directories that the server could not open when it started.
     pub omitted_targets: Vec<String>,
     /// Why a drain makes no progress.
-    pub drain_obstacle: Option<String>,
+    pub drain_blocker: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -138,7 +138,7 @@ pub struct CheckServerStop {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
-pub enum StopObstacle {
+pub enum StopBlocker {
     #[error("no other available server has a complete copy")]
     LastCopy,
     #[error("too few other failure domains are available for its writes")]
@@ -147,7 +147,7 @@ pub enum StopObstacle {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StopCheck {
-    pub obstacles: Vec<(FileId, StopObstacle)>,
+    pub blockers: Vec<(FileId, StopBlocker)>,
     /// The `after` of the next page.
     pub next: Option<(TargetId, FileId)>,
 }

@@ -95,12 +95,9 @@ fn format_state(state: &ArchiveState) -> String {
         Residency::Released => "released".into(),
         Residency::Restoring { migration, restored_bytes, wait_reason, error } => {
             let (restored, total) = (format_size(*restored_bytes), format_size(state.stored_bytes));
-            let obstacle =
+            let blocker =
                 error.as_ref().or(wait_reason.as_ref()).map(|reason| format!("; {}", escape_text(reason)));
-            format!(
-                "restoring (migration {migration}, {restored} of {total}{})",
-                obstacle.unwrap_or_default()
-            )
+            format!("restoring (migration {migration}, {restored} of {total}{})", blocker.unwrap_or_default())
         }
     }];
     parts.push(match state.copy {

@@ -112,7 +112,7 @@ pub async fn wait_for_drain(
     servers: &[ServerId],
     mut report_remainder: impl FnMut(u64),
 ) -> Result<()> {
-    let mut reported_obstacles = BTreeSet::new();
+    let mut reported_blockers = BTreeSet::new();
     loop {
         let status = retry_query(async || administration.get_status().await).await?;
         let mut remaining_count = 0;
@@ -120,10 +120,10 @@ pub async fn wait_for_drain(
             let name = escape_text(&server.name);
             ensure!(server.state != ServerState::Active, "the drain of {name} was cancelled");
             remaining_count += count_replicas(server);
-            if let Some(obstacle) = &server.drain_obstacle
-                && reported_obstacles.insert((server.id, obstacle.clone()))
+            if let Some(blocker) = &server.drain_blocker
+                && reported_blockers.insert((server.id, blocker.clone()))
             {
-                print_diagnostic(format_args!("stripefs: the drain of {name} is waiting: {obstacle}"));
+                print_diagnostic(format_args!("stripefs: the drain of {name} is waiting: {blocker}"));
             }
         }
         if remaining_count == 0 {

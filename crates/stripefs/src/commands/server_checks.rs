@@ -40,20 +40,20 @@ impl CheckArguments {
         let servers =
             select_servers(&status.servers, &self.servers)?.iter().map(|server| server.id).collect();
         let mut request = CheckServerStop { servers, after: None };
-        let mut obstacles = std::collections::BTreeMap::new();
-        while obstacles.len() < MAX_REPORTED_FILE_COUNT {
+        let mut blockers = std::collections::BTreeMap::new();
+        while blockers.len() < MAX_REPORTED_FILE_COUNT {
             let page = administration.call(request.clone()).await?;
-            obstacles.extend(page.obstacles.into_iter().take(MAX_REPORTED_FILE_COUNT - obstacles.len()));
+            blockers.extend(page.blockers.into_iter().take(MAX_REPORTED_FILE_COUNT - blockers.len()));
             request.after = page.next;
             if request.after.is_none() {
                 break;
             }
         }
-        let files = NamedFile::look_up_all(&administration, obstacles.keys().copied().collect()).await?;
+        let files = NamedFile::look_up_all(&administration, blockers.keys().copied().collect()).await?;
         let reasons = files
             .iter()
-            .zip(obstacles.values())
-            .map(|(file, obstacle)| format!("{}: {obstacle}", file.format_path()));
+            .zip(blockers.values())
+            .map(|(file, blocker)| format!("{}: {blocker}", file.format_path()));
         self.print_verdict("ok to stop", &reasons.collect::<Vec<_>>())
     }
 

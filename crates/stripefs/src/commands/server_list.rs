@@ -108,7 +108,7 @@ pub fn convert_to_json(server: &ServerStatus) -> Value {
         "pool": server.pool,
         "state": get_state_name(server),
         "is_up": server.is_up,
-        "drain_obstacle": server.drain_obstacle,
+        "drain_blocker": server.drain_blocker,
         "omitted_targets": server.omitted_targets,
         "targets": server.targets.iter().map(convert_target).collect::<Vec<_>>(),
     })

@@ -61,7 +61,7 @@ impl WaitArguments {
                 Err(error) if error.is_retryable() => (Some(error.to_string()), 0),
                 Err(error) => return Err(error.into()),
             };
-            let obstacle = match missing_node {
+            let blocker = match missing_node {
                 Some(description) => {
                     settled_time = settled_time.max(Instant::now() + SETTLING_TIME);
                     Some(description)
@@ -70,13 +70,13 @@ impl WaitArguments {
                 None if query_time >= settled_time => return print_line("ready"),
                 None => None,
             };
-            if let Some(obstacle) = obstacle {
+            if let Some(blocker) = blocker {
                 let timeout =
                     self.timeout.map_or(Duration::MAX, |seconds| Duration::from_secs(seconds.into()));
-                ensure!(start_time.elapsed() < timeout, "timeout after {timeout:?}: {obstacle}");
+                ensure!(start_time.elapsed() < timeout, "timeout after {timeout:?}: {blocker}");
                 if Instant::now() >= report_time {
                     report_time = Instant::now() + REPORT_INTERVAL;
-                    print_diagnostic(format_args!("stripefs: waiting, because {obstacle}"));
+                    print_diagnostic(format_args!("stripefs: waiting, because {blocker}"));
                 }
             }
             tokio::time::sleep(POLL_INTERVAL).await;

@@ -59,7 +59,7 @@ struct Page {
 
 fn convert_server(server: &ServerStatus, node: Option<&&NodeStatus>) -> Value {
     let mut problems = Vec::from_iter(
-        server.drain_obstacle.as_ref().map(|reason| format!("drain blocked: {}", escape_text(reason))),
+        server.drain_blocker.as_ref().map(|reason| format!("drain blocked: {}", escape_text(reason))),
     );
     problems.extend(server.targets.iter().filter_map(|target| {
         let problem = match target.health {

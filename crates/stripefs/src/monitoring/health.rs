@@ -102,8 +102,8 @@ pub fn evaluate_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
     let omitted_targets = list_needed_servers().flat_map(|server| {
         server.omitted_targets.iter().map(|path| escape_text(format!("{path} on {}", server.name)))
     });
-    let describe_obstacle = |server: &ServerStatus| {
-        Some(format!("{} ({})", escape_text(&server.name), escape_text(server.drain_obstacle.as_ref()?)))
+    let describe_blocker = |server: &ServerStatus| {
+        Some(format!("{} ({})", escape_text(&server.name), escape_text(server.drain_blocker.as_ref()?)))
     };
     let writable_servers = status.servers.iter().filter(|server| {
         let has_healthy_target = server.targets.iter().any(|target| target.health != DiskHealth::Failed);
@@ -178,7 +178,7 @@ pub fn evaluate_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
     add_check(
         Severity::Warning,
         "DRAIN_BLOCKED",
-        summarize_subjects(list_needed_servers().filter_map(describe_obstacle)),
+        summarize_subjects(list_needed_servers().filter_map(describe_blocker)),
         "remove the cause that `migration list` shows, add servers, or run `server drain --cancel`",
     );
     add_check(
@@ -221,7 +221,7 @@ pub mod tests {
                 referenced_replica_count: 0,
             }],
             omitted_targets: Vec::new(),
-            drain_obstacle: None,
+            drain_blocker: None,
         };
         ClusterStatus {
             tier: None,

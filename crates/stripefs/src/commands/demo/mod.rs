@@ -197,9 +197,9 @@ impl DemoArguments {
     async fn run_in_cluster(&self, cluster: &LocalCluster) -> Result<()> {
         cluster.start()?;
         let client = Client::connect(&cluster.get_client_options()?).await?;
-        let fuse_obstacle =
+        let fuse_blocker =
             if self.no_fuse { Some("--no-fuse is set".into()) } else { start_mounts(cluster)? };
-        if let Some(reason) = &fuse_obstacle {
+        if let Some(reason) = &fuse_blocker {
             print_line(format_args!("Using the client library instead of FUSE mounts: {reason}"))?;
         }
         let new_file = NewFile::Regular { striping: None };
@@ -211,7 +211,7 @@ impl DemoArguments {
             file,
             rank_count: self.processes,
             record_count,
-            uses_fuse: fuse_obstacle.is_none(),
+            uses_fuse: fuse_blocker.is_none(),
         }
         .run()
         .await
