@@ -15,6 +15,7 @@ use stripefs_protocol::metadata::{
 use stripefs_protocol::timing::{SILENCE_TIMEOUT, UNREACHABLE_TIMEOUT};
 use stripefs_rpc::{Lane, MetadataClient, Transport};
 use stripefs_runtime::Runtime;
+use tokio::sync::oneshot;
 
 use crate::activity::{Account, Meter};
 use crate::cache::Cache;
@@ -113,6 +114,43 @@ impl Context {
             }
         }
         Ok(())
+    }
+
+    /// Runs `join`, which waits for a query that calls share, with the timeout of this call alone.
+    pub(crate) async fn join_shared_query<T, F>(&self, join: impl Fn() -> F) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let start_time = self.runtime.get_boot_time();
+        match Box::pin(join()).await {
+            Err(error) => self.retry_until_timeout(start_time, error, join).await,
+            result => result,
+        }
+    }
+
+    /// A shared query can fail with `error` just after a call has joined it. That call gets the rest of its own
+    /// timeout for `retry`, which runs in the background because later calls may come to depend on it.
+    pub(crate) async fn retry_until_timeout<T, F>(
+        &self,
+        start_time: BootTime,
+        error: Error,
+        retry: impl FnOnce() -> F,
+    ) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let remaining = UNREACHABLE_TIMEOUT.saturating_sub(self.runtime.get_boot_time() - start_time);
+        if !error.is_retryable() || remaining.is_zero() {
+            return Err(error);
+        }
+        let ((sender, receiver), query) = (oneshot::channel(), Box::pin(retry()));
+        self.runtime.spawn(async move { _ = sender.send(query.await) });
+        match self.runtime.run_with_timeout(remaining, receiver).await {
+            Ok(Ok(result)) => result,
+            _ => Err(error),
+        }
     }
 
     /// Logs why a call waits, at a rate that does not grow with the number of calls.

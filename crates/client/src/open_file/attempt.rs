@@ -8,14 +8,14 @@ use stripefs_layout::{BootTime, Epoch, ObjectId};
 use stripefs_protocol::Call;
 use stripefs_protocol::archive::ArchiveError;
 use stripefs_protocol::metadata::{FileError, MetadataError, Route, RouteFailure};
-use stripefs_protocol::storage::{ObjectAccess, StorageError};
+use stripefs_protocol::storage::{ObjectAccess, StatObject, StorageError};
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
 use stripefs_rpc::{CallError, Lane, RpcError};
 
 use super::OpenFile;
 use super::view::{LayoutView, ObjectView};
 use crate::retry::{Retry, create_unreachable_error};
-use crate::{Error, Result};
+use crate::{Error, Result, WaitPolicy};
 
 /// How long the controller gets to move an object off a full target before a write fails.
 const NO_SPACE_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -104,7 +104,7 @@ impl OpenFile {
         loop {
             let current = self.get_view();
             if current.get_generation() != view.get_generation() {
-                return Ok(None);
+                return Box::pin(self.wait_until_reachable(retry, object)).await.map(|()| None);
             }
             let target = current.get_object(object)?;
             let call = build_call(target.create_access(current.capability));
@@ -115,6 +115,20 @@ impl OpenFile {
             };
             Box::pin(self.prepare_retry(&mut retry, &current, object, error)).await?;
         }
+    }
+
+    /// Continues the timeout of a query that a new generation has interrupted. Its caller starts again, so
+    /// frequent layout changes would otherwise keep it from ever timing out.
+    async fn wait_until_reachable(self: &Arc<Self>, mut retry: Retry, object: ObjectId) -> Result<()> {
+        while retry.get_policy() == WaitPolicy::Timeout && !retry.get_unreachable_duration().is_zero() {
+            let view = self.get_view();
+            // A restripe replaces the objects.
+            let Some(target) = view.get_object(object).ok().or(view.objects.first()) else { break };
+            let call = StatObject { access: target.create_access(view.capability) };
+            let Err(error) = self.send_attempt(target, Lane::Control, call).await else { break };
+            self.prepare_retry(&mut retry, &view, target.route.object, error).await?;
+        }
+        Ok(())
     }
 
     /// Returns when the request that failed with `error` under `view` should be sent again.

@@ -108,6 +108,7 @@ impl OpenFile {
             self.request_lease(read_ahead_end > range.end || range.end - range.start < SMALL_READ_SIZE);
             return Ok(None);
         };
+        let start_time = self.context.runtime.get_boot_time();
         if let Some(fetch) = first_fetch {
             // Boxed to keep a hit's future small.
             Box::pin(fetch.fill_extent()).await;
@@ -122,7 +123,11 @@ impl OpenFile {
                         (!part.is_empty()).then(|| data.slice(part.start as usize..part.end as usize)),
                     );
                 }
-                Err(error) if error.is_retryable() => return Err(error.clone()),
+                Err(error) if error.is_retryable() => {
+                    let file = self.clone();
+                    let read = || async move { file.read_at(range).await.map(Some) };
+                    return Box::pin(self.context.retry_until_timeout(start_time, error.clone(), read)).await;
+                }
                 // The file was truncated, or the error may concern only bytes outside `range`.
                 _ => return Ok(None),
             }

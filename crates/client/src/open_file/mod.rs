@@ -169,23 +169,28 @@ impl OpenFile {
     }
 
     /// Returns a layout that is unsealed and has the objects of `range`.
-    async fn get_writable_view(&self, range: Range<u64>) -> Result<Arc<LayoutView>> {
+    async fn get_writable_view(self: &Arc<Self>, range: Range<u64>) -> Result<Arc<LayoutView>> {
         loop {
             let view = self.get_view();
             if view.is_writable(range.clone()) {
                 return Ok(view);
             }
             // Boxed to keep this rare path out of every write's future.
-            let allocation = Box::pin(self.allocations.run(async {
-                if !self.get_view().is_writable(range.clone())
-                    && !self.fetch_view(Some(range.clone())).await?.is_writable(range.clone())
-                {
-                    self.context.runtime.sleep(REFRESH_DELAY).await;
-                }
-                Ok(())
-            }));
-            allocation.await?;
+            Box::pin(self.context.join_shared_query(|| self.clone().join_allocation_round(range.clone())))
+                .await?;
         }
+    }
+
+    async fn join_allocation_round(self: Arc<Self>, range: Range<u64>) -> Result<()> {
+        let allocation = async {
+            if !self.get_view().is_writable(range.clone())
+                && !self.fetch_view(Some(range.clone())).await?.is_writable(range.clone())
+            {
+                self.context.runtime.sleep(REFRESH_DELAY).await;
+            }
+            Ok(())
+        };
+        self.allocations.run(allocation).await
     }
 
     /// Fetches the layout in the background, so that I/O on the cached one continues during an outage.

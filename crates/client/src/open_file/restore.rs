@@ -19,7 +19,11 @@ impl OpenFile {
         if !view.is_released || offset >= view.size {
             return Ok(false);
         }
-        let restore = self.restores.run(async {
+        self.context.join_shared_query(|| self.clone().join_restore_round()).await.map(|()| true)
+    }
+
+    async fn join_restore_round(self: Arc<Self>) -> Result<()> {
+        let restore = async {
             if self.get_view().is_released {
                 self.context
                     .call_metadata(RestoreFile { file: self.id, bandwidth_limit: None, is_explicit: false })
@@ -27,7 +31,7 @@ impl OpenFile {
                 self.fetch_view(None).await?;
             }
             Ok(())
-        });
-        Box::pin(restore).await.map(|()| true)
+        };
+        self.restores.run(restore).await
     }
 }

@@ -37,14 +37,18 @@ impl Snapshot {
 
 impl OpenFile {
     pub(super) async fn query_snapshot(self: &Arc<Self>) -> Result<Arc<Snapshot>> {
-        Box::pin(self.snapshots.run(async {
+        self.context.join_shared_query(|| self.clone().join_snapshot_round()).await
+    }
+
+    async fn join_snapshot_round(self: Arc<Self>) -> Result<Arc<Snapshot>> {
+        let query = async {
             loop {
                 if let Some(snapshot) = self.stat_objects().await? {
                     return Ok(Arc::new(snapshot));
                 }
             }
-        }))
-        .await
+        };
+        self.snapshots.run(query).await
     }
 
     /// Returns `None` if the generation has changed.
@@ -59,11 +63,11 @@ impl OpenFile {
         let mut replies = stream::iter(0..view.objects.len())
             .map(|index| self.stat_object(&view, view.objects[index].route.object))
             .buffer_unordered(MAX_CONCURRENT_STAT_COUNT);
+        // Stopping at an outdated reply would restart the timeout of an unreachable object.
         while let Some(reply) = replies.next().await {
-            let Some(reply) = reply? else { return Ok(None) };
-            objects.push(reply);
+            objects.extend(reply?);
         }
-        Ok(Some(Snapshot::new(view.clone(), objects)))
+        Ok((objects.len() == view.objects.len()).then(|| Snapshot::new(view.clone(), objects)))
     }
 
     pub(super) async fn stat_object(

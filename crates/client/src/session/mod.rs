@@ -84,6 +84,10 @@ impl Context {
         if let Some(session) = self.sessions.get_current() {
             return Ok(session);
         }
+        self.join_shared_query(|| self.clone().join_opening_round()).await
+    }
+
+    async fn join_opening_round(self: Arc<Self>) -> Result<Arc<Session>> {
         let opening = async {
             if let Some(session) = self.sessions.get_current() {
                 return Ok(session);

@@ -10,6 +10,7 @@ use stripefs_protocol::storage::StorageRequest;
 use stripefs_protocol::timing::{LEASE_DURATION, SESSION_TIMEOUT};
 use tokio::time::Instant;
 
+use crate::failures::{assert_separate_timeouts, refuse_storage_requests};
 use crate::fixture::*;
 
 const UNIT_COUNT: u8 = 6;
@@ -356,4 +357,13 @@ async fn an_open_needs_the_quorum_while_a_list_of_all_layout_locks_is_unanswered
         reader.open_file(&user, file, 4).await.unwrap();
         assert_eq!(receiver.try_recv(), Ok(loses_renewal_replies), "uid {uid}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_joins_a_fetch_has_its_own_timeout() {
+    let cluster = Cluster::start().await;
+    let (_writer, reader, link) = start_clients(&cluster).await;
+    let file = open_and_read(&reader).await;
+    refuse_storage_requests(&link);
+    assert_separate_timeouts(&link, async || file.read_at(3 * UNIT, 100).await).await;
 }

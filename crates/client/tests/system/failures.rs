@@ -9,14 +9,37 @@ use tokio::time::Instant;
 
 use crate::fixture::*;
 
-fn is_mutation(request: &Request) -> bool {
-    matches!(request, Request::Storage(StorageRequest::Mutate(_)))
-}
-
-fn assert_timed_out<T>(result: Result<T>, start: Instant) {
+pub fn assert_timed_out<T>(result: Result<T>, start: Instant) {
     assert!(result.is_err_and(|error| error.is_retryable()));
     let elapsed = start.elapsed();
     assert!((4900..6000).contains(&elapsed.as_millis()), "the error came after {elapsed:?}");
+}
+
+pub fn refuse_storage_requests(link: &Link) {
+    link.set_interceptor(|request| match request {
+        Request::Storage(_) => Fault::Refuse,
+        Request::Metadata(_) => Fault::None,
+    });
+}
+
+/// Runs `call` at each second of an outage of `link`, which it ends after 12 s. Only those of the last 5 s may succeed, and they must.
+pub async fn assert_separate_timeouts<T>(link: &Link, call: impl AsyncFn() -> Result<T>) {
+    let calls = [0, 1, 2, 3, 4, 5, 6, 8, 9, 10, 11].map(async |second| {
+        sleep_seconds(second).await;
+        let start = Instant::now();
+        match call().await {
+            result if second < 7 => assert_timed_out(result, start),
+            result => assert_eq!(result.err(), None),
+        }
+    });
+    tokio::join!(futures::future::join_all(calls), async {
+        sleep_seconds(12).await;
+        link.clear_interceptor();
+    });
+}
+
+fn is_mutation(request: &Request) -> bool {
+    matches!(request, Request::Storage(StorageRequest::Mutate(_)))
 }
 
 #[tokio::test(start_paused = true)]
@@ -221,4 +244,39 @@ async fn a_truncate_does_not_fail_while_it_can_still_erase_later_writes() {
     let (result, ()) = tokio::join!(calls, heal);
     assert_eq!(read_runs(&file).await, [(1, 3), (2, 5)]);
     assert_eq!(result, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_generation_change_does_not_restart_the_timeout() {
+    let cluster = Cluster::start().await;
+    let ((file, link), (other, _)) = (cluster.open_file().await, cluster.open_file().await);
+    file.write_at(0, create_data(1, 8 * UNIT)).await.unwrap();
+    refuse_storage_requests(&link);
+    let start = Instant::now();
+    let truncates = async {
+        for count in 1..8 {
+            sleep_seconds(2).await;
+            other.set_size(8 * UNIT - count).await.unwrap();
+        }
+        link.clear_interceptor();
+    };
+    tokio::join!(
+        truncates,
+        async { assert_timed_out(file.read_at(0, 100).await, start) },
+        async { assert_timed_out(file.read_at(0, 8 * UNIT as usize).await, start) },
+        async { assert_timed_out(file.get_size().await, start) },
+        async { assert_timed_out(file.seek_hole(0).await, start) },
+        async { assert_timed_out(file.write_at(0, create_data(2, 10)).await, start) },
+        async { assert_timed_out(file.append_data(create_data(2, 10)).await, start) },
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_joins_a_shared_query_has_its_own_timeout() {
+    let cluster = Cluster::start().await;
+    let (file, link) = cluster.open_file().await;
+    link.set_interceptor(|_| Fault::Refuse);
+    assert_separate_timeouts(&link, async || file.write_at(0, create_data(1, 3 * UNIT)).await).await;
+    refuse_storage_requests(&link);
+    assert_separate_timeouts(&link, async || file.get_size().await).await;
 }
