@@ -134,7 +134,7 @@ define_settings!(ServerSettings {
     #[arg(long = "capacity", value_name = "SIZE", value_parser = crate::size::parse_size)]
     #[serde(deserialize_with = "crate::size::deserialize_size")]
     capacity_bytes: Option<u64>,
-    /// How much of each target's newest data stays in the page cache [default: 1G]
+    /// Turn off direct writes, and keep this much of each target's newest data in the page cache
     #[arg(long = "write-cache", value_name = "SIZE", value_parser = crate::size::parse_size)]
     #[serde(deserialize_with = "crate::size::deserialize_size")]
     write_cache_bytes: Option<u64>,

@@ -16,6 +16,7 @@ use super::index::{INDEX_NAME, Index};
 use super::log::batch::WATERMARK_NAME;
 use super::log::pipeline::Pipeline;
 use super::log::recovery::{remove_unused_segments, replay_log};
+use super::log::segment_file::FreePages;
 use super::log::segments::SegmentPool;
 use super::log::writer::LogWriter;
 use super::maintenance::Signal;
@@ -30,6 +31,8 @@ const MAX_SEGMENT_BYTES: u64 = 64 << 20;
 /// A small target has smaller segments, which keeps its reserve at about 3%.
 const MIN_SEGMENT_COUNT: u64 = 256;
 const DEFAULT_WRITE_CACHE_BYTES: u64 = 1 << 30;
+/// One writer of 1 MiB stays below this, and so do a hundred of 47 KB on 8 targets.
+const SATURATED_FLUSH_BYTES: u64 = 2 << 20;
 const CHECKPOINT_OPERATION_COUNT: u64 = 32_768;
 const CHECKPOINT_LOG_BYTES: u64 = 2 << 30;
 /// Changes wait when checkpoints lag this far behind, which bounds memory and replay.
@@ -40,6 +43,8 @@ pub(super) struct Limits {
     pub segment_bytes: u64,
     /// The number of log segments that stay in the page cache after they were written.
     pub cached_segment_count: u64,
+    /// A log segment bypasses the page cache if the mean flush of the previous one covered this much.
+    pub saturated_flush_bytes: u64,
 }
 
 impl Limits {
@@ -62,6 +67,7 @@ pub(super) struct Engine {
     pub limits: Limits,
     pub pipeline: Pipeline,
     pub pool: SegmentPool,
+    pub free_pages: FreePages,
     pub watermark: Arc<dyn File>,
     pub durable_counter: AtomicU64,
     pub pending_commits: Mutex<BTreeMap<ReplicaId, Sequence>>,
@@ -95,6 +101,8 @@ impl Engine {
         (space.stored_bytes, space.replica_count) = (checkpoint.stored_bytes, checkpoint.replica_count);
         space.garbage_bytes = checkpoint.garbage_bytes + checkpoint.deleted_bytes;
 
+        // The file system does not count data that awaits a direct write, so the reserve must cover it.
+        let allows_direct_writes = segment_bytes == MAX_SEGMENT_BYTES && options.write_cache_bytes.is_none();
         let nonce = rand::random();
         let mut engine = Self {
             disk,
@@ -105,9 +113,12 @@ impl Engine {
                     .write_cache_bytes
                     .unwrap_or(DEFAULT_WRITE_CACHE_BYTES)
                     .div_ceil(segment_bytes),
+
+                saturated_flush_bytes: if allows_direct_writes { SATURATED_FLUSH_BYTES } else { u64::MAX },
             },
             pipeline: Pipeline::new(LogWriter::new(nonce, checkpoint.counter)),
             pool: SegmentPool::new(directory.clone(), checkpoint.position.segment),
+            free_pages: FreePages::default(),
             watermark: directory.create_file(WATERMARK_NAME)?,
             durable_counter: AtomicU64::new(0),
             pending_commits: Mutex::default(),

@@ -7,11 +7,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use rustix::fs::{Advice, AtFlags, Mode, OFlags};
+use rustix::fs::{Advice, AtFlags, Mode, OFlags, StatxFlags};
 use rustix::io::{Errno, ReadWriteFlags, retry_on_intr};
 
 use super::OpenError;
 use super::direct_reader::DirectReader;
+use super::log::batch::BATCH_ALIGNMENT;
 
 pub(super) trait File: Send + Sync {
     /// Appends the `length` bytes at `offset` to `buffer`. A short file gives `UnexpectedEof`.
@@ -49,6 +50,9 @@ pub(super) trait Directory: Send + Sync {
     fn open_file(&self, name: &str) -> io::Result<Option<Arc<dyn File>>>;
     /// Keeps the content of a file that exists.
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Opens an existing file for aligned writes that bypass the page cache. Returns `None` if its file system
+    /// has no direct I/O at the log's alignment.
+    fn open_direct_file(&self, name: &str) -> io::Result<Option<Arc<dyn File>>>;
     /// Like [`File::read_into`], without the page cache.
     fn read_direct(&self, name: &str, offset: u64, length: usize, buffer: &mut Vec<u8>) -> io::Result<()>;
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
@@ -110,6 +114,15 @@ impl Directory for SystemDirectory {
 
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn File>> {
         Ok(self.open_with_flags(name, OFlags::CREATE)?)
+    }
+
+    fn open_direct_file(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
+        // tmpfs accepts `O_DIRECT` and copies all the same, but it reports no alignment.
+        let status = rustix::fs::statx(&self.file, name, AtFlags::empty(), StatxFlags::DIOALIGN)?;
+        if !(1..=BATCH_ALIGNMENT).contains(&status.stx_dio_offset_align.into()) {
+            return Ok(None);
+        }
+        Ok(Some(self.open_with_flags(name, OFlags::DIRECT)?))
     }
 
     fn read_direct(&self, name: &str, offset: u64, length: usize, buffer: &mut Vec<u8>) -> io::Result<()> {

@@ -81,6 +81,9 @@ impl Engine {
         self.refresh_file_system_usage()?;
         self.pipeline.log_commits();
         let is_idle = self.pipeline.is_idle_for(IDLE_DELAY);
+        if is_idle {
+            self.free_pages.lock().clear();
+        }
         let interval = if is_idle { IDLE_CHECKPOINT_INTERVAL } else { BUSY_CHECKPOINT_INTERVAL };
         let ledger = self.ledger.lock();
         let is_due = self.limits.is_checkpoint_due(&ledger.changes)

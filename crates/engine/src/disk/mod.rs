@@ -3,6 +3,7 @@
 mod direct_reader;
 mod engine;
 mod files;
+mod huge_page;
 mod index;
 mod log;
 mod maintenance;
@@ -45,9 +46,9 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(2500);
 pub struct DiskOptions {
     /// Limits the size of the directory. The file system's free space always limits it too.
     pub capacity_bytes: Option<u64>,
-    /// How much of the newest data stays in the page cache; 1 GiB by default. More serves longer checkpoints
-    /// from memory, but slows writes where the first use of a page is costly, as in many virtual machines.
-    /// See journal/storage-engine.md.
+    /// Sends all writes through the page cache, and keeps this much of the newest data there, so that it is
+    /// read back faster. By default a saturated disk is written directly, which is faster, and 1 GiB of the
+    /// other writes stays. See journal/direct-writes.md.
     pub write_cache_bytes: Option<u64>,
 }
 

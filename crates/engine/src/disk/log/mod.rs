@@ -4,5 +4,6 @@ pub(super) mod batch;
 pub(super) mod blob;
 pub(super) mod pipeline;
 pub(super) mod recovery;
+pub(super) mod segment_file;
 pub(super) mod segments;
 pub(super) mod writer;

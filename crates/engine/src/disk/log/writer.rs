@@ -7,29 +7,34 @@ use stripefs_protocol::compute_checksum;
 
 use super::batch::{BATCH_ALIGNMENT, Batch, BatchHeader, HEADER_BYTES, Operations};
 use super::blob::{BlobData, compute_blob_size};
-use super::segments::LogPosition;
+use super::segment_file::SegmentFile;
+use super::segments::{LogPosition, get_segment_name};
 use crate::disk::Engine;
-use crate::disk::files::File;
 
 static PADDING: [u8; BATCH_ALIGNMENT as usize] = [0; BATCH_ALIGNMENT as usize];
 
 /// The segment that the log or compaction appends to.
 pub struct HeadSegment {
-    pub file: Arc<dyn File>,
+    pub file: Arc<SegmentFile>,
     pub end: LogPosition,
     /// The length of the file when it was opened.
     pub recycled_length: u64,
 }
 
 impl HeadSegment {
-    pub fn new(segment: u64, file: Arc<dyn File>) -> io::Result<Self> {
+    pub fn new(segment: u64, file: SegmentFile) -> io::Result<Self> {
         let recycled_length = file.get_length()?;
-        Ok(Self { file, end: LogPosition { segment, offset: 0 }, recycled_length })
+        Ok(Self { file: Arc::new(file), end: LogPosition { segment, offset: 0 }, recycled_length })
     }
 
     /// Returns the offset from which nothing more is appended. The unused rest of a recycled file would be garbage.
     pub fn get_limit(&self, engine: &Engine) -> u64 {
         engine.limits.segment_bytes.max(self.recycled_length)
+    }
+
+    /// Returns whether writes have queued up behind the flushes of this segment.
+    fn is_saturated(&self, engine: &Engine) -> bool {
+        self.end.offset / self.file.get_flush_count().max(1) >= engine.limits.saturated_flush_bytes
     }
 
     /// Returns by how much `length` more bytes increase the size of the log. The first append adds the whole
@@ -58,7 +63,7 @@ impl HeadSegment {
 
 pub struct WrittenBatch {
     pub batch: Batch,
-    pub file: Arc<dyn File>,
+    pub file: Arc<SegmentFile>,
     /// The directory must be flushed together with `file`.
     pub is_file_new: bool,
 }
@@ -86,11 +91,21 @@ impl LogWriter {
         operations: Operations<BlobData>,
     ) -> io::Result<WrittenBatch> {
         let mut is_file_new = false;
-        let head = match self.head.take().filter(|head| head.end.offset < head.get_limit(engine)) {
-            Some(head) => head,
-            None => {
+        let head = match self.head.take() {
+            Some(head) if head.end.offset < head.get_limit(engine) => head,
+            full_head => {
                 let (segment, file, is_recycled) = engine.pool.open_next_segment()?;
                 is_file_new = !is_recycled;
+                let direct_file = match full_head {
+                    Some(head) if head.is_saturated(engine) => {
+                        engine.directory.open_direct_file(&get_segment_name(segment))?
+                    }
+                    _ => None,
+                };
+                let file = match direct_file {
+                    Some(file) => SegmentFile::from_direct_file(file, engine.free_pages.clone()),
+                    None => SegmentFile::from_cached_file(file),
+                };
                 HeadSegment::new(segment, file)?
             }
         };

@@ -15,6 +15,7 @@ use crate::disk::Engine;
 use crate::disk::log::batch::{Operation, Operations};
 use crate::disk::log::blob::{Blob, BlobData, BlobReader, compute_blob_size};
 use crate::disk::log::pipeline::MAX_BATCH_OPERATION_COUNT;
+use crate::disk::log::segment_file::SegmentFile;
 use crate::disk::log::segments::LogPosition;
 use crate::disk::log::writer::HeadSegment;
 use crate::{Completion, StoreError};
@@ -57,7 +58,10 @@ impl CopyWriter {
                 full_head.map_or(Ok(()), |head| head.file.evict_cache())?;
                 let segment = self.next_segment;
                 self.next_segment += 1;
-                HeadSegment::new(segment, engine.pool.open_copy_segment(segment)?)?
+                HeadSegment::new(
+                    segment,
+                    SegmentFile::from_cached_file(engine.pool.open_copy_segment(segment)?),
+                )?
             }
         };
         Ok(self.head.insert(head))

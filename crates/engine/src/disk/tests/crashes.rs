@@ -74,6 +74,8 @@ impl CrashTest {
             }
         }
         drop(store);
+        let is_long = self.round_count == CRASH_TEST.round_count;
+        assert!(!is_long || disk.lock_state().direct_file_count > 0, "the log must have direct segments");
         let events = disk.lock_state().events.take().unwrap();
         History { states, acknowledgements, events }
     }

@@ -2,6 +2,7 @@
 
 mod corruption;
 mod crashes;
+mod direct_writes;
 mod directory;
 mod failures;
 mod model;
@@ -29,9 +30,14 @@ const REPLICA: ReplicaId = ReplicaId(7);
 /// Gives the smallest segments.
 const SMALL_CAPACITY: DiskOptions = DiskOptions { capacity_bytes: Some(8 << 20), write_cache_bytes: None };
 
+/// Gives the tests' workloads segments of both kinds.
+const SATURATED_FLUSH_BYTES: u64 = 12 << 10;
+
 /// Opens a store that writes checkpoints and reclaims space only when the test says so.
 fn open_without_maintenance(disk: &Arc<SimulatedDisk>) -> Result<DiskStore, OpenError> {
-    Ok(DiskStore::start_log(Engine::recover_state(disk.open_directory(), &SMALL_CAPACITY)?)?)
+    let mut engine = Engine::recover_state(disk.open_directory(), &SMALL_CAPACITY)?;
+    engine.limits.saturated_flush_bytes = SATURATED_FLUSH_BYTES;
+    Ok(DiskStore::start_log(engine)?)
 }
 
 fn reclaim_all_space(store: &DiskStore) {

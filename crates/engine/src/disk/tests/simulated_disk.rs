@@ -158,6 +158,7 @@ pub struct DiskState {
     pub unflushed_prefix: Option<&'static str>,
     pub unreadable_range: Option<(String, Range<usize>)>,
     pub read_bytes: usize,
+    pub direct_file_count: usize,
 }
 
 impl DiskState {
@@ -216,6 +217,11 @@ impl Directory for Arc<SimulatedDisk> {
         }
         drop(state);
         Ok(self.open_file(name)?.unwrap())
+    }
+
+    fn open_direct_file(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
+        self.lock_state().direct_file_count += 1;
+        self.open_file(name)
     }
 
     fn read_direct(&self, name: &str, offset: u64, length: usize, buffer: &mut Vec<u8>) -> io::Result<()> {

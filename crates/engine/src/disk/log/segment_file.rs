@@ -1,0 +1,115 @@
+//! The file of a head segment, which is written either through the page cache or around it.
+//!
+//! A saturated disk gets direct writes: the page cache would hand it scattered pages, and must first allocate
+//! them. journal/direct-writes.md has the measurements. One file never gets both kinds while it is the head.
+
+use std::io::{self, IoSlice};
+use std::mem;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+
+use crate::disk::files::File;
+use crate::disk::huge_page::{HUGE_PAGE_BYTES, HugePage};
+
+/// The pages that hold no unflushed data.
+pub type FreePages = Arc<Mutex<Vec<HugePage>>>;
+
+/// The `length` bytes that end at `end_offset` of the file, and wait for the next flush.
+#[derive(Default)]
+struct UnwrittenData {
+    pages: Vec<HugePage>,
+    length: usize,
+    end_offset: u64,
+}
+
+/// Collects appends as the page cache would, so that the write stage never waits for the disk.
+struct WriteBuffer {
+    unwritten: Mutex<UnwrittenData>,
+    free_pages: FreePages,
+}
+
+impl WriteBuffer {
+    fn append_slices(&self, offset: u64, slices: &[IoSlice<'_>]) -> io::Result<()> {
+        // Held throughout, so that a flush takes whole batches, which are aligned.
+        let data = &mut *self.unwritten.lock();
+        assert!(data.length == 0 || data.end_offset == offset, "offset {offset} is not the end of the data");
+        data.end_offset = offset;
+        for mut bytes in slices.iter().map(|slice| &**slice) {
+            while !bytes.is_empty() {
+                let (page_index, start) = (data.length / HUGE_PAGE_BYTES, data.length % HUGE_PAGE_BYTES);
+                if page_index == data.pages.len() {
+                    let free_page = self.free_pages.lock().pop();
+                    data.pages.push(free_page.map_or_else(HugePage::map_memory, Ok)?);
+                }
+                let part;
+                (part, bytes) = bytes.split_at(bytes.len().min(HUGE_PAGE_BYTES - start));
+                data.pages[page_index][start..start + part.len()].copy_from_slice(part);
+                data.length += part.len();
+                data.end_offset += part.len() as u64;
+            }
+        }
+        Ok(())
+    }
+
+    /// One system call puts all pages into the disk's queue.
+    fn write_pages(&self, file: &dyn File) -> io::Result<()> {
+        let UnwrittenData { pages, length, end_offset } = mem::take(&mut *self.unwritten.lock());
+        let mut slices: Vec<_> = (0..length)
+            .step_by(HUGE_PAGE_BYTES)
+            .zip(&pages)
+            .map(|(start, page)| IoSlice::new(&page[..HUGE_PAGE_BYTES.min(length - start)]))
+            .collect();
+        if length > 0 {
+            file.write_slices(end_offset - length as u64, &mut slices)?;
+        }
+        self.free_pages.lock().extend(pages);
+        Ok(())
+    }
+}
+
+pub struct SegmentFile {
+    file: Arc<dyn File>,
+    /// `Some` if `file` bypasses the page cache.
+    buffer: Option<WriteBuffer>,
+    flush_count: AtomicU64,
+}
+
+impl SegmentFile {
+    pub fn from_cached_file(file: Arc<dyn File>) -> Self {
+        Self { file, buffer: None, flush_count: AtomicU64::new(0) }
+    }
+
+    pub fn from_direct_file(file: Arc<dyn File>, free_pages: FreePages) -> Self {
+        let buffer = WriteBuffer { unwritten: Mutex::default(), free_pages };
+        Self { buffer: Some(buffer), ..Self::from_cached_file(file) }
+    }
+
+    /// `offset` must be the end of the previous write. The data is readable only after `flush_data`.
+    pub fn write_slices(&self, offset: u64, slices: &mut [IoSlice<'_>]) -> io::Result<()> {
+        match &self.buffer {
+            Some(buffer) => buffer.append_slices(offset, slices),
+            None => self.file.write_slices(offset, slices),
+        }
+    }
+
+    /// Must not run concurrently with itself: it could return before the other call's data is written.
+    pub fn flush_data(&self) -> io::Result<()> {
+        self.flush_count.fetch_add(1, Ordering::Relaxed);
+        self.buffer.as_ref().map_or(Ok(()), |buffer| buffer.write_pages(&*self.file))?;
+        self.file.flush_data()
+    }
+
+    pub fn get_flush_count(&self) -> u64 {
+        self.flush_count.load(Ordering::Relaxed)
+    }
+
+    pub fn get_length(&self) -> io::Result<u64> {
+        self.file.get_length()
+    }
+
+    pub fn evict_cache(&self) -> io::Result<()> {
+        self.file.evict_cache()
+    }
+}
