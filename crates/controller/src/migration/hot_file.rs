@@ -14,6 +14,8 @@ const VERDICT_ROUND_COUNT: u32 = 3;
 const LAG_THRESHOLD: f64 = 0.9;
 /// Lower write rates are a few requests per round, which say nothing about a destination.
 const MIN_WRITE_RATE: f64 = 32.0 * KIB as f64;
+/// A job waits for its slowest writer, so a greater loss at one target counts as the whole file's.
+const MAX_TARGET_SLOWDOWN: f64 = 0.5;
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(15);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(300);
 
@@ -28,7 +30,21 @@ pub struct TargetRates {
     pub total: f64,
 }
 
-pub type Round = BTreeMap<TargetId, TargetRates>;
+#[derive(Debug, Default)]
+pub struct Round {
+    pub targets: BTreeMap<TargetId, TargetRates>,
+    /// Bytes per second that are written to all objects of the file.
+    pub file_rate: f64,
+}
+
+/// A destination target that cannot take the writes to its objects.
+struct Shortfall {
+    target: TargetId,
+    /// The part of those writes' rate, and the same in bytes per second.
+    slowdown: f64,
+    lost_rate: f64,
+    capacity: f64,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct BackOff {
@@ -65,6 +81,7 @@ pub struct HotFilePolicy {
     bad_round_count: u32,
     /// The write rates that no mirror has slowed down.
     baseline: BTreeMap<TargetId, f64>,
+    file_baseline: Option<f64>,
 }
 
 impl HotFilePolicy {
@@ -72,35 +89,18 @@ impl HotFilePolicy {
     pub fn record_round(&mut self, round: &Round, is_mirroring: bool, budget: SlowdownBudget, now: BootTime) {
         let kept_share = 1.0 - budget.get_fraction();
         if let Verdict::BackOff(back_off) = self.verdict {
-            let rates = round.get(&back_off.target).copied().unwrap_or_default();
+            let rates = round.targets.get(&back_off.target).copied().unwrap_or_default();
             let is_within_budget = rates.written * kept_share <= back_off.capacity;
             if !is_mirroring && is_within_budget || budget.is_unlimited() || now >= back_off.retry_time {
                 self.verdict = if budget.is_unlimited() { Verdict::Mirror } else { Verdict::Converge };
             }
             return;
         }
-        for (&target, rates) in round {
-            let baseline = self.baseline.entry(target).or_insert(rates.written);
-            if !is_mirroring || rates.written > *baseline {
-                *baseline = baseline.midpoint(rates.written);
-            }
-        }
-        // A target that could carry these writes alone is not slow but shared. Waiting would not change
-        // that, so its total counts as available to them.
-        let find_shortfall = |(&target, rates): (&TargetId, &TargetRates)| {
-            let (demand, achieved, capacity) = match is_mirroring {
-                true => (self.baseline[&target], rates.written, rates.written),
-                false => (rates.written, rates.absorbed, rates.total),
-            };
-            let is_short = rates.written >= MIN_WRITE_RATE
-                && achieved < LAG_THRESHOLD * demand
-                && (!is_mirroring || rates.total < LAG_THRESHOLD * demand);
-            is_short.then_some((target, 1.0 - capacity / demand, rates.total))
-        };
-        let worst = round.iter().filter_map(find_shortfall).max_by(|left, right| left.1.total_cmp(&right.1));
+        self.update_baselines(round, is_mirroring);
         let exceeds_budget = |slowdown: f64| slowdown > budget.get_fraction();
-        let Some((target, slowdown, capacity)) =
-            worst.filter(|worst| !is_mirroring || exceeds_budget(worst.1))
+        let Some(Shortfall { target, slowdown, capacity, .. }) = self
+            .find_file_shortfall(round, is_mirroring)
+            .filter(|shortfall| !is_mirroring || exceeds_budget(shortfall.slowdown))
         else {
             return self.bad_round_count = 0;
         };
@@ -113,10 +113,56 @@ impl HotFilePolicy {
         }
     }
 
+    fn update_baselines(&mut self, round: &Round, is_mirroring: bool) {
+        let update_baseline = |baseline: &mut f64, rate: f64| {
+            if !is_mirroring || rate > *baseline {
+                *baseline = baseline.midpoint(rate);
+            }
+        };
+        for (&target, rates) in &round.targets {
+            update_baseline(self.baseline.entry(target).or_insert(rates.written), rates.written);
+        }
+        if !round.targets.is_empty() {
+            update_baseline(self.file_baseline.get_or_insert(round.file_rate), round.file_rate);
+        }
+    }
+
+    /// Returns the worst target's shortfall, with the slowdown of the whole file.
+    fn find_file_shortfall(&self, round: &Round, is_mirroring: bool) -> Option<Shortfall> {
+        // A target that could carry these writes alone is not slow but shared. Waiting would not change
+        // that, so its total counts as available to them.
+        let find_shortfall = |(&target, rates): (&TargetId, &TargetRates)| {
+            let (demand, achieved, available) = match is_mirroring {
+                true => (self.baseline[&target], rates.written, rates.written),
+                false => (rates.written, rates.absorbed, rates.total),
+            };
+            let is_short = rates.written >= MIN_WRITE_RATE
+                && achieved < LAG_THRESHOLD * demand
+                && (!is_mirroring || rates.total < LAG_THRESHOLD * demand);
+            is_short.then_some(Shortfall {
+                target,
+                slowdown: 1.0 - available / demand,
+                lost_rate: (demand - available).max(0.0),
+                capacity: rates.total,
+            })
+        };
+        let shortfalls = || round.targets.iter().filter_map(find_shortfall);
+        let mut worst = shortfalls().max_by(|left, right| left.slowdown.total_cmp(&right.slowdown))?;
+        if worst.slowdown <= MAX_TARGET_SLOWDOWN {
+            // Only the mirror phase shows whether the writes to other objects slow down too.
+            let file_slowdown = match is_mirroring {
+                true => 1.0 - round.file_rate / self.file_baseline?,
+                false => shortfalls().map(|shortfall| shortfall.lost_rate).sum::<f64>() / round.file_rate,
+            };
+            worst.slowdown = worst.slowdown.min(file_slowdown);
+        }
+        Some(worst)
+    }
+
     /// Ends a back-off, because its destinations move to other targets.
     pub fn restart_copy(&mut self) {
         (self.verdict, self.back_off_count) = (Verdict::Converge, 0);
-        self.baseline.clear();
+        (self.baseline, self.file_baseline) = Default::default();
     }
 
     pub fn back_off(&mut self, target: TargetId, slowdown: f64, capacity: f64, now: BootTime) {
@@ -141,6 +187,8 @@ mod tests {
         policy: HotFilePolicy,
         budget: SlowdownBudget,
         is_mirroring: bool,
+        /// MB/s to the objects that do not move.
+        other_rate: f64,
         now: BootTime,
     }
 
@@ -150,7 +198,10 @@ mod tests {
             let rates = TargetRates { written: written * MB, absorbed: absorbed * MB, total: total * MB };
             for _ in 0..count {
                 self.now = self.now + Duration::from_secs(1);
-                let round = [(TargetId(1), rates)].into();
+                let round = Round {
+                    targets: [(TargetId(1), rates)].into(),
+                    file_rate: (written + self.other_rate) * MB,
+                };
                 self.policy.record_round(&round, self.is_mirroring, self.budget, self.now);
             }
             self.policy.verdict
@@ -210,5 +261,23 @@ mod tests {
         assert_eq!(get_slowdown(fixture.run_rounds(3, [50.0, 55.0, 55.0])), Some(0.5));
         fixture.budget = SlowdownBudget::UNLIMITED;
         assert_eq!(fixture.run_rounds(1, [100.0, 0.0, 0.0]), Verdict::Mirror);
+    }
+
+    #[test]
+    fn the_budget_is_a_part_of_the_whole_files_rate() {
+        let mut fixture = Fixture { other_rate: 900.0, ..Fixture::default() };
+        assert_eq!(fixture.run_rounds(3, [100.0, 60.0, 60.0]), Verdict::Mirror);
+        assert!(!fixture.policy.is_destination_slow);
+        fixture.is_mirroring = true;
+        assert_eq!(fixture.run_rounds(10, [60.0, 60.0, 60.0]), Verdict::Mirror);
+        // Writers that visit all objects in turn are all held back by one.
+        fixture.other_rate = 540.0;
+        assert_eq!(get_slowdown(fixture.run_rounds(3, [60.0, 60.0, 60.0])), Some(0.4));
+    }
+
+    #[test]
+    fn a_destination_at_under_half_the_rate_backs_off_however_small_its_share() {
+        let mut fixture = Fixture { other_rate: 9900.0, ..Fixture::default() };
+        assert_eq!(get_slowdown(fixture.run_rounds(3, [100.0, 25.0, 25.0])), Some(0.75));
     }
 }

@@ -81,7 +81,9 @@ impl HotFileState {
                 compute_rate(old.target_bytes, new.target_bytes),
             ))
         };
-        let mut round = Round::new();
+        let primary_rates = record.objects.iter().filter_map(|object| compute_rates(object.get_primary()));
+        let mut round =
+            Round { file_rate: primary_rates.map(|(written, _)| written).sum(), ..Round::default() };
         for (object, destination) in list_moves(record) {
             // A copy that waits for something else lags too, but says nothing about its destination.
             if !(self.is_backed_off()
@@ -92,7 +94,7 @@ impl HotFileState {
             }
             let ((written, _), (absorbed, total)) =
                 (compute_rates(object.get_primary())?, compute_rates(destination)?);
-            let rates = round.entry(destination.target).or_default();
+            let rates = round.targets.entry(destination.target).or_default();
             (rates.written, rates.absorbed, rates.total) =
                 (rates.written + written, rates.absorbed + absorbed, total);
         }
@@ -114,8 +116,8 @@ fn find_budget(step: &Step, migration: &RunningMigration) -> SlowdownBudget {
 }
 
 fn start_measurement(step: &mut Step) {
-    let replicas =
-        list_moves(step.record).flat_map(|(object, destination)| [object.get_primary(), destination]);
+    let primaries = step.record.objects.iter().map(ObjectRecord::get_primary);
+    let replicas = primaries.chain(list_moves(step.record).map(|(_, destination)| destination));
     let locations: BTreeMap<_, _> =
         replicas.map(|replica| (replica.id, step.cluster.get_location(replica))).collect();
     let controller = step.controller.clone();
