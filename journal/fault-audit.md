@@ -81,10 +81,13 @@ reads and a rename took 6.0 to 7.2 s. We did not find the cause; 24 objects beca
 false failover on a link is possible. The third client, whose history is cut by its power losses and is not checked,
 logged 3 MiB writes of up to 7.8 s during a one-way partition under saturation.
 
-**9. A soft mount's 5 s are not exact** (open). One read of a cached file waited 14.2 s and then succeeded; we suspect
-that the cache's fetch and its fallbacks each time out in turn. An `open` failed after 3.3 s in a trial run, and one after
-0.14 s in run 13, during outages of 12 s. We attribute both to the client's shared queries: a call that joins one gets its error. That is by design, and the
-manual now says so. The harness still reports it.
+**9. A soft mount's 5 s were not exact.** One read waited 14.2 s and then succeeded. We first suspected that the cache's fetch and
+its fallbacks each timed out in turn. The cause was another client's writes to the file: each new generation made the read start again,
+with a new timeout. An interrupted query now continues its timeout until a server answers.
+
+An `open` also failed after 3.3 s in a trial run, and one after 0.14 s in run 13, because a call that joins a shared query got its
+error. We considered changing the harness to count from the start of the outage, and changed the client instead: such a call repeats
+the query for the rest of its own 5 s. Tests in virtual time reproduced both faults.
 
 **10. The harness did not flush its own rollback.** A power loss 28 s later left a metadata replica with empty files, and
 it refused to start, as it should. The copy is now flushed.

@@ -49,3 +49,13 @@ The chosen test compares the target's total rate, for all files, with the writes
 alone, it is mirrored and the file gets a fair share, as it will after the swap.
 
 The policy does not see writers that are slowed during the copy phase because forwarding saturates the *source's* link.
+
+## One object of many
+
+At 400 servers, drains backed off for as long as the checkpoint ran, because one destination of a 32-object file took 35% less than
+its source had ([full-size.md](full-size.md)). The slowdown was measured per destination. It is now a part of the whole file's rate.
+
+That alone would accept a destination of any speed if it holds a small part of the file, and a job that ends with a barrier would then
+run at that speed for good. So a destination that costs its own writers over half still counts in full, and is replaced. We chose
+the half by argument, and did not measure other values. Writers that visit all objects in turn slow down together, which no
+prediction from the copy phase shows; the mirror phase therefore compares the file's rate with its rate before.

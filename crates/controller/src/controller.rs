@@ -57,7 +57,7 @@ pub struct Controller {
     pub(crate) queue_change: Notify,
     pub(crate) migration_end: Notify,
     /// Held while one page of a target is checked for orphans.
-    pub(crate) orphan_check_turn: tokio::sync::Mutex<()>,
+    pub(crate) orphan_check_lock: tokio::sync::Mutex<()>,
     /// A copy of the stored row, so that a heartbeat reads no disk.
     pub(crate) tier: Mutex<Option<TierRecord>>,
     /// The last error of a request to the tier, and the period in which requests have failed.
@@ -102,7 +102,7 @@ impl Controller {
             topology_change: Notify::new(),
             queue_change: Notify::new(),
             migration_end: Notify::new(),
-            orphan_check_turn: Default::default(),
+            orphan_check_lock: Default::default(),
             tier: Mutex::new(tier),
             tier_outage: Mutex::default(),
             stop_signal: SetOnce::new(),

@@ -200,7 +200,7 @@ async fn collect_orphans(controller: &Arc<Controller>, target: TargetId) -> Resu
         let page = listing.await.map_err(convert_call_error)?;
         let Some(last) = page.last() else { return Ok(()) };
         after = Some(last.replica);
-        let turn = controller.orphan_check_turn.lock().await;
+        let guard = controller.orphan_check_lock.lock().await;
         let start_time = controller.runtime.get_boot_time();
         let replicas = controller
             .read_state_in_background(move |view, _| {
@@ -216,7 +216,7 @@ async fn collect_orphans(controller: &Arc<Controller>, target: TargetId) -> Resu
         // A new leader checks every replica of the cluster, so all targets together get a fifth of one core.
         let duration = controller.runtime.get_boot_time() - start_time;
         controller.runtime.sleep((4 * duration).min(MIN_RESCAN_DELAY)).await;
-        drop(turn);
+        drop(guard);
         if !replicas.is_empty() {
             controller.propose_command(&Command::RetireOrphans { target, replicas }).await?;
         }

@@ -4,12 +4,13 @@ use stripefs_consensus::{StoreError, Transaction};
 use stripefs_layout::{MigrationId, Timestamp};
 use stripefs_protocol::metadata::{MetadataError, MigrationPhase};
 
+use super::mirror::leave_mirror;
 use super::{end_migration, get_unswapped_migration};
 use crate::UpdateError;
 use crate::command::check_condition;
-use crate::command::object::{retire_standbys, start_epoch};
+use crate::command::object::retire_standbys;
+use crate::state::FileUpdate;
 use crate::state::tables::MIGRATIONS;
-use crate::state::{FileUpdate, WriteSet};
 
 pub(super) fn abort_migration(
     update: &mut FileUpdate,
@@ -19,16 +20,10 @@ pub(super) fn abort_migration(
 ) -> Result<(), UpdateError> {
     if !update.record.queued_migrations.contains(&id) {
         check_condition(get_unswapped_migration(&mut update.record)?.id == id, "the migration has ended")?;
-        let epoch = update.counters.allocate_epoch();
-        for object in &mut update.record.objects {
-            let members: Vec<_> = object.list_copies().map(|copy| copy.id).collect();
-            for replica in &mut object.replicas {
-                replica.is_abandoned |= replica.replaces.take().is_some();
-                replica.is_leaving &= replica.is_abandoned;
-            }
-            if members != object.write_set.members {
-                start_epoch(update.transaction, object, WriteSet { epoch, members, is_read_only: false })?;
-            }
+        leave_mirror(update)?;
+        for replica in update.record.objects.iter_mut().flat_map(|object| &mut object.replicas) {
+            replica.is_abandoned |= replica.replaces.take().is_some();
+            replica.is_leaving &= replica.is_abandoned;
         }
     }
     Ok(end_migration(update, id, MigrationPhase::Aborted { reason }, now)?)

@@ -206,9 +206,9 @@ impl Reconciler {
             _ => None,
         });
         let pause = find_pause(&fill.intent, step.are_migrations_paused);
-        let is_stuck = self.list_fill_errors(record).all(|error| error.is_some());
+        let are_all_failing = self.list_fill_errors(record).all(|error| error.is_some());
         let admission = &mut self.restore.admission;
-        if pause.is_some() || is_stuck {
+        if pause.is_some() || are_all_failing {
             *admission = Admission::Unrequested;
         } else if admission.needs_request(fill.intent.priority) {
             let request = SlotRequest {

@@ -10,7 +10,6 @@ use super::{Event, Reconciler, Step};
 use crate::command::file::FileChange;
 use crate::migration::MigrationChange;
 use crate::migration::backing::BackingChange;
-
 use crate::migration::restripe::{Restripe, plan_restripe};
 use crate::planning::placement::hash_pair;
 use crate::scheduler::pause::find_pause;

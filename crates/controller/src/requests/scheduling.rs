@@ -6,14 +6,12 @@ use std::sync::Arc;
 use stripefs_consensus::{StoreError, View};
 use stripefs_layout::{MigrationId, Placement, ReplicaId, TargetId};
 use stripefs_protocol::metadata::*;
-use stripefs_protocol::storage::CompareReplicas;
-use stripefs_protocol::storage::CopyPriority;
+use stripefs_protocol::storage::{CompareReplicas, CopyPriority};
 use stripefs_rpc::Lane;
 
 use crate::Controller;
 use crate::cluster::ClusterMap;
 use crate::command::Command;
-
 use crate::planning::failover::list_unfenced_write_sets;
 use crate::planning::placement::Candidates;
 use crate::scheduler::balance::{Quotas, plan_balance};

@@ -9,7 +9,6 @@ use stripefs_protocol::storage::CopyPriority;
 use super::balance::{PlannedMove, Quotas};
 use crate::UpdateError;
 use crate::command::check_condition;
-use crate::migration::begin::create_drain_intent;
 use crate::migration::queue::enqueue_migration;
 use crate::state::tables::{FILES, MIGRATIONS, REBALANCE_QUOTAS, REBALANCE_STATUS};
 use crate::state::{FileRecord, FileUpdate, MigrationIntent, MigrationRecord};
@@ -110,7 +109,7 @@ fn queue_moves(
         MIGRATIONS.put_row(update.transaction, &id, &report);
         update.record.revision += 1;
     } else {
-        let intent = MigrationIntent { priority: CopyPriority::Rebalance, moves, ..create_drain_intent() };
+        let intent = MigrationIntent { moves, ..MigrationIntent::new(CopyPriority::Rebalance) };
         enqueue_migration(&mut update, intent);
     }
     update.store_record()?;
