@@ -2,7 +2,6 @@
 //!
 //! Tests and fault harnesses drive real processes through [`local::LocalCluster`].
 
-mod bandwidth;
 pub mod cluster_directory;
 pub mod commands;
 pub mod configuration;

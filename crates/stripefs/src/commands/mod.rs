@@ -1,46 +1,25 @@
 //! The command line. Each subcommand has its own module.
 
-mod archive;
+mod archiving;
 mod bench;
-mod budget;
-mod client;
-mod cluster;
-mod components;
-mod connection;
-mod credential;
+mod common;
 mod demo;
-mod df;
-mod fsck;
-mod generate;
-mod getstripe;
-mod join;
-mod location;
-mod metadata;
-mod migrate;
-mod migration;
-mod mirror;
-mod mount;
-mod mount_helper;
-mod path_list;
-mod rebalance;
-mod restore;
-mod revocation;
-mod server;
-mod server_checks;
-pub(crate) mod server_list;
-mod setstripe;
-mod status;
-mod tier;
-mod top;
-mod wait;
-mod web;
+mod inspection;
+mod nodes;
+mod placement;
+mod setup;
 
 use std::path::PathBuf;
 
 use anyhow::Result;
+use archiving::{archive, restore, tier};
 use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
-use connection::ClusterSelector;
+use common::connection::ClusterSelector;
+use inspection::{client, df, fsck, status, top, wait, web};
+use nodes::{metadata, mount, mount_helper, server};
+use placement::{getstripe, migrate, migration, mirror, rebalance, setstripe};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use setup::{cluster, credential, generate, join};
 
 use crate::output::{OutputClosed, print_diagnostic};
 use crate::signals::Interrupted;

@@ -27,8 +27,7 @@ pub(crate) use processes::spawn_in_new_session;
 use stripefs_client::ClientOptions;
 
 use crate::cluster_directory;
-use crate::configuration::Configuration;
-use crate::configuration::MetricsAddress;
+use crate::configuration::{Configuration, MetricsAddress};
 
 const NODES_DIRECTORY_NAME: &str = "nodes";
 const MOUNTS_DIRECTORY_NAME: &str = "mnt";

@@ -9,7 +9,7 @@ use stripefs_protocol::metadata::ClusterStatus;
 use tokio::time::{sleep, timeout};
 
 use super::health::{HealthCheck, Severity, list_health_checks};
-use crate::commands::server_list::get_state_name;
+use super::servers::get_state_name;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);

@@ -4,7 +4,7 @@ use stripefs_protocol::metadata::{ClusterStatus, ServerState, ServerStatus};
 
 use super::health::evaluate_health_checks;
 use super::metrics::Scrape;
-use crate::commands::server_list::{count_replicas, get_state_name, sum_targets};
+use super::servers::{count_replicas, get_state_name, sum_targets};
 
 #[rustfmt::skip]
 pub(super) fn add_cluster_metrics(scrape: &Scrape, status: &ClusterStatus) {

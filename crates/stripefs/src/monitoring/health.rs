@@ -8,7 +8,7 @@ use stripefs_protocol::metadata::{
     ClusterStatus, DiskHealth, MetadataReplicaStatus, ServerState, ServerStatus, TargetStatus,
 };
 
-use crate::commands::server_list::count_replicas;
+use super::servers::is_server_needed;
 use crate::output::{escape_text, join_items};
 
 const NEARLY_FULL_AVAILABLE_PERCENT: u64 = 5;
@@ -82,12 +82,12 @@ pub fn list_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
 
 /// Returns all checks that the metadata leader can make.
 pub fn evaluate_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
-    // A server that is drained or removed may be switched off.
+    // The replicas of a removed server show as DATA_DEGRADED.
     let list_needed_servers = || {
-        status.servers.iter().filter(|server| {
-            server.state == ServerState::Active
-                || (server.state == ServerState::Draining && count_replicas(server) > 0)
-        })
+        status
+            .servers
+            .iter()
+            .filter(|server| server.state != ServerState::Removed && is_server_needed(server))
     };
     let find_replicas = |predicate: fn(&MetadataReplicaStatus) -> bool| {
         let replicas = status.metadata_replicas.iter().filter(|replica| predicate(replica));

@@ -8,6 +8,7 @@ pub mod logging;
 pub mod metrics;
 pub mod node_metrics;
 mod process;
+pub mod servers;
 
 pub use cluster_events::log_cluster_events;
 pub use process::send_node_reports;

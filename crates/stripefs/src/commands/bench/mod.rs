@@ -25,8 +25,8 @@ use stripefs_client::{Client, ClientOptions, FileError, WaitPolicy};
 use stripefs_layout::{MAX_STRIPE_COUNT, MAX_STRIPE_SIZE};
 use stripefs_rpc::Role;
 
-use super::connection::ClusterSelector;
-use super::location::{FileAccess, Location};
+use super::common::connection::ClusterSelector;
+use super::common::location::{FileAccess, Location};
 use crate::mount_table::find_mount;
 use crate::output::{escape_path, print_diagnostic, print_json, print_line};
 use crate::signals::{Interrupted, StopSignals};

@@ -10,7 +10,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
 use super::rank::RECORD_SIZE;
-use crate::commands::location::Location;
+use crate::commands::common::location::Location;
 use crate::local::LocalCluster;
 use crate::output::{ProgressUnit, create_progress_bar};
 

@@ -17,8 +17,8 @@ use stripefs_client::{Client, NewFile, get_current_user};
 use stripefs_layout::{FileId, Generation, ServerId};
 use stripefs_protocol::metadata::{ServerState, SetServerState, StripingReport};
 
-use super::location::Location;
-use super::server::wait_for_drain;
+use super::common::location::Location;
+use super::nodes::server::wait_for_drain;
 use crate::local::{ClusterOptions, Launcher, LocalCluster, NodeName};
 use crate::node::FUSE_UNAVAILABLE_MESSAGE;
 use crate::output::{escape_path, join_items, print_line};

@@ -10,8 +10,8 @@ use clap::Args;
 use stripefs_client::OpenOptions;
 use stripefs_layout::MIB;
 
-use crate::commands::connection::ClusterSelector;
-use crate::commands::location::Location;
+use crate::commands::common::connection::ClusterSelector;
+use crate::commands::common::location::Location;
 use crate::output::print_line;
 use crate::workload::{RecordFile, count_wrong_bytes, derive_seed, generate_block};
 

@@ -14,8 +14,8 @@ use tokio::sync::oneshot;
 use super::jobs::Jobs;
 use crate::commands::bench::part::{Part, Workspace};
 use crate::commands::bench::simulated_client::SimulatedClient;
-use crate::commands::server::wait_for_drain;
-use crate::commands::server_list::select_servers;
+use crate::commands::common::server_list::select_servers;
+use crate::commands::nodes::server::wait_for_drain;
 use crate::workload::RecordFile;
 
 const FILE_NAME: &str = "checkpoint";

@@ -16,7 +16,7 @@ use stripefs_layout::MigrationId;
 use stripefs_protocol::metadata::{MigrationPhase, MigrationReport};
 
 use super::part::Part;
-use crate::commands::migration::fetch_reports;
+use crate::commands::placement::migration::fetch_reports;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -1,0 +1,50 @@
+//! `stripefs archive` and `stripefs release`.
+
+use anyhow::Result;
+use clap::Args;
+use stripefs_protocol::metadata::ArchiveAction;
+
+use crate::commands::common::connection::ClusterSelector;
+use crate::commands::placement::migrate::{BatchArguments, Operation, parse_bandwidth};
+
+/// Copy files to the archive tier and verify the copies; Ctrl-C aborts
+#[derive(Args)]
+#[command(
+    visible_alias = "hsm_archive",
+    after_help = "Examples:
+  stripefs archive /mnt/scratch/run7
+  stripefs archive -W 100 --files-from paths.txt"
+)]
+pub struct ArchiveArguments {
+    /// Limit each file's upload, in MiB/s unless it has a suffix
+    #[arg(short = 'W', long, value_name = "RATE", value_parser = parse_bandwidth)]
+    bandwidth_limit: Option<u64>,
+    #[command(flatten)]
+    batch: BatchArguments,
+}
+
+/// Free the space of archived files; a read or write restores them
+#[derive(Args)]
+#[command(
+    visible_alias = "hsm_release",
+    after_help = "Examples:
+  stripefs release /mnt/scratch/run7"
+)]
+pub struct ReleaseArguments {
+    #[command(flatten)]
+    batch: BatchArguments,
+}
+
+impl ArchiveArguments {
+    pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
+        self.batch
+            .run_operation(selector, &Operation::Archive(ArchiveAction::Archive, self.bandwidth_limit))
+            .await
+    }
+}
+
+impl ReleaseArguments {
+    pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
+        self.batch.run_operation(selector, &Operation::Archive(ArchiveAction::Release, None)).await
+    }
+}

@@ -1,0 +1,9 @@
+//! Arguments and helpers that several commands share.
+
+pub mod budget;
+pub mod components;
+pub mod connection;
+pub mod location;
+pub mod named_file;
+pub mod path_list;
+pub mod server_list;

@@ -1,0 +1,188 @@
+//! `stripefs fsck`.
+
+use std::cell::RefCell;
+
+use anyhow::Result;
+use clap::Args;
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use serde::Serialize;
+use serde_json::json;
+use stripefs_client::Administration;
+use stripefs_layout::TargetId;
+use stripefs_protocol::metadata::{CheckCursor, CheckTarget, Inconsistency, InconsistencyKind, ServerStatus};
+
+use crate::commands::ExitStatus;
+use crate::commands::common::connection::{ClusterSelector, retry_query};
+use crate::commands::common::named_file::NamedFile;
+use crate::commands::common::server_list::select_servers;
+use crate::monitoring::servers::is_server_needed;
+use crate::output::{ProgressUnit, create_progress_bar, escape_text, print_json, print_line};
+
+/// Bounds the load on the metadata leader, which compares one page for each.
+const CONCURRENT_TARGET_COUNT: usize = 8;
+const EXIT_INCONSISTENT: u8 = 3;
+const EXIT_INCOMPLETE: u8 = 4;
+
+/// Compare the layouts with what the targets hold, while the cluster is in use
+///
+/// Exits with 0 if they agree, 3 if a replica is missing or orphaned, and otherwise 4 if a target could not
+/// be checked.
+#[derive(Args)]
+#[command(after_help = "Examples:
+  stripefs fsck
+  stripefs fsck --json s7 s8
+  stripefs fsck --repair")]
+pub struct FsckArguments {
+    /// Start to rebuild the missing replicas and to delete the orphaned ones
+    #[arg(long)]
+    repair: bool,
+    /// Print a line of JSON for each finding, and then one with the totals
+    #[arg(long)]
+    json: bool,
+    /// A name, or IDs such as 1,4-7 [default: all]
+    #[arg(value_name = "SERVER")]
+    servers: Vec<String>,
+}
+
+#[derive(Default, Serialize)]
+#[serde(tag = "kind", rename = "summary")]
+struct Totals {
+    checked_target_count: u64,
+    unchecked_target_count: u64,
+    referenced_replica_count: u64,
+    stored_replica_count: u64,
+    missing_count: u64,
+    orphaned_count: u64,
+}
+
+struct Check<'a> {
+    arguments: &'a FsckArguments,
+    administration: &'a Administration,
+    progress: ProgressBar,
+    totals: RefCell<Totals>,
+}
+
+impl Check<'_> {
+    fn print_finding(&self, text: String, value: serde_json::Value) -> Result<()> {
+        self.progress.suspend(|| if self.arguments.json { print_json(&value) } else { print_line(text) })
+    }
+
+    async fn report_inconsistencies(
+        &self,
+        server: &ServerStatus,
+        target: TargetId,
+        inconsistencies: Vec<Inconsistency>,
+    ) -> Result<()> {
+        let files = inconsistencies.iter().map(|inconsistency| inconsistency.file).collect();
+        let files = NamedFile::look_up_all(self.administration, files).await?;
+        for (Inconsistency { kind, file, object, replica }, named) in inconsistencies.into_iter().zip(files) {
+            let totals = &mut *self.totals.borrow_mut();
+            let (kind, count) = match kind {
+                InconsistencyKind::Missing => ("missing", &mut totals.missing_count),
+                InconsistencyKind::Orphaned => ("orphaned", &mut totals.orphaned_count),
+            };
+            *count += 1;
+            let (name, path) = (escape_text(&server.name), named.format_path());
+            self.print_finding(
+                format!("{kind}: replica {replica} of object {object}, target {target} on {name}: {path}"),
+                json!({
+                    "kind": kind, "server": server.id, "server_name": server.name, "target": target,
+                    "file": file, "path": named.get_json_path(), "object": object, "replica": replica,
+                }),
+            )?;
+        }
+        Ok(())
+    }
+
+    async fn check_target(&self, server: &ServerStatus, target: TargetId) -> Result<()> {
+        let mut next = Some(CheckCursor::START);
+        while let Some(cursor) = next {
+            let request = CheckTarget { target, cursor, repairs: self.arguments.repair };
+            let page = match retry_query(async || self.administration.call(request.clone()).await).await? {
+                Ok(page) => page,
+                Err(reason) => {
+                    self.totals.borrow_mut().unchecked_target_count += 1;
+                    return self.print_finding(
+                        format!(
+                            "unchecked: target {target} on {}: {}",
+                            escape_text(&server.name),
+                            escape_text(&reason)
+                        ),
+                        json!({
+                            "kind": "unchecked", "server": server.id, "server_name": server.name,
+                            "target": target, "reason": reason,
+                        }),
+                    );
+                }
+            };
+            if let CheckCursor::Referenced { .. } = cursor {
+                self.totals.borrow_mut().referenced_replica_count += page.replica_count;
+            } else {
+                self.totals.borrow_mut().stored_replica_count += page.replica_count;
+            }
+            self.progress.inc(page.replica_count);
+            if !page.inconsistencies.is_empty() {
+                self.report_inconsistencies(server, target, page.inconsistencies).await?;
+            }
+            next = page.next;
+        }
+        self.totals.borrow_mut().checked_target_count += 1;
+        Ok(())
+    }
+}
+
+impl FsckArguments {
+    fn print_totals(&self, totals: &Totals) -> Result<()> {
+        if self.json {
+            return print_json(totals);
+        }
+        print_line(format_args!(
+            "checked {} of {} targets, with {} referenced and {} stored replicas: {} missing, {} orphaned",
+            totals.checked_target_count,
+            totals.checked_target_count + totals.unchecked_target_count,
+            totals.referenced_replica_count,
+            totals.stored_replica_count,
+            totals.missing_count,
+            totals.orphaned_count
+        ))?;
+        match (totals.missing_count + totals.orphaned_count, self.repair) {
+            (0, _) => Ok(()),
+            (_, false) => print_line("next: stripefs fsck --repair"),
+            (_, true) => print_line("the repair has started; next: stripefs wait && stripefs fsck"),
+        }
+    }
+
+    pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
+        let administration = selector.connect_client().await?.get_administration();
+        let status = administration.get_status().await?;
+        let servers = if self.servers.is_empty() {
+            status.servers.iter().filter(|server| server.is_up || is_server_needed(server)).collect()
+        } else {
+            select_servers(&status.servers, &self.servers)?
+        };
+        let list_targets =
+            || servers.iter().flat_map(|&server| server.targets.iter().map(move |target| (server, target)));
+        let expected_count = list_targets()
+            .map(|(_, target)| target.referenced_replica_count + target.usage.replica_count)
+            .sum();
+        let progress = create_progress_bar("checking replicas", ProgressUnit::Items, expected_count);
+        let check =
+            Check { arguments: &self, administration: &administration, progress, totals: RefCell::default() };
+        stream::iter(list_targets())
+            .map(|(server, target)| check.check_target(server, target.id))
+            .buffer_unordered(CONCURRENT_TARGET_COUNT)
+            .try_collect::<()>()
+            .await?;
+        check.progress.finish_and_clear();
+        let totals = check.totals.into_inner();
+        self.print_totals(&totals)?;
+        if totals.missing_count + totals.orphaned_count > 0 {
+            Err(ExitStatus(EXIT_INCONSISTENT).into())
+        } else if totals.unchecked_target_count > 0 {
+            Err(ExitStatus(EXIT_INCOMPLETE).into())
+        } else {
+            Ok(())
+        }
+    }
+}

@@ -1,0 +1,268 @@
+//! `stripefs status`.
+
+use std::cmp::Reverse;
+
+use anyhow::{Result, bail};
+use clap::Args;
+use serde_json::{Value, json};
+use stripefs_client::Administration;
+use stripefs_protocol::metadata::{
+    Activity, ActivityGrouping, ActivityOrder, ClusterStatus, DiskHealth, GetActivity, ListNodes,
+    MetadataReplicaStatus, NodeStatus, ServerState, ServerStatus, TierStatus,
+};
+
+use super::top::{convert_rate, format_rate};
+use crate::commands::common::connection::ClusterSelector;
+use crate::commands::common::named_file::NamedFile;
+use crate::commands::common::server_list::{convert_to_json, format_servers};
+use crate::monitoring::health::{
+    HealthCheck, describe_metadata_outage, get_overall_severity, list_health_checks,
+};
+use crate::monitoring::servers::{Space, get_state_name};
+use crate::output::{escape_text, print_json, print_line};
+use crate::size::format_size;
+
+/// A terminal's 24 lines, less the prompt.
+const SCREEN_LINE_COUNT: usize = 23;
+const MAX_LISTED_FILE_COUNT: usize = 3;
+
+/// Show the cluster's health, servers and data on one screen
+#[derive(Args)]
+#[command(after_help = "Examples:\n  stripefs status\n  stripefs --cluster ./cluster status --json")]
+pub struct StatusArguments {
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+fn get_replica_role(replica: &MetadataReplicaStatus) -> &'static str {
+    match (replica.is_leader, replica.is_voter) {
+        (true, _) => "leader",
+        (false, true) => "follower",
+        (false, false) => "learner",
+    }
+}
+
+pub fn convert_health(checks: &[HealthCheck]) -> Value {
+    json!({"status": get_overall_severity(checks), "checks": checks})
+}
+
+fn convert_status(status: &ClusterStatus, checks: &[HealthCheck], damaged_files: &[NamedFile]) -> Value {
+    let convert_replica = |replica: &MetadataReplicaStatus| {
+        json!({
+            // A string, because JSON parsers round integers above 2^53.
+            "id": replica.id.to_string(),
+            "address": replica.address,
+            "role": get_replica_role(replica),
+            "is_up": replica.is_reachable,
+            "lag": replica.lag,
+        })
+    };
+    let convert_file = |file: &NamedFile| json!({"file": file.file, "path": file.get_json_path()});
+    let data = &status.data;
+    json!({
+        "health": convert_health(checks),
+        "metadata_replicas": status.metadata_replicas.iter().map(convert_replica).collect::<Vec<_>>(),
+        "servers": status.servers.iter().map(convert_to_json).collect::<Vec<_>>(),
+        "data": {
+            "file_count": status.file_count,
+            "object_count": data.object_count,
+            "degraded_object_count": data.degraded_object_count,
+            "retired_replica_count": data.retired_replica_count,
+            "damaged_files": damaged_files.iter().map(convert_file).collect::<Vec<_>>(),
+        },
+        "migrations": {"running_count": data.running_migration_count, "queued_count": data.queued_migration_count, "is_paused": data.are_migrations_paused},
+        "tier": status.tier.as_ref().map(|tier| json!({
+            "location": tier.location,
+            "archive": tier.archive.to_string(),
+            "archived_file_count": tier.totals.archived_file_count,
+            "released_file_count": tier.totals.released_file_count,
+            "released_bytes": tier.totals.released_bytes,
+        })),
+        "session_count": status.session_count,
+    })
+}
+
+/// Everything that `status` and the status page show, apart from single migrations.
+pub struct Overview {
+    pub status: ClusterStatus,
+    pub nodes: Vec<NodeStatus>,
+    pub damaged_files: Vec<NamedFile>,
+    client_rate: Activity,
+}
+
+fn format_health(checks: &[HealthCheck]) -> Vec<String> {
+    let details = checks.iter().flat_map(|HealthCheck { code, summary, action, .. }| {
+        [format!("  {code}: {summary}"), format!("    next: {action}")]
+    });
+    [format!("health: {}", get_overall_severity(checks).get_name())].into_iter().chain(details).collect()
+}
+
+/// Lists all servers in `line_count` lines, or else those that need attention and the fullest ones.
+fn format_server_table(mut servers: Vec<&ServerStatus>, line_count: usize) -> Vec<String> {
+    let total_count = servers.len();
+    if total_count >= line_count {
+        servers.sort_by_cached_key(|server| {
+            let is_healthy = server.targets.iter().all(|target| target.health == DiskHealth::Healthy);
+            let used_percent = Space::sum_servers([*server]).get_used_percent();
+            let is_drained = get_state_name(server) == "drained";
+            (is_drained, server.is_up, is_healthy, server.state == ServerState::Active, Reverse(used_percent))
+        });
+        servers.truncate(line_count.saturating_sub(2));
+    }
+    let (listed_count, mut lines) = (servers.len(), Vec::new());
+    if listed_count > 0 {
+        lines.extend(format_servers(servers).lines().map(String::from));
+    }
+    if (1..total_count).contains(&listed_count) {
+        lines.push(format!("  and {} more; see `stripefs server list`", total_count - listed_count));
+    }
+    lines
+}
+
+impl Overview {
+    pub async fn fetch(administration: &Administration) -> Result<Self> {
+        let request = GetActivity { grouping: ActivityGrouping::User, order: ActivityOrder::Bytes, limit: 0 };
+        let (status, nodes, activity) = tokio::try_join!(
+            administration.get_status(),
+            administration.call(ListNodes),
+            administration.call(request)
+        )?;
+        let damaged_files = NamedFile::look_up_all(administration, status.data.damaged_files.clone()).await?;
+        Ok(Self { status, nodes, damaged_files, client_rate: activity.total_rate })
+    }
+
+    fn compute_copy_rate(&self) -> u64 {
+        self.nodes.iter().map(|node| node.compute_rate(|traffic| traffic.copied_bytes)).sum()
+    }
+
+    pub fn convert_to_json(&self) -> Value {
+        let mut document =
+            convert_status(&self.status, &list_health_checks(&self.status), &self.damaged_files);
+        document["space"] = json!(Space::sum_servers(&self.status.servers));
+        document["throughput"] = convert_rate(&self.client_rate);
+        document["throughput"]["copied_bytes_per_second"] = self.compute_copy_rate().into();
+        document
+    }
+
+    fn format_services(&self, servers: &[&ServerStatus]) -> [String; 2] {
+        let replicas = &self.status.metadata_replicas;
+        let leader = replicas.iter().find(|replica| replica.is_leader);
+        let count_servers = |state| servers.iter().filter(|server| get_state_name(server) == state).count();
+        let counts = ["draining", "drained"].map(|state| (count_servers(state), state));
+        let counts =
+            counts.iter().filter(|(count, _)| *count > 0).map(|(count, state)| format!(", {count} {state}"));
+        let space = Space::sum_servers(servers.iter().copied());
+        [
+            format!(
+                "metadata: {} of {} replicas up, leader {}",
+                replicas.iter().filter(|replica| replica.is_reachable).count(),
+                replicas.len(),
+                leader.map_or_else(|| "unknown".into(), |replica| replica.address.to_string())
+            ),
+            format!(
+                "storage: {} of {} servers up{}, {} stored in all copies, {} available",
+                servers.iter().filter(|server| server.is_up).count(),
+                servers.len(),
+                counts.collect::<String>(),
+                format_size(space.stored_bytes),
+                format_size(space.available_bytes),
+            ),
+        ]
+    }
+
+    fn format_data(&self) -> Vec<String> {
+        let (status, data) = (&self.status, &self.status.data);
+        let mut lines = vec![format!(
+            "data: {} files, {} objects, {} degraded, {} replicas awaiting deletion",
+            status.file_count, data.object_count, data.degraded_object_count, data.retired_replica_count
+        )];
+        let damaged_files = self.damaged_files.iter().take(MAX_LISTED_FILE_COUNT);
+        lines.extend(damaged_files.map(|file| format!("  damaged: {}", file.format_path())));
+        if self.damaged_files.len() > MAX_LISTED_FILE_COUNT {
+            lines.push("  and more; see `stripefs status --json`".into());
+        }
+        lines.extend(status.tier.iter().map(|TierStatus { location, totals, .. }| {
+            format!(
+                "archive: {} files archived, {} released ({}), in {}",
+                totals.archived_file_count,
+                totals.released_file_count,
+                format_size(totals.released_bytes),
+                escape_text(location)
+            )
+        }));
+        lines.push(format!(
+            "migrations: {} running, {} queued{}, copying {}/s",
+            data.running_migration_count,
+            data.queued_migration_count,
+            if data.are_migrations_paused { ", all paused" } else { "" },
+            format_size(self.compute_copy_rate())
+        ));
+        lines.push(format!("clients: {}, {}", status.session_count, format_rate(&self.client_rate)));
+        lines
+    }
+
+    /// The table of servers gets the lines that the rest leaves.
+    fn format_text(&self) -> String {
+        let servers: Vec<_> =
+            self.status.servers.iter().filter(|server| server.state != ServerState::Removed).collect();
+        let (mut lines, data_lines) = (format_health(&list_health_checks(&self.status)), self.format_data());
+        lines.extend(self.format_services(&servers));
+        lines.extend(format_server_table(
+            servers,
+            SCREEN_LINE_COUNT.saturating_sub(lines.len() + data_lines.len()),
+        ));
+        lines.extend(data_lines);
+        lines.join("\n")
+    }
+}
+
+impl StatusArguments {
+    pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
+        let administration = selector.connect_client().await?.get_administration();
+        match Overview::fetch(&administration).await {
+            Ok(overview) if self.json => print_json(&overview.convert_to_json()),
+            Ok(overview) => print_line(overview.format_text()),
+            Err(error) if error.downcast_ref().is_some_and(stripefs_client::Error::is_retryable) => {
+                let checks = [describe_metadata_outage(error.to_string())];
+                if self.json {
+                    print_json(&json!({"health": convert_health(&checks)}))
+                } else {
+                    print_line(format_health(&checks).join("\n"))
+                }?;
+                bail!("no metadata leader answered");
+            }
+            Err(error) => Err(error),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stripefs_layout::FileId;
+
+    use super::*;
+    use crate::monitoring::health::tests::create_status;
+
+    #[test]
+    fn any_number_of_servers_fits_one_screen_and_problems_come_first() {
+        for server_count in [3, 16, 17, 18, 19, 400] {
+            let mut overview = Overview {
+                status: create_status(server_count),
+                nodes: Vec::new(),
+                damaged_files: Vec::new(),
+                client_rate: Activity::default(),
+            };
+            assert!(overview.format_text().lines().count() <= SCREEN_LINE_COUNT);
+
+            let status = &mut overview.status;
+            status.servers.iter_mut().skip(2).step_by(2).for_each(|server| server.is_up = false);
+            status.servers[1].targets[0].health = DiskHealth::Stalled;
+            status.data.degraded_object_count = 1;
+            status.data.damaged_files = (0..100).map(FileId).collect();
+            overview.damaged_files = (0..100).map(|id| NamedFile { file: FileId(id), path: None }).collect();
+            let text = overview.format_text();
+            assert!(text.lines().count() <= SCREEN_LINE_COUNT && text.contains("down, active"), "{text}");
+        }
+    }
+}

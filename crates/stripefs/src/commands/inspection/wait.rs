@@ -1,0 +1,83 @@
+//! `stripefs wait`.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use stripefs_protocol::metadata::ClusterStatus;
+
+use crate::commands::common::connection::ClusterSelector;
+use crate::monitoring::servers::is_server_needed;
+use crate::output::{escape_text, print_diagnostic, print_line};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Exceeds the time after which the leader notices a silent node, which until then still counts as up.
+const SETTLING_TIME: Duration = Duration::from_millis(1500);
+/// A new leader counts every storage server as up for 3 s.
+const NEW_LEADER_SETTLING_TIME: Duration = Duration::from_millis(3500);
+const REPORT_INTERVAL: Duration = Duration::from_secs(10);
+/// A busy follower always lacks a few log entries.
+const MAX_REPLICA_LAG: u64 = 64;
+
+/// Wait until all nodes are up and all data has its copies, so that the next node may be stopped
+#[derive(Args)]
+#[command(after_help = "Examples:\n  stripefs wait\n  stripefs wait --timeout 600")]
+pub struct WaitArguments {
+    /// Fail after this time [default: none]
+    #[arg(long, value_name = "SECONDS")]
+    timeout: Option<u32>,
+}
+
+fn find_missing_node(status: &ClusterStatus) -> Option<String> {
+    let replica = status.metadata_replicas.iter().find_map(|replica| {
+        let has_caught_up = replica.is_voter && replica.lag <= MAX_REPLICA_LAG;
+        let state = if replica.is_reachable { "catching up" } else { "down" };
+        (!replica.is_reachable || !has_caught_up)
+            .then(|| format!("the metadata replica at {} is {state}", replica.address))
+    });
+    let server = status.servers.iter().find(|server| !server.is_up && is_server_needed(server));
+    replica.or(server.map(|server| format!("storage server {} is down", escape_text(&server.name))))
+}
+
+impl WaitArguments {
+    pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
+        let administration = selector.connect_client().await?.get_administration();
+        let start_time = Instant::now();
+        let (mut settled_time, mut report_time) = (start_time + SETTLING_TIME, start_time + REPORT_INTERVAL);
+        let mut known_leader = None;
+        loop {
+            let query_time = Instant::now();
+            let (missing_node, degraded_count) = match administration.get_status().await {
+                Ok(status) => {
+                    let leader = status.metadata_replicas.iter().find(|replica| replica.is_leader);
+                    let leader = leader.map(|replica| replica.id);
+                    if known_leader.replace(leader).is_some_and(|known| known != leader) {
+                        settled_time = Instant::now() + NEW_LEADER_SETTLING_TIME;
+                    }
+                    (find_missing_node(&status), status.data.degraded_object_count)
+                }
+                Err(error) if error.is_retryable() => (Some(error.to_string()), 0),
+                Err(error) => return Err(error.into()),
+            };
+            let blocker = match missing_node {
+                Some(description) => {
+                    settled_time = settled_time.max(Instant::now() + SETTLING_TIME);
+                    Some(description)
+                }
+                None if degraded_count > 0 => Some(format!("{degraded_count} objects lack a complete copy")),
+                None if query_time >= settled_time => return print_line("ready"),
+                None => None,
+            };
+            if let Some(blocker) = blocker {
+                let timeout =
+                    self.timeout.map_or(Duration::MAX, |seconds| Duration::from_secs(seconds.into()));
+                ensure!(start_time.elapsed() < timeout, "timeout after {timeout:?}: {blocker}");
+                if Instant::now() >= report_time {
+                    report_time = Instant::now() + REPORT_INTERVAL;
+                    print_diagnostic(format_args!("stripefs: waiting, because {blocker}"));
+                }
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+}

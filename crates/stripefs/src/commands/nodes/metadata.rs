@@ -1,0 +1,123 @@
+//! `stripefs metadata`.
+
+use anyhow::{Context, Result};
+use clap::Subcommand;
+use stripefs_client::Administration;
+use stripefs_protocol::metadata::{ChangeMetadataMembership, ListMetadataAddresses};
+use stripefs_protocol::timing::{MEMBERSHIP_POLL_INTERVAL, SILENCE_TIMEOUT};
+
+use crate::commands::common::connection::{ClusterSelector, retry_query};
+use crate::commands::run_async;
+use crate::configuration::{MetadataSettings, ProcessSettings, resolve_address};
+use crate::local::NodeKind;
+use crate::node::{format_metadata_replica, run_metadata_replica};
+use crate::output::print_line;
+
+#[derive(Subcommand)]
+pub enum MetadataCommand {
+    /// Format the disk of one of a new cluster's initial replicas; never use it on a replacement disk
+    #[command(
+        after_help = "Example:\n  stripefs metadata format --address m0:7400 --directory /srv/metadata"
+    )]
+    Format(MetadataSettings),
+    /// Run a metadata replica in the foreground
+    #[command(after_help = "Example:\n  stripefs metadata run --address m0:7400 --directory /srv/metadata")]
+    Run {
+        #[command(flatten)]
+        metadata: MetadataSettings,
+        /// Assert that this disk was not rolled back, and start without asking the other replicas
+        #[arg(long)]
+        override_startup_probe: bool,
+        #[command(flatten)]
+        process: ProcessSettings,
+    },
+    /// Make a running replica with an empty disk a member, once it has caught up
+    #[command(after_help = "Example:\n  stripefs metadata add m3:7400")]
+    Add {
+        /// The replica's address; without it, a local cluster starts a new replica
+        #[arg(value_name = "HOST:PORT")]
+        address: Option<String>,
+    },
+    /// Remove a replica from the membership
+    #[command(after_help = "Example:\n  stripefs metadata remove m0:7400")]
+    Remove {
+        /// The replica's ID or address, or meta-N in a local cluster
+        replica: String,
+    },
+}
+
+/// Records the members in the administrator's directory, which passes them on with each new credential.
+async fn record_addresses(selector: &ClusterSelector, administration: &Administration) -> Result<()> {
+    let addresses = retry_query(async || administration.call(ListMetadataAddresses).await).await?;
+    let file = selector.load_configuration()?.get_address_file();
+    file.save_addresses(&addresses)
+        .with_context(|| format!("the membership has changed, but {:?} cannot be written", file.0))
+}
+
+async fn add_replica(selector: &ClusterSelector, address: Option<String>) -> Result<()> {
+    let administration = selector.connect_client().await?.get_administration();
+    administration.get_status().await?;
+    let is_local = address.is_none();
+    let address = match address {
+        Some(address) => address,
+        None => {
+            let cluster = selector.find_local_cluster()?.context("the argument HOST:PORT is missing")?;
+            cluster.get_address(cluster.add_metadata_replica()?)?
+        }
+    };
+    let change = ChangeMetadataMembership::Add { address: resolve_address(&address)? };
+    retry_query(async || administration.call(change.clone()).await).await?;
+    record_addresses(selector, &administration).await?;
+    if !is_local {
+        // Afterwards every running node knows the new replica, so any of the others may be removed.
+        tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL + SILENCE_TIMEOUT).await;
+    }
+    print_line(format_args!("added the metadata replica at {address}"))
+}
+
+async fn remove_replica(selector: &ClusterSelector, name: &str) -> Result<()> {
+    let administration = selector.connect_client().await?.get_administration();
+    let replicas = administration.get_status().await?.metadata_replicas;
+    let cluster = selector.find_local_cluster()?;
+    let address = match (&cluster, name.parse()) {
+        (Some(cluster), Ok(node)) => Some(resolve_address(&cluster.get_address(node)?)?),
+        _ => name.contains(':').then(|| resolve_address(name)).transpose()?,
+    };
+    let replica = replicas
+        .iter()
+        .find(|replica| Some(replica.address) == address || replica.id.to_string() == name)
+        .with_context(|| format!("metadata replica {name:?} is not a member"))?;
+    let change = ChangeMetadataMembership::Remove { id: replica.id };
+    retry_query(async || administration.call(change.clone()).await).await?;
+    let is_address_in_use =
+        replicas.iter().any(|other| other.address == replica.address && other.id != replica.id);
+    if let Some(cluster) = cluster.filter(|_| !is_address_in_use) {
+        for node in cluster.list_nodes(NodeKind::Metadata)? {
+            if cluster.get_address(node)? == replica.address.to_string() {
+                cluster.retire_node(node)?;
+            }
+        }
+    }
+    record_addresses(selector, &administration).await?;
+    print_line(format_args!("removed the metadata replica at {}", replica.address))
+}
+
+impl MetadataCommand {
+    pub fn run(self, selector: &ClusterSelector) -> Result<()> {
+        match self {
+            Self::Format(metadata) => {
+                let mut configuration = selector.load_configuration()?;
+                configuration.metadata.apply_overrides(metadata);
+                format_metadata_replica(&configuration)
+            }
+            Self::Run { metadata, override_startup_probe, process } => {
+                let mut configuration = selector.load_configuration()?;
+                configuration.metadata.apply_overrides(metadata);
+                configuration.process.apply_overrides(process);
+                run_metadata_replica(&configuration, override_startup_probe)
+            }
+            Self::Add { address } => run_async(add_replica(selector, address)),
+            Self::Remove { replica } => run_async(remove_replica(selector, &replica)),
+        }
+    }
+}

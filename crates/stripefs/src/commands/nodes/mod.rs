@@ -1,0 +1,7 @@
+//! Commands that run, add and remove nodes.
+
+pub mod metadata;
+pub mod mount;
+pub mod mount_helper;
+pub mod server;
+pub mod server_checks;

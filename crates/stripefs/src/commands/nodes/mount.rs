@@ -1,0 +1,29 @@
+//! `stripefs mount`.
+
+use anyhow::Result;
+use clap::Args;
+
+use crate::commands::common::connection::ClusterSelector;
+use crate::configuration::{MountSettings, ProcessSettings};
+use crate::node::run_mount;
+
+/// Mount the file system, and serve it in the foreground until SIGTERM or umount
+#[derive(Args)]
+#[command(after_help = "Examples:
+  stripefs mount /mnt/scratch
+  stripefs mount -o soft,ro /mnt/scratch")]
+pub struct MountArguments {
+    #[command(flatten)]
+    mount: MountSettings,
+    #[command(flatten)]
+    process: ProcessSettings,
+}
+
+impl MountArguments {
+    pub fn run(self, selector: &ClusterSelector) -> Result<()> {
+        let mut configuration = selector.load_configuration()?;
+        configuration.mount.apply_overrides(self.mount);
+        configuration.process.apply_overrides(self.process);
+        run_mount(&configuration)
+    }
+}

@@ -1,0 +1,241 @@
+//! `stripefs server`.
+
+use std::collections::BTreeSet;
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use stripefs_client::Administration;
+use stripefs_layout::ServerId;
+use stripefs_protocol::metadata::{ServerState, ServerStatus, SetServerState};
+
+use super::server_checks::CheckArguments;
+use crate::commands::common::budget::BudgetArguments;
+use crate::commands::common::connection::{ClusterSelector, retry_query};
+use crate::commands::common::server_list::{convert_to_json, format_servers, select_servers};
+use crate::commands::run_async;
+use crate::commands::setup::cluster::LocalServerArguments;
+use crate::configuration::{ProcessSettings, ServerSettings};
+use crate::local::NodeKind;
+use crate::monitoring::servers::count_replicas;
+use crate::node::run_storage_server;
+use crate::output::{
+    ProgressUnit, create_progress_bar, escape_text, join_items, print_diagnostic, print_json, print_line,
+};
+
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Subcommand)]
+pub enum ServerCommand {
+    /// Run a storage server in the foreground; a new one joins the cluster
+    #[command(
+        after_help = "Example:\n  stripefs server run --address s7:7401 --target /srv/disk0 --target /srv/disk1"
+    )]
+    Run {
+        #[command(flatten)]
+        server: ServerSettings,
+        #[command(flatten)]
+        process: ProcessSettings,
+    },
+    /// List all storage servers
+    List {
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Start more storage servers in a local cluster
+    #[command(after_help = "Example:\n  stripefs --cluster ./cluster server add --count 2 --pool flash")]
+    Add {
+        /// Servers to add
+        #[arg(long, default_value = "1")]
+        count: NonZeroUsize,
+        #[command(flatten)]
+        server: LocalServerArguments,
+    },
+    Drain(DrainArguments),
+    Remove(RemoveArguments),
+    /// Succeed if every file stays readable and writable while these servers are stopped together
+    #[command(after_help = "Example:\n  stripefs server ok-to-stop 4-7")]
+    OkToStop(CheckArguments),
+    /// Succeed if no file depends on these servers' disks, and they are drained or removed
+    SafeToDestroy(CheckArguments),
+}
+
+/// Move all data off servers while programs keep using it
+#[derive(Args)]
+#[command(after_help = "Examples:
+  stripefs server drain 6-7            # returns at once; `status` shows the remainder
+  stripefs server drain --wait s6 s7
+  stripefs server drain --cancel s7")]
+pub struct DrainArguments {
+    /// Wait until no data depends on the servers; Ctrl-C ends only the wait
+    #[arg(short, long)]
+    wait: bool,
+    /// Return the servers to service
+    #[arg(long, conflicts_with_all = ["wait", "force", "slowdown_budget"])]
+    cancel: bool,
+    #[command(flatten)]
+    budget: BudgetArguments,
+    /// A name, or IDs such as 1,4-7
+    #[arg(required = true, value_name = "SERVER")]
+    servers: Vec<String>,
+}
+
+/// Remove servers that are drained or lost for good, and rebuild their data from the other copies
+#[derive(Args)]
+#[command(after_help = "Example:\n  stripefs server remove s7")]
+pub struct RemoveArguments {
+    /// Remove servers that are up and hold data, or that may hold the last copy of some
+    #[arg(long)]
+    force: bool,
+    /// A name, or IDs such as 1,4-7
+    #[arg(required = true, value_name = "SERVER")]
+    servers: Vec<String>,
+}
+
+fn join_names(servers: &[&ServerStatus]) -> String {
+    join_items(servers.iter().map(|server| escape_text(&server.name)), ", ")
+}
+
+async fn set_state(
+    administration: &Administration,
+    servers: &[&ServerStatus],
+    state: ServerState,
+) -> Result<()> {
+    let servers = servers.iter().map(|server| server.id).collect();
+    Ok(administration.call(SetServerState { servers, state }).await?)
+}
+
+/// Returns once no layout references the draining `servers`. Fails if the drain is cancelled.
+pub async fn wait_for_drain(
+    administration: &Administration,
+    servers: &[ServerId],
+    mut report_remainder: impl FnMut(u64),
+) -> Result<()> {
+    let mut reported_blockers = BTreeSet::new();
+    loop {
+        let status = retry_query(async || administration.get_status().await).await?;
+        let mut remaining_count = 0;
+        for server in status.servers.iter().filter(|server| servers.contains(&server.id)) {
+            let name = escape_text(&server.name);
+            ensure!(server.state != ServerState::Active, "the drain of {name} was cancelled");
+            remaining_count += count_replicas(server);
+            if let Some(blocker) = &server.drain_blocker
+                && reported_blockers.insert((server.id, blocker.clone()))
+            {
+                print_diagnostic(format_args!("stripefs: the drain of {name} is waiting: {blocker}"));
+            }
+        }
+        if remaining_count == 0 {
+            return Ok(());
+        }
+        report_remainder(remaining_count);
+        tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+    }
+}
+
+impl DrainArguments {
+    async fn run(self, selector: &ClusterSelector) -> Result<()> {
+        let administration = selector.connect_client().await?.get_administration();
+        let status = administration.get_status().await?;
+        let servers = select_servers(&status.servers, &self.servers)?;
+        let names = join_names(&servers);
+        for server in &servers {
+            ensure!(server.state != ServerState::Removed, "server {:?} has been removed", server.name);
+        }
+        if self.cancel {
+            set_state(&administration, &servers, ServerState::Active).await?;
+            return print_line(format_args!("returned to service: {names}"));
+        }
+        set_state(&administration, &servers, ServerState::Draining).await?;
+        let ids: Vec<_> = servers.iter().map(|server| server.id).collect();
+        self.budget.apply_budget(&administration, Vec::new(), ids.clone()).await?;
+        let total_count = servers.iter().copied().map(count_replicas).sum();
+        if !self.wait {
+            return print_line(format_args!("draining {total_count} replicas from {names}"));
+        }
+        let progress = create_progress_bar("draining replicas", ProgressUnit::Items, total_count);
+        let report_remainder = |count| progress.set_position(u64::saturating_sub(total_count, count));
+        wait_for_drain(&administration, &ids, report_remainder).await?;
+        progress.finish_and_clear();
+        print_line(format_args!("drained {names} in {:.1} s", progress.elapsed().as_secs_f64()))
+    }
+}
+
+/// Refuses a removal that discards a usable copy, or that may discard the last one.
+fn check_removal(all_servers: &[ServerStatus], removed: &[&ServerStatus]) -> Result<()> {
+    let mut holders = removed.iter().filter(|server| count_replicas(server) > 0).peekable();
+    if holders.peek().is_none() {
+        return Ok(());
+    }
+    for server in holders {
+        let (name, count) = (&server.name, count_replicas(server));
+        ensure!(
+            !server.is_up,
+            "server {name:?} is up and holds {count} replicas; drain it first, or pass --force"
+        );
+    }
+    let down: Vec<_> =
+        all_servers.iter().filter(|server| !server.is_up && count_replicas(server) > 0).collect();
+    ensure!(
+        down.iter().all(|server| server.failure_domain == down[0].failure_domain),
+        "the servers {} are down and may hold all copies of some data; restart one, or pass --force",
+        join_names(&down)
+    );
+    Ok(())
+}
+
+impl RemoveArguments {
+    async fn run(self, selector: &ClusterSelector) -> Result<()> {
+        let administration = selector.connect_client().await?.get_administration();
+        let status = administration.get_status().await?;
+        let servers = select_servers(&status.servers, &self.servers)?;
+        if !self.force {
+            check_removal(&status.servers, &servers)?;
+        }
+        set_state(&administration, &servers, ServerState::Removed).await?;
+        if let Some(cluster) = selector.find_local_cluster()? {
+            for node in cluster.list_nodes(NodeKind::Storage)? {
+                if servers.iter().any(|server| server.name == node.to_string()) {
+                    cluster.retire_node(node)?;
+                }
+            }
+        }
+        print_line(format_args!("removed {}", join_names(&servers)))
+    }
+}
+
+async fn print_servers(selector: &ClusterSelector, is_json: bool) -> Result<()> {
+    let servers = selector.connect_client().await?.get_administration().get_status().await?.servers;
+    if is_json {
+        print_json(&servers.iter().map(convert_to_json).collect::<Vec<_>>())
+    } else {
+        print_line(format_servers(&servers))
+    }
+}
+
+impl ServerCommand {
+    pub fn run(self, selector: &ClusterSelector) -> Result<()> {
+        match self {
+            Self::Run { server, process } => {
+                let mut configuration = selector.load_configuration()?;
+                configuration.server.apply_overrides(server);
+                configuration.process.apply_overrides(process);
+                run_storage_server(&configuration)
+            }
+            Self::List { json } => run_async(print_servers(selector, json)),
+            Self::Add { count, server } => {
+                let cluster = selector.open_local_cluster().context(
+                    "`server add` starts local servers only; on another machine, use `credential issue` and `server run`",
+                )?;
+                let nodes = cluster.add_servers(count.get(), &server.into())?;
+                print_line(format_args!("added {}", join_items(nodes, ", ")))
+            }
+            Self::Drain(arguments) => run_async(arguments.run(selector)),
+            Self::OkToStop(arguments) => run_async(arguments.check_stop(selector)),
+            Self::SafeToDestroy(arguments) => run_async(arguments.check_destruction(selector)),
+            Self::Remove(arguments) => run_async(arguments.run(selector)),
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! `stripefs server ok-to-stop` and `stripefs server safe-to-destroy`.
+
+use anyhow::Result;
+use clap::Args;
+use serde_json::json;
+use stripefs_protocol::metadata::{CheckServerStop, ServerState};
+
+use crate::commands::AlreadyReported;
+use crate::commands::common::connection::ClusterSelector;
+use crate::commands::common::named_file::NamedFile;
+use crate::commands::common::server_list::select_servers;
+use crate::monitoring::servers::count_replicas;
+use crate::output::{escape_text, print_json, print_line};
+
+const MAX_REPORTED_FILE_COUNT: usize = 10;
+
+#[derive(Args)]
+pub struct CheckArguments {
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    /// A name, or IDs such as 1,4-7
+    #[arg(required = true, value_name = "SERVER")]
+    servers: Vec<String>,
+}
+
+impl CheckArguments {
+    fn print_verdict(&self, verdict: &str, reasons: &[String]) -> Result<()> {
+        if self.json {
+            print_json(&json!({"is_safe": reasons.is_empty(), "reasons": reasons}))?;
+        } else {
+            print_line(format_args!("{}{verdict}", if reasons.is_empty() { "" } else { "not " }))?;
+            reasons.iter().try_for_each(|reason| print_line(format_args!("  {reason}")))?;
+        }
+        if reasons.is_empty() { Ok(()) } else { Err(AlreadyReported.into()) }
+    }
+
+    pub async fn check_stop(self, selector: &ClusterSelector) -> Result<()> {
+        let administration = selector.connect_client().await?.get_administration();
+        let status = administration.get_status().await?;
+        let servers =
+            select_servers(&status.servers, &self.servers)?.iter().map(|server| server.id).collect();
+        let mut request = CheckServerStop { servers, after: None };
+        let mut blockers = std::collections::BTreeMap::new();
+        while blockers.len() < MAX_REPORTED_FILE_COUNT {
+            let page = administration.call(request.clone()).await?;
+            blockers.extend(page.blockers.into_iter().take(MAX_REPORTED_FILE_COUNT - blockers.len()));
+            request.after = page.next;
+            if request.after.is_none() {
+                break;
+            }
+        }
+        let files = NamedFile::look_up_all(&administration, blockers.keys().copied().collect()).await?;
+        let reasons = files
+            .iter()
+            .zip(blockers.values())
+            .map(|(file, blocker)| format!("{}: {blocker}", file.format_path()));
+        self.print_verdict("ok to stop", &reasons.collect::<Vec<_>>())
+    }
+
+    pub async fn check_destruction(self, selector: &ClusterSelector) -> Result<()> {
+        let status = selector.connect_client().await?.get_administration().get_status().await?;
+        let servers = select_servers(&status.servers, &self.servers)?;
+        let reasons = servers.into_iter().filter_map(|server| {
+            let name = escape_text(&server.name);
+            match (count_replicas(server), server.state) {
+                (0, ServerState::Active) => {
+                    Some(format!("{name} may get new replicas at any time; drain it first"))
+                }
+                (0, _) => None,
+                (count, _) => Some(format!("{name} holds {count} replicas that files depend on")),
+            }
+        });
+        self.print_verdict("safe to destroy", &reasons.collect::<Vec<_>>())
+    }
+}

@@ -1,0 +1,228 @@
+//! `stripefs mirror`.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use clap::{Args, Subcommand};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde_json::json;
+use stripefs_client::Client;
+use stripefs_layout::{DEFAULT_COPY_COUNT, FileId};
+use stripefs_protocol::metadata::{
+    Comparison, Discrepancy, ObjectReport, ReplicaReport, ReplicaRole, SetCopyCount, StripingReport,
+    VerifyReplica,
+};
+
+use crate::commands::common::connection::{ClusterSelector, retry_query};
+use crate::commands::common::location::{FailureCounter, FileAccess, Location};
+use crate::commands::common::path_list::{PathArguments, walk_files};
+use crate::output::{join_items, print_diagnostic, print_json, print_line};
+use crate::size::format_size;
+
+const CONCURRENT_FILE_COUNT: usize = 32;
+const CONCURRENT_OBJECT_COUNT: usize = 4;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// After this many polls, a command that still waits says so.
+const QUIET_POLL_COUNT: u32 = 100;
+/// A verification starts again if a migration or a failover replaces a replica meanwhile.
+const MAX_ATTEMPT_COUNT: usize = 8;
+
+#[derive(Args)]
+pub struct CopyArguments {
+    /// How many copies to add or drop
+    #[arg(short = 'N', long, value_name = "COUNT", default_value = "1", value_parser = clap::value_parser!(u8).range(1..))]
+    mirror_count: u8,
+    #[command(flatten)]
+    paths: PathArguments,
+}
+
+#[derive(Subcommand)]
+pub enum MirrorCommand {
+    /// Add copies in other failure domains, and wait until they are complete; Ctrl-C ends only the wait
+    #[command(after_help = "Example:\n  stripefs mirror extend /mnt/scratch/results")]
+    Extend(CopyArguments),
+    /// Drop copies and free their space; two always remain
+    #[command(after_help = "Example:\n  stripefs mirror split -N 2 /mnt/scratch/results")]
+    Split(CopyArguments),
+    /// Compare the content of all copies, even while programs write, and fail if they differ
+    #[command(after_help = "Example:\n  stripefs mirror verify /mnt/scratch/run7")]
+    Verify {
+        /// Print one line of JSON for each file
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        paths: PathArguments,
+    },
+}
+
+/// Returns the copy count and the objects.
+async fn fetch_objects(client: &Client, file: FileId) -> Result<(u8, Vec<ObjectReport>)> {
+    match retry_query(async || client.get_striping(file).await).await? {
+        StripingReport::File { striping, objects, .. } => Ok((striping.copy_count, objects)),
+        _ => bail!("not a regular file"),
+    }
+}
+
+fn list_members(object: &ObjectReport) -> impl Iterator<Item = &ReplicaReport> {
+    object
+        .replicas
+        .iter()
+        .filter(|replica| matches!(replica.role, ReplicaRole::Primary | ReplicaRole::Backup))
+}
+
+fn count_complete_members(object: &ObjectReport) -> usize {
+    list_members(object).filter(|member| member.is_complete).count()
+}
+
+async fn change_copy_count(client: &Client, location: &Location, file: FileId, change: i16) -> Result<()> {
+    let (old_copy_count, _) = fetch_objects(client, file).await?;
+    let copy_count = u8::try_from((i16::from(old_copy_count) + change).max(0)).unwrap_or(u8::MAX);
+    ensure!(
+        copy_count >= DEFAULT_COPY_COUNT,
+        "it has {old_copy_count} copies, and {DEFAULT_COPY_COUNT} must remain"
+    );
+    client
+        .get_administration()
+        .call_with_id(|id| SetCopyCount { id, file, old_copy_count, copy_count })
+        .await?;
+    for poll_count in 1_u32.. {
+        let (current_count, objects) = fetch_objects(client, file).await?;
+        ensure!(current_count == copy_count, "another command has set the copy count to {current_count}");
+        let is_done = |object: &&ObjectReport| {
+            [object.replicas.len(), count_complete_members(object)] == [usize::from(copy_count); 2]
+        };
+        let remaining_count = objects.len() - objects.iter().filter(is_done).count();
+        if remaining_count == 0 {
+            break;
+        } else if poll_count == QUIET_POLL_COUNT {
+            let name = location.format_argument();
+            print_diagnostic(format_args!(
+                "stripefs: {name}: waiting for {remaining_count} objects to have {copy_count} complete copies"
+            ));
+        }
+        tokio::time::sleep(POLL_INTERVAL.min(Duration::from_millis(5) * poll_count)).await;
+    }
+    print_line(format_args!("{}: {old_copy_count} -> {copy_count} copies", location.format_argument()))
+}
+
+#[derive(Default)]
+struct Verification {
+    equal_bytes: u64,
+    skipped_bytes: u64,
+    problems: Vec<String>,
+    /// A replica left its write set before it was compared.
+    is_outdated: bool,
+}
+
+async fn verify_object(
+    client: &Client,
+    file: FileId,
+    copy_count: u8,
+    object: &ObjectReport,
+) -> Result<Verification> {
+    let (mut result, id) = (Verification::default(), object.object);
+    let complete_count = count_complete_members(object);
+    if complete_count < copy_count.into() {
+        result.problems.push(format!("object {id} has {complete_count} of {copy_count} complete copies"));
+    }
+    let get_server = |id| {
+        object.replicas.iter().find(|replica| replica.location.replica == id).map(|replica| replica.server)
+    };
+    for member in list_members(object).skip(1).filter(|member| member.is_complete) {
+        let mut offset = 0;
+        while offset < u64::MAX {
+            let request = VerifyReplica { file, object: id, replica: member.location.replica, offset };
+            let Some(Comparison { end, equal_bytes, skipped_bytes, discrepancy }) =
+                client.get_administration().call(request).await?
+            else {
+                return Ok(Verification { is_outdated: true, ..result });
+            };
+            result.equal_bytes += equal_bytes;
+            result.skipped_bytes += skipped_bytes;
+            offset = if discrepancy.is_some() { u64::MAX } else { end };
+            result.problems.extend(discrepancy.map(|discrepancy| match discrepancy {
+                Discrepancy::Different(range) => {
+                    format!("bytes {range:?} on server {} differ from the primary's", member.server)
+                }
+                Discrepancy::Corrupt { replica, range } => {
+                    format!(
+                        "bytes {range:?} on server {} do not match their checksum",
+                        get_server(replica).unwrap_or(member.server)
+                    )
+                }
+            }));
+        }
+    }
+    Ok(result)
+}
+
+async fn verify_file(client: &Client, location: &Location, file: FileId, is_json: bool) -> Result<()> {
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let (copy_count, objects) = fetch_objects(client, file).await?;
+        let results = stream::iter(&objects).map(|object| verify_object(client, file, copy_count, object));
+        let results: Vec<_> = results.buffered(CONCURRENT_OBJECT_COUNT).try_collect().await?;
+        let problems: Vec<_> = results.iter().flat_map(|result| &result.problems).collect();
+        if problems.is_empty() && results.iter().any(|result| result.is_outdated) {
+            continue;
+        }
+        let equal_bytes = results.iter().map(|result| result.equal_bytes).sum();
+        let skipped_bytes = results.iter().map(|result| result.skipped_bytes).sum();
+        if is_json {
+            print_json(&json!({
+                "path": location.get_argument().to_string_lossy(),
+                "copy_count": copy_count,
+                "equal_bytes": equal_bytes,
+                "skipped_bytes": skipped_bytes,
+                "problems": problems,
+            }))?;
+        } else if problems.is_empty() {
+            let (name, equal, skipped) =
+                (location.format_argument(), format_size(equal_bytes), format_size(skipped_bytes));
+            let remark =
+                if skipped_bytes > 0 { format!("; {skipped} were being written") } else { String::new() };
+            print_line(format_args!("{name}: {copy_count} copies agree, compared {equal}{remark}"))?;
+        }
+        ensure!(problems.is_empty(), "{}", join_items(problems, "; "));
+        return Ok(());
+    }
+    bail!("its replicas moved during each of {MAX_ATTEMPT_COUNT} attempts")
+}
+
+impl MirrorCommand {
+    async fn run_on_file(
+        &self,
+        access: &FileAccess,
+        location: &Location,
+        file: Result<FileId>,
+    ) -> Result<()> {
+        let (file, client) = (file?, access.get_client().await?);
+        match self {
+            Self::Extend(arguments) => {
+                change_copy_count(client, location, file, arguments.mirror_count.into()).await
+            }
+            Self::Split(arguments) => {
+                change_copy_count(client, location, file, -i16::from(arguments.mirror_count)).await
+            }
+            Self::Verify { json, .. } => verify_file(client, location, file, *json).await,
+        }
+    }
+
+    pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
+        let (Self::Extend(CopyArguments { paths, .. })
+        | Self::Split(CopyArguments { paths, .. })
+        | Self::Verify { paths, .. }) = &self;
+        let locations = paths.read_locations()?;
+        let access = FileAccess::new(selector, &locations);
+        let results = walk_files(&access, locations).map(async |(location, file)| {
+            let result = self.run_on_file(&access, &location, file).await;
+            (location, result)
+        });
+        let mut results = pin!(results.buffer_unordered(CONCURRENT_FILE_COUNT));
+        let mut failures = FailureCounter::default();
+        while let Some((location, result)) = results.next().await {
+            failures.record_result(&location, result)?;
+        }
+        failures.get_result()
+    }
+}

@@ -1,0 +1,151 @@
+//! `stripefs setstripe`.
+
+use anyhow::{Result, ensure};
+use clap::{ArgMatches, Args};
+use futures::{StreamExt, stream};
+use stripefs_layout::{DEFAULT_COPY_COUNT, Placement, ServerId, Striping};
+use stripefs_protocol::metadata::StripingReport;
+
+use crate::commands::common::components::ComponentArguments;
+use crate::commands::common::connection::ClusterSelector;
+use crate::commands::common::location::{CONCURRENT_PATH_COUNT, FailureCounter, FileAccess, Location};
+use crate::commands::common::server_list::ServerIds;
+
+#[derive(Args)]
+pub struct PlacementArguments {
+    /// Use only these servers, such as 1,4-7
+    #[arg(short = 'o', long = "ost", visible_alias = "servers", value_name = "IDS")]
+    servers: Option<ServerIds>,
+    /// Use only the servers of this pool
+    #[arg(short, long, value_name = "NAME")]
+    pool: Option<String>,
+}
+
+impl PlacementArguments {
+    pub fn get_placement(&self) -> Placement {
+        Placement {
+            pool: self.pool.clone(),
+            servers: self.servers.clone().unwrap_or_default().0,
+            first_server: None,
+        }
+    }
+}
+
+/// Create an empty file with a striping, or set a directory's default for new files
+#[derive(Args)]
+#[command(after_help = "Examples:
+  stripefs setstripe -c 8 -S 1M /mnt/scratch/checkpoint
+  stripefs setstripe -c -1 -p flash /mnt/scratch/run7
+  stripefs setstripe -E 64M -c 1 -E eof -c 16 stripefs:/run8
+  stripefs setstripe -d /mnt/scratch/run7")]
+pub struct SetstripeArguments {
+    #[command(flatten)]
+    components: ComponentArguments,
+    /// The server of the first stripe; -1 chooses one
+    #[arg(short = 'i', long, value_name = "ID", allow_negative_numbers = true, default_value = "-1")]
+    #[arg(value_parser = clap::value_parser!(i32).range(-1..))]
+    stripe_index: i32,
+    #[command(flatten)]
+    placement: PlacementArguments,
+    /// Copies of each object
+    #[arg(short = 'N', long, value_name = "COUNT", default_value_t = DEFAULT_COPY_COUNT)]
+    mirror_count: u8,
+    /// Remove a directory's default
+    #[arg(short, long, conflicts_with_all = [
+        "stripe_count", "stripe_size", "component_end", "stripe_index", "servers", "pool", "mirror_count",
+    ])]
+    delete: bool,
+    /// A path under a mount, or stripefs:/PATH
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<Location>,
+}
+
+impl SetstripeArguments {
+    /// `matches` supplies the order of the flags.
+    fn build_striping(&self, matches: &ArgMatches) -> Result<Striping> {
+        let mut striping = Striping { copy_count: self.mirror_count, ..Striping::default() };
+        striping.placement = self.placement.get_placement();
+        striping.placement.first_server = u32::try_from(self.stripe_index).ok().map(ServerId);
+        if let Some(changes) = self.components.list_changes(matches)? {
+            striping.components.drain(..striping.components.len() - 1);
+            striping = striping.change_components(&changes)?;
+        }
+        striping.validate()?;
+        Ok(striping)
+    }
+
+    pub async fn run(self, selector: &ClusterSelector, matches: &ArgMatches) -> Result<()> {
+        let striping = (!self.delete).then(|| self.build_striping(matches)).transpose()?;
+        let access = FileAccess::new(selector, &self.paths);
+        let mut failures = FailureCounter::default();
+        let results = stream::iter(&self.paths)
+            .map(async |location| (location, apply_striping(&access, location, striping.as_ref()).await));
+        let mut results = std::pin::pin!(results.buffered(CONCURRENT_PATH_COUNT));
+        while let Some((location, result)) = results.next().await {
+            failures.record_result(location, result)?;
+        }
+        failures.get_result()
+    }
+}
+
+async fn apply_striping(access: &FileAccess, location: &Location, striping: Option<&Striping>) -> Result<()> {
+    if let Some(striping) = striping
+        && access.create_file(location, striping).await?
+    {
+        return Ok(());
+    }
+    if let StripingReport::File { objects, .. } = access.get_striping(location).await? {
+        ensure!(striping.is_some(), "-d applies only to directories");
+        ensure!(
+            objects.is_empty(),
+            "the file has been written, so only `stripefs migrate -c/-S/-E` changes its striping"
+        );
+    }
+    access.set_striping(location, striping).await
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Command, FromArgMatches};
+    use stripefs_layout::{KIB, MAX_FILE_SIZE, MIB, StripeCount};
+
+    use super::*;
+
+    fn parse_flags(flags: &str) -> Result<Striping> {
+        let words = ["setstripe", "path"].into_iter().chain(flags.split_whitespace());
+        let matches =
+            SetstripeArguments::augment_args(Command::new("setstripe")).try_get_matches_from(words)?;
+        SetstripeArguments::from_arg_matches(&matches)?.build_striping(&matches)
+    }
+
+    #[test]
+    fn flags_have_the_meaning_that_they_have_in_lustre() {
+        assert_eq!(parse_flags("-c 0 -S 0 -i -1").unwrap(), Striping::default());
+        assert_eq!(parse_flags("-c -1 -S 128").unwrap(), Striping::new(128 * KIB, StripeCount::All));
+        let striping = parse_flags("-E 8M -S 1m -c1 -E -1 -c 6 -N3 -o 1,3-4 -i 3").unwrap();
+        let components: Vec<_> =
+            striping.components.iter().map(|item| (item.end, item.stripe_size, item.stripe_count)).collect();
+        let expected =
+            [(8 * MIB, MIB, StripeCount::AtMost(1)), (MAX_FILE_SIZE, 4 * MIB, StripeCount::AtMost(6))];
+        assert_eq!(components, expected);
+        assert_eq!(striping.copy_count, 3);
+        assert_eq!(striping.placement.servers, [1, 3, 4].map(ServerId));
+        assert_eq!(striping.placement.first_server, Some(ServerId(3)));
+    }
+
+    #[test]
+    fn errors_name_the_cause() {
+        let cases = [
+            ("-S 100K", "stripe size 102400"),
+            ("-c -2", "expected a count"),
+            ("-c 2 -E eof", "must follow"),
+            ("-E 4M", "-E eof"),
+            ("-N 1", "copy count 1"),
+            ("-d -c 2", "cannot be used with"),
+        ];
+        for (flags, expected) in cases {
+            let message = parse_flags(flags).unwrap_err().to_string();
+            assert!(message.contains(expected), "{flags}: {message}");
+        }
+    }
+}
