@@ -12,7 +12,8 @@ use serde_json::Value;
 use stripefs::local::{NodeKind, NodeName};
 
 use crate::fixture::{
-    TestCluster, assert_contains, build_command, expect_failure, expect_success, list_all_nodes, wait_until,
+    CommandRunner, TestCluster, assert_contains, build_command, expect_failure, expect_success,
+    list_all_nodes, wait_until,
 };
 use crate::s3_server::{ACCESS_KEY_ID, S3Faults, S3Server, SECRET_ACCESS_KEY};
 use crate::workload::{KIB, MIB, assert_content, generate_data};

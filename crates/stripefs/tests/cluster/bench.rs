@@ -1,15 +1,16 @@
 //! `stripefs bench`: runs that pass, and each kind of failure that it must detect.
 
-use std::fs;
 use std::os::unix::fs::FileExt;
 use std::process::{Child, Output};
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
 use serde_json::Value;
 use stripefs::local::NodeName;
 
-use crate::fixture::{TestCluster, assert_contains, expect_failure, expect_success, wait_until};
+use crate::fixture::{
+    CommandRunner, TestCluster, assert_contains, expect_failure, expect_success, wait_until,
+};
 
 const SMALL_LOAD: &str = "--clients 6 --writers 3 --size 3M --record-size 47001 --files 5 --file-size 5K";
 

@@ -9,7 +9,8 @@ use std::os::unix::fs::PermissionsExt;
 use stripefs::local::{ClusterOptions, LocalCluster};
 
 use crate::fixture::{
-    TestCluster, assert_contains, build_command, expect_failure, expect_success, get_launcher, wait_until,
+    CommandRunner, TestCluster, assert_contains, build_command, expect_failure, expect_success, get_launcher,
+    wait_until,
 };
 use crate::workload::{MIB, assert_content};
 

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 
 use stripefs::local::{ClusterOptions, NodeName, ServerOptions};
 
-use crate::fixture::{TestCluster, assert_contains, wait_until};
+use crate::fixture::{CommandRunner, TestCluster, assert_contains, wait_until};
 use crate::workload::{KIB, MIB, assert_content, generate_data};
 
 /// Inverts the first byte of every occurrence of `pattern` on a server's first target. Returns their count.

@@ -100,30 +100,37 @@ impl TestCluster {
         let path = self.get_path(mount_index, name);
         File::options().read(true).write(true).create(true).truncate(false).open(path).unwrap()
     }
+}
 
-    /// Returns a `stripefs` command for this cluster. `arguments` is split at white space.
-    pub fn build_command(&self, arguments: &str) -> Command {
-        let mut command = build_command(arguments.split_whitespace());
-        command.env("STRIPEFS_CLUSTER", self.get_directory()).current_dir(self.get_directory());
-        command
-    }
+/// Runs `stripefs` commands in one cluster.
+pub trait CommandRunner {
+    /// `arguments` is split at white space.
+    fn build_command(&self, arguments: &str) -> Command;
 
-    /// Returns the output of a command that must succeed. Relative paths start at the cluster's
-    /// directory, as in `getstripe mnt/0/file`.
+    /// Returns the output of a command that must succeed.
     #[track_caller]
-    pub fn run_command(&self, arguments: &str) -> String {
+    fn run_command(&self, arguments: &str) -> String {
         expect_success(self.build_command(arguments).output().unwrap())
     }
 
     /// Returns the error output of a command that must fail.
     #[track_caller]
-    pub fn run_failing_command(&self, arguments: &str) -> String {
+    fn run_failing_command(&self, arguments: &str) -> String {
         expect_failure(self.build_command(arguments).output().unwrap())
     }
 
     #[track_caller]
-    pub fn query_json(&self, arguments: &str) -> Value {
+    fn query_json(&self, arguments: &str) -> Value {
         serde_json::from_str(&self.run_command(&format!("{arguments} --json"))).unwrap()
+    }
+}
+
+impl CommandRunner for TestCluster {
+    /// Relative paths start at the cluster's directory, as in `getstripe mnt/0/file`.
+    fn build_command(&self, arguments: &str) -> Command {
+        let mut command = build_command(arguments.split_whitespace());
+        command.env("STRIPEFS_CLUSTER", self.get_directory()).current_dir(self.get_directory());
+        command
     }
 }
 

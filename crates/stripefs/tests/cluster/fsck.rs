@@ -1,11 +1,10 @@
 //! `stripefs fsck`.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
-use std::thread;
+use std::{fs, thread};
 
 use serde_json::Value;
 use stripefs::configuration::Configuration;
@@ -16,7 +15,7 @@ use stripefs_rpc::{Listener, MetadataClient, TlsTransport};
 use stripefs_runtime::Runtime;
 use stripefs_storage::{StorageOptions, StorageServer};
 
-use crate::fixture::{TestCluster, assert_contains, wait_until};
+use crate::fixture::{CommandRunner, TestCluster, assert_contains, wait_until};
 use crate::workload::{KIB, MIB, assert_content, generate_data};
 
 /// Returns the exit status, the findings and the totals.

@@ -9,8 +9,8 @@ use rustix::process::Signal;
 use stripefs::local::{ClusterOptions, LocalCluster, NodeName, ServerOptions};
 
 use crate::fixture::{
-    ClusterPermit, TestCluster, assert_contains, build_command, expect_failure, expect_success, get_launcher,
-    list_all_nodes, wait_until,
+    ClusterPermit, CommandRunner, TestCluster, assert_contains, build_command, expect_failure,
+    expect_success, get_launcher, list_all_nodes, wait_until,
 };
 use crate::workload::{MIB, assert_content, send_signal};
 

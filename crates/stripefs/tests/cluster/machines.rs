@@ -6,10 +6,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use rustix::process::Signal;
-use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::fixture::{ClusterPermit, EXECUTABLE, build_command, expect_failure, expect_success, wait_until};
+use crate::fixture::{ClusterPermit, CommandRunner, EXECUTABLE, build_command, expect_success, wait_until};
 use crate::lifecycle::{ChildGuard, is_mounted_below};
 use crate::workload::send_signal;
 
@@ -45,27 +44,6 @@ impl Machines {
 
     pub fn get_address(&self, index: usize) -> String {
         format!("{}.{index}:{}", self.subnet, self.port)
-    }
-
-    /// Without `--cluster`, the command runs in the administrator's directory.
-    pub fn build_command(&self, arguments: &str) -> Command {
-        let mut command = build_command(arguments.split_whitespace());
-        command.env("STRIPEFS_CLUSTER", "admin").current_dir(self.directory.path());
-        command
-    }
-
-    #[track_caller]
-    pub fn run_command(&self, arguments: &str) -> String {
-        expect_success(self.build_command(arguments).output().unwrap())
-    }
-
-    #[track_caller]
-    pub fn run_failing_command(&self, arguments: &str) -> String {
-        expect_failure(self.build_command(arguments).output().unwrap())
-    }
-
-    pub fn query_json(&self, arguments: &str) -> Value {
-        serde_json::from_str(&self.run_command(&format!("{arguments} --json"))).unwrap()
     }
 
     /// Runs the node of the machine `name`, with no flag, as its systemd unit does.
@@ -136,6 +114,15 @@ impl Machines {
         expect_success(
             Command::new("fusermount3").args(["-u", "-z"]).arg(self.get_path("mnt")).output().unwrap(),
         );
+    }
+}
+
+impl CommandRunner for Machines {
+    /// Without `--cluster`, the command runs in the administrator's directory.
+    fn build_command(&self, arguments: &str) -> Command {
+        let mut command = build_command(arguments.split_whitespace());
+        command.env("STRIPEFS_CLUSTER", "admin").current_dir(self.directory.path());
+        command
     }
 }
 

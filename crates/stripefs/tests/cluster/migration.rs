@@ -20,7 +20,9 @@ use stripefs_protocol::storage::{Mutate, ObjectAccess, Operation, ReadClock, Sto
 use stripefs_protocol::{AccessMode, Capability, Payload};
 use stripefs_rpc::{CallError, Credential, Lane, TlsTransport, Transport};
 
-use crate::fixture::{TestCluster, assert_contains, expect_failure, isolate_descriptors, wait_until};
+use crate::fixture::{
+    CommandRunner, TestCluster, assert_contains, expect_failure, isolate_descriptors, wait_until,
+};
 use crate::workload::{KIB, MIB, assert_content, generate_data, send_signal};
 
 const STALL_LIMIT: Duration = Duration::from_secs(5);

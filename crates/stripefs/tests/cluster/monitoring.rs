@@ -13,7 +13,7 @@ use stripefs_client::{Client, ClientDescription};
 use stripefs_layout::ClientId;
 use stripefs_protocol::metadata::{ListNodes, OpenSession};
 
-use crate::fixture::*;
+use crate::fixture::{CommandRunner, *};
 
 const HOSTILE_NAME: &str = "<b>a\nb\x1b[2J\u{9b}";
 const ESCAPED_NAME: &str = r"/<b>a\nb\u{1b}[2J\u{9b}";

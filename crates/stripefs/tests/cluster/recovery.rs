@@ -1,13 +1,12 @@
 //! Acknowledged data survives killed processes.
 
-use std::fs;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::thread;
+use std::{fs, thread};
 
 use stripefs::local::NodeName;
 
-use crate::fixture::{TestCluster, assert_contains, list_all_nodes, wait_until};
+use crate::fixture::{CommandRunner, TestCluster, assert_contains, list_all_nodes, wait_until};
 use crate::workload::{KIB, MIB, assert_content, generate_data, list_items};
 
 #[test]

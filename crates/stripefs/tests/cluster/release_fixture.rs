@@ -16,7 +16,7 @@ use rustix::fs::{FallocateFlags, XattrFlags, fallocate, lgetxattr, llistxattr, s
 use serde_json::{Value, json};
 use stripefs::local::{ClusterOptions, NodeKind, NodeName};
 
-use crate::fixture::{TestCluster, expect_success, list_all_nodes, wait_until};
+use crate::fixture::{CommandRunner, TestCluster, expect_success, list_all_nodes, wait_until};
 use crate::workload::{KIB, MIB, assert_content};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");

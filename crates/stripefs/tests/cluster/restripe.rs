@@ -13,7 +13,7 @@ use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 use stripefs::local::{ClusterOptions, NodeName, ServerOptions};
 
-use crate::fixture::{TestCluster, assert_contains, expect_success, wait_until};
+use crate::fixture::{CommandRunner, TestCluster, assert_contains, expect_success, wait_until};
 use crate::workload::{KIB, MIB, assert_content, generate_data, list_items};
 
 const SPARSE_FILE_SIZE: u64 = 200_000_000_000;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use stripefs::local::NodeKind;
 
-use crate::fixture::{TestCluster, assert_contains};
+use crate::fixture::{CommandRunner, TestCluster, assert_contains};
 use crate::workload::{KIB, assert_content, generate_data};
 
 const RANK_COUNT: usize = 4;

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use serde_json::Value;
 use stripefs::local::{ClusterOptions, NodeKind, NodeName, ServerOptions};
 
-use crate::fixture::{TestCluster, assert_contains, wait_until};
+use crate::fixture::{CommandRunner, TestCluster, assert_contains, wait_until};
 use crate::workload::{KIB, MIB, assert_content, generate_data, list_items};
 
 /// Writes the files `directory/0`, `directory/1` and so on.

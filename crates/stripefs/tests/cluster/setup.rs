@@ -10,7 +10,7 @@ use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 use stripefs_protocol::storage::{ReadClock, StorageError};
 use stripefs_rpc::{CallError, Credential, Lane, TlsTransport, Transport};
 
-use crate::fixture::{assert_contains, build_command, expect_success, wait_until};
+use crate::fixture::{CommandRunner, assert_contains, build_command, expect_success, wait_until};
 use crate::lifecycle::{count_processes_using, is_mounted_below};
 use crate::machines::Machines;
 use crate::workload::{MIB, generate_data};

@@ -7,6 +7,7 @@ use rustix::fs::{FlockOperation, flock};
 
 use stripefs::local::NodeKind;
 
+use crate::fixture::CommandRunner;
 use crate::support::*;
 use crate::system_calls::*;
 use crate::threads::*;

@@ -10,6 +10,7 @@ use stripefs_client::Striping;
 use stripefs_fuse::control::{self, ControlError};
 use stripefs_protocol::metadata::Residency;
 
+use crate::fixture::CommandRunner;
 use crate::support::*;
 use crate::system_calls::get_errno;
 use crate::threads::run_as_user;

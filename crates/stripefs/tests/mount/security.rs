@@ -10,7 +10,9 @@ use stripefs::configuration::Configuration;
 use stripefs::local::NodeKind;
 use stripefs_client::{Client, ClientOptions, Error, FileError, OpenOptions};
 
-use crate::fixture::{EXECUTABLE, assert_contains, expect_failure, expect_success, list_all_nodes};
+use crate::fixture::{
+    CommandRunner, EXECUTABLE, assert_contains, expect_failure, expect_success, list_all_nodes,
+};
 use crate::support::*;
 use crate::system_calls::get_errno;
 use crate::threads::run_as_user;

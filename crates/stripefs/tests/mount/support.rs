@@ -11,6 +11,7 @@ use rustix::mount::{UnmountFlags, unmount};
 use stripefs::local::NodeKind;
 use stripefs_fuse::control::get_file_identity;
 
+use crate::fixture::CommandRunner;
 pub use crate::fixture::{TestCluster, wait_until};
 
 pub const MIB: usize = 1 << 20;
