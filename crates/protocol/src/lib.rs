@@ -26,5 +26,5 @@ pub use codec::{DecodeError, Frame};
 pub use payload::{Payload, compute_checksum};
 pub use version_set::VersionSet;
 
-/// Peers exchange this when they connect and refuse any other value.
-pub const WIRE_VERSION: u32 = 1;
+/// The version of all messages. Peers exchange the range of versions that they support when they connect.
+pub const WIRE_VERSION: u16 = 1;

@@ -113,3 +113,14 @@ pub trait Service: Send + Sync + 'static {
     fn handle_call(self: Arc<Self>, peer: &Peer, request: Frame, responder: Responder);
     fn handle_message(self: Arc<Self>, peer: &Peer, message: Frame);
 }
+
+/// Replies to each call with its request, for tests of a transport or of a wrapping service.
+pub struct EchoService;
+
+impl Service for EchoService {
+    fn handle_call(self: Arc<Self>, _: &Peer, request: Frame, responder: Responder) {
+        responder.respond_with_frame(request);
+    }
+
+    fn handle_message(self: Arc<Self>, _: &Peer, _: Frame) {}
+}

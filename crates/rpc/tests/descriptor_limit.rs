@@ -6,16 +6,6 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use stripefs_protocol::Frame;
 use stripefs_rpc::*;
 
-struct Echo;
-
-impl Service for Echo {
-    fn handle_call(self: Arc<Self>, _: &Peer, request: Frame, responder: Responder) {
-        responder.respond_with_frame(request);
-    }
-
-    fn handle_message(self: Arc<Self>, _: &Peer, _: Frame) {}
-}
-
 #[tokio::test]
 async fn idle_connections_are_closed_before_descriptors_run_out() {
     setrlimit(Resource::Nofile, Rlimit { current: Some(256), ..getrlimit(Resource::Nofile) }).unwrap();
@@ -24,7 +14,7 @@ async fn idle_connections_are_closed_before_descriptors_run_out() {
         [Role::Server, Role::Client].map(|role| authority.issue_credential(role, "node").unwrap());
     let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), &server).unwrap();
     let address = listener.get_address();
-    tokio::spawn(listener.serve(Arc::new(Echo)));
+    tokio::spawn(listener.serve(Arc::new(EchoService)));
     let transports: Vec<_> = (0..200).map(|_| TlsTransport::new(&client)).collect();
     for transport in &transports {
         assert_eq!(

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use stripefs_consensus::{RaftOptions, RaftStore, ReplicatedStore, StateMachine, StoreError, Transaction};
 use stripefs_layout::MetadataNodeId;
 use stripefs_protocol::Frame;
-use stripefs_rpc::{Lane, Peer, Responder, Role, RpcError, Service, Transport};
+use stripefs_rpc::{EchoService, Lane, Peer, Responder, Role, RpcError, Service, Transport};
 use tokio::time::sleep;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -46,17 +46,6 @@ impl StateMachine for Appender {
         transaction.put_value(command[..index].to_vec(), value);
         Ok(reply)
     }
-}
-
-/// Replies with the request.
-pub struct Echo;
-
-impl Service for Echo {
-    fn handle_call(self: Arc<Self>, _: &Peer, request: Frame, responder: Responder) {
-        responder.respond_with_frame(request);
-    }
-
-    fn handle_message(self: Arc<Self>, _: &Peer, _: Frame) {}
 }
 
 #[derive(Default)]
@@ -188,7 +177,7 @@ impl Cluster {
     pub async fn start_replicas(&mut self, indexes: impl IntoIterator<Item = usize>) {
         for index in indexes {
             let store = self.open_store(index).await.unwrap();
-            self.network.lock().services.insert(index, store.create_service(Arc::new(Echo)));
+            self.network.lock().services.insert(index, store.create_service(Arc::new(EchoService)));
             self.stores.insert(index, store);
         }
     }

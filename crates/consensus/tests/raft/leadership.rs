@@ -8,7 +8,7 @@ use stripefs_consensus::{ConsensusError, MAX_COMMAND_SIZE, ReplicatedStore};
 use stripefs_protocol::Frame;
 use stripefs_rpc::Role;
 
-use crate::cluster::{Cluster, Echo, OBSERVATION_TIME, call_service, get_address, wait_until};
+use crate::cluster::{Cluster, OBSERVATION_TIME, call_service, get_address, wait_until};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn concurrent_proposals_apply_once_and_in_order() {
@@ -113,7 +113,7 @@ async fn a_shutdown_returns_once_another_replica_leads() {
 async fn only_raft_frames_from_servers_bypass_the_inner_service() {
     let cluster = Cluster::start(1).await;
     wait_until("the replica leads", || cluster.find_leader()).await;
-    let service = cluster.stores[&0].create_service(Arc::new(Echo));
+    let service = cluster.stores[&0].create_service(Arc::new(stripefs_rpc::EchoService));
     for (role, header, is_echoed) in [
         (Role::Server, &[0u8, 1][..], true),
         (Role::Server, &[], true),

@@ -9,10 +9,13 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::*;
 use crate::credential::SERVER_NAME;
-use crate::{Authority, Credential, Lane, Peer, Responder, Role, RpcError, Service, Transport};
+use crate::{Authority, Credential, EchoService, Lane, Role, RpcError, Transport};
 
-/// Returns the result of a call to a server that presents a certificate of `role` and sends `version`.
-async fn call_server(role: Role, version: u32) -> Result<Frame, RpcError> {
+const OWN_VERSIONS: (u16, u16) = (WIRE_VERSION, WIRE_VERSION);
+const UNKNOWN_VERSIONS: (u16, u16) = (999, 1000);
+
+/// Returns the result of a call to a server that presents a certificate of `role` and sends `versions`.
+async fn call_server(role: Role, versions: (u16, u16)) -> Result<Frame, RpcError> {
     let credential = Authority::generate().unwrap().issue_credential(role, "node").unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let reply = TlsTransport::new(&credential).call_frame(
@@ -24,7 +27,7 @@ async fn call_server(role: Role, version: u32) -> Result<Frame, RpcError> {
         let mut socket = listener.accept().await?.0;
         admission::read_server_marker(&mut socket).await?;
         let mut stream = TlsAcceptor::from(credential.server_config).accept(socket).await?;
-        stream.write_u32(version).await?;
+        stream.write_u32(wire::encode_version_range(versions.0, versions.1)).await?;
         stream.read_u32().await
     });
     reply.await
@@ -32,7 +35,7 @@ async fn call_server(role: Role, version: u32) -> Result<Frame, RpcError> {
 
 #[tokio::test]
 async fn a_client_refuses_a_server_without_the_server_role() {
-    let result = call_server(Role::Administrator, WIRE_VERSION).await;
+    let result = call_server(Role::Administrator, OWN_VERSIONS).await;
     assert!(
         matches!(result, Err(RpcError::Refused { reason, .. }) if reason.contains("not a server certificate"))
     );
@@ -40,18 +43,16 @@ async fn a_client_refuses_a_server_without_the_server_role() {
 
 #[tokio::test]
 async fn a_client_refuses_an_unknown_wire_version() {
-    let result = call_server(Role::Server, 999).await;
+    let result = call_server(Role::Server, UNKNOWN_VERSIONS).await;
     assert!(matches!(result, Err(RpcError::Refused { reason, .. }) if reason.contains("wire version 999")));
 }
 
-struct Echo;
-
-impl Service for Echo {
-    fn handle_call(self: Arc<Self>, _: &Peer, request: Frame, responder: Responder) {
-        responder.respond_with_frame(request);
-    }
-
-    fn handle_message(self: Arc<Self>, _: &Peer, _: Frame) {}
+#[tokio::test]
+async fn a_later_release_that_supports_this_wire_version_is_accepted() {
+    let versions = (WIRE_VERSION, 999);
+    assert_eq!(send_raw_call(|_| {}, versions, 0, 0).await.unwrap().kind, wire::Kind::Reply);
+    // This server closes the connection after the handshake.
+    assert!(matches!(call_server(Role::Server, versions).await, Err(RpcError::ConnectionLost { .. })));
 }
 
 #[tokio::test]
@@ -62,7 +63,7 @@ async fn a_queued_client_keeps_waiting_while_a_server_skips_the_queue() {
     let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), &server).unwrap();
     let (address, queue) = (listener.get_address(), listener.handshakes.clone());
     let permits = queue.0.acquire_many(queue.0.available_permits() as u32).await;
-    tokio::spawn(listener.serve(Arc::new(Echo)));
+    tokio::spawn(listener.serve(Arc::new(EchoService)));
     let call =
         |credential| TlsTransport::new(credential).call_frame(address, Lane::Control, Frame::default());
     let mut client_reply = call(&client);
@@ -76,10 +77,10 @@ async fn a_queued_client_keeps_waiting_while_a_server_skips_the_queue() {
     assert_eq!(client_reply.await, Ok(Frame::default()));
 }
 
-/// Sends `version` and one call with the given sizes but no content, and returns the first packet back.
+/// Sends `versions` and one call with the given sizes but no content, and returns the first packet back.
 async fn send_raw_call(
     change_credential: impl FnOnce(&mut Credential),
-    version: u32,
+    versions: (u16, u16),
     header_size: usize,
     attachment_size: usize,
 ) -> std::io::Result<wire::Packet> {
@@ -89,10 +90,11 @@ async fn send_raw_call(
     change_credential(&mut client);
     let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), &server)?;
     let socket = TcpStream::connect(listener.get_address()).await?;
-    tokio::spawn(listener.serve(Arc::new(Echo)));
+    tokio::spawn(listener.serve(Arc::new(EchoService)));
     let mut stream =
         TlsConnector::from(client.client_config).connect(SERVER_NAME.try_into().unwrap(), socket).await?;
     stream.read_u32().await?;
+    let version = wire::encode_version_range(versions.0, versions.1);
     let sizes = [header_size as u32, 1, attachment_size as u32].map(u32::to_be_bytes).concat();
     stream.write_all(&[&version.to_be_bytes()[..], &[0; 9], &sizes].concat()).await?;
     wire::read_packet(&mut stream, MAX_FRAME_SIZE).await
@@ -100,10 +102,10 @@ async fn send_raw_call(
 
 #[tokio::test]
 async fn a_server_closes_the_connection_after_an_unknown_version_or_an_oversized_prefix() {
-    assert_eq!(send_raw_call(|_| {}, WIRE_VERSION, 0, 0).await.unwrap().kind, wire::Kind::Reply);
-    assert!(send_raw_call(|_| {}, 999, 0, 0).await.is_err());
-    assert!(send_raw_call(|_| {}, WIRE_VERSION, MAX_HEADER_SIZE + 1, 0).await.is_err());
-    assert!(send_raw_call(|_| {}, WIRE_VERSION, 0, MAX_CLIENT_FRAME_SIZE + 1).await.is_err());
+    assert_eq!(send_raw_call(|_| {}, OWN_VERSIONS, 0, 0).await.unwrap().kind, wire::Kind::Reply);
+    assert!(send_raw_call(|_| {}, UNKNOWN_VERSIONS, 0, 0).await.is_err());
+    assert!(send_raw_call(|_| {}, OWN_VERSIONS, MAX_HEADER_SIZE + 1, 0).await.is_err());
+    assert!(send_raw_call(|_| {}, OWN_VERSIONS, 0, MAX_CLIENT_FRAME_SIZE + 1).await.is_err());
 }
 
 #[derive(Debug)]
@@ -124,7 +126,7 @@ async fn a_server_refuses_a_client_without_a_certificate() {
     let remove_certificate = |credential: &mut Credential| {
         Arc::make_mut(&mut credential.client_config).client_auth_cert_resolver = Arc::new(NoCertificate);
     };
-    let error = send_raw_call(remove_certificate, WIRE_VERSION, 0, 0).await.unwrap_err();
+    let error = send_raw_call(remove_certificate, OWN_VERSIONS, 0, 0).await.unwrap_err();
     assert!(error.to_string().contains("CertificateRequired"), "{error}");
 }
 

@@ -1,7 +1,9 @@
 //! The byte stream inside TLS. Integers are big-endian.
 //!
-//! The accepting side sends `WIRE_VERSION: u32`, and the connecting side answers with its own. Then each
-//! packet is `kind: u8, id: u64, header_size: u32, attachment_count: u32`, one `u32` size per attachment,
+//! The accepting side sends the oldest and the newest wire version that it supports, as two `u16`, and the
+//! connecting side answers with its own. Both use the newest common one, so that a later release can serve this one.
+//!
+//! Each packet is `kind: u8, id: u64, header_size: u32, attachment_count: u32`, one `u32` size per attachment,
 //! the header, and the attachments.
 
 use std::io;
@@ -85,14 +87,20 @@ pub(super) fn check_frame(frame: &Frame, size_limit: usize) -> io::Result<()> {
     check_limit("frame size", frame.get_size(), size_limit)
 }
 
+pub(super) fn encode_version_range(oldest: u16, newest: u16) -> u32 {
+    u32::from(oldest) << 16 | u32::from(newest)
+}
+
 pub(super) async fn write_version(stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
-    stream.write_u32(WIRE_VERSION).await?;
+    stream.write_u32(encode_version_range(WIRE_VERSION, WIRE_VERSION)).await?;
     stream.flush().await
 }
 
-pub(super) fn check_version(version: u32) -> io::Result<()> {
-    if version != WIRE_VERSION {
-        let reason = format!("the peer uses wire version {version}, and this node uses {WIRE_VERSION}");
+pub(super) fn check_version(encoded_range: u32) -> io::Result<()> {
+    let (oldest, newest) = ((encoded_range >> 16) as u16, encoded_range as u16);
+    if !(oldest..=newest).contains(&WIRE_VERSION) {
+        let reason =
+            format!("the peer supports wire version {oldest} to {newest}, and this node only {WIRE_VERSION}");
         return Err(io::Error::new(io::ErrorKind::Unsupported, reason));
     }
     Ok(())
