@@ -19,7 +19,12 @@ fn encode_response<C: Call>(response: C::Response) -> Frame {
 }
 
 impl Leader {
-    pub async fn answer_request(self: Arc<Self>, request: MetadataRequest) -> Result<Frame> {
+    pub async fn answer_request(
+        self: Arc<Self>,
+        credential_name: &str,
+        request: MetadataRequest,
+    ) -> Result<Frame> {
+        self.check_ownership(credential_name, &request)?;
         if matches!(
             request,
             MetadataRequest::Namespace(_)
@@ -29,7 +34,7 @@ impl Leader {
         }
         match request {
             MetadataRequest::Namespace(request) => self.answer_namespace_request(request).await,
-            MetadataRequest::Session(request) => self.answer_session_request(request).await,
+            MetadataRequest::Session(request) => self.answer_session_request(credential_name, request).await,
             MetadataRequest::Layout(request) => self.answer_layout_request(request).await,
             MetadataRequest::Server(request) => self.answer_server_request(request).await,
             MetadataRequest::Administration(request) => self.answer_administration_request(request).await,
@@ -110,7 +115,7 @@ impl Leader {
         })
     }
 
-    async fn answer_session_request(&self, request: SessionRequest) -> Result<Frame> {
+    async fn answer_session_request(&self, credential_name: &str, request: SessionRequest) -> Result<Frame> {
         use SessionRequest as Request;
         Ok(match request {
             Request::CheckLeader(_) | Request::WaitForLeadership(_) => encode_response::<CheckLeader>(()),
@@ -121,7 +126,7 @@ impl Leader {
                 )
             }
             Request::OpenSession(request) => {
-                encode_response::<OpenSession>(self.open_session(request).await?)
+                encode_response::<OpenSession>(self.open_session(credential_name, request).await?)
             }
             Request::RenewSession(request) => {
                 encode_response::<RenewSession>(self.renew_session(request).await?)

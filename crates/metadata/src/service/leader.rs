@@ -81,10 +81,7 @@ impl Leader {
         let rows = runtime.run_blocking(move || SESSIONS.scan_rows(&*view, &(), None, usize::MAX)).await?;
         let view = store.get_view();
         let initial_revoked_names = runtime.run_blocking(move || list_revoked_names(&*view)).await?;
-        let inherited: Vec<_> = rows.iter().map(|(id, record)| (*id, record.client)).collect();
-        let mut table = SessionTable::new(term, &inherited, runtime.get_boot_time());
-        rows.iter().for_each(|(id, record)| table.inherit_silence(*id, record.silence));
-        rows.iter().filter(|(_, record)| record.is_evicted).for_each(|(id, _)| table.evict_session(*id));
+        let table = SessionTable::new(term, rows, runtime.get_boot_time());
         let sessions = Arc::new(SharedSessions(Mutex::new(table)));
         let controller = Controller::start(
             runtime.clone(),

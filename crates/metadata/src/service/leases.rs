@@ -75,8 +75,9 @@ impl Conflicts {
             | Change::SetCopyCount(_)
             | Change::StartArchiveAction(_)
             | Change::SetFileLock { .. }
-            | Change::OpenSession(_)
-            | Change::EndSession(_) | Change::EvictSession(_)
+            | Change::OpenSession { .. }
+            | Change::EndSession(_)
+            | Change::EvictSession(_)
             | Change::RecordSilences(_)
             // An orphan gets no lease.
             | Change::DeleteOrphans(_)

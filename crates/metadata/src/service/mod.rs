@@ -8,6 +8,7 @@ mod leader;
 mod leases;
 mod maintenance;
 mod monitoring;
+mod ownership;
 mod point_reads;
 mod relay;
 mod sessions;
@@ -171,7 +172,7 @@ impl Replica {
                     let election = self.store.wait_for_leader_change(None);
                     self.runtime.run_with_timeout(ELECTION_WAIT, election).await.unwrap_or_default();
                 }
-                self.get_leader_for_peer(peer).await?.answer_request(request).await
+                self.get_leader_for_peer(peer).await?.answer_request(&peer.name, request).await
             }
         }
     }

@@ -88,6 +88,7 @@ impl Leader {
                 let (description, locked_file_count) = (record.description, record.locked_file_count.into());
                 Some(ClientStatus {
                     session,
+                    credential_name: record.credential_name,
                     description,
                     state,
                     silence,

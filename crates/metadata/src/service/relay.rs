@@ -26,7 +26,7 @@ impl Replica {
             RelayRequest::Deliver { sender_name, request } => {
                 let leader = self.get_leader_for_peer(peer).await?;
                 // The follower's state may be older than the revocation.
-                leader.check_revocation(sender_name.into()).await?;
+                leader.check_revocation(sender_name.as_str().into()).await?;
                 match decode_request(create_frame(request))? {
                     // The leader cannot send to this server either, so it does not count as up.
                     MetadataRequest::Server(ServerRequest::Heartbeat(heartbeat)) => {
@@ -34,7 +34,7 @@ impl Replica {
                         let response = HeartbeatResponse { is_registered: true, tier: None };
                         Ok(Frame::encode(&Ok::<_, MetadataError>(response)))
                     }
-                    request => leader.answer_request(request).await,
+                    request => leader.answer_request(&sender_name, request).await,
                 }
             }
         }

@@ -26,20 +26,25 @@ impl Leader {
         Ok(())
     }
 
-    pub async fn open_session(&self, request: OpenSession) -> Result<SessionId> {
+    pub async fn open_session(&self, credential_name: &str, request: OpenSession) -> Result<SessionId> {
         let client = request.client;
         // A retry must not leave a session behind, because a new leader would wait for it to expire.
         let now = self.runtime.get_boot_time();
         if let Some(session) = self.with_sessions(|table| table.find_unused_session(client, now)) {
             let record = self.read_state(move |view| Ok(SESSIONS.get_row(view, &session)?)).await?;
-            if record.is_some_and(|record| record.locked_file_count == 0) {
+            if record.is_some_and(|record| {
+                record.locked_file_count == 0 && record.credential_name == credential_name
+            }) {
                 return Ok(session);
             }
         }
         let ClientDescription { host_name, mount_point, pid } = request.description.clone();
-        let session: SessionId = self.commit_change(Change::OpenSession(request)).await?;
-        tracing::info!(%session, host_name, mount_point, pid, "a client has opened a session");
-        self.with_sessions(|table| table.add_session(session, client, self.runtime.get_boot_time()));
+        let change = Change::OpenSession { request, credential_name: credential_name.into() };
+        let session: SessionId = self.commit_change(change).await?;
+        tracing::info!(%session, credential_name, host_name, mount_point, pid, "a client has opened a session");
+        self.with_sessions(|table| {
+            table.add_session(session, client, credential_name, self.runtime.get_boot_time())
+        });
         Ok(session)
     }
 

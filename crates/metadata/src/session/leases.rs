@@ -81,6 +81,10 @@ impl LeaseTable {
         self.holders.get_mut(&id.number).filter(|_| id.leader_term == self.term)
     }
 
+    pub fn get_session(&mut self, id: LeaseHolder) -> Option<SessionId> {
+        self.get_holder(id).map(|holder| holder.session)
+    }
+
     fn remove_leases(&mut self, holder: u64, files: impl IntoIterator<Item = FileId>) {
         for file in files {
             let Some(leases) = self.leases.get_mut(&file) else { continue };

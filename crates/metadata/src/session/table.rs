@@ -15,6 +15,7 @@ use tokio::sync::Notify;
 
 use super::layout_locks::{Holder, LayoutLockIndex};
 use crate::limits::MAX_LAYOUT_LOCK_COUNT;
+use crate::state::SessionRecord;
 
 /// The most time that counts toward expiry between two confirmations of leadership. The rest of a longer
 /// gap is a pause of the leader or a lost quorum, during which no client could renew.
@@ -41,7 +42,8 @@ fn get_release_timeout() -> Duration {
 #[derive(Default)]
 struct Session {
     client: ClientId,
-    heard_at: BootTime,
+    credential_name: String,
+    contact_time: BootTime,
     silence: Duration,
     /// At least the silence in the replicated state. No lease is granted unless it is zero.
     recorded_silence: Duration,
@@ -65,6 +67,24 @@ struct Session {
 }
 
 impl Session {
+    /// Returns a session that an earlier leader has opened.
+    fn from_record(record: SessionRecord, now: BootTime) -> Self {
+        let SessionRecord { client, credential_name, is_evicted, silence, .. } = record;
+        let limit =
+            if silence < SESSION_TIMEOUT { SESSION_TIMEOUT - INHERITANCE_GRACE_PERIOD } else { silence };
+        Self {
+            client,
+            credential_name,
+            contact_time: now,
+            silence: silence.min(limit),
+            recorded_silence: silence,
+            has_unknown_locks: true,
+            is_of_earlier_term: true,
+            is_evicted,
+            ..Self::default()
+        }
+    }
+
     fn is_live(&self) -> bool {
         self.silence < SESSION_TIMEOUT && !self.is_evicted
     }
@@ -105,7 +125,7 @@ pub(crate) struct SessionTable {
     unknown_session_count: usize,
     earlier_term_session_count: usize,
     recovery_time_left: Duration,
-    confirmed_at: BootTime,
+    confirmation_time: BootTime,
 }
 
 fn get_live_session(
@@ -117,31 +137,19 @@ fn get_live_session(
 }
 
 impl SessionTable {
-    pub fn new(term: u64, inherited_sessions: &[(SessionId, ClientId)], now: BootTime) -> Self {
-        let sessions = inherited_sessions.iter().map(|&(id, client)| {
-            (
-                id,
-                Session {
-                    client,
-                    heard_at: now,
-                    has_unknown_locks: true,
-                    is_of_earlier_term: true,
-                    ..Session::default()
-                },
-            )
-        });
+    pub fn new(term: u64, inherited: Vec<(SessionId, SessionRecord)>, now: BootTime) -> Self {
+        let session_count = inherited.len();
         Self {
             term,
-            sessions: sessions.collect(),
+            sessions: inherited
+                .into_iter()
+                .map(|(id, record)| (id, Session::from_record(record, now)))
+                .collect(),
             locks: LayoutLockIndex::default(),
-            unknown_session_count: inherited_sessions.len(),
-            earlier_term_session_count: inherited_sessions.len(),
-            recovery_time_left: if inherited_sessions.is_empty() {
-                Duration::ZERO
-            } else {
-                MIN_RECOVERY_TIME
-            },
-            confirmed_at: now,
+            unknown_session_count: session_count,
+            earlier_term_session_count: session_count,
+            recovery_time_left: if session_count == 0 { Duration::ZERO } else { MIN_RECOVERY_TIME },
+            confirmation_time: now,
         }
     }
 
@@ -158,15 +166,21 @@ impl SessionTable {
         get_live_session(&mut self.sessions, id).map(drop)
     }
 
-    pub fn add_session(&mut self, id: SessionId, client: ClientId, now: BootTime) {
-        self.sessions.insert(id, Session { client, heard_at: now, ..Session::default() });
+    pub fn has_other_owner(&self, id: SessionId, credential_name: &str) -> bool {
+        self.sessions.get(&id).is_some_and(|session| session.credential_name != credential_name)
+    }
+
+    pub fn add_session(&mut self, id: SessionId, client: ClientId, credential_name: &str, now: BootTime) {
+        let credential_name = credential_name.into();
+        self.sessions
+            .insert(id, Session { client, credential_name, contact_time: now, ..Session::default() });
     }
 
     /// Returns a session that an earlier attempt of the same `OpenSession` may have opened, and renews it.
     pub fn find_unused_session(&mut self, client: ClientId, now: BootTime) -> Option<SessionId> {
         let (&id, session) = self.sessions.iter_mut().rev().find(|(_, session)| session.client == client)?;
         (!session.has_renewed && session.is_live() && session.recorded_silence.is_zero()).then(|| {
-            (session.heard_at, session.silence) = (now, Duration::ZERO);
+            (session.contact_time, session.silence) = (now, Duration::ZERO);
             id
         })
     }
@@ -218,14 +232,6 @@ impl SessionTable {
         locks.take(limit).collect()
     }
 
-    pub fn inherit_silence(&mut self, id: SessionId, silence: Duration) {
-        if let Some(session) = self.sessions.get_mut(&id) {
-            let limit =
-                if silence < SESSION_TIMEOUT { SESSION_TIMEOUT - INHERITANCE_GRACE_PERIOD } else { silence };
-            (session.silence, session.recorded_silence) = (silence.min(limit), silence);
-        }
-    }
-
     /// Returns the silences to commit: those that have grown by a step, and zero for those that have ended.
     pub fn begin_silence_record(&mut self) -> Vec<(SessionId, Duration)> {
         let silences = self.sessions.iter_mut().filter_map(|(&id, session)| {
@@ -249,18 +255,18 @@ impl SessionTable {
     /// Ends the session's silence. Returns whether a later leader would know that too, as a lease requires.
     pub fn end_silence(&mut self, id: SessionId, now: BootTime) -> Result<bool, MetadataError> {
         let session = get_live_session(&mut self.sessions, id)?;
-        (session.heard_at, session.silence) = (now, Duration::ZERO);
+        (session.contact_time, session.silence) = (now, Duration::ZERO);
         Ok(session.recorded_silence.is_zero())
     }
 
     /// Counts the time up to a confirmation of leadership, and returns the sessions whose locks can be
     /// released.
     pub fn advance_time(&mut self, now: BootTime) -> Vec<SessionId> {
-        let interval = (now - std::mem::replace(&mut self.confirmed_at, now)).min(MAX_COUNTED_INTERVAL);
+        let interval = (now - std::mem::replace(&mut self.confirmation_time, now)).min(MAX_COUNTED_INTERVAL);
         self.recovery_time_left = self.recovery_time_left.saturating_sub(interval);
         let release_timeout = get_release_timeout();
         let ended = self.sessions.iter_mut().filter_map(|(&id, session)| {
-            session.silence += interval.min(now - session.heard_at);
+            session.silence += interval.min(now - session.contact_time);
             (session.silence >= release_timeout).then_some(id)
         });
         ended.collect()
@@ -275,7 +281,7 @@ impl SessionTable {
         now: BootTime,
     ) -> Result<Option<Vec<FileId>>, MetadataError> {
         let session = get_live_session(&mut self.sessions, request.session)?;
-        (session.heard_at, session.silence) = (now, Duration::ZERO);
+        (session.contact_time, session.silence) = (now, Duration::ZERO);
         if request
             .acknowledged
             .is_some_and(|id| id.leader_term != self.term || id.number > session.answered_number)

@@ -11,6 +11,7 @@ use bytes::Bytes;
 pub(crate) use replies::Reply;
 use replies::{RequestState, get_request_state, record_reply};
 use serde::{Deserialize, Serialize};
+pub(crate) use sessions::SessionRecord;
 use stripefs_consensus::{StateMachine, StoreError, Transaction, View, decode_value, encode_value};
 use stripefs_controller::FIRST_COMMAND_TAG;
 use stripefs_layout::{ClientId, FileId, SessionId, Timestamp};
@@ -60,7 +61,10 @@ pub(crate) enum Change {
         request: SetFileLock,
         refusal: Option<FileError>,
     },
-    OpenSession(OpenSession),
+    OpenSession {
+        request: OpenSession,
+        credential_name: String,
+    },
     EndSession(SessionId),
     EvictSession(SessionId),
     RecordSilences(Vec<(SessionId, Duration)>),
@@ -100,7 +104,7 @@ impl Change {
             | Self::StartArchiveAction(StartArchiveAction { id, .. })
             | Self::SetFileLock { request: SetFileLock { id, .. }, .. } => Some(*id),
             Self::BeginTerm { .. }
-            | Self::OpenSession(_)
+            | Self::OpenSession { .. }
             | Self::EndSession(_)
             | Self::EvictSession(_)
             | Self::RecordSilences(_)
@@ -189,7 +193,9 @@ fn apply_change(
             *is_final = outcome != LockOutcome::Waiting;
             Ok(encode_value(&outcome).into())
         }
-        Change::OpenSession(request) => encode_response(sessions::open_session(transaction, request)),
+        Change::OpenSession { request, credential_name } => {
+            encode_response(sessions::open_session(transaction, request, credential_name))
+        }
         Change::EndSession(session) => encode_response(sessions::end_session(transaction, session)),
         Change::EvictSession(session) => encode_response(sessions::evict_session(transaction, session)),
         Change::RecordSilences(silences) => encode_response(sessions::record_silences(transaction, silences)),

@@ -16,6 +16,8 @@ const MAX_SESSION_COUNT: u64 = 100_000;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SessionRecord {
     pub client: ClientId,
+    /// Only this credential may use the session.
+    pub credential_name: String,
     pub description: ClientDescription,
     /// It gets no further lease.
     pub is_evicted: bool,
@@ -28,7 +30,11 @@ pub(crate) fn get_session(view: &dyn View, session: SessionId) -> Result<Session
     Ok(SESSIONS.get_row(view, &session)?.ok_or(MetadataError::SessionExpired(session))?)
 }
 
-pub(crate) fn open_session(transaction: &mut dyn Transaction, request: OpenSession) -> Result<SessionId> {
+pub(crate) fn open_session(
+    transaction: &mut dyn Transaction,
+    request: OpenSession,
+    credential_name: String,
+) -> Result<SessionId> {
     let counters = update_counters(transaction, |counters| {
         counters.last_session = counters.last_session.get_next();
         counters.session_count += 1;
@@ -39,6 +45,7 @@ pub(crate) fn open_session(transaction: &mut dyn Transaction, request: OpenSessi
     }
     let record = SessionRecord {
         client: request.client,
+        credential_name,
         description: request.description,
         is_evicted: false,
         locked_file_count: 0,

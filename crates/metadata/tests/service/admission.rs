@@ -1,6 +1,7 @@
 //! Roles, root squash, limits, leadership and versions.
 
 use stripefs_consensus::{LeaderChange, MemoryView};
+use stripefs_layout::{ClientId, SessionId};
 use stripefs_metadata::{MetadataOptions, MetadataStateMachine};
 use stripefs_protocol::metadata::*;
 use stripefs_protocol::{Call, Frame};
@@ -110,4 +111,41 @@ async fn a_new_leader_refuses_a_revoked_name_that_a_stale_filter_has_admitted() 
     assert_eq!(list_errors().await, [Some(MetadataError::Revoked), Some(MetadataError::Revoked)]);
     set_revocation(false).await.unwrap();
     assert_eq!(list_errors().await, [None, None]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_credential_that_opened_a_session_can_use_it() {
+    let fixture = Fixture::start();
+    let (session, file) = (fixture.open_session(1).await, fixture.create_file(ROOT, "file").await);
+    let build_lock =
+        |kind| FileLock { session, owner: 1, pid: 1, family: LockFamily::Fcntl, kind, range: 0..1 };
+    let set_lock =
+        |kind| SetFileLock { id: fixture.allocate_id(), file, lock: build_lock(kind), waits: false };
+    fixture.call(set_lock(LockKind::Exclusive)).await.unwrap();
+
+    // The second leader has only the stored record of the session.
+    for leader_index in [0, 1] {
+        let renew_leases = |session, holder| RenewLeases { session, holder, recall_count: 0, is_idle: false };
+        let holder = fixture.call(renew_leases(session, None)).await.unwrap().holder;
+        let call_as_other = async |request: MetadataRequest| {
+            let peer = Peer { role: Role::Client, name: "other".into(), address: get_address(8) };
+            fixture.call_as_peer(leader_index, peer, Frame::encode(&request)).await
+        };
+        let open = OpenSession { client: ClientId(2), description: Default::default() };
+        let own_session = call_as_other(open.into()).await.decode::<Result<SessionId>>().unwrap().unwrap();
+        for request in [
+            CloseSession { session }.into(),
+            RenewSession { session, acknowledged: None, updates: Vec::new() }.into(),
+            set_lock(LockKind::Unlock).into(),
+            Open { user: build_user(0), session, file, mask: 4, holder: None }.into(),
+            renew_leases(session, None).into(),
+            renew_leases(own_session, Some(holder)).into(),
+        ] {
+            let reply: Result<()> = call_as_other(MetadataRequest::clone(&request)).await.decode().unwrap();
+            assert_eq!(reply, Err(MetadataError::SessionExpired(session)), "{request:?}");
+        }
+        let locks = fixture.call(ListLocks { sessions: None, file: Some(file) }).await.unwrap();
+        assert_eq!(locks.file_locks, [(file, build_lock(LockKind::Exclusive))]);
+        fixture.change_leader();
+    }
 }

@@ -212,6 +212,8 @@ pub enum SessionState {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClientStatus {
     pub session: SessionId,
+    /// Verified, unlike `description`.
+    pub credential_name: String,
     pub description: ClientDescription,
     pub state: SessionState,
     /// The time since its last lease.

@@ -92,6 +92,7 @@ fn print_clients(clients: &[ClientStatus], is_json: bool) -> Result<()> {
         let convert_client = |client: &ClientStatus| {
             json!({
                 "session": client.session,
+                "credential_name": client.credential_name,
                 "host_name": client.description.host_name,
                 "mount_point": client.description.mount_point,
                 "pid": client.description.pid,

@@ -1,0 +1,52 @@
+//! Restricts a session and its leases to the credential that opened it.
+//!
+//! Session IDs are consecutive. Without this rule any client could release another's locks while that one still
+//! writes under them, which even an administrator's eviction does not do.
+
+use stripefs_layout::SessionId;
+use stripefs_protocol::metadata::*;
+
+use super::Leader;
+use crate::failure::Result;
+
+/// Returns the session and the lease holder in whose name `request` acts.
+fn get_actors(request: &MetadataRequest) -> (Option<SessionId>, Option<LeaseHolder>) {
+    use MetadataRequest::{Administration, Layout, Lease, Namespace, Relay, Server, Session};
+    let get_opening_session = |create: &Create| create.open.map(|(session, _)| session);
+    match request {
+        Namespace(NamespaceRequest::Open(open)) => (Some(open.session), open.holder),
+        Namespace(NamespaceRequest::Create(create)) => (get_opening_session(create), None),
+        Namespace(NamespaceRequest::SetAttributes(request)) => (request.lock_session, None),
+        Layout(LayoutRequest::GetLayout(request)) => (request.session, None),
+        Session(
+            SessionRequest::RenewSession(RenewSession { session, .. })
+            | SessionRequest::CloseSession(CloseSession { session })
+            | SessionRequest::ReportActivity(ReportActivity { session, .. })
+            | SessionRequest::SetFileLock(SetFileLock { lock: FileLock { session, .. }, .. }),
+        ) => (Some(*session), None),
+        Lease(LeaseRequest::RenewLeases(request)) => (Some(request.session), request.holder),
+        Lease(LeaseRequest::LeaseFiles(request)) => (None, Some(request.holder)),
+        Lease(LeaseRequest::ChangeDirectory(ChangeDirectory { holder, change, .. })) => match change {
+            DirectoryChange::Create(create) => (get_opening_session(create), Some(*holder)),
+            DirectoryChange::Unlink(_) => (None, Some(*holder)),
+        },
+        Namespace(_) | Layout(_) | Session(_) | Lease(_) | Server(_) | Administration(_) | Relay(_) => {
+            (None, None)
+        }
+    }
+}
+
+impl Leader {
+    /// For the sender, another credential's session is like one that has ended.
+    pub fn check_ownership(&self, credential_name: &str, request: &MetadataRequest) -> Result<()> {
+        let (session, holder) = get_actors(request);
+        let holder_session = holder.and_then(|holder| self.leases.table.lock().get_session(holder));
+        let is_foreign = |session: &SessionId| {
+            self.with_sessions(|table| table.has_other_owner(*session, credential_name))
+        };
+        match session.into_iter().chain(holder_session.filter(|id| Some(*id) != session)).find(is_foreign) {
+            Some(session) => Err(MetadataError::SessionExpired(session).into()),
+            None => Ok(()),
+        }
+    }
+}
