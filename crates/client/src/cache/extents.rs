@@ -12,6 +12,9 @@ use crate::Result;
 const CAPACITY: u64 = 256 << 20;
 /// Bounds the data that was read ahead and is not used yet, so that many readers do not evict each other's.
 const MAX_READ_AHEAD_BYTES: u64 = CAPACITY / 2;
+/// A stream reads ahead only while this multiple of its distance is left of that bound. One stream then gets
+/// a quarter of the bound, and each of many an equal share, so a finished stream leaves little unused.
+const READ_AHEAD_HEADROOM_FACTOR: u64 = 3;
 /// The bytes that an extent costs beyond its data.
 const EXTENT_OVERHEAD: u64 = 256;
 
@@ -82,7 +85,7 @@ impl ExtentCache {
         kind: FetchKind,
         get_limit: impl Fn(u64) -> u64,
     ) -> Vec<(Arc<Extent>, bool)> {
-        let mut extents = Vec::new();
+        let (mut extents, start) = (Vec::new(), range.start);
         while !range.is_empty() {
             let mut end = get_limit(range.start).min(range.end);
             match self.entries.range_mut((lease_number, range.start + 1)..=(lease_number, u64::MAX)).next() {
@@ -97,7 +100,9 @@ impl ExtentCache {
                 Some((_, entry)) => end = end.min(entry.extent.range.start),
                 None => {}
             }
-            if kind == FetchKind::ReadAhead && self.read_ahead_bytes >= MAX_READ_AHEAD_BYTES {
+            let headroom_bytes = READ_AHEAD_HEADROOM_FACTOR * (range.start - start);
+            if kind == FetchKind::ReadAhead && self.read_ahead_bytes + headroom_bytes >= MAX_READ_AHEAD_BYTES
+            {
                 break;
             }
             extents.push((self.insert_extent(lease_number, range.start..end, kind), true));
@@ -146,10 +151,24 @@ mod tests {
     }
 
     #[test]
+    fn streams_get_equal_shares_of_the_read_ahead() {
+        let (mut cache, mut distances) = (ExtentCache::default(), Vec::new());
+        for offset in (0..64).map(|index| index * MIB) {
+            let read_stream = |stream: u64| {
+                let start = (stream << 30) + offset;
+                cover_range(&mut cache, start..start + MIB, FetchKind::Demand);
+                cover_range(&mut cache, start + MIB..start + 33 * MIB, FetchKind::ReadAhead).len()
+            };
+            distances = (0..16).map(read_stream).collect();
+        }
+        assert!(distances.iter().all(|distance| (6..=8).contains(distance)), "{distances:?}");
+    }
+
+    #[test]
     fn memory_and_unused_read_ahead_are_bounded() {
         let mut cache = ExtentCache::default();
         let extents = cover_range(&mut cache, 0..CAPACITY, FetchKind::ReadAhead);
-        assert_eq!(extents.len() as u64, MAX_READ_AHEAD_BYTES / MIB);
+        assert_eq!(extents.len() as u64, MAX_READ_AHEAD_BYTES / 4 / MIB);
         cover_range(&mut cache, 0..2 * CAPACITY, FetchKind::Demand);
         assert!(cache.used_bytes <= CAPACITY && cache.read_ahead_bytes == 0);
         cache.remove_extents(1);
