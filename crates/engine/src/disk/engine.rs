@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
@@ -79,6 +79,8 @@ pub(super) struct Engine {
     pub space: Mutex<SpaceAccount>,
     pub reclamation: Mutex<Reclamation>,
     pub read_epoch: ReadEpoch,
+    /// An application has read since the reclamation thread last cleared this.
+    pub has_read: AtomicBool,
     pub checkpoint_signal: Signal,
     pub reclamation_signal: Signal,
     failure: OnceLock<Arc<io::Error>>,
@@ -130,6 +132,7 @@ impl Engine {
             space: Mutex::new(space),
             reclamation: Mutex::new(Reclamation::new(checkpoint.copy_position.segment)),
             read_epoch: ReadEpoch::default(),
+            has_read: AtomicBool::new(false),
             checkpoint_signal: Signal::default(),
             reclamation_signal: Signal::default(),
             failure: OnceLock::new(),

@@ -1,7 +1,8 @@
 //! The two background threads: one writes checkpoints, the other reclaims space.
 
 use std::io;
-use std::time::Duration;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
@@ -97,8 +98,15 @@ impl Engine {
     }
 
     pub fn run_reclamation(&self) {
+        let mut read_time = None;
         while self.reclamation_signal.wait_for_tick() {
-            match self.run_critical_io(|| self.reclaim_space(self.pipeline.is_idle_for(IDLE_DELAY))) {
+            if self.has_read.swap(false, Ordering::Relaxed) {
+                read_time = Some(Instant::now());
+            }
+            // Optional compaction and deletion would take the disk from a restart that reads the checkpoint.
+            let is_idle = self.pipeline.is_idle_for(IDLE_DELAY)
+                && read_time.is_none_or(|time| time.elapsed() >= IDLE_DELAY);
+            match self.run_critical_io(|| self.reclaim_space(is_idle)) {
                 Ok(true) => self.reclamation_signal.notify_thread(),
                 Ok(false) => {}
                 Err(_) => break,

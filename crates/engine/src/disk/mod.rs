@@ -16,6 +16,7 @@ mod tests;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{io, mem};
@@ -183,6 +184,7 @@ impl Store for DiskStore {
 
     fn read_range(&self, replica: ReplicaId, range: Range<u64>) -> Result<ReadOutput, StoreError> {
         let engine = &self.engine;
+        engine.has_read.store(true, Ordering::Relaxed);
         let _pin = engine.read_epoch.pin_segments();
         let (snapshot, state) = engine.inspect_replica(replica, |replica| {
             let attributes = &replica.row.state.committed.attributes;

@@ -211,3 +211,27 @@ fn a_large_replica_is_deleted_over_several_checkpoints_and_across_a_crash_during
     reclaim_all_space(&store);
     assert!(sum_file_sizes(&disk, "segment") < 20_000);
 }
+
+#[test]
+fn optional_compaction_waits_until_reads_have_ended() {
+    let (disk, store) = open_store();
+    create_replica(&store, REPLICA);
+    let mut sequence = 0;
+    let is_finished = AtomicBool::new(false);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_finished.load(Ordering::Relaxed) {
+                store.read_range(REPLICA, 0..1).unwrap();
+                thread::sleep(Duration::from_millis(1));
+            }
+        });
+        for index in (0..64).chain((0..64).step_by(2)) {
+            sequence += 1;
+            write_range(&store, REPLICA, sequence, get_record_range(index));
+        }
+        thread::sleep(Duration::from_secs(2));
+        is_finished.store(true, Ordering::Relaxed);
+    });
+    assert_eq!(sum_file_sizes(&disk, "segment-1"), 0);
+    wait_until("the segments are compacted", || sum_file_sizes(&disk, "segment-1") > 0);
+}
