@@ -32,7 +32,8 @@ use self::engine::Engine;
 use self::files::SystemDirectory;
 use self::log::batch::Operation;
 use self::log::blob::{BlobData, BlobReader};
-use self::log::pipeline::{QueuedOperation, STAGE_COUNT};
+use self::log::change_queue::QueuedOperation;
+use self::log::pipeline::STAGE_COUNT;
 use self::superblock::FORMAT_VERSION;
 use crate::assembly::{
     ReadState, assemble_read, build_replica_info, clip_read_range, collect_extents, collect_mapped_ranges,

@@ -2,6 +2,7 @@
 
 pub(super) mod batch;
 pub(super) mod blob;
+pub(super) mod change_queue;
 pub(super) mod pipeline;
 pub(super) mod recovery;
 pub(super) mod segment_file;

@@ -16,6 +16,7 @@ use stripefs_replication::Record;
 
 use super::batch::{Operation, Operations, write_watermark};
 use super::blob::BlobData;
+use super::change_queue::{ChangeQueue, QueuedOperation};
 use super::writer::{LogWriter, WrittenBatch};
 use crate::disk::Engine;
 use crate::disk::space::compaction::create_completion;
@@ -33,13 +34,6 @@ const MIN_EARLY_BATCH_BYTES: u64 = 32 << 10;
 /// The longest time without a flush while a change waits for admission.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
-pub struct QueuedOperation {
-    pub replica: ReplicaId,
-    pub operation: Operation<BlobData>,
-    pub data_bytes: u64,
-    pub completion: Completion,
-}
-
 struct PendingBatch {
     written: Result<WrittenBatch, StoreError>,
     /// One for each of the last operations. The commits and relocations before them have none.
@@ -48,7 +42,7 @@ struct PendingBatch {
 
 #[derive(Default)]
 struct PipelineState {
-    changes: VecDeque<QueuedOperation>,
+    changes: ChangeQueue,
     /// Separate from `changes`, which can wait for the space that these operations release.
     /// Each group goes into one batch, so it is atomic.
     maintenance: VecDeque<(Operations<BlobData>, Completion)>,
