@@ -15,6 +15,7 @@ use stripefs_protocol::timing::SILENCE_TIMEOUT;
 
 use crate::command::membership::HeartbeatSample;
 use crate::planning::placement::get_ring_position;
+use crate::slow_disks::SpeedState;
 use crate::state::{ObjectRecord, Replica, ServerRecord, TargetRecord};
 
 pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -64,6 +65,7 @@ pub struct Target {
     pub durable_counter: u64,
     pub usage: TargetUsage,
     pub health: DiskHealth,
+    pub speed: SpeedState,
     stalled_tick_count: u64,
     last_stall_tick: Option<u64>,
     /// Stalled while most other disks are not, so that a failover helps.
@@ -168,6 +170,7 @@ impl ClusterMap {
                 has_changed |= report.health == DiskHealth::Failed;
                 target.durable_counter = target.durable_counter.max(report.durable_counter);
                 (target.usage, target.health) = (report.usage, report.health);
+                target.speed.speeds = [report.write_speed, report.read_speed];
             }
         }
         self.has_unannounced_change |= has_changed;
@@ -218,11 +221,13 @@ impl ClusterMap {
         self.tick += 1;
         let tick = self.tick;
         self.failed_links.retain(|_, report_tick| tick - *report_tick < LINK_MEMORY_TICKS);
-        let has_changed = self.detect_silent_servers() | self.detect_stalled_disks();
+        let has_changed =
+            self.detect_silent_servers() | self.detect_stalled_disks() | self.detect_slow_disks();
         self.has_unannounced_change |= has_changed;
         for target in self.targets.values_mut() {
             let server = &self.servers[&target.record.server];
-            let is_available = target.is_reachable(server) && !target.is_stalled_alone;
+            let is_available =
+                target.is_reachable(server) && !target.is_stalled_alone && !target.speed.is_slow;
             target.outage_tick = (!is_available).then(|| target.outage_tick.unwrap_or(tick));
             let has_expired = target.outage_tick.is_some_and(|start| tick - start == self.grace_ticks);
             let has_become_stable = tick - server.regular_since_tick == STABLE_TICKS;
@@ -331,9 +336,14 @@ impl ClusterMap {
         self.get_target(target).is_reachable(self.get_server(target))
     }
 
+    /// Returns whether the target may be in a write set if no other can.
+    pub fn is_working(&self, target: TargetId) -> bool {
+        self.is_reachable(target) && !self.get_target(target).is_stalled_alone
+    }
+
     /// Returns whether the target may stay in a write set.
     pub fn is_available(&self, target: TargetId) -> bool {
-        self.is_reachable(target) && !self.get_target(target).is_stalled_alone
+        self.is_working(target) && !self.get_target(target).speed.is_slow
     }
 
     /// Returns whether the target is available and has shown no recent sign of failure.
@@ -422,6 +432,7 @@ impl Target {
             usage: record.usage,
             record,
             health: DiskHealth::Healthy,
+            speed: SpeedState::default(),
             stalled_tick_count: 0,
             last_stall_tick: None,
             is_stalled_alone: false,

@@ -27,6 +27,7 @@ mod planning;
 mod reconciler;
 mod requests;
 mod scheduler;
+mod slow_disks;
 mod state;
 #[cfg(feature = "synthetic")]
 pub mod synthetic;

@@ -42,6 +42,7 @@ pub(crate) struct ReadState {
     size: u64,
     sequence: Sequence,
     generation: Generation,
+    truncate_generation: Generation,
     backed_range: Range<u64>,
     is_complete: bool,
 }
@@ -53,6 +54,7 @@ impl ReadState {
             size: attributes.size,
             sequence: state.committed.sequence,
             generation: attributes.generation,
+            truncate_generation: attributes.truncates.last().map(|truncate| truncate.0).unwrap_or_default(),
             backed_range: attributes.backed_range.clone(),
             is_complete: state.is_complete(),
         }
@@ -62,7 +64,7 @@ impl ReadState {
 /// `range` is clipped, and the state is from the same snapshot as `runs`.
 pub(crate) fn assemble_read<D>(
     range: Range<u64>,
-    ReadState { size, sequence, generation, backed_range, is_complete }: ReadState,
+    ReadState { size, sequence, generation, truncate_generation, backed_range, is_complete }: ReadState,
     runs: impl Iterator<Item = Result<Run<D>, StoreError>>,
     append_data: impl FnMut(&Run<D>, &D, &mut Vec<u8>) -> Result<(), StoreError>,
 ) -> Result<ReadOutput, StoreError> {
@@ -77,6 +79,7 @@ pub(crate) fn assemble_read<D>(
         size,
         sequence,
         generation,
+        truncate_generation,
         is_complete,
         unfilled_ranges: subtract_ranges(backed_range, mapped_ranges),
     })

@@ -54,6 +54,8 @@ pub struct ReadOutput {
     /// The last committed sequence.
     pub sequence: Sequence,
     pub generation: Generation,
+    /// The generation of the last truncate, or zero.
+    pub truncate_generation: Generation,
     /// If false, the replica lacks committed data, and `data` may have zeros in its stead.
     pub is_complete: bool,
     /// The ranges whose zeros in `data` stand for the bytes of the backing.
@@ -69,9 +71,9 @@ pub struct MappedRange {
 
 /// The replicas on one target. Methods that can read the disk say so; the others return at once.
 pub trait Store: Send + Sync + 'static {
-    /// Queues `change`. Changes become durable, then visible, then complete, in the order of submission:
-    /// a crash leaves a prefix of them. Submission never fails for lack of space; callers stop sending
-    /// data when [`Self::get_usage`] reports none available.
+    /// Queues `change`. A replica's changes become durable, then visible, then complete, in the order of
+    /// submission: a crash leaves a prefix of them. Submission never fails for lack of space; callers stop
+    /// sending data when [`Self::get_usage`] reports none available.
     fn submit_change(&self, replica: ReplicaId, change: Change, completion: Completion);
 
     /// Applies [`Record::Commit`] before it returns, and logs it with the next change or shortly after.

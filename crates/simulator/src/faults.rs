@@ -38,6 +38,8 @@ pub enum Fault {
     IsolatedLeader,
     LeaderChange,
     StalledDisk,
+    /// A disk keeps completing changes, but only a few each second.
+    SlowDisk,
     FailedFlush,
     FullDisk,
     EmptyDisk,
@@ -55,7 +57,7 @@ pub enum Fault {
 }
 
 /// Each of these is a single failure, which must cause no error and no stall over 5 s.
-const SINGLE_FAULT_WEIGHTS: [(Fault, u32); 15] = [
+const SINGLE_FAULT_WEIGHTS: [(Fault, u32); 16] = [
     (Fault::Crash, 10),
     (Fault::PowerLoss, 6),
     (Fault::Pause, 10),
@@ -65,6 +67,7 @@ const SINGLE_FAULT_WEIGHTS: [(Fault, u32); 15] = [
     (Fault::IsolatedLeader, 4),
     (Fault::LeaderChange, 4),
     (Fault::StalledDisk, 4),
+    (Fault::SlowDisk, 4),
     (Fault::FailedFlush, 3),
     (Fault::FullDisk, 2),
     (Fault::EmptyDisk, 3),
@@ -89,7 +92,14 @@ impl Fault {
 
     fn needs_storage_server(self) -> bool {
         self.destroys_data()
-            || matches!(self, Self::StalledDisk | Self::FailedFlush | Self::FullDisk | Self::LostHeartbeats)
+            || matches!(
+                self,
+                Self::StalledDisk
+                    | Self::SlowDisk
+                    | Self::FailedFlush
+                    | Self::FullDisk
+                    | Self::LostHeartbeats
+            )
     }
 }
 
@@ -280,6 +290,11 @@ impl<'a> FaultInjector<'a> {
                 disk.set_stalled(true);
                 self.sleep_for_fault().await;
                 disk.set_stalled(false);
+            }
+            Fault::SlowDisk => {
+                disk.set_change_duration(random.draw_duration(100.0..900.0));
+                self.sleep_for_fault().await;
+                disk.set_change_duration(Duration::ZERO);
             }
             Fault::FailedFlush => {
                 disk.store.set_health(DiskHealth::Failed);

@@ -97,9 +97,11 @@ impl ClientRead {
 
     fn read_store(&self, target: &Target) -> Result<ReadOutput, StoreError> {
         let start_time = target.node.runtime.get_boot_time();
+        let number = target.read_meter.start_request(start_time);
         let result = target.store.read_range(self.access.replica, self.range.clone());
         let size = result.as_ref().map_or(0, |output| output.data.get_length());
         let latency = target.node.runtime.get_boot_time() - start_time;
+        target.read_meter.finish_request(number, size, start_time + latency);
         target.scheduler.record_request(size, latency);
         target.traffic.reads.record_request(size, latency);
         result
@@ -117,6 +119,15 @@ impl ClientRead {
             .reads
             .clone()
             .submit_read(move || read.finish_read(&target, read.read_store(&target), fetched, responder));
+    }
+
+    /// A generation can commit between the confirmation and the snapshot. The client must not mistake a size
+    /// for one of its own generation, in which the size never shrinks and may be sealed. Any other result is
+    /// valid, and refusing it would let frequent seals starve a slow read.
+    fn is_outdated(&self, output: &ReadOutput) -> bool {
+        let generation = self.access.capability.generation;
+        output.truncate_generation > generation
+            || (output.generation > generation && output.size < self.range.end)
     }
 
     fn finish_read(
@@ -139,9 +150,7 @@ impl ClientRead {
             Err(error) => respond_with_error(responder, target.convert_error(error)),
             // The replica has left and joined the write set since it confirmed the read.
             Ok(output) if !output.is_complete => respond_with_error(responder, StorageError::NotReady),
-            // A truncate can commit between the confirmation and the snapshot. The client must not mistake
-            // the result for a state of its own generation, in which the size never shrinks.
-            Ok(output) if output.generation > self.access.capability.generation => {
+            Ok(output) if self.is_outdated(&output) => {
                 respond_with_error(responder, StorageError::StaleGeneration { current: output.generation })
             }
             Ok(output) if !output.unfilled_ranges.is_empty() && fetched.is_none() => {

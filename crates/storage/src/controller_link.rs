@@ -64,6 +64,8 @@ pub(crate) async fn send_heartbeats(
             durable_counter: target.store.get_identity().durable_counter,
             usage: target.store.get_usage(),
             health: target.store.get_health(),
+            write_speed: target.write_meter.get_speed(),
+            read_speed: target.read_meter.get_speed(),
         };
         let targets = targets.iter().map(create_heartbeat).collect();
         let tier_revision = node.archive.get_revision();

@@ -143,7 +143,15 @@ impl Driver {
         self.submitted_count += 1;
         let slot = self.slot.clone();
         let load = RecordLoad::new(&record, self.conditions.now);
-        let completion = move |result| batch_sends(|| finish_record(&slot, load, result));
+        // The store keeps the completion, so a strong reference would be a cycle.
+        let target = Arc::downgrade(&self.target);
+        let number = self.target.write_meter.start_request(self.conditions.now);
+        let completion = move |result| {
+            if let Some(target) = target.upgrade() {
+                target.write_meter.finish_request(number, load.size, target.node.runtime.get_boot_time());
+            }
+            batch_sends(|| finish_record(&slot, load, result))
+        };
         self.target.store.submit_change(self.id, Change::Apply(record), Box::new(completion));
     }
 }

@@ -27,6 +27,7 @@ use crate::controller_link::{ProblemQueue, send_heartbeats};
 use crate::copy::{run_catch_up, serve_fetch, store_forwarded};
 use crate::io_class::{Direction, Link, TrafficClass, count_attached_bytes, measure_load};
 use crate::node::{Node, is_ordered};
+use crate::reply_budget::ReplyBudget;
 use crate::scrub::run_scrub;
 use crate::target::Target;
 use crate::{StorageOptions, archive};
@@ -42,6 +43,7 @@ pub struct StorageServer {
     node: Arc<Node>,
     targets: Vec<Arc<Target>>,
     capability_key: CapabilityKey,
+    reply_budget: ReplyBudget,
     shutdown: SetOnce<()>,
 }
 
@@ -92,6 +94,7 @@ impl StorageServer {
                 .collect(),
             node,
             capability_key: registration.capability_key,
+            reply_budget: ReplyBudget::new(runtime.clone()),
             shutdown: SetOnce::new(),
         });
         for target in &server.targets {
@@ -232,12 +235,12 @@ impl Service for StorageServer {
             }
             StorageRequest::Read(read) => {
                 let kind = check_range(&read.range, MAX_STRIPE_SIZE).map(|()| RequestKind::ReadData);
-                self.submit_client_request(
-                    read.access,
-                    kind,
-                    Continuation::Read(ClientRead::new(read)),
-                    responder,
-                );
+                let size = if kind.is_ok() { read.range.end - read.range.start } else { 0 };
+                let server = self.clone();
+                self.reply_budget.admit_read(peer.address, size, responder, move |responder| {
+                    let (access, continuation) = (read.access, Continuation::Read(ClientRead::new(read)));
+                    server.submit_client_request(access, kind, continuation, responder)
+                });
             }
             StorageRequest::MapObject(map) => {
                 let kind = check_range(&map.range, MAX_FILE_SIZE).map(|()| RequestKind::ReadData);

@@ -15,6 +15,7 @@ use stripefs_protocol::storage::StorageError;
 use stripefs_replication::{Conditions, ReplicaState, TICK_INTERVAL};
 use tokio::sync::oneshot;
 
+use crate::disk_meter::{DiskMeter, READ_DELAY_THRESHOLD, WRITE_DELAY_THRESHOLD};
 use crate::driver::Driver;
 use crate::io_class::IoScheduler;
 use crate::node::Node;
@@ -64,6 +65,8 @@ pub(crate) struct Target {
     /// The file data that has become durable since the server started.
     pub written_bytes: AtomicU64,
     pub traffic: TrafficCounters,
+    pub write_meter: DiskMeter,
+    pub read_meter: DiskMeter,
     table: RwLock<ReplicaTable>,
     /// The slots whose replica has asked for the next tick.
     pub ticking: Mutex<Vec<Slot>>,
@@ -83,6 +86,8 @@ impl Target {
             scheduler,
             written_bytes: AtomicU64::new(0),
             traffic: TrafficCounters::default(),
+            write_meter: DiskMeter::new(WRITE_DELAY_THRESHOLD),
+            read_meter: DiskMeter::new(READ_DELAY_THRESHOLD),
             table: RwLock::new(table),
             ticking: Mutex::default(),
         }
@@ -305,6 +310,8 @@ impl Target {
                 }
             }
             let now = runtime.get_boot_time();
+            self.write_meter.handle_tick(now);
+            self.read_meter.handle_tick(now);
             let mut idle_timeout = self.node.options.idle_timeout;
             if self.table.read().slots.len() > CROWDED_REPLICA_COUNT {
                 idle_timeout = idle_timeout.min(CROWDED_IDLE_TIMEOUT);

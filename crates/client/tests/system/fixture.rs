@@ -178,6 +178,8 @@ pub struct Cluster {
     /// In the order of the server IDs.
     pub server_links: Vec<Arc<Link>>,
     pub disks: Vec<Arc<MemoryStore>>,
+    /// How long each disk takes for one change, in addition to the latency of a flush.
+    pub change_durations: Vec<Arc<Mutex<Duration>>>,
     pub tier: MemoryTier,
 }
 
@@ -193,12 +195,13 @@ impl Cluster {
     ) -> Self {
         let environment = VirtualEnvironment { start: Instant::now(), random_state: AtomicU64::new(1) };
         let runtime = Runtime::new(Arc::new(environment));
-        let disks = (1..=SERVER_COUNT).map(start_disk).collect();
+        let (disks, change_durations) = (1..=SERVER_COUNT).map(start_disk).unzip();
         let mut cluster = Self {
             runtime: runtime.clone(),
             services: Services::default(),
             server_links: Vec::new(),
             disks,
+            change_durations,
             tier: MemoryTier::new(runtime.clone()),
         };
         let store = stripefs_consensus::MemoryStore::new(runtime.clone(), Arc::new(MetadataStateMachine));
@@ -291,7 +294,10 @@ pub fn list_runs(data: &[u8]) -> Vec<(u8, u64)> {
     data.chunk_by(|left, right| left == right).map(|run| (run[0], run.len() as u64)).collect()
 }
 
-fn start_disk(host: u8) -> Arc<MemoryStore> {
+fn start_disk(host: u8) -> (Arc<MemoryStore>, Arc<Mutex<Duration>>) {
+    let change_duration = Arc::new(Mutex::new(Duration::ZERO));
+    let shared_duration = change_duration.clone();
+    let get_duration = move || *shared_duration.lock();
     let (store, signal) = (MemoryStore::new(host.into()), Arc::new(Notify::new()));
     let (disk, waker) = (store.clone(), signal.clone());
     store.set_wake_callback(move || waker.notify_one());
@@ -299,8 +305,12 @@ fn start_disk(host: u8) -> Arc<MemoryStore> {
         loop {
             signal.notified().await;
             sleep(LATENCY).await;
+            while !get_duration().is_zero() && disk.get_queued_count() > 0 {
+                sleep(get_duration()).await;
+                disk.flush_changes(1);
+            }
             disk.flush_changes(usize::MAX);
         }
     });
-    store
+    (store, change_duration)
 }

@@ -14,3 +14,4 @@ mod restripe;
 mod scale;
 mod scrub;
 mod sessions;
+mod slow_disks;

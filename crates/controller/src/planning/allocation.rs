@@ -10,8 +10,8 @@ use crate::state::FileRecord;
 /// A greedy choice of backups can leave the last object without an unused server, so several are tried.
 const BACKUP_ATTEMPT_COUNT: u64 = 4;
 
-/// Returns one write set per stripe of the component, each with its primary first. Draining servers are used
-/// only if writes would otherwise wait.
+/// Returns one write set per stripe of the component, each with its primary first. Draining servers and slow
+/// disks are used only if writes would otherwise wait.
 pub fn plan_component(
     cluster: &ClusterMap,
     record: &FileRecord,
@@ -20,11 +20,12 @@ pub fn plan_component(
     seed: u64,
 ) -> Result<Vec<Vec<TargetId>>, MetadataError> {
     let placement = record.get_placement();
-    let plan = |includes_draining| {
-        let candidates = Candidates::new(cluster, &placement, 0, includes_draining);
+    let plan = |includes_draining, includes_slow| {
+        let candidates =
+            Candidates::new(cluster, &placement, 0, includes_draining).include_slow_targets(includes_slow);
         choose_write_sets(&candidates, record, component_index, min_copies, seed)
     };
-    plan(false).or_else(|_| plan(true))
+    plan(false, false).or_else(|_| plan(true, false)).or_else(|_| plan(true, true))
 }
 
 fn choose_write_sets(

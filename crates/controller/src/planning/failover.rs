@@ -42,6 +42,7 @@ struct Draft<'a> {
     kept: Vec<&'a Replica>,
     replacements: Vec<TargetId>,
     abandoned: Vec<ReplicaId>,
+    includes_slow_targets: bool,
 }
 
 impl Draft<'_> {
@@ -104,26 +105,19 @@ impl FailoverPlanner<'_> {
         if !can_activate {
             return None;
         }
-        let mut draft = Draft {
-            object,
-            failures,
-            kept: object.list_copies().filter(|replica| self.is_usable(failures, replica)).collect(),
-            replacements: Vec::new(),
-            abandoned: failures.missing.clone(),
-        };
-        self.promote_destinations(&mut draft);
-        self.drop_surplus_copies(&mut draft);
-        // A surviving member makes it likely that the next epoch can fence this one, even if this one is
-        // never activated.
-        let has_survivor = draft.kept.iter().any(|replica| object.is_member(replica.id));
-        if !has_survivor && !object.write_set.is_read_only {
-            return None;
-        }
-        self.fill_write_set(&mut draft, self.record.get_copy_count(), false);
-        self.fill_write_set(&mut draft, self.min_copies, true);
-        self.replace_unfit_member(&mut draft);
-        self.restore_standbys(&mut draft);
-        let is_read_only = draft.count_copies() < self.min_copies.into();
+        // A slow disk is better than writes that wait for a failure domain, or reads that wait for a copy.
+        let has_slow_source = object.list_copies().any(|replica| {
+            cluster.is_working(replica.target)
+                && !cluster.is_available(replica.target)
+                && cluster.is_complete(object, replica)
+        });
+        let min_copies = usize::from(self.min_copies);
+        let mut draft = self
+            .create_draft(object, failures, false)
+            .filter(|draft| draft.count_copies() >= min_copies)
+            .filter(|draft| !has_slow_source || self.has_whole_history(draft))
+            .or_else(|| self.create_draft(object, failures, true))?;
+        let is_read_only = draft.count_copies() < min_copies;
         if is_read_only && !(self.record.is_immutable() && self.has_whole_history(&draft)) {
             return None;
         }
@@ -136,9 +130,36 @@ impl FailoverPlanner<'_> {
         (has_changed || failures.needs_epoch || is_epoch_stale(cluster, object)).then_some(plan)
     }
 
-    fn is_usable(&self, failures: &ObjectFailures, replica: &Replica) -> bool {
+    /// Returns `None` if no member of the current write set is usable.
+    fn create_draft<'a>(
+        &mut self,
+        object: &'a ObjectRecord,
+        failures: &'a ObjectFailures,
+        includes_slow_targets: bool,
+    ) -> Option<Draft<'a>> {
+        let (kept, replacements, abandoned) = (Vec::new(), Vec::new(), failures.missing.clone());
+        let mut draft = Draft { object, failures, kept, replacements, abandoned, includes_slow_targets };
+        draft.kept = object.list_copies().filter(|replica| self.is_usable(&draft, replica)).collect();
+        self.promote_destinations(&mut draft);
+        self.drop_surplus_copies(&mut draft);
+        // A surviving member makes it likely that the next epoch can fence this one, even if this one is
+        // never activated.
+        let has_survivor = draft.kept.iter().any(|replica| object.is_member(replica.id));
+        if !has_survivor && !object.write_set.is_read_only {
+            return None;
+        }
+        self.fill_write_set(&mut draft, self.record.get_copy_count(), false);
+        self.fill_write_set(&mut draft, self.min_copies, true);
+        self.replace_unfit_member(&mut draft);
+        self.restore_standbys(&mut draft);
+        Some(draft)
+    }
+
+    fn is_usable(&self, draft: &Draft, replica: &Replica) -> bool {
+        let (cluster, failures) = (self.cluster, draft.failures);
         !replica.is_abandoned
-            && self.cluster.is_available(replica.target)
+            && (cluster.is_available(replica.target)
+                || (draft.includes_slow_targets && cluster.is_working(replica.target)))
             && !failures.unreachable.contains(&replica.id)
             && !failures.missing.contains(&replica.id)
     }
@@ -159,7 +180,7 @@ impl FailoverPlanner<'_> {
     fn promote_destinations(&self, draft: &mut Draft) {
         for destination in draft.object.list_destinations() {
             if let Some(source) = destination.replaces.filter(|&source| !draft.is_kept(source))
-                && self.is_usable(draft.failures, destination)
+                && self.is_usable(draft, destination)
                 && self.is_compatible(destination.target, &draft.list_targets(), LINK_MEMORY_TICKS)
             {
                 draft.kept.push(destination);
@@ -187,7 +208,7 @@ impl FailoverPlanner<'_> {
         while draft.count_copies() < copy_count.into() {
             let peers = draft.list_targets();
             let standbys = draft.object.list_standbys().filter(|standby| {
-                self.is_usable(draft.failures, standby)
+                self.is_usable(draft, standby)
                     && (is_last_resort || !self.cluster.is_suspect(self.cluster.get_server(standby.target)))
                     && self.is_compatible(standby.target, &peers, link_memory_ticks)
             });
@@ -214,7 +235,8 @@ impl FailoverPlanner<'_> {
         let cluster = self.cluster;
         let link_memory_ticks = if is_last_resort { LINK_RETRY_TICKS } else { LINK_MEMORY_TICKS };
         let placement = self.record.get_placement();
-        let candidates = Candidates::new(cluster, &placement, required_bytes, is_last_resort);
+        let candidates = Candidates::new(cluster, &placement, required_bytes, is_last_resort)
+            .include_slow_targets(draft.includes_slow_targets);
         let mut load = self.load.take().unwrap_or_else(|| Load::from_objects(cluster, &self.record.objects));
         let target = candidates.choose_target(peers, self.seed, |target| {
             let list_residents = || object.replicas.iter().filter(move |replica| replica.target == target);
@@ -264,7 +286,7 @@ impl FailoverPlanner<'_> {
             peers.remove(index);
             let mut others = draft.kept.iter().filter(|replica| replica.id != draft.kept[index].id);
             if others.any(|replica| object.is_member(replica.id))
-                && self.is_usable(draft.failures, standby)
+                && self.is_usable(draft, standby)
                 && self.cluster.is_stable(standby.target)
                 && !self.cluster.is_draining(standby.target)
                 && self.is_compatible(standby.target, &peers, LINK_MEMORY_TICKS)
@@ -302,7 +324,7 @@ impl FailoverPlanner<'_> {
                 promoted.push(destination.id);
             } else if !is_read_only
                 && destination.replaces.is_some_and(|source| draft.is_kept(source))
-                && self.is_usable(draft.failures, destination)
+                && self.is_usable(&draft, destination)
                 && !draft.failures.unfit.contains(&destination.id)
                 && !self.cluster.is_draining(destination.target)
                 && self.is_compatible(destination.target, &peers, 0)

@@ -76,6 +76,7 @@ pub struct Candidates<'a> {
     pub placement: &'a Placement,
     required_bytes: u64,
     includes_draining: bool,
+    includes_slow: bool,
 }
 
 impl<'a> Candidates<'a> {
@@ -86,12 +87,16 @@ impl<'a> Candidates<'a> {
         required_bytes: u64,
         includes_draining: bool,
     ) -> Self {
-        Self { cluster, placement, required_bytes, includes_draining }
+        Self { cluster, placement, required_bytes, includes_draining, includes_slow: false }
+    }
+
+    pub fn include_slow_targets(self, includes_slow: bool) -> Self {
+        Self { includes_slow, ..self }
     }
 
     fn is_eligible(&self, target: TargetId) -> bool {
         let server = &self.cluster.get_server(target).record;
-        self.cluster.is_available(target)
+        (self.cluster.is_available(target) || (self.includes_slow && self.cluster.is_working(target)))
             && (self.includes_draining || server.state == ServerState::Active)
             && (self.placement.pool.is_none() || self.placement.pool == server.pool)
     }
@@ -124,8 +129,8 @@ impl<'a> Candidates<'a> {
 
     /// Returns a target outside the failure domains of `peers`, the object's other replicas.
     ///
-    /// `get_penalty` excludes a target with `None`. Among the rest, the order of preference is: an active
-    /// server, a listed one, regular heartbeats, a low penalty, the copyset of the first peer, and a random
+    /// `get_penalty` excludes a target with `None`. Among the rest, the order of preference is: a disk
+    /// that is not slow, an active server, a listed one, regular heartbeats, a low penalty, the copyset of the first peer, and a random
     /// draw weighted by free space. Draws depend on the distance from that peer, so with one `seed` all of a
     /// file's objects prefer the same distance, and their backups land on distinct targets.
     pub fn choose_target<P: Ord>(
@@ -146,6 +151,7 @@ impl<'a> Candidates<'a> {
         let ranked = ring.enumerate().filter_map(|(distance, target)| {
             let penalty = get_penalty(target)?;
             let objections = [
+                cluster.get_target(target).speed.is_slow,
                 cluster.is_draining(target),
                 !self.is_listed(target),
                 cluster.is_suspect(cluster.get_server(target)),

@@ -50,7 +50,11 @@ impl Controller {
             for (&id, target) in &cluster.targets {
                 let referenced_replica_count = TargetCounts::load(view, id)?.referenced_replica_count;
                 if !target.record.is_lost || referenced_replica_count > 0 {
-                    let health = if target.record.is_lost { DiskHealth::Failed } else { target.health };
+                    let health = match target.health {
+                        _ if target.record.is_lost => DiskHealth::Failed,
+                        DiskHealth::Healthy if target.speed.is_slow => DiskHealth::Stalled,
+                        health => health,
+                    };
                     let status = TargetStatus { id, health, usage: target.usage, referenced_replica_count };
                     targets.entry(target.record.server).or_default().push(status);
                 }

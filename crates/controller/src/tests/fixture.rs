@@ -57,6 +57,8 @@ pub struct Fixture {
     /// The servers that send no heartbeats. A server's first target has the same number.
     pub silent_targets: Vec<TargetId>,
     pub stalled_targets: Vec<TargetId>,
+    /// The speeds of writes and of reads that each target reports.
+    pub speeds: std::collections::BTreeMap<TargetId, [stripefs_protocol::metadata::DiskSpeed; 2]>,
 }
 
 impl Fixture {
@@ -67,6 +69,7 @@ impl Fixture {
             min_copies: 2,
             silent_targets: Vec::new(),
             stalled_targets: Vec::new(),
+            speeds: Default::default(),
         };
         (0..server_count)
             .for_each(|index| fixture.register_server(build_registration(index, 0, 10)).unwrap());
@@ -159,11 +162,19 @@ impl Fixture {
                     DiskHealth::Healthy
                 };
                 let usage = self.cluster.get_target(target).usage;
+                let [write_speed, read_speed] = self.speeds.get(&target).copied().unwrap_or_default();
                 self.cluster.record_heartbeat(&Heartbeat {
                     tier_revision: 0,
                     server: self.cluster.get_server_id(target),
                     registration: self.cluster.get_registration(target),
-                    targets: vec![TargetHeartbeat { target, durable_counter: 0, usage, health }],
+                    targets: vec![TargetHeartbeat {
+                        target,
+                        durable_counter: 0,
+                        usage,
+                        health,
+                        write_speed,
+                        read_speed,
+                    }],
                 });
             }
             self.cluster.advance_tick();

@@ -7,3 +7,4 @@ mod generations;
 mod membership;
 mod migration;
 mod placement;
+mod slow_disks;

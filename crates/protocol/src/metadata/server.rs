@@ -78,10 +78,20 @@ pub struct Registration {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DiskHealth {
     Healthy,
-    /// Writes are waiting and none has completed recently.
+    /// Writes are waiting and none has completed recently. In a status, the disk may instead be avoided
+    /// because it is far slower than the others.
     Stalled,
     /// A write or flush failed. The target stays offline until its server restarts.
     Failed,
+}
+
+/// How fast a disk has recently served its reads, or its writes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskSpeed {
+    /// Bytes per second of the time in which a request was outstanding. `None` before the first request.
+    pub rate: Option<u64>,
+    /// Requests have been waiting for long.
+    pub is_backlogged: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -90,6 +100,8 @@ pub struct TargetHeartbeat {
     pub durable_counter: u64,
     pub usage: TargetUsage,
     pub health: DiskHealth,
+    pub write_speed: DiskSpeed,
+    pub read_speed: DiskSpeed,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

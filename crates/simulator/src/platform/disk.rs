@@ -55,12 +55,22 @@ pub(crate) struct Disk {
     queued_cells: Mutex<VecDeque<Vec<Cell>>>,
     change_queued: Notify,
     is_stalled: Mutex<bool>,
+    /// What each change adds to the duration of a flush.
+    change_duration: Mutex<Duration>,
 }
 
 impl Disk {
     pub fn new(store: Arc<MemoryStore>, host: Host, observer: Arc<DiskObserver>) -> Arc<Self> {
-        let (queued_cells, is_stalled) = Default::default();
-        Arc::new(Self { store, host, observer, queued_cells, change_queued: Notify::new(), is_stalled })
+        let (queued_cells, is_stalled, change_duration) = Default::default();
+        Arc::new(Self {
+            store,
+            host,
+            observer,
+            queued_cells,
+            change_queued: Notify::new(),
+            is_stalled,
+            change_duration,
+        })
     }
 
     /// Returns the disk as recovery finds it, with a random prefix of the unflushed changes.
@@ -73,6 +83,10 @@ impl Disk {
 
     pub fn set_stalled(&self, is_stalled: bool) {
         *self.is_stalled.lock() = is_stalled;
+    }
+
+    pub fn set_change_duration(&self, duration: Duration) {
+        *self.change_duration.lock() = duration;
     }
 
     pub async fn flush_continuously(self: Arc<Self>, process: Arc<Process>) {
@@ -100,7 +114,12 @@ impl Disk {
                 executor.sleep(STALL_DETECTION_TIME / 10).await;
             }
             self.store.set_health(DiskHealth::Healthy);
-            let count = executor.random.draw_number(1..=2 * queued_count).min(queued_count);
+            let mut count = executor.random.draw_number(1..=2 * queued_count).min(queued_count);
+            let change_duration = *self.change_duration.lock();
+            if !change_duration.is_zero() {
+                count = 1;
+                executor.sleep(change_duration).await;
+            }
             if self.store.get_health() == DiskHealth::Failed {
                 self.queued_cells.lock().drain(..count);
             } else {

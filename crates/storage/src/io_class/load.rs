@@ -14,7 +14,7 @@ use crate::target::Target;
 /// What one record asks of the disk.
 #[derive(Clone, Copy)]
 pub(crate) struct RecordLoad {
-    size: u64,
+    pub size: u64,
     /// When the record was submitted, if it is an application's write.
     write_start: Option<BootTime>,
 }

@@ -111,8 +111,14 @@ pub async fn start_stub_servers(cluster: &LocalCluster, population: &Population)
                 // As on a busy server, the counter rises, so the leader records each heartbeat.
                 let durable_counter =
                     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
-                let report =
-                    TargetHeartbeat { target, durable_counter, usage: USAGE, health: DiskHealth::Healthy };
+                let report = TargetHeartbeat {
+                    target,
+                    durable_counter,
+                    usage: USAGE,
+                    health: DiskHealth::Healthy,
+                    write_speed: Default::default(),
+                    read_speed: Default::default(),
+                };
                 let heartbeat = Heartbeat {
                     server: registration.server,
                     registration: registration.epoch,

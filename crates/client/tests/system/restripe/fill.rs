@@ -319,3 +319,31 @@ async fn an_unlinked_file_is_readable_until_it_is_closed_and_then_leaves_no_repl
     let report = client.get_administration().call(CancelMigration { id }).await.unwrap();
     assert_eq!(report.phase, MigrationPhase::Aborted { reason: "the file was deleted".into() });
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_read_outlasts_generations_that_truncate_nothing() {
+    let setup = Setup::start(4).await;
+    setup.swap_objects(STOPPED).await;
+    for link in &setup.cluster.server_links {
+        link.set_interceptor(|request| match request {
+            Request::Storage(StorageRequest::Fetch(_)) => Fault::Delay(Duration::from_secs(1)),
+            _ => Fault::None,
+        });
+    }
+    let ((reader, link), read_count) = (setup.cluster.open_file().await, Arc::new(AtomicU64::new(0)));
+    let counter = read_count.clone();
+    link.set_interceptor(move |request| {
+        counter.fetch_add(
+            matches!(request, Request::Storage(StorageRequest::Read(_))).into(),
+            Ordering::Relaxed,
+        );
+        Fault::None
+    });
+    let change_generation = async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        let changes = AttributeChanges { modification_time: Some(TimeChange::Now), ..Default::default() };
+        setup.file.set_attributes(ROOT, changes).await.unwrap();
+    };
+    let (data, ()) = tokio::join!(reader.read_at(0, 8), change_generation);
+    assert_eq!((data.unwrap(), read_count.load(Ordering::Relaxed)), (create_data(1, 8), 1));
+}

@@ -1,0 +1,80 @@
+//! Disks that keep completing writes, but slowly.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use stripefs_client::*;
+use stripefs_protocol::metadata::DiskHealth;
+use tokio::time::Instant;
+
+use crate::fixture::*;
+
+const WRITER_COUNT: u64 = 32;
+
+async fn start_cluster() -> (Cluster, Client, Arc<File>) {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let file = open_striped(&client, 4).await;
+    file.write_at(0, create_data(1, 4 * UNIT)).await.unwrap();
+    (cluster, client, file)
+}
+
+/// Writes to all stripes for `seconds`, and returns the duration of each call.
+async fn run_writers(file: &File, seconds: u64, pause: Duration) -> Vec<Duration> {
+    let end = Instant::now() + Duration::from_secs(seconds);
+    let run_writer = async |mut unit_index: u64| {
+        let mut durations = Vec::new();
+        while Instant::now() < end {
+            let start = Instant::now();
+            unit_index = (unit_index + 1) % 4;
+            file.write_at(unit_index * UNIT, create_data(2, 100)).await.unwrap();
+            durations.push(start.elapsed());
+            tokio::time::sleep(pause).await;
+        }
+        durations
+    };
+    join_all((0..WRITER_COUNT).map(run_writer)).await.concat()
+}
+
+async fn list_avoided_servers(client: &Client) -> Vec<usize> {
+    let servers = client.get_administration().get_status().await.unwrap().servers;
+    (0..servers.len()).filter(|&index| servers[index].targets[0].health != DiskHealth::Healthy).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_disk_loses_its_traffic_and_returns_once_it_is_fast() {
+    let (cluster, client, file) = start_cluster().await;
+    let pause = Duration::from_millis(500);
+    *cluster.change_durations[1].lock() = Duration::from_millis(250);
+    let durations = run_writers(&file, 100, pause).await;
+    let slowest = durations.iter().max().unwrap();
+    assert!(*slowest < Duration::from_millis(2500), "a write took {slowest:?}");
+    // It returns after 10 s and after another 40 s.
+    let stall_count = durations.iter().filter(|duration| **duration > Duration::from_secs(1)).count();
+    assert!(stall_count as u64 <= 3 * WRITER_COUNT, "{stall_count} writes stalled");
+    assert_eq!(list_avoided_servers(&client).await, [1]);
+
+    *cluster.change_durations[1].lock() = Duration::ZERO;
+    sleep_seconds(170).await;
+    run_writers(&file, 3, pause).await;
+    assert!(list_avoided_servers(&client).await.is_empty());
+    assert_eq!(client.get_administration().get_status().await.unwrap().data.degraded_object_count, 0);
+    assert_eq!(file.read_at(3 * UNIT + 99, 2).await.unwrap(), [2, 1][..]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_slowest_of_several_saturated_disks_is_not_failed_over() {
+    let (cluster, client, file) = start_cluster().await;
+    for (duration, milliseconds) in cluster.change_durations.iter().zip([40, 60, 40, 40]) {
+        *duration.lock() = Duration::from_millis(milliseconds);
+    }
+    let watch_disks = async {
+        for _ in 0..60 {
+            sleep_seconds(1).await;
+            assert!(list_avoided_servers(&client).await.is_empty());
+        }
+    };
+    let (durations, ()) = tokio::join!(run_writers(&file, 60, Duration::ZERO), watch_disks);
+    assert!(*durations.iter().max().unwrap() > Duration::from_secs(1), "the disks must have long queues");
+}
