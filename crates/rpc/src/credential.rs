@@ -230,13 +230,15 @@ fn read_secret_file<T>(
         Ok((file.metadata()?.mode() & 0o777, io::read_to_string(io::Read::take(file, MAX_FILE_SIZE))?))
     };
     let (mode, text) = read().map_err(|cause| CredentialError::Read { path: path.to_owned(), cause })?;
-    let result = match text.strip_prefix(format).and_then(|rest| rest.split_once('\n')) {
-        Some((FORMAT_VERSION, pem)) => parse_pem(pem),
-        Some((version, _)) => {
-            Err(format!("format version {version:?} is unsupported; expected {FORMAT_VERSION}").into())
-        }
-        None => Err(format!("expected the first line \"{format}{FORMAT_VERSION}\"").into()),
-    };
+    let result =
+        match text.trim_start_matches('\u{feff}').strip_prefix(format).and_then(|rest| rest.split_once('\n'))
+        {
+            Some((version, pem)) if version.trim_end() == FORMAT_VERSION => parse_pem(pem),
+            Some((version, _)) => {
+                Err(format!("format version {version:?} is unsupported; expected {FORMAT_VERSION}").into())
+            }
+            None => Err(format!("expected the first line \"{format}{FORMAT_VERSION}\"").into()),
+        };
     let secret = result.map_err(|cause| CredentialError::Invalid { path: path.to_owned(), cause })?;
     // Whoever can read a credential can act as any user.
     if mode & 0o077 == 0 { Ok(secret) } else { Err(CredentialError::Exposed { path: path.to_owned(), mode }) }

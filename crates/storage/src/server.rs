@@ -35,7 +35,7 @@ use crate::{StorageOptions, archive};
 const REPLICAS_PER_PAGE: usize = 4096;
 
 #[derive(Debug, thiserror::Error)]
-#[error("cannot register with the metadata service: {0}")]
+#[error("cannot register with the metadata service")]
 pub struct StartError(#[from] CallError<MetadataError>);
 
 pub struct StorageServer {

@@ -74,6 +74,11 @@ pub fn parse_host_list(text: &str) -> Result<Vec<String>> {
     Ok(hosts)
 }
 
+/// Expands an argument that is a host list. Any other is one name, which may contain any character.
+pub fn expand_name(name: &str) -> Result<Vec<String>> {
+    if name.contains(['[', ',']) { parse_host_list(name) } else { Ok(vec![name.into()]) }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -28,8 +28,11 @@ pub fn print_json(value: &impl Serialize) -> Result<()> {
 }
 
 /// Writes to standard error. A failure is ignored, because there is nowhere to report it.
+///
+/// An error from another node can quote a name, which must not control the terminal.
 pub fn print_diagnostic(text: impl Display) {
-    let _ = writeln!(io::stderr(), "{text}");
+    let lines = text.to_string().lines().map(escape_control_characters).collect::<Vec<_>>();
+    let _ = writeln!(io::stderr(), "{}", lines.join("\n"));
 }
 
 /// Escapes backslashes, unprintable characters and invalid UTF-8, so that a name cannot control a terminal.

@@ -39,13 +39,19 @@ pub fn parse_size(text: &str) -> Result<u64> {
     parse_size_with_unit(text, 1)
 }
 
-/// Reads a number of bytes, or a string such as `"1.5T"`, from a configuration file.
-pub fn deserialize_size<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<u64>, D::Error> {
-    let text = match serde::Deserialize::deserialize(deserializer)? {
+/// Returns a number or a string from a configuration file as it would be written in a flag.
+pub fn format_toml_value(value: toml::Value) -> String {
+    match value {
         toml::Value::String(text) => text,
         value => value.to_string(),
-    };
-    parse_size(&text).map(Some).map_err(serde::de::Error::custom)
+    }
+}
+
+/// Reads a number of bytes, or a string such as `"1.5T"`, from a configuration file.
+pub fn deserialize_size<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<u64>, D::Error> {
+    parse_size(&format_toml_value(serde::Deserialize::deserialize(deserializer)?))
+        .map(Some)
+        .map_err(serde::de::Error::custom)
 }
 
 /// Formats `size` with at most one decimal, such as `4 MiB` or `1.5 GiB`.

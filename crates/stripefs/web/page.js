@@ -8,7 +8,7 @@
  * @typedef {Rates & {id: number, name: string, failure_domain: string, pool: string | null, state: string,
  *   is_up: boolean, problems: string[], space: Space, used_percent: number}} Server
  * @typedef {{id: number, path: string, priority: string, phase: string, wait_reason: string | null,
- *   seconds_left: number | null, copied_bytes: number, total_bytes: number}} Migration
+ *   remaining_seconds: number | null, copied_bytes: number, total_bytes: number}} Migration
  * @typedef {object} Status
  * @property {Health} health
  * @property {{is_up: boolean, role: string, address: string}[]} metadata_replicas
@@ -193,9 +193,9 @@ function renderServers() {
 }
 
 /** @param {Migration} migration */
-function createMigrationRow({ id, path, priority, phase, wait_reason, seconds_left, copied_bytes, total_bytes }) {
+function createMigrationRow({ id, path, priority, phase, wait_reason, remaining_seconds, copied_bytes, total_bytes }) {
   const percent = total_bytes > 0 ? Math.min(100, Math.floor((100 * copied_bytes) / total_bytes)) : 0;
-  const timeLeft = seconds_left === null ? "" : `${formatDuration(seconds_left)} left`;
+  const timeLeft = remaining_seconds === null ? "" : `${formatDuration(remaining_seconds)} left`;
   return createElement(
     "tr",
     "",

@@ -7,11 +7,11 @@ use anyhow::{Context, Error, Result};
 use serde::{Deserialize, Serialize};
 use stripefs_layout::MIB;
 
-use crate::size::parse_size_with_unit;
+use crate::size::{format_toml_value, parse_size_with_unit};
 
 /// Bytes per second. Its text is a size, which counts in MiB unless it has a suffix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
+#[serde(try_from = "toml::Value", into = "String")]
 pub struct Bandwidth(pub NonZeroU64);
 
 impl FromStr for Bandwidth {
@@ -23,11 +23,11 @@ impl FromStr for Bandwidth {
     }
 }
 
-impl TryFrom<String> for Bandwidth {
+impl TryFrom<toml::Value> for Bandwidth {
     type Error = Error;
 
-    fn try_from(text: String) -> Result<Self> {
-        text.parse()
+    fn try_from(value: toml::Value) -> Result<Self> {
+        format_toml_value(value).parse()
     }
 }
 

@@ -18,6 +18,7 @@ pub use settings::{LogFormat, MetadataSettings, MountSettings, ProcessSettings, 
 use stripefs_client::ClientOptions;
 use stripefs_rpc::{AddressFile, Credential};
 
+use crate::monitoring::logging::parse_log_filter;
 pub use crate::monitoring::metrics::MetricsAddress;
 use crate::output::print_diagnostic;
 
@@ -69,7 +70,7 @@ impl Configuration {
     /// Reads `path`, or `stripefs.toml` in it, and makes the paths in the file absolute.
     pub fn load(path: &Path) -> Result<Self> {
         let file = std::path::absolute(get_file_path(path))?;
-        let mut configuration = Self::read(&file)?;
+        let mut configuration = Self::read_file(&file)?;
         configuration.directory = file.with_file_name("");
         configuration.resolve_paths(&file.with_file_name(""))?;
         Ok(configuration)
@@ -100,9 +101,11 @@ impl Configuration {
 
     /// Reads `path`, or `stripefs.toml` in it, and leaves relative paths as they are.
     pub fn read(path: &Path) -> Result<Self> {
-        let file = get_file_path(path);
-        let text =
-            fs::read_to_string(&file).with_context(|| format!("cannot read configuration {file:?}"))?;
+        Self::read_file(&get_file_path(path))
+    }
+
+    fn read_file(file: &Path) -> Result<Self> {
+        let text = fs::read_to_string(file).with_context(|| format!("cannot read configuration {file:?}"))?;
         Self::parse(&text).with_context(|| format!("invalid configuration {file:?}"))
     }
 
@@ -156,15 +159,15 @@ impl Configuration {
         }
         ensure!(server.capacity_bytes != Some(0), "server.capacity_bytes: the capacity must be above 0");
         if let Some(filter) = &process.log_filter {
-            tracing_subscriber::EnvFilter::try_new(filter)
-                .with_context(|| format!("process.log_filter: {filter:?}"))?;
+            parse_log_filter(filter).context("process.log_filter")?;
         }
         mount.options.join(",").parse::<stripefs_fuse::MountOptions>().context("mount.options")?;
         Ok(())
     }
 
-    /// Atomically replaces `stripefs.toml` in `directory`.
+    /// Atomically replaces `stripefs.toml` in `directory`. Refuses settings that could not be read again.
     pub fn save(&self, directory: &Path) -> Result<()> {
+        self.validate_settings()?;
         write_file_atomically(&directory.join(CONFIGURATION_FILE_NAME), &toml::to_string(self)?)
     }
 
@@ -192,13 +195,13 @@ impl Configuration {
 
     /// Returns the configured addresses, and those learned from the cluster.
     ///
-    /// Skips names that do not resolve, because a lost replica must not keep other nodes from starting.
+    /// Skips names that do not resolve, because a lost or replaced replica must not keep other nodes from starting.
     pub fn resolve_metadata_addresses(&self) -> Result<Vec<SocketAddr>> {
-        let mut addresses = Vec::new();
+        let (mut addresses, mut errors) = (Vec::new(), Vec::new());
         for name in &self.metadata_addresses {
             match resolve_address(name) {
                 Ok(address) => addresses.push(address),
-                Err(error) => print_diagnostic(format_args!("stripefs: {error:#}")),
+                Err(error) => errors.push(format!("{error:#}")),
             }
         }
         let file = self.get_address_file();
@@ -208,7 +211,8 @@ impl Configuration {
         }
         addresses.sort();
         addresses.dedup();
-        ensure!(!addresses.is_empty(), "none of metadata_addresses resolves");
+        ensure!(!addresses.is_empty(), "none of metadata_addresses resolves: {}", errors.join("; "));
+        errors.iter().for_each(|error| tracing::warn!(error, "skipping one of metadata_addresses"));
         Ok(addresses)
     }
 }
@@ -248,11 +252,28 @@ mod tests {
     }
 
     #[test]
+    fn a_missing_file_is_named() {
+        let directory = tempfile::tempdir().unwrap();
+        let message = Configuration::load(&directory.path().join("absent")).unwrap_err().to_string();
+        assert!(message.ends_with("/absent/stripefs.toml\""), "{message}");
+    }
+
+    #[test]
+    fn sizes_and_rates_are_numbers_or_strings() {
+        let parse_server = |keys| Configuration::parse(&format!("{MINIMAL}[server]\n{keys}")).unwrap().server;
+        assert_eq!(
+            parse_server("capacity_bytes = 2048\nbandwidth_limit = 500"),
+            parse_server("capacity_bytes = \"2K\"\nbandwidth_limit = \"500M\"")
+        );
+    }
+
+    #[test]
     fn errors_name_the_key_or_value() {
         let cases = [
             (format!("{MINIMAL}[server]\ntarget = []"), "unknown field `target`"),
             (format!("{MINIMAL}[process]\nthread_count = 0"), "thread_count = 0"),
             (format!("{MINIMAL}[process]\nlog_format = \"xml\""), "xml"),
+            (format!("{MINIMAL}[process]\nlog_filter = \"warning\""), "process.log_filter: \"warning\""),
             (format!("version = 2\nnew_key = 1\n{MINIMAL}"), "version = 2 is not supported"),
             (MINIMAL.replace(":7400", ""), "metadata_addresses: address \"localhost\""),
             (format!("{MINIMAL}[server]\naddress = \"s0\""), "server.address: address \"s0\""),

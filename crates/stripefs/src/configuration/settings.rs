@@ -46,7 +46,7 @@ define_settings!(ProcessSettings {
     /// Worker threads [default: the CPU count, at most 16]
     #[arg(long = "threads", value_name = "COUNT")]
     thread_count: Option<NonZeroUsize>,
-    /// A level, or a list such as info,stripefs_storage=debug [default: info]
+    /// A level, or a list such as info,stripefs_storage=debug [default: warn,stripefs=info]
     #[arg(long, value_name = "FILTER", env = "STRIPEFS_LOG")]
     log_filter: Option<String>,
     /// The format of the log on standard error [default: text]
@@ -71,8 +71,8 @@ define_settings!(MetadataSettings {
     #[arg(long, value_name = "BOOL")]
     squash_root: Option<bool>,
     /// How long a migration backs off from its file's writes before it aborts [default: 21600]
-    #[arg(long, value_name = "SECONDS")]
-    hot_file_timeout: Option<u32>,
+    #[arg(long = "hot-file-timeout", value_name = "SECONDS")]
+    hot_file_timeout_seconds: Option<u32>,
     /// A directory that is the archive tier until `tier configure` sets one; set it on all replicas
     #[arg(long, value_name = "DIR")]
     default_tier: Option<PathBuf>,

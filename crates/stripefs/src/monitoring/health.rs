@@ -11,6 +11,7 @@ use stripefs_protocol::metadata::{
 use super::servers::is_server_needed;
 use crate::output::{escape_text, join_items};
 
+pub const TOO_FEW_FAILURE_DOMAINS: &str = "TOO_FEW_FAILURE_DOMAINS";
 const NEARLY_FULL_AVAILABLE_PERCENT: u64 = 5;
 const MAX_LISTED_SUBJECT_COUNT: usize = 5;
 
@@ -134,7 +135,7 @@ pub fn evaluate_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
     );
     add_check(
         Severity::Error,
-        "TOO_FEW_FAILURE_DOMAINS",
+        TOO_FEW_FAILURE_DOMAINS,
         (domain_count < DEFAULT_COPY_COUNT.into())
             .then(|| format!("{domain_count} can take new data, and writes need {DEFAULT_COPY_COUNT}")),
         "start or add a storage server in another failure domain",

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use parking_lot::Mutex;
 use tracing::callsite::Identifier;
+use tracing::level_filters::LevelFilter;
 use tracing::{Event, Level, Metadata, Subscriber};
 use tracing_subscriber::fmt::MakeWriter;
 use tracing_subscriber::layer::{Context, SubscriberExt};
@@ -112,13 +113,24 @@ impl<W: Write> Write for EscapingWriter<W> {
     }
 }
 
+pub fn parse_log_filter(text: &str) -> Result<EnvFilter> {
+    // `EnvFilter` would take a misspelled level for a module, and log nothing else, not even errors.
+    for item in text.split(',').filter(|item| !item.contains('=')) {
+        ensure!(
+            item.parse::<LevelFilter>().is_ok(),
+            "{item:?} is neither MODULE=LEVEL nor one of off, error, warn, info, debug and trace"
+        );
+    }
+    EnvFilter::try_new(text).with_context(|| format!("{text:?}"))
+}
+
 fn build_subscriber(
     settings: &ProcessSettings,
     counters: Arc<LogCounters>,
     writer: impl for<'a> MakeWriter<'a> + Send + Sync + 'static,
 ) -> Result<impl Subscriber + Send + Sync> {
     let text = settings.log_filter.as_deref().unwrap_or(DEFAULT_LOG_FILTER);
-    let filter = EnvFilter::try_new(text).with_context(|| format!("invalid log_filter {text:?}"))?;
+    let filter = parse_log_filter(text).context("invalid log filter")?;
     // Reporting a failed write with `eprintln!` would panic when the log's disk is full.
     let output = tracing_subscriber::fmt::layer().with_writer(writer).log_internal_errors(false);
     let output = match settings.log_format.unwrap_or_default() {

@@ -106,7 +106,7 @@ pub fn run_metadata_replica(configuration: &Configuration, override_startup_prob
     let thread_count = get_thread_count(&configuration.process);
     options.controller.busy_migration_rate =
         BUSY_MIGRATION_RATE_PER_THREAD.saturating_mul(thread_count as u32).min(MAX_BUSY_MIGRATION_RATE);
-    if let Some(seconds) = configuration.metadata.hot_file_timeout {
+    if let Some(seconds) = configuration.metadata.hot_file_timeout_seconds {
         options.controller.hot_file_timeout = std::time::Duration::from_secs(seconds.into());
     }
     if let Some(path) = &configuration.metadata.default_tier {

@@ -59,7 +59,7 @@ impl NodeContext {
 }
 
 /// Tells systemd or `mount.stripefs`, if one of them has started this process.
-pub fn report_ready_to_supervisor() {
+fn report_ready_to_supervisor() {
     if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
         tracing::warn!(%error, "cannot write to $NOTIFY_SOCKET");
     }

@@ -22,17 +22,16 @@ const SESSION_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(1);
 const SESSION_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Detaches what a killed mount process has left, and returns the canonical path.
-fn prepare_mount_point(path: &Path) -> Result<PathBuf> {
+/// Returns the canonical path, and whether a killed process has left its mount there.
+fn inspect_mount_point(path: &Path) -> Result<(PathBuf, bool)> {
     if rustix::fs::statfs(path).err() == Some(Errno::NOTCONN)
         && let Some((parent, name)) = std::path::absolute(path)?.parent().zip(path.file_name())
     {
-        tracing::info!(mount_point = ?path, "replacing a dead mount");
-        detach_mounts(&parent.canonicalize()?.join(name))?;
+        return Ok((parent.canonicalize()?.join(name), true));
     }
     let path = path.canonicalize()?;
     ensure!(!is_mount_point(&path)?, "stripefs is already mounted there");
-    Ok(path)
+    Ok((path, false))
 }
 
 /// Without a session, an idle mount would be missing from `client list`.
@@ -54,18 +53,25 @@ pub fn run_mount(configuration: &Configuration) -> Result<()> {
         "the option fsname is not supported, because a mount's source identifies its cluster"
     );
     options.source_name = format_source(configuration.load_credential()?.get_cluster_id());
-    let client_options =
-        ClientOptions { wait_policy: options.get_wait_policy(), ..configuration.get_client_options()? };
     run_node(NodeKind::Mount, &configuration.process, async |context| {
-        let mount_point = prepare_mount_point(path).with_context(|| format!("cannot mount on {path:?}"))?;
-        let client =
-            Client::connect(&ClientOptions { mount_point: Some(mount_point.clone()), ..client_options })
-                .await?;
+        let (mount_point, has_dead_mount) =
+            inspect_mount_point(path).with_context(|| format!("cannot mount on {path:?}"))?;
+        let client_options = ClientOptions {
+            wait_policy: options.get_wait_policy(),
+            mount_point: Some(mount_point.clone()),
+            ..configuration.get_client_options()?
+        };
+        let client = Client::connect(&client_options).await?;
         // With a refused credential, every call in the mount would fail. An outage only delays them.
         match tokio::time::timeout(FIRST_CONTACT_TIMEOUT, client.get_attributes(FileId::ROOT)).await {
             Ok(Ok(_)) => {}
             Ok(Err(error)) if !error.is_retryable() => return Err(error.into()),
             _ => tracing::warn!("the metadata service does not answer yet"),
+        }
+        // Until now, calls have failed in the dead mount. Without it, they would write to the local disk.
+        if has_dead_mount {
+            tracing::info!(?mount_point, "replacing a dead mount");
+            detach_mounts(&mount_point)?;
         }
         let mount = mount_file_system(client.clone(), &mount_point, options)?;
         let (source, requests) = (client.clone(), mount.get_metrics());

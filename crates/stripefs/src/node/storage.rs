@@ -1,7 +1,9 @@
 //! The storage server's process.
 
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use stripefs_engine::{DiskOptions, DiskStore, OpenError, Store};
@@ -12,12 +14,17 @@ use stripefs_protocol::timing::MEMBERSHIP_POLL_INTERVAL;
 use stripefs_rpc::{Listener, MetadataClient, RevocationFilter, TlsTransport, follow_membership};
 use stripefs_storage::{StorageOptions, StorageServer};
 
-use super::{load_server_credential, resolve_own_address, restrict_directory, restrict_new_files, run_node};
+use super::{
+    load_server_credential, report_ready_to_supervisor, resolve_own_address, restrict_directory,
+    restrict_new_files, run_node,
+};
 use crate::configuration::Configuration;
 use crate::disk_record::{DiskRecord, record_directories};
 use crate::local::NodeKind;
 use crate::monitoring::node_metrics::add_storage_metrics;
 use crate::monitoring::send_node_reports;
+
+const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Recovers all targets in parallel, and leaves out those whose disk is damaged, unless all are.
 ///
@@ -68,6 +75,17 @@ fn partition_targets(configuration: &Configuration) -> Result<(Vec<PathBuf>, Vec
         return Err(errors.pop().context("--target or server.targets is missing")?);
     }
     Ok((mounted, errors))
+}
+
+/// Reports a refusal as a failed start, but holds up neither `systemctl start` nor the boot during an outage.
+async fn wait_for_registration<T>(registration: impl Future<Output = T>) -> T {
+    let mut registration = pin!(registration);
+    if let Ok(result) = tokio::time::timeout(FIRST_CONTACT_TIMEOUT, &mut registration).await {
+        return result;
+    }
+    tracing::warn!("the metadata service does not answer yet");
+    report_ready_to_supervisor();
+    registration.await
 }
 
 async fn follow_revocations(metadata: MetadataClient, filter: Arc<RevocationFilter>) {
@@ -131,8 +149,9 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
                 Some(configuration.get_address_file()),
                 || true,
             ));
-            let server =
-                StorageServer::start(runtime.clone(), transport, metadata.clone(), options, stores).await?;
+            let registration =
+                StorageServer::start(runtime.clone(), transport, metadata.clone(), options, stores);
+            let server = wait_for_registration(registration).await?;
             for (target, directory) in server.list_target_ids().into_iter().zip(&directories) {
                 tracing::info!(%target, ?directory, "serving a target");
             }

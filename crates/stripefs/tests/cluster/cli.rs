@@ -37,6 +37,13 @@ fn striping_is_set_and_shown_through_mounts_and_cluster_paths() {
     assert_eq!(fs::read(cluster.get_path(0, "run/file")).unwrap(), b"data");
     assert_contains(&cluster.run_failing_command("setstripe -c 2 outside"), "not in a stripefs mount");
     assert!(!cluster.get_directory().join("outside").exists());
+    assert_contains(
+        &cluster.run_failing_command("setstripe -p absent mnt/0/new"),
+        "mnt/0/new: the cluster refuses",
+    );
+    // A bad value creates no node, whose configuration would fail all later commands.
+    assert_contains(&cluster.run_failing_command("server add --capacity 0"), "server.capacity_bytes");
+    cluster.run_command("cluster up --servers 4");
 
     // One bad path does not keep the others from being shown.
     let output = cluster.build_command("getstripe -c mnt/0/missing mnt/0/run/file").output().unwrap();

@@ -17,7 +17,7 @@ pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_stripefs");
 const CPUS_PER_CLUSTER: usize = 4;
 /// After this, the nodes are killed, which ends the calls that block in a mount.
 const TEST_TIMEOUT: Duration = Duration::from_secs(300);
-const CONDITION_TIMEOUT: Duration = Duration::from_secs(90);
+pub const CONDITION_TIMEOUT: Duration = Duration::from_secs(90);
 const PRINTED_LOG_LINE_COUNT: usize = 25;
 
 static RUNNING_CLUSTER_COUNT: Mutex<usize> = Mutex::new(0);

@@ -74,6 +74,25 @@ fn lost_server_is_reported_removed_and_its_copies_rebuilt() {
 }
 
 #[test]
+fn down_server_is_not_removed_while_another_disk_of_its_files_is_lost() {
+    let cluster = TestCluster::start(3, 1);
+    let expected = cluster.create_striped_file("file", "-c 1 -o 0,1", MIB);
+    cluster.run_command("cluster kill storage-0 storage-1");
+    let target = cluster.get_data_directory(NodeName::for_storage(1)).join("0");
+    fs::remove_dir_all(&target).unwrap();
+    fs::create_dir(&target).unwrap();
+    cluster.run_command("cluster start storage-1");
+    cluster.wait_until_ready(NodeName::for_storage(1)).unwrap();
+    wait_until("the server is down", || cluster.query_json("server list")[0]["is_up"] == false);
+    assert_contains(
+        &cluster.run_failing_command("server remove storage-0"),
+        "/file: no other available server",
+    );
+    cluster.run_command("cluster start storage-0");
+    assert_content(&cluster.open_file(0, "file"), &expected);
+}
+
+#[test]
 fn calls_on_a_file_without_any_copy_fail_and_it_can_be_deleted() {
     let cluster = TestCluster::start(4, 2);
     cluster.create_striped_file("file", "-c 1", MIB);

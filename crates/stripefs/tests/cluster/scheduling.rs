@@ -157,7 +157,7 @@ fn a_paused_migration_keeps_its_progress_and_says_why_files_wait() {
     let content = cluster.create_striped_file("file", "-c 1", 16 * MIB);
     let first = cluster.query_json("migrate --detach -W 4 mnt/0/file")["id"].clone();
     let show = |id: &Value| cluster.query_json(&format!("migration show {id}"));
-    wait_until("the time left is estimated", || show(&first)["seconds_left"].as_f64() > Some(0.0));
+    wait_until("the time left is estimated", || show(&first)["remaining_seconds"].as_f64() > Some(0.0));
     cluster.run_command(&format!("migration pause {first}"));
     let second = cluster.query_json("migrate --detach mnt/0/file");
     assert_eq!(second["wait_reason"], format!("migration {first} of the same file runs first"));
@@ -191,7 +191,7 @@ fn copies_are_added_compared_and_dropped_under_writes() {
         cluster.run_command("mirror extend -N 2 mnt/0/run/file");
         assert_eq!(count_copies(), [4; 4]);
         let report = cluster.query_json("mirror verify mnt/0/run");
-        assert!(report["equal_bytes"].as_u64() > Some(MIB as u64) && report["copy_count"] == 4, "{report}");
+        assert!(report["equal_bytes"].as_u64() > Some(MIB as u64) && report["mirror_count"] == 4, "{report}");
         cluster.run_command("mirror split -N 2 mnt/0/run/file");
         assert_eq!(count_copies(), [2; 4]);
         assert_contains(&cluster.run_failing_command("mirror split mnt/0/run/file"), "2 must remain");

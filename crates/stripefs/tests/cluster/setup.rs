@@ -2,16 +2,23 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
+use std::os::unix::net::UnixDatagram;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::Arc;
 
+use rustix::fs::statfs;
+use rustix::io::Errno;
 use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
+use rustix::process::{Pid, Signal, kill_process};
+use stripefs::configuration::Configuration;
 use stripefs_protocol::storage::{ReadClock, StorageError};
 use stripefs_rpc::{CallError, Credential, Lane, TlsTransport, Transport};
 
-use crate::fixture::{CommandRunner, assert_contains, build_command, expect_success, wait_until};
-use crate::lifecycle::{count_processes_using, is_mounted_below};
+use crate::fixture::{
+    CONDITION_TIMEOUT, CommandRunner, assert_contains, build_command, expect_success, wait_until,
+};
+use crate::lifecycle::{ChildGuard, count_processes_using, is_mounted_below};
 use crate::machines::Machines;
 use crate::workload::{MIB, generate_data};
 
@@ -63,12 +70,62 @@ fn set_up_commands_are_safe_to_repeat_and_refuse_mix_ups() {
         ("--cluster s11 join server --target absent", "not an existing directory"),
         ("--cluster s11 join server --target /", "on the root file system"),
         ("--cluster s11 join server --target disk11 disk11/", "listed twice"),
+        ("--cluster s11 join server --target m2/data --allow-root-file-system", "disk11\" holds data"),
+        ("--cluster m2 join metadata --directory disk11 --allow-root-file-system", "data\" holds data"),
+        ("--cluster m1 join metadata --log-filter verbose", "process.log_filter"),
+        ("--cluster s11 status", "s11/credential.pem\" has the role Server"),
         ("--cluster new join server --target disk11", "--from is missing"),
     ];
     for (arguments, expected) in cases {
         assert_contains(&machines.run_failing_command(arguments), expected);
     }
+    expect_success(
+        machines.build_command("--cluster s11 join server").env("STRIPEFS_LOG", "trace").output().unwrap(),
+    );
     assert_eq!(list_versions(&machines), versions);
+    machines.run_command("--cluster s11 join server --target other --allow-root-file-system --abandon-data");
+}
+
+#[test]
+fn nodes_start_in_any_order_and_wait_needs_storage_servers() {
+    let mut machines = Machines::start();
+    wait_until("`wait` reports that no server has registered", || {
+        machines
+            .run_failing_command("wait --timeout 0")
+            .contains("of the failure domains, 0 can take new data")
+    });
+    machines.start_server(11, &["disk11"]);
+    ["s11", "m1", "m2", "m3"].into_iter().for_each(|name| machines.stop_node(name));
+
+    let socket = UnixDatagram::bind(machines.get_path("notify")).unwrap();
+    socket.set_read_timeout(Some(CONDITION_TIMEOUT)).unwrap();
+    let mut command = machines.build_command("--cluster s11 server run");
+    let _server = ChildGuard(
+        command.env("NOTIFY_SOCKET", machines.get_path("notify")).stderr(Stdio::null()).spawn().unwrap(),
+    );
+    let mut message = [0; 64];
+    socket.recv(&mut message).unwrap();
+    assert!(message.starts_with(b"READY=1"));
+    ["m1", "m2", "m3"].into_iter().for_each(|name| machines.start_node(name));
+    machines.start_server(12, &["disk12"]);
+    machines.run_command("wait");
+}
+
+#[test]
+fn files_saved_on_windows_and_the_name_of_a_replaced_replica_cause_no_message() {
+    let machines = Machines::start();
+    let mut configuration = Configuration::read(&machines.get_path("admin")).unwrap();
+    // The wildcard address fails like an unknown name, and needs no name server.
+    configuration.metadata_addresses.push("0.0.0.0:7400".into());
+    configuration.save(&machines.get_path("admin")).unwrap();
+    for path in ["admin/stripefs.toml", "admin/credential.pem"].map(|name| machines.get_path(name)) {
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(path, format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();
+    }
+    wait_until("`status` succeeds without a message", || {
+        let output = machines.build_command("status").output().unwrap();
+        output.status.success() && output.stderr.is_empty()
+    });
 }
 
 #[test]
@@ -96,6 +153,25 @@ fn mount_helper_returns_once_mounted_and_its_process_ends_with_the_mount() {
         assert_contains(&String::from_utf8_lossy(&output.stderr), expected);
         assert!(!is_mounted_below(&machines.get_path("mnt")));
     }
+}
+
+#[test]
+fn dead_mount_stays_until_its_replacement_can_mount() {
+    let machines = Machines::start();
+    wait_until("a leader answers", || machines.build_command("status").output().unwrap().status.success());
+    machines.mount();
+    let read_pid = || machines.query_json("client list")[0]["pid"].as_i64();
+    wait_until("the mount has a session", || read_pid().is_some());
+    kill_process(Pid::from_raw(read_pid().unwrap() as i32).unwrap(), Signal::KILL).unwrap();
+    wait_until("the mount is dead", || statfs(machines.get_path("mnt")).err() == Some(Errno::NOTCONN));
+    // The metadata service refuses a server's credential.
+    assert_eq!(machines.build_helper_command("m1", "rw").output().unwrap().status.code(), Some(32));
+    assert_eq!(
+        fs::write(machines.get_path("mnt/file"), "").unwrap_err().raw_os_error(),
+        Some(libc::ENOTCONN)
+    );
+    machines.mount();
+    fs::write(machines.get_path("mnt/file"), "").unwrap();
 }
 
 #[test]

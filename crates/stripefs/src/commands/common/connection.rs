@@ -3,8 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use stripefs_client::Client;
+use anyhow::{Context, Result, ensure};
+use stripefs_client::{Administration, Client};
+use stripefs_rpc::Role;
 
 use crate::configuration::Configuration;
 use crate::local::{Launcher, LocalCluster};
@@ -63,6 +64,22 @@ impl ClusterSelector {
         LocalCluster::is_cluster_directory(&self.get_directory())
             .then(|| self.open_local_cluster())
             .transpose()
+    }
+
+    /// The metadata service refuses other roles too, but cannot name the credential.
+    pub fn check_administrator(&self) -> Result<()> {
+        let configuration = self.load_configuration()?;
+        let (path, role) = (&configuration.credential, configuration.load_credential()?.get_role());
+        ensure!(
+            role == Role::Administrator,
+            "this command needs an administrator's credential, but {path:?} has the role {role:?}; pass --cluster DIR or set {CLUSTER_VARIABLE}"
+        );
+        Ok(())
+    }
+
+    pub async fn connect_administration(&self) -> Result<Administration> {
+        self.check_administrator()?;
+        Ok(self.connect_client().await?.get_administration())
     }
 
     pub async fn connect_client(&self) -> Result<Client> {

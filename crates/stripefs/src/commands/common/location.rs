@@ -2,14 +2,14 @@
 
 use std::collections::HashMap;
 use std::ffi::{OsStr, OsString};
-use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
+use std::{fs, io};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use stripefs_client::{Client, FileError, FileKind, NewFile, get_current_user};
-use stripefs_fuse::control;
+use stripefs_fuse::control::{self, ControlError};
 use stripefs_layout::{FileId, Striping};
 use stripefs_protocol::metadata::{ArchiveState, StripingReport};
 use tokio::sync::OnceCell;
@@ -92,7 +92,28 @@ async fn run_on_path<T: Send + 'static, E: Into<anyhow::Error> + Send + 'static>
     call: impl FnOnce(&Path) -> Result<T, E> + Send + 'static,
 ) -> Result<T> {
     let path = path.to_owned();
-    tokio::task::spawn_blocking(move || call(&path)).await?.map_err(Into::into)
+    tokio::task::spawn_blocking(move || call(&path))
+        .await?
+        .map_err(|error| error.into().downcast().map_or_else(|error| error, convert_control_error))
+}
+
+/// Omits the path, with which the command starts each error.
+fn convert_control_error(error: ControlError) -> anyhow::Error {
+    match error {
+        ControlError::Io { error, .. } => error.into(),
+        ControlError::NotStripefs(_) => anyhow!("not in a stripefs mount"),
+        error => error.into(),
+    }
+}
+
+/// A mount reports only an errno, and the striping itself is validated before it gets there.
+fn set_mounted_striping(path: &Path, striping: Option<&Striping>) -> Result<()> {
+    control::set_striping(path, striping).map_err(|error| match error {
+        ControlError::Io { error, .. } if error.kind() == io::ErrorKind::InvalidInput => {
+            anyhow!(error).context("the cluster refuses the striping; check its pool, servers and copy count")
+        }
+        error => convert_control_error(error),
+    })
 }
 
 fn create_mounted_file(path: &Path, striping: &Striping) -> Result<bool> {
@@ -102,10 +123,10 @@ fn create_mounted_file(path: &Path, striping: &Striping) -> Result<bool> {
     // Fails outside a mount, before anything is created.
     find_mount(&Path::new(".").join(path).with_file_name(""))?;
     match fs::File::create_new(path) {
-        Err(error) if error.kind() == std::io::ErrorKind::AlreadyExists => return Ok(false),
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => return Ok(false),
         result => result?,
     };
-    control::set_striping(path, Some(striping)).inspect_err(|_| drop(fs::remove_file(path)))?;
+    set_mounted_striping(path, Some(striping)).inspect_err(|_| drop(fs::remove_file(path)))?;
     Ok(true)
 }
 
@@ -175,7 +196,7 @@ impl FileAccess {
         match location {
             Location::Mounted(path) => {
                 let striping = striping.cloned();
-                run_on_path(path, move |path| control::set_striping(path, striping.as_ref())).await?;
+                run_on_path(path, move |path| set_mounted_striping(path, striping.as_ref())).await?;
             }
             Location::InCluster(path) => {
                 let file = self.resolve_path(path).await?;

@@ -8,7 +8,8 @@ use serde_json::{Value, json};
 use stripefs_layout::ServerId;
 use stripefs_protocol::metadata::{DiskHealth, ServerStatus, TargetStatus};
 
-use crate::monitoring::servers::{count_replicas, get_state_name, sum_targets};
+use crate::host_list::expand_name;
+use crate::monitoring::servers::{Space, count_replicas, get_state_name};
 use crate::output::{escape_text, format_table};
 use crate::size::format_size;
 
@@ -43,10 +44,16 @@ impl FromStr for ServerIds {
     }
 }
 
-/// Returns the servers that `names` select, each of which is a server's name or a list of IDs.
+/// Returns the servers that `names` select, each of which is a server's name, a host list or a list of IDs.
 pub fn select_servers<'a>(servers: &'a [ServerStatus], names: &[String]) -> Result<Vec<&'a ServerStatus>> {
-    let mut selected = Vec::new();
+    let mut expanded_names = Vec::new();
     for name in names {
+        let is_literal =
+            name.parse::<ServerIds>().is_ok() || servers.iter().any(|server| server.name == *name);
+        expanded_names.extend(if is_literal { vec![name.clone()] } else { expand_name(name)? });
+    }
+    let mut selected = Vec::new();
+    for name in &expanded_names {
         // A removed server's name may have been given to a new one.
         let named = servers.iter().filter(|server| server.name == *name).max_by_key(|server| server.id);
         let ids = match (named, name.parse::<ServerIds>()) {
@@ -99,6 +106,7 @@ pub fn convert_to_json(server: &ServerStatus) -> Value {
 
 pub fn format_servers<'a>(servers: impl IntoIterator<Item = &'a ServerStatus>) -> String {
     let format_row = |server: &ServerStatus| {
+        let space = Space::sum_servers([server]);
         [
             server.id.to_string(),
             escape_text(&server.name),
@@ -106,8 +114,8 @@ pub fn format_servers<'a>(servers: impl IntoIterator<Item = &'a ServerStatus>) -
             server.pool.as_ref().map_or_else(|| "-".into(), escape_text),
             format!("{}, {}", if server.is_up { "up" } else { "down" }, get_state_name(server)),
             count_replicas(server).to_string(),
-            format_size(sum_targets(server, |target| target.usage.stored_bytes)),
-            format_size(sum_targets(server, |target| target.usage.available_bytes)),
+            format_size(space.stored_bytes),
+            format_size(space.available_bytes),
         ]
     };
     let header = ["ID", "NAME", "ADDRESS", "POOL", "STATE", "REPLICAS", "STORED", "AVAILABLE"];
@@ -117,6 +125,23 @@ pub fn format_servers<'a>(servers: impl IntoIterator<Item = &'a ServerStatus>) -
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn servers_are_selected_by_name_host_list_or_id() {
+        let mut servers = crate::monitoring::health::tests::create_status(4).servers;
+        servers[0].name = "a,b".into();
+        let select_ids = |name: &str| {
+            anyhow::Ok(Vec::from_iter(
+                select_servers(&servers, &[name.into()])?.iter().map(|server| server.id.0),
+            ))
+        };
+        for (name, expected) in
+            [("s[1-2]", &[1, 2][..]), ("s3,s1", &[1, 3]), ("0,2-3", &[0, 2, 3]), ("a,b", &[0])]
+        {
+            assert_eq!(select_ids(name).unwrap(), expected, "{name}");
+        }
+        assert!(select_ids("s[3-4]").unwrap_err().to_string().contains("\"s4\" does not exist"));
+    }
 
     #[test]
     fn lists_keep_their_order_and_are_bounded() {

@@ -54,7 +54,7 @@ pub enum ClientCommand {
         #[arg(required = true, value_name = "CLIENT")]
         clients: Vec<String>,
         /// Return when the locks are released
-        #[arg(long)]
+        #[arg(short, long)]
         wait: bool,
     },
 }
@@ -235,6 +235,7 @@ impl ClientCommand {
     pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
         let location = if let Self::Locks { location, .. } = &self { location.as_slice() } else { &[] };
         let access = FileAccess::new(selector, location);
+        access.get_selector().check_administrator()?;
         let administration = access.get_client().await?.get_administration();
         match self {
             Self::List { clients, json } => {

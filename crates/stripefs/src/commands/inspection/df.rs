@@ -47,7 +47,7 @@ impl DfArguments {
     }
 
     pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
-        let mut status = selector.connect_client().await?.get_administration().get_status().await?;
+        let mut status = selector.connect_administration().await?.get_status().await?;
         if let Some(pool) = &self.pool {
             status.servers.retain(|server| server.pool == self.pool && server.state != ServerState::Removed);
             ensure!(!status.servers.is_empty(), "no storage server is in pool {pool:?}");
@@ -59,7 +59,10 @@ impl DfArguments {
         if self.json {
             let targets = targets.map(|(server, target, space)| {
                 let state = get_target_state(server, target);
-                json!({"id": target.id, "server": server.name, "pool": server.pool, "state": state, "space": space})
+                json!({
+                    "id": target.id, "server": server.id, "server_name": server.name,
+                    "pool": server.pool, "state": state, "space": space,
+                })
             });
             return print_json(&json!({
                 "targets": targets.collect::<Vec<_>>(),

@@ -40,7 +40,7 @@ pub struct FsckArguments {
     /// Print a line of JSON for each finding, and then one with the totals
     #[arg(long)]
     json: bool,
-    /// A name, or IDs such as 1,4-7 [default: all]
+    /// A name, a host list such as s[4-7], or IDs such as 1,4-7 [default: all]
     #[arg(value_name = "SERVER")]
     servers: Vec<String>,
 }
@@ -154,7 +154,7 @@ impl FsckArguments {
     }
 
     pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
-        let administration = selector.connect_client().await?.get_administration();
+        let administration = selector.connect_administration().await?;
         let status = administration.get_status().await?;
         let servers = if self.servers.is_empty() {
             status.servers.iter().filter(|server| server.is_up || is_server_needed(server)).collect()

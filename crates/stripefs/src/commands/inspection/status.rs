@@ -55,7 +55,7 @@ fn convert_status(status: &ClusterStatus, checks: &[HealthCheck], damaged_files:
             "address": replica.address,
             "role": get_replica_role(replica),
             "is_up": replica.is_reachable,
-            "lag": replica.lag,
+            "lag_entry_count": replica.lag,
         })
     };
     let convert_file = |file: &NamedFile| json!({"file": file.file, "path": file.get_json_path()});
@@ -219,7 +219,7 @@ impl Overview {
 
 impl StatusArguments {
     pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
-        let administration = selector.connect_client().await?.get_administration();
+        let administration = selector.connect_administration().await?;
         match Overview::fetch(&administration).await {
             Ok(overview) if self.json => print_json(&overview.convert_to_json()),
             Ok(overview) => print_line(overview.format_text()),

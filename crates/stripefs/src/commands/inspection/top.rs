@@ -180,8 +180,7 @@ impl TopArguments {
     }
 
     pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
-        let (administration, terminal) =
-            (selector.connect_client().await?.get_administration(), Term::stdout());
+        let (administration, terminal) = (selector.connect_administration().await?, Term::stdout());
         if terminal.is_term() && !self.once && !self.json {
             return self.refresh_terminal(&administration, &terminal).await;
         }

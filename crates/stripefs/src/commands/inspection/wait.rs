@@ -7,6 +7,7 @@ use clap::Args;
 use stripefs_protocol::metadata::ClusterStatus;
 
 use crate::commands::common::connection::ClusterSelector;
+use crate::monitoring::health::{TOO_FEW_FAILURE_DOMAINS, list_health_checks};
 use crate::monitoring::servers::is_server_needed;
 use crate::output::{escape_text, print_diagnostic, print_line};
 
@@ -28,7 +29,7 @@ pub struct WaitArguments {
     timeout: Option<u32>,
 }
 
-fn find_missing_node(status: &ClusterStatus) -> Option<String> {
+fn describe_missing_node(status: &ClusterStatus) -> Option<String> {
     let replica = status.metadata_replicas.iter().find_map(|replica| {
         let has_caught_up = replica.is_voter && replica.lag <= MAX_REPLICA_LAG;
         let state = if replica.is_reachable { "catching up" } else { "down" };
@@ -36,12 +37,15 @@ fn find_missing_node(status: &ClusterStatus) -> Option<String> {
             .then(|| format!("the metadata replica at {} is {state}", replica.address))
     });
     let server = status.servers.iter().find(|server| !server.is_up && is_server_needed(server));
-    replica.or(server.map(|server| format!("storage server {} is down", escape_text(&server.name))))
+    let server = server.map(|server| format!("storage server {} is down", escape_text(&server.name)));
+    // The servers of a new cluster are unknown until they register.
+    let domains = list_health_checks(status).into_iter().find(|check| check.code == TOO_FEW_FAILURE_DOMAINS);
+    replica.or(server).or(domains.map(|check| format!("of the failure domains, {}", check.summary)))
 }
 
 impl WaitArguments {
     pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
-        let administration = selector.connect_client().await?.get_administration();
+        let administration = selector.connect_administration().await?;
         let start_time = Instant::now();
         let (mut settled_time, mut report_time) = (start_time + SETTLING_TIME, start_time + REPORT_INTERVAL);
         let mut known_leader = None;
@@ -54,7 +58,7 @@ impl WaitArguments {
                     if known_leader.replace(leader).is_some_and(|known| known != leader) {
                         settled_time = Instant::now() + NEW_LEADER_SETTLING_TIME;
                     }
-                    (find_missing_node(&status), status.data.degraded_object_count)
+                    (describe_missing_node(&status), status.data.degraded_object_count)
                 }
                 Err(error) if error.is_retryable() => (Some(error.to_string()), 0),
                 Err(error) => return Err(error.into()),

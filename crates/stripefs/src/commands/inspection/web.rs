@@ -170,12 +170,7 @@ impl Page {
 
 impl WebArguments {
     pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
-        let role = selector.load_configuration()?.load_credential()?.get_role();
-        anyhow::ensure!(
-            role == stripefs_rpc::Role::Administrator,
-            "the status page needs an administrator's credential, and this one has the role {role:?}"
-        );
-        let administration = selector.connect_client().await?.get_administration();
+        let administration = selector.connect_administration().await?;
         let mut signals = StopSignals::install()?;
         let listener = TcpListener::bind(self.listen).await.with_context(|| {
             format!("cannot listen on {}; choose another address with --listen", self.listen)

@@ -55,7 +55,7 @@ async fn record_addresses(selector: &ClusterSelector, administration: &Administr
 }
 
 async fn add_replica(selector: &ClusterSelector, address: Option<String>) -> Result<()> {
-    let administration = selector.connect_client().await?.get_administration();
+    let administration = selector.connect_administration().await?;
     administration.get_status().await?;
     let is_local = address.is_none();
     let address = match address {
@@ -76,7 +76,7 @@ async fn add_replica(selector: &ClusterSelector, address: Option<String>) -> Res
 }
 
 async fn remove_replica(selector: &ClusterSelector, name: &str) -> Result<()> {
-    let administration = selector.connect_client().await?.get_administration();
+    let administration = selector.connect_administration().await?;
     let replicas = administration.get_status().await?.metadata_replicas;
     let cluster = selector.find_local_cluster()?;
     let address = match (&cluster, name.parse()) {

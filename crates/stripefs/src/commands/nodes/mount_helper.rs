@@ -19,6 +19,8 @@ use crate::output::{print_diagnostic, print_line};
 
 pub const PROGRAM_NAME: &str = "mount.stripefs";
 const LOG_DIRECTORY: &str = "/var/log/stripefs";
+/// As in the systemd units.
+const OOM_SCORE_ADJUSTMENT: &str = "-900";
 const EXIT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// What mount(8) calls a mount failure.
 const EXIT_MOUNT_FAILURE: u8 = 32;
@@ -116,6 +118,9 @@ impl HelperArguments {
         std::os::unix::process::CommandExt::arg0(&mut command, "stripefs");
         command.arg("mount").arg("--config").arg(std::path::absolute(&self.configuration)?);
         command.arg(format!("--options={options}")).arg(&mount_point);
+        // The mount inherits it, so that a job that exhausts the memory does not take the mount with it. Lowering
+        // the score needs CAP_SYS_RESOURCE, which a container may lack.
+        _ = fs::write("/proc/self/oom_score_adj", OOM_SCORE_ADJUSTMENT);
         start_daemon(command, &log_path)?;
         if self.is_verbose {
             print_line(format_args!("mounted {mount_point:?}; the log is {log_path:?}"))?;

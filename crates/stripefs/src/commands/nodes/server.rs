@@ -8,9 +8,9 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use stripefs_client::Administration;
 use stripefs_layout::ServerId;
-use stripefs_protocol::metadata::{ServerState, ServerStatus, SetServerState};
+use stripefs_protocol::metadata::{ServerState, ServerStatus, SetServerState, StopBlocker};
 
-use super::server_checks::CheckArguments;
+use super::server_checks::{CheckArguments, list_stop_blockers};
 use crate::commands::common::budget::BudgetArguments;
 use crate::commands::common::connection::{ClusterSelector, retry_query};
 use crate::commands::common::server_list::{convert_to_json, format_servers, select_servers};
@@ -66,7 +66,7 @@ pub enum ServerCommand {
 #[derive(Args)]
 #[command(after_help = "Examples:
   stripefs server drain 6-7            # returns at once; `status` shows the remainder
-  stripefs server drain --wait s6 s7
+  stripefs server drain --wait s[6-7]
   stripefs server drain --cancel s7")]
 pub struct DrainArguments {
     /// Wait until no data depends on the servers; Ctrl-C ends only the wait
@@ -77,7 +77,7 @@ pub struct DrainArguments {
     cancel: bool,
     #[command(flatten)]
     budget: BudgetArguments,
-    /// A name, or IDs such as 1,4-7
+    /// A name, a host list such as s[4-7], or IDs such as 1,4-7
     #[arg(required = true, value_name = "SERVER")]
     servers: Vec<String>,
 }
@@ -89,7 +89,7 @@ pub struct RemoveArguments {
     /// Remove servers that are up and hold data, or that may hold the last copy of some
     #[arg(long)]
     force: bool,
-    /// A name, or IDs such as 1,4-7
+    /// A name, a host list such as s[4-7], or IDs such as 1,4-7
     #[arg(required = true, value_name = "SERVER")]
     servers: Vec<String>,
 }
@@ -124,7 +124,10 @@ pub async fn wait_for_drain(
             if let Some(blocker) = &server.drain_blocker
                 && reported_blockers.insert((server.id, blocker.clone()))
             {
-                print_diagnostic(format_args!("stripefs: the drain of {name} is waiting: {blocker}"));
+                print_diagnostic(format_args!(
+                    "stripefs: the drain of {name} is waiting: {}",
+                    escape_text(blocker)
+                ));
             }
         }
         if remaining_count == 0 {
@@ -137,7 +140,7 @@ pub async fn wait_for_drain(
 
 impl DrainArguments {
     async fn run(self, selector: &ClusterSelector) -> Result<()> {
-        let administration = selector.connect_client().await?.get_administration();
+        let administration = selector.connect_administration().await?;
         let status = administration.get_status().await?;
         let servers = select_servers(&status.servers, &self.servers)?;
         let names = join_names(&servers);
@@ -164,35 +167,31 @@ impl DrainArguments {
 }
 
 /// Refuses a removal that discards a usable copy, or that may discard the last one.
-fn check_removal(all_servers: &[ServerStatus], removed: &[&ServerStatus]) -> Result<()> {
-    let mut holders = removed.iter().filter(|server| count_replicas(server) > 0).peekable();
-    if holders.peek().is_none() {
-        return Ok(());
-    }
-    for server in holders {
+async fn check_removal(administration: &Administration, servers: &[&ServerStatus]) -> Result<()> {
+    for server in servers {
         let (name, count) = (&server.name, count_replicas(server));
         ensure!(
-            !server.is_up,
+            !server.is_up || count == 0,
             "server {name:?} is up and holds {count} replicas; drain it first, or pass --force"
         );
     }
-    let down: Vec<_> =
-        all_servers.iter().filter(|server| !server.is_up && count_replicas(server) > 0).collect();
+    let ids = servers.iter().map(|server| server.id).collect();
+    let reasons = list_stop_blockers(administration, ids, |blocker| blocker == StopBlocker::LastCopy).await?;
     ensure!(
-        down.iter().all(|server| server.failure_domain == down[0].failure_domain),
-        "the servers {} are down and may hold all copies of some data; restart one, or pass --force",
-        join_names(&down)
+        reasons.is_empty(),
+        "the removal may discard the last copy of some files; start the servers that are down, or pass --force\n  {}",
+        reasons.join("\n  ")
     );
     Ok(())
 }
 
 impl RemoveArguments {
     async fn run(self, selector: &ClusterSelector) -> Result<()> {
-        let administration = selector.connect_client().await?.get_administration();
+        let administration = selector.connect_administration().await?;
         let status = administration.get_status().await?;
         let servers = select_servers(&status.servers, &self.servers)?;
         if !self.force {
-            check_removal(&status.servers, &servers)?;
+            check_removal(&administration, &servers).await?;
         }
         set_state(&administration, &servers, ServerState::Removed).await?;
         if let Some(cluster) = selector.find_local_cluster()? {
@@ -207,7 +206,7 @@ impl RemoveArguments {
 }
 
 async fn print_servers(selector: &ClusterSelector, is_json: bool) -> Result<()> {
-    let servers = selector.connect_client().await?.get_administration().get_status().await?.servers;
+    let servers = selector.connect_administration().await?.get_status().await?.servers;
     if is_json {
         print_json(&servers.iter().map(convert_to_json).collect::<Vec<_>>())
     } else {
@@ -227,7 +226,7 @@ impl ServerCommand {
             Self::List { json } => run_async(print_servers(selector, json)),
             Self::Add { count, server } => {
                 let cluster = selector.open_local_cluster().context(
-                    "`server add` starts local servers only; on another machine, use `credential issue` and `server run`",
+                    "`server add` starts local servers only; on another machine, use `credential issue` and `join server`",
                 )?;
                 let nodes = cluster.add_servers(count.get(), &server.into())?;
                 print_line(format_args!("added {}", join_items(nodes, ", ")))

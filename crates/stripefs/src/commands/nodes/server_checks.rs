@@ -1,9 +1,13 @@
 //! `stripefs server ok-to-stop` and `stripefs server safe-to-destroy`.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use clap::Args;
 use serde_json::json;
-use stripefs_protocol::metadata::{CheckServerStop, ServerState};
+use stripefs_client::Administration;
+use stripefs_layout::ServerId;
+use stripefs_protocol::metadata::{CheckServerStop, ServerState, StopBlocker};
 
 use crate::commands::AlreadyReported;
 use crate::commands::common::connection::ClusterSelector;
@@ -19,9 +23,34 @@ pub struct CheckArguments {
     /// Print JSON
     #[arg(long)]
     json: bool,
-    /// A name, or IDs such as 1,4-7
+    /// A name, a host list such as s[4-7], or IDs such as 1,4-7
     #[arg(required = true, value_name = "SERVER")]
     servers: Vec<String>,
+}
+
+/// Describes the first files that a stop of `servers` would make unavailable for a selected reason.
+pub async fn list_stop_blockers(
+    administration: &Administration,
+    servers: Vec<ServerId>,
+    is_selected: fn(StopBlocker) -> bool,
+) -> Result<Vec<String>> {
+    let mut request = CheckServerStop { servers, after: None };
+    let mut blockers = BTreeMap::new();
+    while blockers.len() < MAX_REPORTED_FILE_COUNT {
+        let page = administration.call(request.clone()).await?;
+        let selected = page.blockers.into_iter().filter(|&(_, blocker)| is_selected(blocker));
+        blockers.extend(selected.take(MAX_REPORTED_FILE_COUNT - blockers.len()));
+        request.after = page.next;
+        if request.after.is_none() {
+            break;
+        }
+    }
+    let files = NamedFile::look_up_all(administration, blockers.keys().copied().collect()).await?;
+    Ok(files
+        .iter()
+        .zip(blockers.values())
+        .map(|(file, blocker)| format!("{}: {blocker}", file.format_path()))
+        .collect())
 }
 
 impl CheckArguments {
@@ -36,30 +65,16 @@ impl CheckArguments {
     }
 
     pub async fn check_stop(self, selector: &ClusterSelector) -> Result<()> {
-        let administration = selector.connect_client().await?.get_administration();
+        let administration = selector.connect_administration().await?;
         let status = administration.get_status().await?;
         let servers =
             select_servers(&status.servers, &self.servers)?.iter().map(|server| server.id).collect();
-        let mut request = CheckServerStop { servers, after: None };
-        let mut blockers = std::collections::BTreeMap::new();
-        while blockers.len() < MAX_REPORTED_FILE_COUNT {
-            let page = administration.call(request.clone()).await?;
-            blockers.extend(page.blockers.into_iter().take(MAX_REPORTED_FILE_COUNT - blockers.len()));
-            request.after = page.next;
-            if request.after.is_none() {
-                break;
-            }
-        }
-        let files = NamedFile::look_up_all(&administration, blockers.keys().copied().collect()).await?;
-        let reasons = files
-            .iter()
-            .zip(blockers.values())
-            .map(|(file, blocker)| format!("{}: {blocker}", file.format_path()));
-        self.print_verdict("ok to stop", &reasons.collect::<Vec<_>>())
+        let reasons = list_stop_blockers(&administration, servers, |_| true).await?;
+        self.print_verdict("ok to stop", &reasons)
     }
 
     pub async fn check_destruction(self, selector: &ClusterSelector) -> Result<()> {
-        let status = selector.connect_client().await?.get_administration().get_status().await?;
+        let status = selector.connect_administration().await?.get_status().await?;
         let servers = select_servers(&status.servers, &self.servers)?;
         let reasons = servers.into_iter().filter_map(|server| {
             let name = escape_text(&server.name);

@@ -254,6 +254,7 @@ impl BatchArguments {
         };
         let locations = self.paths.read_locations()?;
         let access = FileAccess::new(selector, &locations);
+        access.get_selector().check_administrator()?;
         let mut batch = Batch {
             arguments: self,
             operation,

@@ -104,7 +104,7 @@ pub fn convert_to_json(report: &MigrationReport, path: Value) -> Value {
         "phase": get_phase_name(&report.phase),
         "abort_reason": if let MigrationPhase::Aborted { reason } = &report.phase { Some(reason) } else { None },
         "wait_reason": report.wait_reason.as_ref().map(ToString::to_string),
-        "seconds_left": report.time_left.map(|time| time.as_secs_f64()),
+        "remaining_seconds": report.time_left.map(|time| time.as_secs_f64()),
         "copied_bytes": report.copied_bytes,
         "total_bytes": report.total_bytes,
         "old_generation": report.old_generation,
@@ -260,7 +260,7 @@ async fn set_pause(
 
 impl MigrationCommand {
     pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
-        let administration = selector.connect_client().await?.get_administration();
+        let administration = selector.connect_administration().await?;
         match self {
             Self::List { ids, json } => print_migrations(&administration, ids, json).await,
             Self::Show { id, json } => print_migration(&administration, id, json).await,

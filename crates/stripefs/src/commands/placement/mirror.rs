@@ -171,7 +171,7 @@ async fn verify_file(client: &Client, location: &Location, file: FileId, is_json
         if is_json {
             print_json(&json!({
                 "path": location.get_argument().to_string_lossy(),
-                "copy_count": copy_count,
+                "mirror_count": copy_count,
                 "equal_bytes": equal_bytes,
                 "skipped_bytes": skipped_bytes,
                 "problems": problems,
@@ -214,6 +214,7 @@ impl MirrorCommand {
         | Self::Verify { paths, .. }) = &self;
         let locations = paths.read_locations()?;
         let access = FileAccess::new(selector, &locations);
+        access.get_selector().check_administrator()?;
         let results = walk_files(&access, locations).map(async |(location, file)| {
             let result = self.run_on_file(&access, &location, file).await;
             (location, result)

@@ -120,7 +120,7 @@ async fn wait_for_rebalance(
 
 impl RebalanceArguments {
     pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
-        let administration = selector.connect_client().await?.get_administration();
+        let administration = selector.connect_administration().await?;
         let request = PlanRebalance { pool: self.pool, threshold_percent: self.threshold };
         if self.dry_run {
             return print_plan(&administration.call(request).await?, self.json);

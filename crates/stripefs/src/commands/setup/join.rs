@@ -19,7 +19,9 @@ use crate::mount_table::find_mount_point;
 use crate::node::{format_metadata_replica, resolve_own_address};
 use crate::output::{escape_path, print_line};
 
+// A variable that is set for one command must not become a key.
 #[derive(Args)]
+#[command(mut_arg("log_filter", |argument| argument.env(None)))]
 pub struct JoinArguments {
     /// This machine's directory from `credential issue`; without it, change the installed configuration
     #[arg(long = "from", value_name = "DIR")]
@@ -27,6 +29,9 @@ pub struct JoinArguments {
     /// Permit a target or metadata directory on the root file system
     #[arg(long)]
     allow_root_file_system: bool,
+    /// Permit leaving out a configured target or metadata directory that holds data
+    #[arg(long)]
+    abandon_data: bool,
     #[command(flatten)]
     process: ProcessSettings,
 }
@@ -73,6 +78,7 @@ struct Installation {
     credential: Credential,
     issued: Option<Configuration>,
     allows_root_file_system: bool,
+    abandons_data: bool,
 }
 
 impl Installation {
@@ -92,8 +98,9 @@ impl Installation {
         let credential = source.load_credential()?;
         let (path, role) = (&source.credential, credential.get_role());
         ensure!(roles.contains(&role), "credential {path:?} has the role {role:?}; expected {:?}", roles[0]);
-        let allows_root_file_system = arguments.allow_root_file_system;
-        Ok(Self { directory, configuration, credential, issued, allows_root_file_system })
+        let (allows_root_file_system, abandons_data) =
+            (arguments.allow_root_file_system, arguments.abandon_data);
+        Ok(Self { directory, configuration, credential, issued, allows_root_file_system, abandons_data })
     }
 
     /// Fails unless the address is one of this machine's, so that a mix-up of credentials is found now.
@@ -114,18 +121,29 @@ impl Installation {
         Ok(())
     }
 
+    /// Whoever adds a disk easily names only that one, and the node would then start without its data.
+    fn check_removed_disk(&self, path: &Path) -> Result<()> {
+        let mut entries = fs::read_dir(path).into_iter().flatten().flatten();
+        ensure!(
+            self.abandons_data || entries.all(|entry| entry.file_name() == "lost+found"),
+            "{path:?} holds data, and would no longer be used; list it too, or pass --abandon-data"
+        );
+        Ok(())
+    }
+
     /// `previous_disks` and `disks` are the node's data directories before and after the change.
     fn install(&mut self, previous_disks: &[PathBuf], disks: &[PathBuf]) -> Result<()> {
         let added: Vec<_> = disks.iter().filter(|path| !previous_disks.contains(path)).collect();
+        let removed: Vec<_> = previous_disks.iter().filter(|path| !disks.contains(path)).collect();
         added.iter().try_for_each(|path| self.check_new_disk(path))?;
+        removed.iter().try_for_each(|path| self.check_removed_disk(path))?;
         if let Some(issued) = &self.issued {
             install_credential(&self.credential, &self.directory)?;
             self.configuration.credential = self.directory.join(CREDENTIAL_FILE_NAME);
             issued.copy_address_file(&self.directory)?;
         }
         DiskRecord::update(&self.directory, |record| {
-            let removed = previous_disks.iter().filter(|path| !disks.contains(path));
-            removed.for_each(|path| record.forget_directory(path));
+            removed.iter().for_each(|path| record.forget_directory(path));
             added.iter().for_each(|path| record.record_directory(path));
         })?;
         // An unchanged file keeps its comments.
@@ -158,6 +176,7 @@ fn join_metadata(mut installation: Installation, settings: MetadataSettings, is_
     let default_address = listed.unwrap_or_else(|| format!("{name}:{DEFAULT_METADATA_PORT}"));
     let address = configuration.metadata.address.get_or_insert(default_address).clone();
     let directory = configuration.metadata.directory.clone().context("--directory is missing")?;
+    configuration.validate_settings()?;
     installation.check_address(&address)?;
     installation.install(previous.as_slice(), std::slice::from_ref(&directory))?;
     let record = DiskRecord::load(&installation.directory)?;

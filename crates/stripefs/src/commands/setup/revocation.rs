@@ -9,8 +9,8 @@ use stripefs_protocol::timing::{MEMBERSHIP_POLL_INTERVAL, SILENCE_TIMEOUT};
 use stripefs_rpc::{Credential, Lane, TlsTransport, Transport};
 
 use crate::commands::common::connection::ClusterSelector;
-use crate::host_list::parse_host_list;
-use crate::output::{escape_text, print_line};
+use crate::host_list::expand_name;
+use crate::output::{escape_text, print_json, print_line};
 
 /// Make every node refuse the credentials with these names; without any, list the revoked names
 #[derive(Args)]
@@ -21,6 +21,9 @@ pub struct RevokeArguments {
     /// Accept the credentials again
     #[arg(long, requires = "names")]
     undo: bool,
+    /// Print the revoked names as JSON
+    #[arg(long)]
+    json: bool,
     /// A name, or a host list such as c[10-19]
     #[arg(value_name = "NAME")]
     names: Vec<String>,
@@ -49,11 +52,10 @@ async fn check_names(names: &[String], status: &ClusterStatus, credential: &Cred
 
 impl RevokeArguments {
     pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
-        let administration = selector.connect_client().await?.get_administration();
+        let administration = selector.connect_administration().await?;
         let mut names = Vec::new();
         for name in self.names {
-            // `credential issue --name` takes any text.
-            names.extend(if name.contains(['[', ',']) { parse_host_list(&name)? } else { vec![name] });
+            names.extend(expand_name(&name)?);
         }
         if !names.is_empty() {
             if !self.undo {
@@ -65,6 +67,9 @@ impl RevokeArguments {
             tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL + SILENCE_TIMEOUT).await;
         }
         let revoked = administration.call(ListRevokedNames).await?;
+        if self.json {
+            return print_json(&revoked);
+        }
         revoked.iter().try_for_each(|name| print_line(format_args!("revoked: {}", escape_text(name))))
     }
 }

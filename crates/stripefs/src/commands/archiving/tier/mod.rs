@@ -52,7 +52,7 @@ impl ConfigureArguments {
             TierLocation::S3 { .. } => bail!("--simulated-bandwidth and --simulated-delay need a directory"),
         }
         let description = escape_text(location.to_string());
-        let administration = selector.connect_client().await?.get_administration();
+        let administration = selector.connect_administration().await?;
         administration.call(ConfigureTier { location, abandons_copies: self.abandon_copies }).await?;
         print_line(format_args!("the archive tier is {description}"))
     }
