@@ -108,6 +108,12 @@ pub struct Table<K, V> {
     types: PhantomData<fn() -> (K, V)>,
 }
 
+impl<K, V> std::fmt::Debug for Table<K, V> {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "table {} with key {}", self.tag, std::any::type_name::<K>())
+    }
+}
+
 impl<K, V> Copy for Table<K, V> {}
 
 impl<K, V> Clone for Table<K, V> {

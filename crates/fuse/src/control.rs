@@ -199,6 +199,15 @@ mod tests {
     }
 
     #[test]
+    fn values_keep_their_encoding() {
+        stripefs_schema::Schema::default()
+            .add_root::<FileIdentity>("identity")
+            .add_root::<StripingReport>("striping")
+            .add_root::<Option<ArchiveState>>("archive state")
+            .assert_matches_file(concat!(env!("CARGO_MANIFEST_DIR"), "/control.schema"));
+    }
+
+    #[test]
     fn unknown_format_version_is_refused() {
         let result = read_value::<FileIdentity>(Path::new("file"), |_| Ok(vec![FORMAT_VERSION + 1, 0, 0, 0]));
         assert!(matches!(result, Err(ControlError::UnknownFormat(_))));

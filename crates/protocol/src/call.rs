@@ -14,25 +14,31 @@ pub trait Call: Into<Self::Request> + Clone + Send + 'static {
 /// Defines a request enum with one variant per request struct, and implements [`Call`] for each struct.
 ///
 /// With `within Outer::Variant`, the enum is one group of a larger request enum.
-#[macro_export]
 macro_rules! define_requests {
     ($(#[$documentation:meta])* $name:ident, $error:ty { $($call:ident => $response:ty,)* }) => {
-        $crate::define_requests!(@enum $(#[$documentation])* $name { $($call)* });
-        $($crate::define_requests!(@call $call, $name, $response, $error, $name::$call);)*
+        define_requests!(@enum $(#[$documentation])* $name { $($call => $response,)* });
+        $(define_requests!(@call $call, $name, $response, $error, $name::$call);)*
     };
     ($(#[$documentation:meta])* $name:ident within $outer:ident::$group:ident, $error:ty {
         $($call:ident => $response:ty,)*
     }) => {
-        $crate::define_requests!(@enum $(#[$documentation])* $name { $($call)* });
-        $($crate::define_requests!(
+        define_requests!(@enum $(#[$documentation])* $name { $($call => $response,)* });
+        $(define_requests!(
             @call $call, $outer, $response, $error, |call| $outer::$group($name::$call(call))
         );)*
     };
-    (@enum $(#[$documentation:meta])* $name:ident { $($call:ident)* }) => {
+    (@enum $(#[$documentation:meta])* $name:ident { $($call:ident => $response:ty,)* }) => {
         $(#[$documentation])*
         #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
         pub enum $name {
             $($call($call),)*
+        }
+
+        #[cfg(test)]
+        impl $name {
+            pub(crate) fn add_responses(schema: &mut stripefs_schema::Schema) {
+                $(schema.add_root::<$response>(concat!("response to ", stringify!($call)));)*
+            }
         }
     };
     (@call $call:ident, $request:ty, $response:ty, $error:ty, $wrap:expr) => {
@@ -50,3 +56,5 @@ macro_rules! define_requests {
         }
     };
 }
+
+pub(crate) use define_requests;

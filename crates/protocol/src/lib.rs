@@ -21,6 +21,7 @@ pub mod timing;
 mod version_set;
 
 pub use call::Call;
+use call::define_requests;
 pub use capability::{AccessMode, Capability, CapabilityKey};
 pub use codec::{DecodeError, Frame};
 pub use payload::{Payload, compute_checksum};
@@ -28,3 +29,34 @@ pub use version_set::VersionSet;
 
 /// The version of all messages. Peers exchange the range of versions that they support when they connect.
 pub const WIRE_VERSION: u16 = 1;
+
+#[cfg(test)]
+mod tests {
+    use crate::metadata::*;
+    use crate::peer::PeerMessage;
+    use crate::storage::{StorageError, StorageRequest};
+
+    #[test]
+    fn messages_keep_their_encoding() {
+        let mut schema = stripefs_schema::Schema::default();
+        schema
+            .add_root::<MetadataRequest>("metadata request")
+            .add_root::<Result<(), MetadataError>>("metadata reply");
+        schema
+            .add_root::<StorageRequest>("storage request")
+            .add_root::<Result<(), StorageError>>("storage reply");
+        schema.add_root::<PeerMessage>("message between replicas");
+        for add_responses in [
+            NamespaceRequest::add_responses,
+            SessionRequest::add_responses,
+            LayoutRequest::add_responses,
+            ServerRequest::add_responses,
+            AdministrationRequest::add_responses,
+            LeaseRequest::add_responses,
+            StorageRequest::add_responses,
+        ] {
+            add_responses(&mut schema);
+        }
+        schema.assert_matches_file(concat!(env!("CARGO_MANIFEST_DIR"), "/wire.schema"));
+    }
+}

@@ -65,3 +65,25 @@ impl From<crate::StoreError> for std::io::Error {
         Self::other(error.0)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use openraft::raft::{SnapshotResponse, StreamAppendResult, TransferLeaderResponse, VoteResponse};
+    use stripefs_schema::Schema;
+
+    use super::*;
+
+    #[test]
+    fn stored_and_sent_types_keep_their_encoding() {
+        Schema::default()
+            .add_root::<log::Record>("log record")
+            .add_root::<state::Progress>("checkpoint progress")
+            .add_root::<message::Request>("request")
+            .add_root::<Result<message::ProbeReply, message::Refusal>>("reply to Probe")
+            .add_root::<StreamAppendResult<Types>>("response to Append")
+            .add_root::<VoteResponse<Types>>("response to Vote and PreVote")
+            .add_root::<TransferLeaderResponse<Types>>("response to TransferLeader")
+            .add_root::<SnapshotResponse<Types>>("response to the end of a Snapshot")
+            .assert_matches_file(concat!(env!("CARGO_MANIFEST_DIR"), "/raft.schema"));
+    }
+}

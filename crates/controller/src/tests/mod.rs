@@ -3,6 +3,7 @@
 mod balance;
 mod failover;
 mod fixture;
+mod formats;
 mod generations;
 mod membership;
 mod migration;

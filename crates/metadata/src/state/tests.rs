@@ -1,7 +1,8 @@
-//! State machine behaviour that takes days, or a stalled task, to reach through the service.
+//! State machine behaviour that takes days, or a stalled task, to reach through the service, and its formats.
 
-use stripefs_consensus::MemoryView;
-use stripefs_protocol::metadata::NewFile;
+use stripefs_consensus::{MemoryView, Table};
+use stripefs_protocol::metadata::{Attributes, NewFile};
+use stripefs_schema::Schema;
 
 use super::replies::{CLIENT_RETENTION_SWEEP_COUNT, REPLY_RETENTION_SWEEP_COUNT};
 use super::tables::{CLIENTS, REPLIES};
@@ -55,4 +56,28 @@ fn an_idle_client_loses_its_replies_and_later_its_watermark() {
         apply_in_term(&mut view, 1, Change::SweepClients { after: None }).unwrap();
     }
     assert!(CLIENTS.scan_rows(&view, &(), None, 1).unwrap().is_empty());
+}
+
+#[test]
+fn commands_and_rows_keep_their_encoding() {
+    fn add_table<K, V: serde::de::DeserializeOwned>(schema: &mut Schema, table: Table<K, V>) {
+        schema.add_root::<V>(format_args!("{table:?}"));
+    }
+    let mut schema = Schema::default();
+    schema.add_root::<Command>("command");
+    // `REPLIES` holds these as bytes. The other stored responses are integers.
+    schema.add_root::<Attributes>("stored response").add_root::<LockOutcome>("stored response");
+    macro_rules! add_tables {
+        ($($table:ident)*) => { [$(add_table(&mut schema, tables::$table)),*].len() };
+    }
+    let table_count = add_tables! {
+        SCHEMA LEADER_TERM COUNTERS INODES ENTRIES EXTRA_LINKS EXTENDED_ATTRIBUTES ORPHANS CLIENTS REPLIES
+        SESSIONS FILE_LOCKS LOCKED_FILES CAPABILITY_KEY
+    };
+    assert_eq!(
+        table_count,
+        include_str!("tables.rs").matches("Table::new(").count(),
+        "a table is not listed"
+    );
+    schema.assert_matches_file(concat!(env!("CARGO_MANIFEST_DIR"), "/state.schema"));
 }

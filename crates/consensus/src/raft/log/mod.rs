@@ -34,7 +34,7 @@ pub(super) struct HardState {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Record {
+pub(super) enum Record {
     Entry(Entry),
     Truncate { first_removed_index: u64 },
     HardState(HardState),

@@ -5,6 +5,7 @@ mod crashes;
 mod direct_writes;
 mod directory;
 mod failures;
+mod formats;
 mod model;
 mod simulated_disk;
 mod space;
