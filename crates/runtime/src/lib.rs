@@ -5,6 +5,7 @@
 //! iteration order is not random (`BTreeMap` or `FxHashMap`).
 
 mod system;
+mod virtual_time;
 
 use std::future::Future;
 use std::pin::pin;
@@ -13,6 +14,7 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, Either, select};
 use stripefs_layout::{BootTime, Timestamp};
+pub use virtual_time::VirtualEnvironment;
 
 /// What a node needs from the operating system, apart from its network and disks.
 pub trait Environment: Send + Sync + 'static {

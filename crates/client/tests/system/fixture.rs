@@ -3,15 +3,14 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use stripefs_archive::{MemoryTier, TierOpener};
 use stripefs_client::*;
 use stripefs_engine::MemoryStore;
-use stripefs_layout::{BootTime, KIB};
+use stripefs_layout::KIB;
 use stripefs_metadata::{MetadataOptions, MetadataService, MetadataStateMachine};
 use stripefs_protocol::Frame;
 use stripefs_protocol::archive::TierLocation;
@@ -19,10 +18,10 @@ use stripefs_protocol::metadata::MetadataRequest;
 use stripefs_protocol::storage::StorageRequest;
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
 use stripefs_rpc::{Lane, MetadataClient, Peer, Responder, Role, RpcError, Service, Transport};
-use stripefs_runtime::{Environment, Runtime};
+use stripefs_runtime::{Runtime, VirtualEnvironment};
 use stripefs_storage::{StorageOptions, StorageServer};
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 pub const UNIT: u64 = 64 * KIB;
 pub const ROOT: &User = &User { uid: 0, gid: 0, supplementary_groups: Vec::new() };
@@ -36,38 +35,6 @@ fn get_address(host: u8) -> SocketAddr {
 
 pub async fn sleep_seconds(seconds: u64) {
     sleep(Duration::from_secs(seconds)).await;
-}
-
-struct VirtualEnvironment {
-    start: Instant,
-    random_state: AtomicU64,
-}
-
-impl Environment for VirtualEnvironment {
-    fn get_boot_time(&self) -> BootTime {
-        BootTime(1) + self.start.elapsed()
-    }
-
-    fn get_wall_time(&self) -> Timestamp {
-        (SystemTime::UNIX_EPOCH + self.start.elapsed()).into()
-    }
-
-    fn get_random(&self) -> u64 {
-        let value = self.random_state.fetch_add(1, Ordering::Relaxed).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        value ^ (value >> 29)
-    }
-
-    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        Box::pin(sleep(duration))
-    }
-
-    fn spawn(&self, task: BoxFuture<'static, ()>) {
-        tokio::spawn(task);
-    }
-
-    fn spawn_blocking(&self, task: Box<dyn FnOnce() + Send>) {
-        tokio::spawn(async { task() });
-    }
 }
 
 pub enum Request {
@@ -193,8 +160,7 @@ impl Cluster {
         mut options: MetadataOptions,
         configure: impl Fn(u8, &mut StorageOptions),
     ) -> Self {
-        let environment = VirtualEnvironment { start: Instant::now(), random_state: AtomicU64::new(1) };
-        let runtime = Runtime::new(Arc::new(environment));
+        let runtime = Runtime::new(VirtualEnvironment::new());
         let (disks, change_durations) = (1..=SERVER_COUNT).map(start_disk).unzip();
         let mut cluster = Self {
             runtime: runtime.clone(),

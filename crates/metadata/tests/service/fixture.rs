@@ -7,49 +7,16 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use stripefs_consensus::{LeaderChange, MemoryCluster};
-use stripefs_layout::{BootTime, ClientId, FileId, SessionId, Timestamp};
+use stripefs_layout::{ClientId, FileId, SessionId};
 use stripefs_metadata::{MetadataOptions, MetadataService, MetadataStateMachine, RootDirectory};
 use stripefs_protocol::metadata::*;
 use stripefs_protocol::{Call, Frame};
 use stripefs_rpc::{Lane, Peer, Responder, Role, RpcError, Service, Transport};
-use stripefs_runtime::{Environment, Runtime};
-use tokio::time::Instant;
+use stripefs_runtime::{Runtime, VirtualEnvironment};
 
 pub const ROOT: FileId = FileId::ROOT;
 pub const SECOND: Duration = Duration::from_secs(1);
 pub type Result<T> = std::result::Result<T, MetadataError>;
-
-/// Uses tokio's paused clock.
-struct TestEnvironment {
-    start: Instant,
-    paused_seconds: AtomicU64,
-}
-
-impl Environment for TestEnvironment {
-    fn get_boot_time(&self) -> BootTime {
-        BootTime(0) + self.start.elapsed() + Duration::from_secs(self.paused_seconds.load(Relaxed))
-    }
-
-    fn get_wall_time(&self) -> Timestamp {
-        (std::time::UNIX_EPOCH + self.start.elapsed()).into()
-    }
-
-    fn get_random(&self) -> u64 {
-        rand::random()
-    }
-
-    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        Box::pin(tokio::time::sleep(duration))
-    }
-
-    fn spawn(&self, task: BoxFuture<'static, ()>) {
-        tokio::spawn(task);
-    }
-
-    fn spawn_blocking(&self, task: Box<dyn FnOnce() + Send>) {
-        tokio::spawn(async { task() });
-    }
-}
 
 struct DisconnectedTransport;
 
@@ -85,7 +52,7 @@ pub fn assert_refused<T: std::fmt::Debug>(result: Result<T>, expected: FileError
 
 pub struct Fixture {
     pub cluster: Arc<MemoryCluster>,
-    environment: Arc<TestEnvironment>,
+    environment: Arc<VirtualEnvironment>,
     services: Vec<Arc<MetadataService>>,
     last_number: AtomicU64,
 }
@@ -97,7 +64,7 @@ impl Fixture {
     }
 
     pub fn start_with_options(options: MetadataOptions) -> Self {
-        let environment = Arc::new(TestEnvironment { start: Instant::now(), paused_seconds: 0.into() });
+        let environment = VirtualEnvironment::new();
         let runtime = Runtime::new(environment.clone());
         let cluster = MemoryCluster::new(Arc::new(MetadataStateMachine), &[0, 1].map(get_address));
         cluster.set_leader(Some(0), LeaderChange::default());
@@ -115,7 +82,7 @@ impl Fixture {
 
     /// Advances the boot clock without running any task, as a stopped process sees it.
     pub fn pause_replicas(&self, seconds: u64) {
-        self.environment.paused_seconds.fetch_add(seconds, Relaxed);
+        self.environment.skip_boot_time(seconds);
     }
 
     /// Sends the frame before it returns.

@@ -1,0 +1,56 @@
+//! An environment for tests on tokio's paused clock. The simulator has its own, with a clock for each node.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
+
+use futures::future::BoxFuture;
+use stripefs_layout::{BootTime, Timestamp};
+use tokio::time::Instant;
+
+use crate::Environment;
+
+/// Runs blocking work as ordinary tasks, and repeats its random numbers in every run.
+pub struct VirtualEnvironment {
+    start: Instant,
+    skipped_seconds: AtomicU64,
+    random_state: AtomicU64,
+}
+
+impl VirtualEnvironment {
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self { start: Instant::now(), skipped_seconds: 0.into(), random_state: 1.into() })
+    }
+
+    /// Advances the boot clock without running any task, as a stopped process sees it.
+    pub fn skip_boot_time(&self, seconds: u64) {
+        self.skipped_seconds.fetch_add(seconds, Relaxed);
+    }
+}
+
+impl Environment for VirtualEnvironment {
+    fn get_boot_time(&self) -> BootTime {
+        BootTime(1) + self.start.elapsed() + Duration::from_secs(self.skipped_seconds.load(Relaxed))
+    }
+
+    fn get_wall_time(&self) -> Timestamp {
+        (SystemTime::UNIX_EPOCH + self.start.elapsed()).into()
+    }
+
+    fn get_random(&self) -> u64 {
+        let value = self.random_state.fetch_add(1, Relaxed).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        value ^ (value >> 29)
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        Box::pin(tokio::time::sleep(duration))
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+
+    fn spawn_blocking(&self, task: Box<dyn FnOnce() + Send>) {
+        tokio::spawn(async { task() });
+    }
+}
