@@ -1,17 +1,14 @@
 //! Sends calls to the metadata leader, wherever it is.
 
-use std::collections::BTreeMap;
+mod discovery;
+
 use std::net::SocketAddr;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use stripefs_protocol::metadata::{
-    CheckLeader, MetadataError, MetadataRequest, RelayRequest, WaitForLeadership,
-};
+use stripefs_protocol::metadata::{CheckLeader, MetadataError, MetadataRequest, RelayRequest};
 use stripefs_protocol::{Call, Frame};
 use stripefs_runtime::Runtime;
 
@@ -185,111 +182,6 @@ impl MetadataClient {
         let request = MetadataRequest::Relay(RelayRequest::Forward { leader: route.address, request });
         decode_reply::<C>(self.0.transport.call_frame(relay, lane, Frame::encode(&request)).await?)
     }
-
-    async fn find_leader(&self) -> Result<Leader, Error> {
-        if let Some(leader) = self.0.state.lock().leader {
-            return Ok(leader);
-        }
-        let _discovery = self.0.discovery.lock().await;
-        if let Some(leader) = self.0.state.lock().leader {
-            return Ok(leader);
-        }
-        let route = self.probe_replicas().await?;
-        let mut state = self.0.state.lock();
-        state.discovery_count += 1;
-        let leader = Leader { route, discovery_index: state.discovery_count };
-        state.leader = Some(leader);
-        drop(state);
-        if let Some(relay) = route.relay {
-            tracing::warn!(leader = %route.address, %relay, "cannot reach the metadata leader; a follower relays the calls");
-            self.0.runtime.spawn(Self::restore_direct_route(Arc::downgrade(&self.0), leader));
-        }
-        Ok(leader)
-    }
-
-    /// Probes the link to a relayed `leader`, until it works or the route changes.
-    async fn restore_direct_route(shared: Weak<Shared>, leader: Leader) {
-        let route = Route { relay: None, ..leader.route };
-        let mut delay = Duration::ZERO;
-        while let Some(client) = shared.upgrade().map(Self)
-            && client.0.state.lock().leader == Some(leader)
-        {
-            if client.probe_route(route, delay).await.2.is_ok()
-                && let Some(current) = &mut client.0.state.lock().leader
-                && *current == leader
-            {
-                current.route = route;
-            }
-            delay = increase_delay(delay);
-        }
-    }
-
-    /// Probes every replica independently, so that a silent one, or a hint to it, delays nothing.
-    async fn probe_replicas(&self) -> Result<Route, Error> {
-        let mut probes = FuturesUnordered::new();
-        let mut errors: BTreeMap<SocketAddr, Option<Error>> = BTreeMap::new();
-        let unreachable_leader = self.0.state.lock().unreachable_leader;
-        let mut is_probing_relay = false;
-        loop {
-            for address in self.get_addresses() {
-                errors.entry(address).or_insert_with(|| {
-                    probes.push(self.probe_route(Route { address, relay: None }, Duration::ZERO));
-                    None
-                });
-            }
-            let Some((route, delay, result)) = probes.next().await else {
-                let reason = "the list of metadata addresses is empty".to_owned();
-                return Err(CallError::Service(MetadataError::InvalidRequest(reason)));
-            };
-            if route.relay.is_some() && result.is_err() {
-                is_probing_relay = false;
-                continue;
-            }
-            let error = match result {
-                Err(error @ CallError::Service(MetadataError::NotLeader { leader })) => {
-                    self.add_addresses(leader);
-                    let is_unreachable = |address: &SocketAddr| match errors.get(address) {
-                        Some(Some(error)) => is_connection_error(error),
-                        _ => unreachable_leader == Some(*address),
-                    };
-                    if let Some(address) = leader.filter(is_unreachable)
-                        && !std::mem::replace(&mut is_probing_relay, true)
-                    {
-                        probes.push(
-                            self.probe_route(Route { address, relay: Some(route.address) }, Duration::ZERO),
-                        );
-                    }
-
-                    error
-                }
-                Err(error @ CallError::Rpc(_)) => error,
-                Ok(()) | Err(CallError::Service(_)) => return Ok(route),
-            };
-            errors.insert(route.address, Some(error));
-            if let Some(error) = errors.values().flatten().max_by_key(|error| get_relevance(error)) {
-                // One refusal can come from an address that another cluster reuses, so it is final only
-                // if no replica accepts the credential.
-                if is_permanent(error) && errors.values().all(Option::is_some) {
-                    return Err(error.clone());
-                }
-                self.0.state.lock().discovery_error = error.clone();
-            }
-            probes.push(self.probe_route(route, increase_delay(delay)));
-        }
-    }
-
-    async fn probe_route(&self, route: Route, delay: Duration) -> (Route, Duration, Result<(), Error>) {
-        if delay.is_zero() {
-            return (route, delay, self.call_route(route, Lane::Control, CheckLeader).await);
-        }
-        // The delay overlaps the wait, so that an election's winner nearly always holds a probe.
-        let next_probe = self.0.runtime.sleep(delay);
-        let result = self.call_route(route, Lane::Poll, WaitForLeadership).await;
-        if result.is_err() {
-            next_probe.await;
-        }
-        (route, delay, result)
-    }
 }
 
 fn increase_delay(delay: Duration) -> Duration {
@@ -298,13 +190,4 @@ fn increase_delay(delay: Duration) -> Duration {
 
 fn is_connection_error(error: &Error) -> bool {
     matches!(error, CallError::Rpc(RpcError::ConnectFailed { .. } | RpcError::ConnectionLost { .. }))
-}
-
-fn is_permanent(error: &Error) -> bool {
-    matches!(error, CallError::Rpc(RpcError::Refused { .. } | RpcError::Malformed(_)))
-}
-
-/// Orders a replica's answer above a refusal, and a refusal above an unreachable replica.
-fn get_relevance(error: &Error) -> (bool, bool) {
-    (matches!(error, CallError::Service(_)), is_permanent(error))
 }
