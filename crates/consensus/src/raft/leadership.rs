@@ -12,7 +12,7 @@ use openraft::{Instant as _, LinearizerOption, ReadPolicy};
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
-use super::store::Replica;
+use super::replica::Replica;
 use super::{BATCH_SIZE, CommandBatch, LeaderId, Metrics, NodeId, Raft};
 
 /// A leader resigns when no quorum has answered a heartbeat for this long. By then the followers have
@@ -199,7 +199,7 @@ async fn confirm_term(
 }
 
 /// Waits until another replica leads, if this one leads and has a successor.
-pub(super) async fn hand_over_leadership(raft: &Raft) {
+pub(super) async fn transfer_leadership_and_wait(raft: &Raft) {
     if raft.is_leader() && transfer_leadership(raft).await {
         let has_successor = |metrics: &Metrics| metrics.current_leader.is_some_and(|id| id != metrics.id);
         drop(

@@ -12,7 +12,7 @@ use openraft::errors::{ClientWriteError, RaftError};
 use tokio::time::sleep;
 
 use super::leadership::{Leadership, POLL_INTERVAL, get_lag, is_reachable};
-use super::store::Replica;
+use super::replica::Replica;
 use super::{Metrics, NodeId, Raft};
 use crate::ConsensusError;
 

@@ -7,7 +7,9 @@ mod membership;
 mod message;
 mod network;
 mod node;
+mod options;
 mod probe;
+mod replica;
 mod service;
 mod state;
 mod store;
@@ -19,8 +21,9 @@ use bytes::Bytes;
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
+pub use options::RaftOptions;
 pub use state::StateImport;
-pub use store::{RaftOptions, RaftStore};
+pub use store::RaftStore;
 
 /// A larger command is refused, because its log entry would not fit in a message header.
 pub const MAX_COMMAND_SIZE: usize = 8 << 20;

@@ -10,8 +10,8 @@ use stripefs_protocol::Frame;
 use stripefs_rpc::{Peer, Responder, Role, Service};
 
 use super::message::{MARKER, RaftRequest, Refusal, Request, VERSION};
+use super::replica::Replica;
 use super::state::{FileChunk, SnapshotData, SnapshotReceiver};
-use super::store::Replica;
 use super::{Metrics, Raft, Types, Vote};
 
 /// A follower accepts no entry while it has more committed bytes than this to apply.

@@ -1,10 +1,9 @@
 //! Maps each request to a read, a command or the controller.
 
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use stripefs_consensus::View;
-use stripefs_layout::{FileId, MigrationId};
+use stripefs_layout::FileId;
 use stripefs_protocol::metadata::*;
 use stripefs_protocol::{Call, Frame};
 
@@ -14,7 +13,7 @@ use crate::namespace;
 use crate::state::Change;
 use crate::state::tables::get_counters;
 
-fn encode_response<C: Call>(response: C::Response) -> Frame {
+pub(super) fn encode_response<C: Call>(response: C::Response) -> Frame {
     Frame::encode(&Ok::<_, MetadataError>(response))
 }
 
@@ -208,112 +207,6 @@ impl Leader {
         })
     }
 
-    async fn answer_administration_request(&self, request: AdministrationRequest) -> Result<Frame> {
-        use AdministrationRequest as Request;
-        let controller = &self.controller;
-        self.confirm_term().await?;
-        Ok(match request {
-            Request::GetStatus(_) => encode_response::<GetStatus>(self.get_status().await?),
-            Request::GetPaths(GetPaths { files }) => {
-                let read = move |view: &dyn View| {
-                    files.iter().map(|&file| namespace::get_path(view, file)).collect()
-                };
-                encode_response::<GetPaths>(self.read_applied_state(read).await?)
-            }
-            Request::StartMigration(request) => {
-                encode_response::<StartMigration>(self.start_migration(request).await?)
-            }
-            Request::GetMigrations(request) => {
-                encode_response::<GetMigrations>(controller.get_migrations(&request).await?)
-            }
-            Request::GetLayoutLocks(GetLayoutLocks { file }) => {
-                let (now, wall_time) =
-                    (self.runtime.get_boot_time(), SystemTime::from(self.runtime.get_wall_time()));
-                let convert_time = |time| (wall_time - (now - time)).into();
-                encode_response::<GetLayoutLocks>(
-                    self.with_sessions(|table| table.locks.summarize_locks(file, convert_time)),
-                )
-            }
-            Request::CancelMigration(request) => {
-                encode_response::<CancelMigration>(controller.cancel_migration(request.id).await?)
-            }
-            Request::PauseMigrations(request) => {
-                self.commit_change::<()>(Change::PauseMigrations(request)).await?;
-                controller.notify_pause_changed();
-                encode_response::<PauseMigrations>(())
-            }
-            Request::PlanRebalance(request) => {
-                encode_response::<PlanRebalance>(controller.plan_rebalance(&request)?)
-            }
-            Request::StartRebalance(request) => {
-                encode_response::<StartRebalance>(controller.start_rebalance(&request.0).await?)
-            }
-            Request::GetRebalance(_) => encode_response::<GetRebalance>(controller.get_rebalance()?),
-            Request::CancelRebalance(request) => {
-                encode_response::<CancelRebalance>(controller.cancel_rebalance(request.number).await?)
-            }
-            Request::SetCopyCount(request) => {
-                let file = request.file;
-                self.commit_change::<()>(Change::SetCopyCount(request)).await?;
-                controller.notify_file_changed(file);
-                encode_response::<SetCopyCount>(())
-            }
-            Request::VerifyReplica(request) => {
-                encode_response::<VerifyReplica>(controller.verify_replica(request).await?)
-            }
-            Request::CheckServerStop(request) => {
-                encode_response::<CheckServerStop>(controller.check_server_stop(request).await?)
-            }
-            Request::CheckTarget(request) => {
-                encode_response::<CheckTarget>(controller.check_target(request).await?)
-            }
-            Request::SetSlowdownBudget(request) => {
-                encode_response::<SetSlowdownBudget>(controller.set_slowdown_budget(request).await?)
-            }
-            Request::SetServerState(request) => {
-                encode_response::<SetServerState>(controller.set_server_state(request).await?)
-            }
-            Request::StartArchiveAction(request) => {
-                controller.check_default_tier()?;
-                let file = request.file;
-                let migration = self.commit_change(Change::StartArchiveAction(request)).await?;
-                controller.notify_file_changed(file);
-                encode_response::<StartArchiveAction>(migration)
-            }
-            Request::GetActivity(request) => encode_response::<GetActivity>(self.get_activity(request).await),
-            Request::ListNodes(_) => {
-                encode_response::<ListNodes>(self.reports.lock().list_nodes(self.runtime.get_boot_time()))
-            }
-            Request::ListClients(request) => {
-                encode_response::<ListClients>(self.list_clients(request).await?)
-            }
-            Request::ListLocks(request) => encode_response::<ListLocks>(self.list_locks(request).await?),
-            Request::EvictSession(request) => {
-                encode_response::<EvictSession>(self.evict_session(request).await?)
-            }
-            Request::ListMigrations(request) => {
-                encode_response::<ListMigrations>(controller.list_migrations(request).await?)
-            }
-            Request::ConfigureTier(request) => {
-                encode_response::<ConfigureTier>(controller.configure_tier(request).await?)
-            }
-            Request::SetRevocation(request) => {
-                encode_response::<SetRevocation>(controller.set_revocation(request).await?)
-            }
-            Request::ListRevokedNames(_) => encode_response::<ListRevokedNames>(
-                self.read_applied_state(|view| Ok(stripefs_controller::list_revoked_names(view)?)).await?,
-            ),
-            Request::GetCredentialName(_) => {
-                return Err(
-                    MetadataError::InvalidRequest("GetCredentialName cannot be relayed".into()).into()
-                );
-            }
-            Request::ChangeMetadataMembership(change) => {
-                encode_response::<ChangeMetadataMembership>(self.store.change_membership(change).await?)
-            }
-        })
-    }
-
     pub async fn remove_name(&self, change: Change) -> Result<()> {
         if let Some(orphan) = self.commit_change::<Option<FileId>>(change).await? {
             self.with_sessions(|table| table.locks.add_orphan(orphan));
@@ -331,29 +224,5 @@ impl Leader {
         self.controller.notify_file_changed(file);
         self.controller.wait_until_in_effect(file).await?;
         self.read_applied_state(move |view| namespace::get_attributes(view, file)).await
-    }
-
-    async fn start_migration(&self, request: StartMigration) -> Result<MigrationId> {
-        let file = request.file;
-        self.controller.wait_for_queueing().await;
-        let migration = self.commit_change(Change::StartMigration(request)).await?;
-        self.controller.notify_file_changed(file);
-        Ok(migration)
-    }
-
-    pub async fn get_status(&self) -> Result<ClusterStatus> {
-        let (controller, metadata_replicas) = (self.controller.clone(), self.store.list_replicas());
-        let read = move |view: &dyn View| {
-            let counters = get_counters(view)?;
-            Ok(ClusterStatus {
-                metadata_replicas,
-                servers: controller.list_servers()?,
-                data: controller.get_data_status()?,
-                file_count: counters.file_count,
-                session_count: counters.session_count,
-                tier: controller.get_tier_status(view)?,
-            })
-        };
-        self.read_applied_state(read).await
     }
 }

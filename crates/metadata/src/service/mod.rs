@@ -1,5 +1,6 @@
 //! Receives requests, and follows the store's leadership.
 
+mod administration;
 mod admission;
 mod dispatch;
 mod file_locks;
