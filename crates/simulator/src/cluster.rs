@@ -19,7 +19,7 @@ use stripefs_protocol::archive::TierLocation;
 use stripefs_rpc::MetadataClient;
 use stripefs_storage::{StorageOptions, StorageServer};
 
-use crate::archive::HEALTHY_TIER;
+use crate::administration::archive::HEALTHY_TIER;
 use crate::platform::{Disk, DiskObserver, Executor, Host, Network, Process, Random};
 use crate::report::Recorder;
 use crate::{Defect, Violation};
@@ -222,17 +222,17 @@ impl Cluster {
         client
     }
 
-    /// Returns the output of `future`, or a violation that names `goal` if it takes longer than `timeout`.
+    /// Returns the output of `future`, or a violation that names `description` if it takes longer than `timeout`.
     pub async fn require_progress<T>(
         &self,
-        goal: &str,
+        description: &str,
         timeout: Duration,
         future: impl Future<Output = T>,
     ) -> Result<T, Violation> {
         tokio::select! {
             biased;
             output = future => Ok(output),
-            () = self.executor.sleep(timeout) => Err(Violation::NoProgress(format!("waited {timeout:?} for {goal}"))),
+            () = self.executor.sleep(timeout) => Err(Violation::NoProgress(format!("waited {timeout:?} for {description}"))),
         }
     }
 

@@ -16,8 +16,8 @@ use stripefs_protocol::metadata::{DiskHealth, ServerState};
 use stripefs_protocol::timing::{HEARTBEAT_INTERVAL, SESSION_TIMEOUT};
 
 use crate::Violation;
+use crate::administration::archive::HEALTHY_TIER;
 use crate::administration::remove_replaced_servers;
-use crate::archive::HEALTHY_TIER;
 use crate::cluster::{Cluster, StorageMachine};
 use crate::history::CELL_SIZE;
 use crate::platform::{Disk, Host, PacketFaults, Time};

@@ -8,24 +8,20 @@
 //! |---|---|
 //! | `platform` | The executor, the network and the disks |
 //! | `cluster`, `election` | The servers, and a model of Raft's elections |
-//! | `workload`, `namespace`, `administration` | What clients and administrators do |
+//! | `workload`, `administration` | What clients and administrators do |
 //! | `faults` | What goes wrong |
 //! | `scenario` | The phases of a run |
 //! | `history`, `checks` | What clients saw, and whether it is allowed |
 
 mod administration;
-mod archive;
 mod checks;
 mod cluster;
 mod election;
-mod eviction;
 mod faults;
 mod history;
-mod namespace;
 mod platform;
 mod report;
 mod scenario;
-mod scheduling;
 mod workload;
 
 use std::ops::{ControlFlow, Range};

@@ -12,11 +12,11 @@ use stripefs_protocol::metadata::{ArchiveAction, Attributes, ServerState};
 use crate::administration::Administrator;
 use crate::checks::{check_convergence, check_history};
 use crate::cluster::Cluster;
-use crate::eviction::LockedCounter;
 use crate::faults::FaultInjector;
-use crate::namespace::TestDirectory;
 use crate::platform::{Executor, Host};
 use crate::report::Recorder;
+use crate::workload::eviction::LockedCounter;
+use crate::workload::namespace::TestDirectory;
 use crate::workload::{CallKind, READ_WRITE_MASK, ROOT_USER, Workload};
 use crate::{Options, Violation};
 
@@ -226,10 +226,12 @@ impl Scenario {
 
     async fn require_success<T>(
         &self,
-        goal: &str,
+        description: &str,
         step: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Violation> {
-        let result = self.cluster.require_progress(goal, PROGRESS_TIMEOUT, step).await?;
-        result.map_err(|error| Violation::UnexpectedError(format!("while waiting for {goal}: {error:?}")))
+        let result = self.cluster.require_progress(description, PROGRESS_TIMEOUT, step).await?;
+        result.map_err(|error| {
+            Violation::UnexpectedError(format!("while waiting for {description}: {error:?}"))
+        })
     }
 }

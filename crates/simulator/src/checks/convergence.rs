@@ -7,8 +7,8 @@ use stripefs_engine::Store;
 use stripefs_layout::{MAX_FILE_SIZE, ReplicaId};
 use stripefs_protocol::metadata::{GetRebalance, ObjectReport, ReplicaRole, ServerState};
 
+use crate::administration::archive::find_leaked_object;
 use crate::administration::remove_replaced_servers;
-use crate::archive::find_leaked_object;
 use crate::platform::Disk;
 use crate::workload::Workload;
 

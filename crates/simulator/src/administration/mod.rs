@@ -1,6 +1,9 @@
 //! What an administrator does while clients run. To add a command, extend [`Command`], `COMMAND_WEIGHTS`
 //! and `run_command`.
 
+pub(crate) mod archive;
+mod scheduling;
+
 use std::sync::atomic::Ordering::Relaxed;
 
 use stripefs_client::{Client, Error, FileId, Placement};

@@ -1,5 +1,8 @@
 //! What the clients do. To add a kind of call, extend [`CallKind`], its weights and `run_call`.
 
+pub(crate) mod eviction;
+pub(crate) mod namespace;
+
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -12,12 +15,12 @@ use stripefs_protocol::timing::{MAX_CLOCK_RATE_ERROR, UNREACHABLE_TIMEOUT, WRITE
 
 use crate::Violation;
 use crate::cluster::Cluster;
-use crate::eviction::LockedCounter;
 use crate::history::{
     CELL_SIZE, CELLS_PER_UNIT, Cell, Event, Operation, STRIPE_SIZE, decode_cells, encode_cells,
 };
-use crate::namespace::TestDirectory;
 use crate::platform::{Host, Time};
+use crate::workload::eviction::LockedCounter;
+use crate::workload::namespace::TestDirectory;
 
 pub(crate) static ROOT_USER: User = User { uid: 0, gid: 0, supplementary_groups: Vec::new() };
 /// Calls other than appends stay below this offset.
@@ -58,7 +61,7 @@ pub(crate) struct TestFile {
     /// Set before the unlink is sent.
     pub is_unlinked: AtomicBool,
     /// While set, clients keep their handles but start no mutation.
-    pub is_quiet: AtomicBool,
+    pub are_mutations_paused: AtomicBool,
     /// Its writers are rare and brief, so it is mostly sealed and cached.
     is_read_mostly: bool,
     weights: Vec<(CallKind, u32)>,
@@ -78,7 +81,8 @@ pub(crate) struct Workload {
     /// While set, every call must succeed within 5 s.
     pub is_single_fault: AtomicBool,
     pub is_stopping: AtomicBool,
-    worker_count: Arc<()>,
+    /// Each worker holds a clone.
+    worker_token: Arc<()>,
     next_cell: AtomicU32,
 }
 
@@ -102,7 +106,7 @@ impl Drop for RunningMutation<'_> {
 
 impl Workload {
     pub fn new(cluster: Arc<Cluster>) -> Arc<Self> {
-        let (files, is_single_fault, is_stopping, worker_count) = Default::default();
+        let (files, is_single_fault, is_stopping, worker_token) = Default::default();
         Arc::new(Self {
             cluster,
             files,
@@ -110,7 +114,7 @@ impl Workload {
             counter: Mutex::default(),
             is_single_fault,
             is_stopping,
-            worker_count,
+            worker_token,
             next_cell: AtomicU32::new(1),
         })
     }
@@ -124,7 +128,7 @@ impl Workload {
     }
 
     pub fn has_workers(&self) -> bool {
-        Arc::strong_count(&self.worker_count) > 1
+        Arc::strong_count(&self.worker_token) > 1
     }
 
     pub async fn create_file(&self, client: &Client) -> Result<(), Error> {
@@ -155,7 +159,7 @@ impl Workload {
             copy_count: copy_count.into(),
             events: Mutex::default(),
             is_unlinked: false.into(),
-            is_quiet: false.into(),
+            are_mutations_paused: false.into(),
             is_read_mostly: random.draw_bool(0.3),
             weights: [READ_WEIGHTS.to_vec(), random.choose_subset(&MUTATION_WEIGHTS)].concat(),
             hot_offset: random.draw_number(0..CELL_COUNT - CELLS_PER_UNIT),
@@ -171,29 +175,28 @@ impl Workload {
         let wait_policy = *random.choose_item(&[WaitPolicy::Timeout, WaitPolicy::Forever]);
         let client = self.cluster.start_client(Host::Client(index), wait_policy);
         let process = self.cluster.get_process(Host::Client(index));
-        let session = Arc::new(client);
+        let client = Arc::new(client);
         let counter = self.counter.lock().clone();
         let last_index = random.draw_number(1..=2) + usize::from(counter.is_some());
         for worker_index in 0..=last_index {
             let counter = counter.clone().filter(|_| worker_index == last_index);
-            let (workload, session, worker_count) =
-                (self.clone(), session.clone(), self.worker_count.clone());
+            let (workload, client, worker_token) = (self.clone(), client.clone(), self.worker_token.clone());
             process.spawn_task(async move {
                 if let Some(directory) = workload.directory.get().filter(|_| worker_index == 0) {
-                    directory.run_reader(&workload, &session).await;
+                    directory.run_reader(&workload, &client).await;
                 }
                 if let Some(counter) = counter {
-                    counter.run_writer(&workload, &session).await;
+                    counter.run_writer(&workload, &client).await;
                 }
                 while !workload.is_stopping.load(Relaxed) {
-                    workload.use_file(&session, &workload.choose_file(), wait_policy).await;
+                    workload.use_file(&client, &workload.choose_file(), wait_policy).await;
                     workload.cluster.sleep_randomly(1.0..2000.0).await;
                 }
-                if let Some(client) = Arc::into_inner(session) {
+                if let Some(client) = Arc::into_inner(client) {
                     // A session that cannot be closed expires.
                     let _ = client.close().await;
                 }
-                drop(worker_count);
+                drop(worker_token);
             });
         }
     }
@@ -220,8 +223,11 @@ impl Workload {
             };
         let max_delay_milliseconds = *random.choose_item(&[2.0, 300.0, 300.0, 1500.0]);
         for _ in 0..random.draw_number(1..max_call_count) {
-            let kind =
-                random.choose_weighted(if file.is_quiet.load(Relaxed) { &READ_WEIGHTS } else { weights });
+            let kind = random.choose_weighted(if file.are_mutations_paused.load(Relaxed) {
+                &READ_WEIGHTS
+            } else {
+                weights
+            });
             let name = format!("{kind:?}");
             if let Err(error) =
                 self.limit_duration(&name, file.id, self.run_call(client, &handle, file, kind)).await

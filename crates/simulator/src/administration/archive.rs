@@ -44,7 +44,7 @@ impl Administrator<'_> {
     /// makes their first write race with the release.
     pub async fn archive_and_release(&mut self) -> Result<(), Error> {
         let (cluster, file) = (&self.workload.cluster, self.workload.choose_file());
-        file.is_quiet.store(true, Relaxed);
+        file.are_mutations_paused.store(true, Relaxed);
         cluster.sleep_randomly(1.0..300.0).await;
         let archive = self.queue_archive_action(file.id, ArchiveAction::Archive).await?;
         let release = self.queue_archive_action(file.id, ArchiveAction::Release).await?;
@@ -54,7 +54,7 @@ impl Administrator<'_> {
             self.client.get_administration().call(request).await?;
         }
         cluster.sleep_randomly(0.1..200.0).await;
-        file.is_quiet.store(false, Relaxed);
+        file.are_mutations_paused.store(false, Relaxed);
         self.record_residency(file.id).await.map(drop)
     }
 
