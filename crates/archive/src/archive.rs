@@ -82,7 +82,7 @@ impl Archive {
         self.tier.check_presence(&self.id.to_string()).await
     }
 
-    /// Returns what `decode` makes of an object. A failure is believed only the second time, because the
+    /// Returns the result of `decode` on an object. A failure is reported only the second time, because the
     /// first may come from the network or from a file system that was unmounted for a moment.
     async fn read_object<T>(
         &self,
@@ -160,7 +160,7 @@ impl Archive {
         for chunk in reader.list_chunks(0..u64::MAX) {
             let length = chunk.get_content_length();
             if sizes.get(&chunk.key) != Some(&get_stored_length(length)) {
-                // A read tells a damaged chunk from an incomplete listing.
+                // A read distinguishes a damaged chunk from an incomplete listing.
                 self.read_content(&chunk, length - 1..length).await?;
             }
         }

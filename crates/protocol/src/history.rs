@@ -195,7 +195,7 @@ pub struct ObjectAttributes {
     pub append_end: u64,
     /// The overflows that were last copied to this object.
     pub copied_overflows: Vec<Range<u64>>,
-    /// The generation and offset of each truncate that no later one has undercut, in ascending order.
+    /// The generation and offset of each truncate after which none had a lower offset, in ascending order.
     pub truncates: Vec<(Generation, u64)>,
 }
 

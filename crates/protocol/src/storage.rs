@@ -55,7 +55,7 @@ pub enum StorageError {
     DeadlineExpired(ServerClock),
     #[error("the write's number is below its client's watermark")]
     ObsoleteWrite,
-    #[error("the stripe unit has no room for an append: the file has at least {size} bytes")]
+    #[error("the stripe unit has no space for an append: the file has at least {size} bytes")]
     UnitFull { size: u64 },
     #[error("epoch is too old for target {0}, which registered or deleted a replica since")]
     EpochTooOld(TargetId),

@@ -6,7 +6,7 @@ use stripefs_protocol::object::{Member, ObjectConfiguration, PriorWriteSet, Repl
 use stripefs_protocol::peer::{Activation, HistoryPosition, PrimaryMessage, Refusal, ReplicaSummary};
 
 use crate::SILENCE_TICKS;
-use crate::local::Local;
+use crate::local::LocalReplica;
 use crate::member::includes_commits;
 use crate::progress::MemberFailure;
 
@@ -39,7 +39,7 @@ pub(crate) enum Selection {
 }
 
 impl Fencing {
-    pub fn start<T>(local: &mut Local<T>, configuration: ObjectConfiguration) -> Self {
+    pub fn start<T>(local: &mut LocalReplica<T>, configuration: ObjectConfiguration) -> Self {
         local.fence_epoch(configuration.epoch);
         let prior_members = configuration.prior_write_sets.iter().flat_map(|prior| &prior.members);
         let mut participants: Vec<Participant> = Vec::new();
@@ -68,12 +68,12 @@ impl Fencing {
         }
     }
 
-    pub fn handle_tick<T>(&mut self, local: &mut Local<T>) {
+    pub fn handle_tick<T>(&mut self, local: &mut LocalReplica<T>) {
         self.tick_count = self.tick_count.saturating_add(1);
         self.send_fences(local);
     }
 
-    fn send_fences<T>(&self, local: &mut Local<T>) {
+    fn send_fences<T>(&self, local: &mut LocalReplica<T>) {
         let primary_position = local.state.get_position();
         for Participant { member, .. } in self.participants.iter().filter(|known| known.answer.is_none()) {
             let create = member.is_new.then_some(self.configuration.identity);
@@ -111,13 +111,13 @@ impl Fencing {
             let unanswered =
                 self.list_participants(&prior.members).filter(|known| known.get_summary().is_none());
             let failures: Vec<_> = unanswered.map(get_failure).collect::<Option<_>>()?;
-            // A new epoch cures a refusal of the epoch, so that one is the most useful to report.
-            let curable = failures
+            // A new epoch resolves a refusal of the epoch, so that one is the most useful to report.
+            let epoch_refusal = failures
                 .iter()
                 .find(|failure| matches!(failure, MemberFailure::Refused(_, Refusal::EpochTooOld)));
             // With no failure at all, every member has answered from a rolled-back disk.
             let unreliable = prior.members.first().map(|member| MemberFailure::Unreliable(member.location));
-            curable.or(failures.first()).copied().or(unreliable)
+            epoch_refusal.or(failures.first()).copied().or(unreliable)
         };
         self.list_participants(&self.configuration.write_set).find_map(get_failure).or_else(|| {
             let prior_write_sets = self.configuration.prior_write_sets.iter();

@@ -13,7 +13,7 @@ use stripefs_protocol::timing::SILENCE_TIMEOUT;
 
 use crate::Record;
 
-/// Timeouts count ticks rather than time, so a process that was stopped does not blame its peers.
+/// Timeouts count ticks rather than time, so a process that was stopped does not report its peers.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) const SILENCE_TICKS: u32 = (SILENCE_TIMEOUT.as_millis() / TICK_INTERVAL.as_millis()) as u32;
 /// A blocked request fails after this, so that its client looks for a newer route. The margin over

@@ -15,12 +15,12 @@ use crate::{Conditions, Defect, Output, Record, ReplicaOptions, ReplicaState, Re
 
 /// The replica's state after one record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Checkpoint {
+pub(crate) struct StateSummary {
     pub position: HistoryPosition,
     pub is_complete: bool,
 }
 
-impl Checkpoint {
+impl StateSummary {
     fn new(state: &ReplicaState) -> Self {
         Self { position: state.get_position(), is_complete: state.is_complete() }
     }
@@ -32,23 +32,23 @@ impl Checkpoint {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Local<T> {
+pub(crate) struct LocalReplica<T> {
     pub options: ReplicaOptions,
     pub conditions: Conditions,
     /// Includes the records that are not durable yet.
     pub state: ReplicaState,
-    pub durable: Checkpoint,
+    pub durable: StateSummary,
     /// One per record that is not durable yet.
-    pub unflushed: VecDeque<Checkpoint>,
+    pub unflushed: VecDeque<StateSummary>,
     pub outputs: VecDeque<Output<T>>,
 }
 
-impl<T> Local<T> {
+impl<T> LocalReplica<T> {
     pub fn new(options: ReplicaOptions, state: ReplicaState) -> Self {
         Self {
             options,
             conditions: Conditions::default(),
-            durable: Checkpoint::new(&state),
+            durable: StateSummary::new(&state),
             state,
             unflushed: VecDeque::new(),
             outputs: VecDeque::new(),
@@ -61,7 +61,7 @@ impl<T> Local<T> {
 
     pub fn persist_record(&mut self, record: Record) {
         self.state.apply_record(record.clone(), drop);
-        self.unflushed.push_back(Checkpoint::new(&self.state));
+        self.unflushed.push_back(StateSummary::new(&self.state));
         self.outputs.push_back(Output::Persist(record));
     }
 
@@ -70,7 +70,7 @@ impl<T> Local<T> {
         (self.durable.position.activated_epoch == epoch).then_some(self.durable.position.last)
     }
 
-    /// Returns the end of the history that this replica may vouch for in `epoch`.
+    /// Returns the end of the history that this replica may acknowledge in `epoch`.
     pub fn get_acknowledged_sequence(&self, epoch: Epoch) -> Option<Sequence> {
         let durable = self.get_durable_sequence(epoch)?;
         Some(if self.has_defect(Defect::AcknowledgeBeforeFlush) {

@@ -5,7 +5,7 @@ use stripefs_protocol::history::{CommittedPrefix, EpochStarts, ObjectState};
 use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::peer::{Activation, MemberMessage, PrimaryMessage, Refusal};
 
-use crate::local::Local;
+use crate::local::LocalReplica;
 use crate::{Defect, Record};
 
 /// Returns whether the history `prefix` includes everything that a replica has committed. It does unless
@@ -20,7 +20,7 @@ pub(crate) fn includes_commits(
     sequence <= prefix.last && epochs.is_none_or(|(own, other)| own == other)
 }
 
-impl<T> Local<T> {
+impl<T> LocalReplica<T> {
     pub(crate) fn check_epoch(&self, epoch: Epoch) -> Result<(), Refusal> {
         if epoch < self.state.fenced_epoch && !self.has_defect(Defect::SkipFence) {
             Err(Refusal::Superseded)

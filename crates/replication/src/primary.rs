@@ -10,7 +10,7 @@ use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::peer::{Activation, MemberMessage, PrimaryMessage};
 use stripefs_protocol::storage::{Operation, ServerClock, StorageError};
 
-use crate::local::Local;
+use crate::local::LocalReplica;
 use crate::progress::{MemberFailure, MemberProgress};
 use crate::requests::{Blocker, Requests, Uncommitted, UnconfirmedRead};
 use crate::{Defect, MutationRequest, Record, Reply, Request, RequestKind};
@@ -41,7 +41,7 @@ fn get_data_size(entry: &Entry) -> u64 {
 impl Primary {
     /// Starts to serve the replica's activated epoch. `activations` has one element for each other
     /// member, or none if the replica was the primary already before it was unloaded.
-    pub fn start<T>(local: &mut Local<T>, mut activations: impl Iterator<Item = Activation>) -> Self {
+    pub fn start<T>(local: &mut LocalReplica<T>, mut activations: impl Iterator<Item = Activation>) -> Self {
         // Starting from the clock keeps rounds unique when the replica is loaded again in the same epoch.
         let round = local.conditions.now.0;
         let locations: Vec<_> = local.state.write_set.iter().skip(1).map(|member| member.location).collect();
@@ -67,7 +67,7 @@ impl Primary {
         self.members.iter().find_map(MemberProgress::find_failure)
     }
 
-    pub fn has_work<T>(&self, local: &Local<T>) -> bool {
+    pub fn has_work<T>(&self, local: &LocalReplica<T>) -> bool {
         let committed = local.state.committed.sequence;
         !self.tail.is_empty()
             || self.members.iter().any(|member| member.durable.is_none() || member.announced < committed)
@@ -75,7 +75,7 @@ impl Primary {
 
     pub fn handle_member_message<T>(
         &mut self,
-        local: &mut Local<T>,
+        local: &mut LocalReplica<T>,
         from: ReplicaLocation,
         message: MemberMessage,
     ) {
@@ -84,7 +84,7 @@ impl Primary {
         }
     }
 
-    pub fn handle_tick<T>(&mut self, local: &mut Local<T>, requests: &mut Requests<T>) {
+    pub fn handle_tick<T>(&mut self, local: &mut LocalReplica<T>, requests: &mut Requests<T>) {
         let needs_space = requests.find_oldest_deferred(Blocker::NoSpace).is_some();
         self.members
             .iter_mut()
@@ -92,12 +92,12 @@ impl Primary {
         self.retry_deferred(local, requests);
     }
 
-    pub fn find_space_problem<T>(&self, local: &Local<T>) -> Option<Problem> {
+    pub fn find_space_problem<T>(&self, local: &LocalReplica<T>) -> Option<Problem> {
         let full_member = self.members.iter().find(|member| member.is_full).map(|member| member.location);
         local.conditions.is_full.then_some(local.options.location).or(full_member).map(Problem::MemberFull)
     }
 
-    pub fn retry_deferred<T>(&mut self, local: &mut Local<T>, requests: &mut Requests<T>) {
+    pub fn retry_deferred<T>(&mut self, local: &mut LocalReplica<T>, requests: &mut Requests<T>) {
         for deferred in std::mem::take(&mut requests.deferred) {
             self.admit_request(local, requests, deferred.request, deferred.tick_count);
         }
@@ -106,7 +106,7 @@ impl Primary {
     /// `tick_count` is how long the request has been deferred so far.
     pub fn admit_request<T>(
         &self,
-        local: &Local<T>,
+        local: &LocalReplica<T>,
         requests: &mut Requests<T>,
         request: Request<T>,
         tick_count: u32,
@@ -152,7 +152,7 @@ impl Primary {
     }
 
     /// Does everything that the last input has made possible.
-    pub fn advance_requests<T>(&mut self, local: &mut Local<T>, requests: &mut Requests<T>) {
+    pub fn advance_requests<T>(&mut self, local: &mut LocalReplica<T>, requests: &mut Requests<T>) {
         let is_active = self.advance_commit(local, requests);
         if !requests.generation_changes.is_empty() {
             self.assign_generation_changes(local, requests);
@@ -177,7 +177,7 @@ impl Primary {
     }
 
     /// Returns whether the whole write set has activated the epoch.
-    fn advance_commit<T>(&mut self, local: &mut Local<T>, requests: &mut Requests<T>) -> bool {
+    fn advance_commit<T>(&mut self, local: &mut LocalReplica<T>, requests: &mut Requests<T>) -> bool {
         let own = local.get_acknowledged_sequence(self.epoch);
         let Some(durable) = self.members.iter().map(|member| member.durable).fold(own, Option::min) else {
             return false;
@@ -193,7 +193,7 @@ impl Primary {
         true
     }
 
-    fn assign_generation_changes<T>(&mut self, local: &mut Local<T>, requests: &mut Requests<T>) {
+    fn assign_generation_changes<T>(&mut self, local: &mut LocalReplica<T>, requests: &mut Requests<T>) {
         for change in std::mem::take(&mut requests.generation_changes) {
             if change.generation > self.head.generation {
                 let mutation = Mutation::ChangeGeneration(change);
@@ -203,7 +203,12 @@ impl Primary {
         self.retry_deferred(local, requests);
     }
 
-    fn assign_mutation<T>(&mut self, local: &mut Local<T>, requests: &mut Requests<T>, request: Request<T>) {
+    fn assign_mutation<T>(
+        &mut self,
+        local: &mut LocalReplica<T>,
+        requests: &mut Requests<T>,
+        request: Request<T>,
+    ) {
         let Request { token, generation, kind: RequestKind::Mutate(request), .. } = request else { return };
         let is_append = matches!(request.operation, Operation::Append { .. });
         // The duplicate check comes first: an original that has a version is not undone by any refusal.
@@ -224,7 +229,7 @@ impl Primary {
 
     fn assign_fill<T>(
         &mut self,
-        local: &mut Local<T>,
+        local: &mut LocalReplica<T>,
         requests: &mut Requests<T>,
         token: T,
         mutation: Mutation,
@@ -245,7 +250,7 @@ impl Primary {
 
     fn assign_version<T>(
         &mut self,
-        local: &mut Local<T>,
+        local: &mut LocalReplica<T>,
         generation: Generation,
         request: MutationRequest,
     ) -> Result<(Option<Version>, u64), StorageError> {
@@ -262,7 +267,11 @@ impl Primary {
         Ok((Some(self.append_entry(local, origin, mutation, request.deadline.time)), offset))
     }
 
-    fn create_mutation<T>(&self, local: &Local<T>, operation: Operation) -> Result<Mutation, StorageError> {
+    fn create_mutation<T>(
+        &self,
+        local: &LocalReplica<T>,
+        operation: Operation,
+    ) -> Result<Mutation, StorageError> {
         Ok(match operation {
             Operation::Write { offset, data } => Mutation::Write { offset, data },
             Operation::Append { minimum_offset, unit_end, data } => {
@@ -293,7 +302,7 @@ impl Primary {
 
     fn append_entry<T>(
         &mut self,
-        local: &mut Local<T>,
+        local: &mut LocalReplica<T>,
         origin: Option<(WriteId, Timestamp)>,
         mutation: Mutation,
         deadline: BootTime,
@@ -317,7 +326,7 @@ impl Primary {
         version
     }
 
-    fn advance_reads<T>(&mut self, local: &mut Local<T>, requests: &mut Requests<T>, is_active: bool) {
+    fn advance_reads<T>(&mut self, local: &mut LocalReplica<T>, requests: &mut Requests<T>, is_active: bool) {
         let get_confirmed_round = |primary: &Self| {
             primary.members.iter().map(|member| member.confirmed_round).min().unwrap_or(primary.round)
         };
@@ -351,7 +360,7 @@ impl Primary {
         }
     }
 
-    fn answer_configure_calls<T>(&self, local: &mut Local<T>, requests: &mut Requests<T>) {
+    fn answer_configure_calls<T>(&self, local: &mut LocalReplica<T>, requests: &mut Requests<T>) {
         let committed = local.state.committed.sequence;
         let attributes = local.state.committed.attributes.clone();
         let own = local.durable.is_complete.then_some(local.options.location.replica);
@@ -370,7 +379,10 @@ impl Primary {
 }
 
 /// Returns the offset of an earlier attempt of `id`, with its version if it is not committed yet.
-fn find_original<T>(local: &Local<T>, id: WriteId) -> Result<Option<(Option<Version>, u64)>, StorageError> {
+fn find_original<T>(
+    local: &LocalReplica<T>,
+    id: WriteId,
+) -> Result<Option<(Option<Version>, u64)>, StorageError> {
     match local.state.committed.writes.get_status(id) {
         WriteStatus::Applied(write) => Ok(Some((None, write.offset))),
         WriteStatus::Obsolete => Err(StorageError::ObsoleteWrite),

@@ -7,7 +7,7 @@ use stripefs_protocol::peer::{Activation, MemberMessage, PrimaryMessage, Refusal
 use stripefs_protocol::storage::StorageError;
 
 use crate::SILENCE_TICKS;
-use crate::local::Local;
+use crate::local::LocalReplica;
 
 /// The first tick can follow a message at once, so only the second shows a delay.
 const RETRY_TICKS: u32 = 2;
@@ -65,7 +65,7 @@ pub(crate) struct MemberProgress {
 impl MemberProgress {
     /// Sends `activation`, or without one asks the member what it has.
     pub fn start<T>(
-        local: &mut Local<T>,
+        local: &mut LocalReplica<T>,
         location: ReplicaLocation,
         activation: Option<Activation>,
         round: u64,
@@ -96,7 +96,7 @@ impl MemberProgress {
         refused.or((self.silent_ticks >= SILENCE_TICKS).then_some(MemberFailure::Silent(self.location)))
     }
 
-    pub fn handle_message<T>(&mut self, local: &mut Local<T>, epoch: Epoch, message: MemberMessage) {
+    pub fn handle_message<T>(&mut self, local: &mut LocalReplica<T>, epoch: Epoch, message: MemberMessage) {
         self.silent_ticks = 0;
         match message {
             MemberMessage::Acknowledge { durable, is_complete, is_full } => {
@@ -117,7 +117,12 @@ impl MemberProgress {
         }
     }
 
-    fn retransmit_entries<T>(&mut self, local: &mut Local<T>, epoch: Epoch, received: Option<Sequence>) {
+    fn retransmit_entries<T>(
+        &mut self,
+        local: &mut LocalReplica<T>,
+        epoch: Epoch,
+        received: Option<Sequence>,
+    ) {
         if received.is_none() && self.durable.is_none() {
             match self.activation.clone() {
                 Some(activation) => {
@@ -137,7 +142,13 @@ impl MemberProgress {
     }
 
     /// `round` is the latest confirmation round. `needs_space` asks a full member whether it still is.
-    pub fn handle_tick<T>(&mut self, local: &mut Local<T>, epoch: Epoch, round: u64, needs_space: bool) {
+    pub fn handle_tick<T>(
+        &mut self,
+        local: &mut LocalReplica<T>,
+        epoch: Epoch,
+        round: u64,
+        needs_space: bool,
+    ) {
         let is_behind = self.durable < Some(local.state.get_last_sequence()) || (self.is_full && needs_space);
         self.probe_ticks = if is_behind { self.probe_ticks + 1 } else { 0 };
         if self.probe_ticks >= RETRY_TICKS {
@@ -145,7 +156,7 @@ impl MemberProgress {
         }
         let owes_answer = is_behind || self.confirmed_round < round;
         self.silent_ticks = if owes_answer { self.silent_ticks.saturating_add(1) } else { 0 };
-        // Unlike a probe, a confirmation does not queue behind file data, so it tells slow from dead.
+        // Unlike a probe, a confirmation does not queue behind file data, so a slow member still answers it.
         if self.silent_ticks >= RETRY_TICKS || self.confirmed_round < round {
             local.send_to_member(self.location, epoch, PrimaryMessage::Confirm { round });
         }
@@ -156,7 +167,7 @@ impl MemberProgress {
         }
     }
 
-    fn send_probe<T>(&mut self, local: &mut Local<T>, epoch: Epoch) {
+    fn send_probe<T>(&mut self, local: &mut LocalReplica<T>, epoch: Epoch) {
         (self.probe_ticks, self.may_retransmit) = (0, true);
         let (sent, committed) = (local.state.get_last_sequence(), local.state.committed.sequence);
         local.send_to_member(self.location, epoch, PrimaryMessage::Probe { sent, committed });

@@ -9,7 +9,7 @@ use stripefs_protocol::peer::{Activation, MemberMessage, PeerBody, PeerMessage, 
 use stripefs_protocol::storage::{Configure, StorageError};
 
 use crate::fencing::{Fencing, Selection};
-use crate::local::Local;
+use crate::local::LocalReplica;
 use crate::primary::Primary;
 use crate::progress::MemberFailure;
 use crate::requests::{Blocker, Requests};
@@ -29,7 +29,7 @@ enum Role {
 /// One replica of one object. `T` is the driver's token for a request.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Replica<T> {
-    local: Local<T>,
+    local: LocalReplica<T>,
     role: Role,
     requests: Requests<T>,
     /// The highest epoch that a member has reported as superseded.
@@ -42,7 +42,7 @@ impl<T> Replica<T> {
     /// `state` must be durable, or precede all of this replica's records in the store's queue.
     pub fn new(options: ReplicaOptions, state: ReplicaState) -> Self {
         Self {
-            local: Local::new(options, state),
+            local: LocalReplica::new(options, state),
             role: Role::Member,
             requests: Requests::new(),
             superseded_epoch: Epoch::default(),

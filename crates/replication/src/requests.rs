@@ -6,7 +6,7 @@ use stripefs_layout::{Generation, Sequence, Version};
 use stripefs_protocol::object::GenerationChange;
 use stripefs_protocol::storage::StorageError;
 
-use crate::local::Local;
+use crate::local::LocalReplica;
 use crate::{BLOCKED_TICKS, Reply, Request};
 
 /// What a deferred request waits for.
@@ -45,7 +45,7 @@ pub(crate) struct UnconfirmedRead<T> {
 pub(crate) struct Requests<T> {
     /// Waiting for the controller.
     pub deferred: Vec<Deferred<T>>,
-    /// Mutations waiting for room in the tail, in order of arrival.
+    /// Mutations waiting for capacity in the tail, in order of arrival.
     pub unassigned: VecDeque<Request<T>>,
     /// In order of sequence.
     pub uncommitted: VecDeque<Uncommitted<T>>,
@@ -100,7 +100,7 @@ impl<T> Requests<T> {
     }
 
     /// Ages the deferred requests, and refuses those that have waited too long.
-    pub fn expire_deferred(&mut self, local: &mut Local<T>, is_serving: bool) {
+    pub fn expire_deferred(&mut self, local: &mut LocalReplica<T>, is_serving: bool) {
         self.deferred.iter_mut().for_each(|deferred| deferred.tick_count += 1);
         for expired in self.deferred.extract_if(.., |deferred| deferred.tick_count >= BLOCKED_TICKS) {
             let token = expired.request.token;
@@ -112,8 +112,8 @@ impl<T> Requests<T> {
         }
     }
 
-    /// Sends every client back to the controller for a newer route.
-    pub fn refuse_clients(&mut self, local: &mut Local<T>) {
+    /// Makes every client ask the controller for a newer route.
+    pub fn refuse_clients(&mut self, local: &mut LocalReplica<T>) {
         self.defer_all();
         let deferred = self.deferred.drain(..).map(|deferred| deferred.request.token);
         for token in deferred.chain(self.uncommitted.drain(..).map(|write| write.token)) {
@@ -121,7 +121,7 @@ impl<T> Requests<T> {
         }
     }
 
-    pub fn refuse_configure_calls(&mut self, local: &mut Local<T>, error: &StorageError) {
+    pub fn refuse_configure_calls(&mut self, local: &mut LocalReplica<T>, error: &StorageError) {
         self.configure_calls.drain(..).for_each(|(token, _)| local.send_reply(token, Err(error.clone())));
     }
 }

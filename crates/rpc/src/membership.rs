@@ -1,4 +1,4 @@
-//! Follows the membership of the metadata service, so that replacing its replicas strands no node.
+//! Follows the membership of the metadata service, so that a node still finds it after its replicas are replaced.
 
 use std::fs;
 use std::io::{self, Write};

@@ -1,4 +1,4 @@
-//! Keeps a replica whose disk was rolled back from breaking the promises that it has forgotten.
+//! Keeps a replica whose disk was rolled back from contradicting the votes and acknowledgements that it has lost.
 //!
 //! A restarted replica cannot tell whether its disk is current, so it asks enough other replicas to meet
 //! every quorum that it was part of. That finds completed quorums only. A leader or candidate that does

@@ -53,7 +53,7 @@ impl Leader {
         result
     }
 
-    /// Returns whether the lock was granted. With a `refusal`, a conflict fails the request for good.
+    /// Returns whether the lock was granted. With a `refusal`, a conflict is the final result.
     async fn propose_lock(&self, request: &SetFileLock, refusal: Option<FileError>) -> Result<bool> {
         match self.commit_change(Change::SetFileLock { request: request.clone(), refusal }).await? {
             LockOutcome::Granted => Ok(true),

@@ -13,7 +13,7 @@ use crate::failure::Result;
 use crate::state::Change;
 use crate::state::tables::SESSIONS;
 
-/// How often a renewal looks whether the end of its session's silence has been committed.
+/// How often a renewal checks whether the end of its session's silence has been committed.
 const SILENCE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Leader {

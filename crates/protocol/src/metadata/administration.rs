@@ -66,14 +66,14 @@ pub struct MetadataReplicaStatus {
     pub lag: u64,
 }
 
-/// What the administrator wants of a server.
+/// The state that the administrator has set for a server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ServerState {
     Active,
     /// Its replicas move away, and it gets new ones only if writes would otherwise wait. Done when no
     /// layout references it.
     Draining,
-    /// Lost for good: its replicas are rebuilt from the other copies at once.
+    /// Lost permanently: its replicas are rebuilt from the other copies at once.
     Removed,
 }
 

@@ -87,7 +87,7 @@ pub struct RouteFailure {
     pub is_unreachable: bool,
 }
 
-/// Returns the current layout of a file that the client has opened, or wants to `stat`.
+/// Returns the current layout of a file that the client has opened, or is about to `stat`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetLayout {
     /// Takes or renews a layout lock. `None` suffices for querying attributes.
