@@ -136,6 +136,7 @@ mod tests {
                 0 Ok(Inner)
                 1 Err(i64)
             struct Row<Inner> { value: Option<Result<Inner, i64>> }
-        "#]].assert_eq(&Schema::default().add_root::<Outer>("root").to_string());
+        "#]]
+        .assert_eq(&Schema::default().add_root::<Outer>("root").to_string());
     }
 }

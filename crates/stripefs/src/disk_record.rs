@@ -31,6 +31,11 @@ pub struct DiskRecord {
 #[error("its disk is not mounted at {0:?}")]
 pub struct DiskNotMounted(PathBuf);
 
+#[derive(Deserialize)]
+struct Header {
+    version: u32,
+}
+
 impl DiskRecord {
     pub fn load(configuration_directory: &Path) -> Result<Self> {
         let path = configuration_directory.join(DISK_RECORD_FILE_NAME);
@@ -41,10 +46,11 @@ impl DiskRecord {
             }
             result => result.with_context(|| format!("cannot read {path:?}"))?,
         };
-        let record: Self = toml::from_str(&text).with_context(|| format!("invalid content in {path:?}"))?;
-        let version = record.version;
+        let describe_error = || format!("invalid content in {path:?}");
+        // Checked first, because a later version may have keys that this one does not know.
+        let Header { version } = toml::from_str(&text).with_context(describe_error)?;
         ensure!(version == FORMAT_VERSION, "{path:?} has version {version}; expected {FORMAT_VERSION}");
-        Ok(record)
+        toml::from_str(&text).with_context(describe_error)
     }
 
     /// Applies `change` under a lock, because several nodes may share one configuration.
@@ -88,5 +94,17 @@ pub fn record_directories<'a>(configuration_directory: &Path, directories: impl 
     if let Err(error) = DiskRecord::update(configuration_directory, change) {
         let error = format!("{error:#}");
         tracing::warn!(error, "cannot record the mount points, so an unmounted disk will not be detected");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_version_is_named_although_its_keys_are_unknown() {
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join(DISK_RECORD_FILE_NAME), "version = 2\nnew_key = 1\n").unwrap();
+        assert!(DiskRecord::load(directory.path()).unwrap_err().to_string().contains("has version 2"));
     }
 }
