@@ -48,6 +48,14 @@ runs with 3,000 clients.
 Trying replicas in turn costs one second for each paused replica, and again for each stale hint that names one.
 Instead one caller probes all replicas in parallel with `CheckLeader`, and hints only add addresses.
 
+Addresses are never removed, and a refusal was final if no replica answered. So a former member's address that another
+cluster had taken turned any outage of the metadata service into an error, even on a mount that should wait. After the first
+leader, a refusal now counts only if every address refuses.
+
+The poll for the members' addresses and the requests that keep connections open stay separate. The first goes to the leader every
+5 s, through a relay if necessary, from every node. The second goes to each replica every 10 s, and only from nodes that last. One
+request to all replicas every 5 s would make ten per node in 10 s instead of seven, with five replicas (calculated).
+
 ## An abort at exit
 
 A metadata replica sometimes ended an orderly stop with SIGABRT: 3 times in one 45 s batch of repeated stops. The backtrace

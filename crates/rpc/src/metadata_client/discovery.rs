@@ -9,7 +9,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use stripefs_protocol::metadata::{CheckLeader, MetadataError, WaitForLeadership};
 
-use super::{Error, Leader, MetadataClient, Route, Shared, increase_delay, is_connection_error};
+use super::{
+    Error, Leader, MetadataClient, NO_LEADER_ERROR, Route, Shared, increase_delay, is_connection_error,
+};
 use crate::{CallError, Lane, RpcError};
 
 /// The latest error of each replica, or `None` until its first probe ends.
@@ -53,6 +55,7 @@ impl MetadataClient {
         state.discovery_count += 1;
         let leader = Leader { route, discovery_index: state.discovery_count };
         state.leader = Some(leader);
+        state.discovery_error = NO_LEADER_ERROR;
         drop(state);
         if let Some(relay) = route.relay {
             tracing::warn!(leader = %route.address, %relay, "cannot reach the metadata leader; a follower relays the calls");
@@ -119,13 +122,17 @@ impl MetadataClient {
 
     /// Fails if further probes cannot succeed.
     fn record_discovery_error(&self, errors: &ProbeErrors) -> Result<(), Error> {
-        if let Some(error) = errors.values().flatten().max_by_key(|error| get_relevance(error)) {
-            // One refusal can come from an address that another cluster reuses, so it is final only
-            // if no replica accepts the credential.
+        let mut state = self.0.state.lock();
+        // A refusal can come from a former member's address that something else now uses. Once a leader has
+        // accepted the credential, it therefore counts only if every address refuses.
+        let counts_refusals = state.discovery_count == 0
+            || errors.values().all(|error| error.as_ref().is_some_and(is_permanent));
+        let counted = errors.values().flatten().filter(|error| counts_refusals || !is_permanent(error));
+        if let Some(error) = counted.max_by_key(|error| get_relevance(error)) {
             if is_permanent(error) && errors.values().all(Option::is_some) {
                 return Err(error.clone());
             }
-            self.0.state.lock().discovery_error = error.clone();
+            state.discovery_error = error.clone();
         }
         Ok(())
     }

@@ -23,6 +23,8 @@ const CONNECTION_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 
 type Error = CallError<MetadataError>;
 
+const NO_LEADER_ERROR: Error = CallError::Service(MetadataError::NotLeader { leader: None });
+
 /// Clones share what they learn about the leader.
 #[derive(Clone)]
 pub struct MetadataClient(Arc<Shared>);
@@ -69,13 +71,12 @@ impl State {
 
 impl MetadataClient {
     pub fn new(runtime: Runtime, transport: Arc<dyn Transport>, addresses: Vec<SocketAddr>) -> Self {
-        let discovery_error = CallError::Service(MetadataError::NotLeader { leader: None });
         let state = Mutex::new(State {
             addresses: Vec::new(),
             leader: None,
             unreachable_leader: None,
             discovery_count: 0,
-            discovery_error,
+            discovery_error: NO_LEADER_ERROR,
         });
         let client = Self(Arc::new(Shared { runtime, transport, state, discovery: Default::default() }));
         client.add_addresses(addresses);

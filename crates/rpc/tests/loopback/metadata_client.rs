@@ -7,6 +7,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use stripefs_protocol::Frame;
 use stripefs_protocol::metadata::{CheckLeader, GetStatus, MetadataError, MetadataRequest, SessionRequest};
+use stripefs_protocol::timing::SILENCE_TIMEOUT;
 use stripefs_rpc::*;
 use stripefs_runtime::Runtime;
 
@@ -102,4 +103,19 @@ async fn a_refusal_is_final_only_if_no_replica_accepts_the_credential() {
     assert_leader_answers(&create_client(&authority, vec![other_address, own_address])).await;
     let result = create_client(&authority, vec![other_address]).call(GetStatus, None).await;
     assert!(matches!(result, Err(CallError::Rpc(RpcError::Refused { .. }))));
+}
+
+#[tokio::test]
+async fn another_cluster_at_a_former_address_does_not_turn_an_outage_into_a_refusal() {
+    let [authority, other_authority] = [(); 2].map(|()| Authority::generate().unwrap());
+    let proxy = Proxy::start(start_replica(&authority).1).await;
+    let client = create_client(&authority, vec![start_replica(&other_authority).1, proxy.address]);
+    assert_leader_answers(&client).await;
+
+    proxy.set_state(LinkState::Stalled);
+    // The second call starts without a leader, so it reports the error of the discovery.
+    for timeout in [3 * SILENCE_TIMEOUT, SILENCE_TIMEOUT / 4] {
+        let error = client.call(GetStatus, Some(timeout)).await.unwrap_err();
+        assert!(!matches!(error, CallError::Rpc(RpcError::Refused { .. })), "{error}");
+    }
 }
