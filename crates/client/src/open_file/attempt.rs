@@ -145,11 +145,9 @@ impl OpenFile {
             // A new connection shows whether the server is at fault.
             CallError::Rpc(RpcError::ConnectionLost { .. }) if retry.is_inconclusive(now) => None,
             CallError::Rpc(RpcError::ConnectFailed { .. } | RpcError::ConnectionLost { .. }) => Some(true),
-            // After a move, the address may belong to something else.
-            CallError::Rpc(RpcError::Refused { .. })
-                if retry.get_unreachable_duration() < SILENCE_TIMEOUT =>
-            {
-                None
+            // The metadata service accepts this client, so the address probably belongs to something else now.
+            CallError::Rpc(RpcError::Refused { .. }) => {
+                (retry.get_unreachable_duration() >= SILENCE_TIMEOUT).then_some(true)
             }
             CallError::Rpc(error) => return Err(Error::Rpc(error.clone())),
             CallError::Service(error) => match error {

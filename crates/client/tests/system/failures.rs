@@ -43,6 +43,18 @@ fn is_mutation(request: &Request) -> bool {
 }
 
 #[tokio::test(start_paused = true)]
+async fn another_program_at_a_storage_servers_address_is_an_outage() {
+    let cluster = Cluster::start().await;
+    let (file, link) = cluster.open_file().await;
+    file.write_at(0, create_data(1, 10)).await.unwrap();
+    link.set_interceptor(|request| match request {
+        Request::Storage(_) => Fault::ForeignPeer,
+        Request::Metadata(_) => Fault::None,
+    });
+    assert_separate_timeouts(&link, async || file.read_at(0, 10).await).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_retry_after_a_lost_reply_does_not_overwrite_newer_data() {
     let cluster = Cluster::start().await;
     let ((first, link), (second, _)) = (cluster.open_file().await, cluster.open_file().await);

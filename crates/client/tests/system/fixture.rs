@@ -51,6 +51,8 @@ pub enum Fault {
     DelayReply(Duration),
     /// It is not sent.
     Refuse,
+    /// It is not sent, because something other than a server of this cluster has the address.
+    ForeignPeer,
     /// The connection breaks, and the request arrives after the duration.
     LoseReply(Duration),
 }
@@ -111,6 +113,9 @@ impl Transport for Link {
         let fault = self.choose_fault(address, &request);
         let reply_delay = if let Fault::DelayReply(delay) = fault { delay } else { LATENCY };
         let (delay, loses_reply, service) = match (fault, self.find_service(address)) {
+            (Fault::ForeignPeer, _) => {
+                return Box::pin(async move { Err(RpcError::Refused { address, reason }) });
+            }
             (Fault::Refuse, _) | (_, None) => {
                 return Box::pin(async move { Err(RpcError::ConnectFailed { address, reason }) });
             }
