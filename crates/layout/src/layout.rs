@@ -4,9 +4,11 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::stripe::compute_rotation;
 use crate::{ObjectId, Striping};
 
-/// A byte range of a file, striped round-robin over `objects`.
+/// A byte range of a file, striped over `objects`. Each row of `objects.len()` units goes round-robin to all of
+/// them, and starts at an object that depends on the row's number.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Component {
     pub range: Range<u64>,
@@ -34,8 +36,9 @@ impl Component {
     fn get_unit(&self, offset: u64) -> Option<Piece> {
         let unit_index = offset.checked_div(self.stripe_size)?;
         let start = unit_index * self.stripe_size;
+        let (position, count) = (unit_index - self.range.start / self.stripe_size, self.objects.len() as u64);
         let stripe_index =
-            (unit_index - self.range.start / self.stripe_size).checked_rem(self.objects.len() as u64);
+            position.checked_div(count).map(|row| (position % count + compute_rotation(row, count)) % count);
         Some(Piece {
             object: stripe_index.map(|index| self.objects[index as usize]),
             range: start.max(self.range.start)..start.saturating_add(self.stripe_size).min(self.range.end),

@@ -16,6 +16,16 @@ pub struct Stripe {
     count: u16,
 }
 
+/// Returns the index of the object that has the first unit of `row`, which is 0 for row 0.
+///
+/// Without it, ranks whose regions are a multiple of a row apart would all use one object at a time. The hash is
+/// part of the storage format.
+pub(crate) fn compute_rotation(row: u64, object_count: u64) -> u64 {
+    const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+    let product = row.wrapping_mul(MULTIPLIER);
+    ((product ^ (product >> 32)).wrapping_mul(MULTIPLIER) >> 32) % object_count
+}
+
 impl Component {
     /// Returns the share of `self.objects[index]`.
     pub fn get_stripe(&self, index: usize) -> Stripe {
@@ -46,10 +56,16 @@ impl Stripe {
     pub fn find_owned_range(&self, range: Range<u64>) -> Option<Range<u64>> {
         let mut range = intersect_ranges(&range, &(self.start..self.end));
         if self.count != 1 {
-            let (unit_index, count) = (range.start.checked_div(self.stripe_size)?, u64::from(self.count));
-            let stripe_index = (unit_index - self.start / self.stripe_size).checked_rem(count)?;
-            let distance = (u64::from(self.index) + count - stripe_index) % count;
-            let start = unit_index.checked_add(distance)?.checked_mul(self.stripe_size)?;
+            let (first_unit, count) = (self.start.checked_div(self.stripe_size)?, u64::from(self.count));
+            let position = range.start / self.stripe_size - first_unit;
+            let locate_unit = |row: u64| {
+                let column = (u64::from(self.index) + count - compute_rotation(row, count)) % count;
+                row.checked_mul(count)?.checked_add(column)
+            };
+            let row = position.checked_div(count)?;
+            let owned = locate_unit(row).filter(|&owned| owned >= position);
+            let owned = owned.or_else(|| locate_unit(row.checked_add(1)?))?;
+            let start = first_unit.checked_add(owned)?.checked_mul(self.stripe_size)?;
             range = intersect_ranges(&range, &(start..start.saturating_add(self.stripe_size)));
         }
         Some(range).filter(|range| !range.is_empty())
@@ -68,13 +84,52 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_stripe_owns_every_third_unit_of_its_component() {
+    fn a_stripe_owns_one_unit_of_each_row() {
         let mut component =
-            Component { range: 10..85, stripe_size: 10, objects: [1, 2, 3].map(ObjectId).to_vec() };
+            Component { range: 10..75, stripe_size: 10, objects: [1, 2, 3].map(ObjectId).to_vec() };
         let owned: Vec<_> = component.get_stripe(1).list_owned_ranges(25..1000).collect();
-        assert_eq!(owned, [25..30, 50..60, 80..85]);
-        assert_eq!(component.get_stripe(1).find_owned_range(30..50), None);
+        assert_eq!(owned, [25..30, 40..50, 70..75]);
+        assert_eq!(component.get_stripe(1).find_owned_range(50..70), None);
         component.objects.truncate(1);
-        assert_eq!(component.get_stripe(0).find_owned_range(0..1000), Some(10..85));
+        assert_eq!(component.get_stripe(0).find_owned_range(0..1000), Some(10..75));
+    }
+
+    fn create_layout(object_count: u64) -> Layout {
+        let objects = (0..object_count).map(ObjectId).collect();
+        Layout { components: vec![Component { range: 30..u64::MAX, stripe_size: 10, objects }] }
+    }
+
+    #[test]
+    fn stripes_own_exactly_the_pieces_that_the_layout_gives_their_objects() {
+        for object_count in [2, 3, 8, 33] {
+            let layout = create_layout(object_count);
+            for range in [30..4000, 777..1205, u64::MAX - 2000..u64::MAX] {
+                for object in layout.list_objects() {
+                    let pieces =
+                        layout.split_range(range.clone()).filter(|piece| piece.object == Some(object));
+                    let expected: Vec<_> = pieces.map(|piece| piece.range).collect();
+                    let stripe = layout.find_stripe(object).unwrap();
+                    assert_eq!(stripe.list_owned_ranges(range.clone()).collect::<Vec<_>>(), expected);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn equally_spaced_writers_spread_over_the_objects() {
+        let layout = create_layout(8);
+        for unit_count in 1..=1024 {
+            let mut writer_counts = [0; 8];
+            for rank in 0..64 {
+                let unit = layout.get_unit(30 + 10 * unit_count * rank).unwrap();
+                writer_counts[unit.object.unwrap().0 as usize] += 1;
+            }
+            assert!(writer_counts.iter().all(|&count| count <= 24), "{unit_count} units: {writer_counts:?}");
+        }
+    }
+
+    #[test]
+    fn the_rotation_of_stored_files_never_changes() {
+        assert_eq!([0, 1, 2, 3, 4, 5].map(|row| compute_rotation(row, 32)), [0, 24, 27, 21, 15, 24]);
     }
 }

@@ -124,15 +124,15 @@ mod tests {
     fn a_stripe_reports_only_its_own_units() {
         let component =
             Component { range: 10..1000, stripe_size: 10, objects: [1, 2, 3].map(ObjectId).to_vec() };
-        // The stripe owns 20..30, 50..60, 80..90 and so on. Bytes 30..35 are the overflow of an append.
+        // The stripe owns 20..30, 40..50, 70..80 and 120..130. Bytes 30..35 are the overflow of an append.
         let stripe = Stripe { component: &component, index: 1 };
-        let page = MapResponse { data_ranges: vec![20..35, 50..57, 82..90], end: 100 };
+        let page = MapResponse { data_ranges: vec![20..35, 40..47, 72..80], end: 100 };
         let search = |start, target| stripe.search_page(&page, start..1000, target);
         assert_eq!(search(10, SeekTarget::Data), Some(20));
-        assert_eq!(search(30, SeekTarget::Data), Some(50));
-        assert_eq!(search(90, SeekTarget::Data), None);
-        assert_eq!(search(10, SeekTarget::Hole), Some(57));
-        assert_eq!(search(60, SeekTarget::Hole), Some(80));
-        assert_eq!(search(82, SeekTarget::Hole), None);
+        assert_eq!(search(30, SeekTarget::Data), Some(40));
+        assert_eq!(search(80, SeekTarget::Data), None);
+        assert_eq!(search(10, SeekTarget::Hole), Some(47));
+        assert_eq!(search(50, SeekTarget::Hole), Some(70));
+        assert_eq!(search(72, SeekTarget::Hole), None);
     }
 }

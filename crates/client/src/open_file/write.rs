@@ -24,9 +24,10 @@ pub(super) fn list_punches(layout: &Layout, range: Range<u64>) -> Vec<(Option<Ob
     let mut operations = Vec::new();
     for component in layout.list_components(range.clone()) {
         let range = intersect_ranges(&range, &component.range);
-        // Consecutive pieces name each object of the component once.
-        for piece in layout.split_range(range.clone()).take(component.objects.len()) {
-            operations.push((piece.object, Operation::Punch { range: piece.range.start..range.end }));
+        for (index, &object) in component.objects.iter().enumerate() {
+            if let Some(first) = component.get_stripe(index).find_owned_range(range.clone()) {
+                operations.push((Some(object), Operation::Punch { range: first.start..range.end }));
+            }
         }
     }
     operations
