@@ -1,7 +1,8 @@
 //! Group commit in three stages: write, flush, and apply with completion.
 //!
 //! At most one thread runs each stage, which keeps the order, and any thread may run any stage. Under load
-//! the stages overlap. A lone change passes through all three on one thread, without a handover.
+//! the stages overlap, unless a flush takes less time than a handover. A lone change passes through all three
+//! on one thread.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -33,6 +34,10 @@ const MAX_WRITTEN_BYTES: u64 = 32 << 20;
 const MIN_EARLY_BATCH_BYTES: u64 = 32 << 10;
 /// The longest time without a flush while a change waits for admission.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// Waking a thread for the next batch costs more than waiting for a shorter flush. See `journal/write-path.md`.
+const MIN_OVERLAPPED_FLUSH_DURATION: Duration = Duration::from_micros(50);
+/// An apply stage that takes longer may be waiting for the disk, which only a write or flush would reveal.
+const MIN_OVERLAPPED_APPLY_DURATION: Duration = Duration::from_millis(5);
 
 struct PendingBatch {
     written: Result<WrittenBatch, StoreError>,
@@ -59,8 +64,11 @@ struct PipelineState {
     written_bytes: u64,
     flush_start: Option<Instant>,
     last_flush_end: Option<Instant>,
+    last_flush_duration: Duration,
     flushed: Vec<PendingBatch>,
-    is_applying: bool,
+    apply_start: Option<Instant>,
+    /// A thread has been notified, and none has selected a stage since.
+    is_thread_waking: bool,
     last_change_time: Option<Instant>,
     is_stopping: bool,
 }
@@ -77,20 +85,33 @@ impl PipelineState {
         self.changes.front().is_some_and(|change| self.is_stopping || engine.admit_change(change.data_bytes))
     }
 
+    fn can_write(&self) -> bool {
+        self.writer.is_some()
+            && self.written.len() < MAX_WRITTEN_BATCH_COUNT
+            && self.written_bytes < MAX_WRITTEN_BYTES
+            && (self.flush_start.is_none() || self.queued_bytes >= MIN_EARLY_BATCH_BYTES)
+    }
+
+    /// Returns whether the caller must wake a thread for a stage that is ready. If not, a thread that is running
+    /// or waking selects that stage later.
+    fn claim_wakeup(&mut self) -> bool {
+        let is_idle = self.writer.is_some() && self.flush_start.is_none() && self.apply_start.is_none();
+        let needs_thread = is_idle
+            || self.last_flush_duration >= MIN_OVERLAPPED_FLUSH_DURATION
+            || self.apply_start.is_some_and(|start| start.elapsed() >= MIN_OVERLAPPED_APPLY_DURATION);
+        needs_thread && !mem::replace(&mut self.is_thread_waking, true)
+    }
+
     fn select_stage(&self, engine: &Engine) -> Option<Stage> {
         if self.flush_start.is_none() && !self.written.is_empty() {
             return Some(Stage::Flush);
         }
-        if !self.is_applying && !self.flushed.is_empty() {
+        if self.apply_start.is_none() && !self.flushed.is_empty() {
             return Some(Stage::Apply);
         }
-        let can_write = self.writer.is_some()
-            && self.written.len() < MAX_WRITTEN_BATCH_COUNT
-            && self.written_bytes < MAX_WRITTEN_BYTES
-            && (self.flush_start.is_none() || self.queued_bytes >= MIN_EARLY_BATCH_BYTES);
         let has_work =
             || self.is_batch_requested || !self.maintenance.is_empty() || self.is_change_admitted(engine);
-        (can_write && has_work()).then_some(Stage::Write)
+        (self.can_write() && has_work()).then_some(Stage::Write)
     }
 
     fn take_changes(&mut self, engine: &Engine) -> Vec<QueuedOperation> {
@@ -132,9 +153,9 @@ impl Pipeline {
             state.last_change_time = Some(now);
         }
         state.changes.push_back(change);
-        let is_writer_idle = state.writer.is_some();
+        let needs_wakeup = state.can_write() && state.claim_wakeup();
         drop(state);
-        if is_writer_idle {
+        if needs_wakeup {
             self.has_work.notify_one();
         }
     }
@@ -202,6 +223,7 @@ impl Pipeline {
     pub fn run_stages(&self, engine: &Engine) {
         let mut state = self.state.lock();
         loop {
+            state.is_thread_waking = false;
             match state.select_stage(engine) {
                 Some(Stage::Write) => self.run_write_stage(engine, &mut state),
                 Some(Stage::Flush) => self.run_flush_stage(engine, &mut state),
@@ -240,11 +262,11 @@ impl Pipeline {
         (state.flush_start, state.last_flush_end) = (None, Some(Instant::now()));
     }
 
-    /// Runs `work` without the lock, after waking a thread for any other stage that is ready.
+    /// Runs `work` without the lock, after waking a thread for any other stage that should overlap it.
     fn run_unlocked<T>(&self, engine: &Engine, state: &mut StateGuard<'_>, work: impl FnOnce() -> T) -> T {
-        let has_other_work = state.select_stage(engine).is_some();
+        let needs_wakeup = state.select_stage(engine).is_some() && state.claim_wakeup();
         MutexGuard::unlocked(state, || {
-            if has_other_work {
+            if needs_wakeup {
                 self.has_work.notify_one();
             }
             work()
@@ -283,10 +305,13 @@ impl Pipeline {
     fn run_flush_stage(&self, engine: &Engine, state: &mut StateGuard<'_>) {
         let mut batches = mem::take(&mut state.written);
         (state.written_bytes, state.flush_start) = (0, Some(Instant::now()));
-        self.run_unlocked(engine, state, || {
+        state.last_flush_duration = self.run_unlocked(engine, state, || {
+            // Excludes the time that waking another thread takes.
+            let start_time = Instant::now();
             if let Err(error) = engine.run_critical_io(|| flush_batches(engine, &batches)) {
                 batches.iter_mut().for_each(|batch| batch.written = Err(error.clone()));
             }
+            start_time.elapsed()
         });
         state.flushed.append(&mut batches);
         (state.flush_start, state.last_flush_end) = (None, Some(Instant::now()));
@@ -294,7 +319,7 @@ impl Pipeline {
 
     fn run_apply_stage(&self, engine: &Engine, state: &mut StateGuard<'_>) {
         let batches = mem::take(&mut state.flushed);
-        state.is_applying = true;
+        state.apply_start = Some(Instant::now());
         self.run_unlocked(engine, state, || {
             for PendingBatch { written, completions } in batches {
                 match written.and_then(|written| engine.run_critical_io(|| engine.apply_batch(written.batch)))
@@ -307,7 +332,7 @@ impl Pipeline {
                 }
             }
         });
-        state.is_applying = false;
+        state.apply_start = None;
     }
 }
 
