@@ -1,4 +1,7 @@
-//! The cached data of leased files, which is evicted in the order of its insertion.
+//! The cached data of leased files.
+//!
+//! Eviction goes round the extents in a pseudorandom order. With the order of insertion or use, a file that
+//! exceeds the capacity by one extent would get no hit when it is read again.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -17,6 +20,8 @@ const MAX_READ_AHEAD_BYTES: u64 = CAPACITY / 2;
 const READ_AHEAD_HEADROOM_FACTOR: u64 = 3;
 /// The bytes that an extent costs beyond its data.
 const EXTENT_OVERHEAD: u64 = 256;
+/// Odd, so that positions are unique. Its multiples spread evenly over `u64`.
+const POSITION_STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// The result of one read, which may still be running.
 pub(crate) struct Extent {
@@ -32,9 +37,11 @@ pub(crate) enum FetchKind {
 
 struct Entry {
     extent: Arc<Extent>,
-    insertion_number: u64,
+    position: u64,
     /// Becomes `Demand` at the first use.
     kind: FetchKind,
+    /// Eviction has passed it, which unused read-ahead survives once.
+    is_passed: bool,
 }
 
 /// A lease's number, and an extent's end.
@@ -44,8 +51,10 @@ type Key = (u64, u64);
 pub(crate) struct ExtentCache {
     /// The extents of one lease do not overlap.
     entries: BTreeMap<Key, Entry>,
-    insertion_order: BTreeMap<u64, Key>,
-    insertion_count: u64,
+    /// By `Entry::position`.
+    eviction_order: BTreeMap<u64, Key>,
+    last_inserted_position: u64,
+    next_evicted_position: u64,
     used_bytes: u64,
     read_ahead_bytes: u64,
 }
@@ -59,7 +68,7 @@ impl Extent {
 impl ExtentCache {
     fn remove_entry(&mut self, key: Key) {
         let Some(entry) = self.entries.remove(&key) else { return };
-        self.insertion_order.remove(&entry.insertion_number);
+        self.eviction_order.remove(&entry.position);
         self.used_bytes -= entry.extent.get_cost();
         if entry.kind == FetchKind::ReadAhead {
             self.read_ahead_bytes -= entry.extent.get_cost();
@@ -111,6 +120,19 @@ impl ExtentCache {
         extents
     }
 
+    fn evict_extents(&mut self) {
+        while self.used_bytes > CAPACITY
+            && let Some((&position, &key)) =
+                self.eviction_order.range(self.next_evicted_position..).chain(&self.eviction_order).next()
+            && let Some(entry) = self.entries.get_mut(&key)
+        {
+            self.next_evicted_position = position.wrapping_add(1);
+            if entry.kind == FetchKind::Demand || std::mem::replace(&mut entry.is_passed, true) {
+                self.remove_entry(key);
+            }
+        }
+    }
+
     fn insert_extent(&mut self, lease_number: u64, range: Range<u64>, kind: FetchKind) -> Arc<Extent> {
         let key = (lease_number, range.end);
         let extent = Arc::new(Extent { range, data: SetOnce::new() });
@@ -118,15 +140,11 @@ impl ExtentCache {
         if kind == FetchKind::ReadAhead {
             self.read_ahead_bytes += extent.get_cost();
         }
-        while let Some((_, &oldest)) =
-            self.insertion_order.first_key_value().filter(|_| self.used_bytes > CAPACITY)
-        {
-            self.remove_entry(oldest);
-        }
-        self.insertion_count += 1;
-        self.insertion_order.insert(self.insertion_count, key);
-        self.entries
-            .insert(key, Entry { extent: extent.clone(), insertion_number: self.insertion_count, kind });
+        self.evict_extents();
+        let position = self.last_inserted_position.wrapping_add(POSITION_STEP);
+        self.last_inserted_position = position;
+        self.eviction_order.insert(position, key);
+        self.entries.insert(key, Entry { extent: extent.clone(), position, kind, is_passed: false });
         extent
     }
 }
@@ -172,6 +190,34 @@ mod tests {
         cover_range(&mut cache, 0..2 * CAPACITY, FetchKind::Demand);
         assert!(cache.used_bytes <= CAPACITY && cache.read_ahead_bytes == 0);
         cache.remove_extents(1);
-        assert_eq!((cache.used_bytes, cache.insertion_order.len()), (0, 0));
+        assert_eq!((cache.used_bytes, cache.eviction_order.len()), (0, 0));
+    }
+
+    /// Reads `size` bytes with read-ahead, and returns the number of extents that this fetches.
+    fn count_stream_fetches(cache: &mut ExtentCache, size: u64) -> u64 {
+        let mut fetch_count = 0;
+        for end in (MIB..=size).step_by(MIB as usize) {
+            let mut extents = cover_range(cache, end - MIB..end, FetchKind::Demand);
+            extents.extend(cover_range(
+                cache,
+                end..size.min(end + MAX_READ_AHEAD_BYTES),
+                FetchKind::ReadAhead,
+            ));
+            fetch_count += extents.iter().filter(|(_, is_new)| *is_new).count() as u64;
+        }
+        fetch_count
+    }
+
+    #[test]
+    fn read_ahead_is_not_evicted_before_its_use() {
+        assert_eq!(count_stream_fetches(&mut ExtentCache::default(), 4 * CAPACITY), 4 * CAPACITY / MIB);
+    }
+
+    #[test]
+    fn rereading_a_little_more_than_the_capacity_mostly_hits() {
+        let (mut cache, size) = (ExtentCache::default(), CAPACITY + CAPACITY / 16);
+        count_stream_fetches(&mut cache, size);
+        let fetch_count = count_stream_fetches(&mut cache, size);
+        assert!(fetch_count < size / MIB / 4, "{fetch_count} extents were fetched again");
     }
 }
