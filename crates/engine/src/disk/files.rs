@@ -7,7 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use rustix::fs::{Advice, AtFlags, Mode, OFlags, StatxFlags};
+use rustix::fs::{Advice, AtFlags, FallocateFlags, Mode, OFlags, StatxFlags};
 use rustix::io::{Errno, ReadWriteFlags, retry_on_intr};
 
 use super::OpenError;
@@ -20,6 +20,8 @@ pub(super) trait File: Send + Sync {
     fn write_slices(&self, offset: u64, slices: &mut [IoSlice<'_>]) -> io::Result<()>;
     fn get_length(&self) -> io::Result<u64>;
     fn set_length(&self, length: u64) -> io::Result<()>;
+    /// Extends an empty file to `length` bytes of zeros, and reserves their space.
+    fn allocate_bytes(&self, length: u64) -> io::Result<()>;
     fn flush_data(&self) -> io::Result<()>;
     /// Starts to read `length` bytes at `offset` into the cache, and no others.
     fn prefetch_range(&self, offset: u64, length: u64);
@@ -196,6 +198,10 @@ impl File for fs::File {
 
     fn set_length(&self, length: u64) -> io::Result<()> {
         self.set_len(length)
+    }
+
+    fn allocate_bytes(&self, length: u64) -> io::Result<()> {
+        Ok(rustix::fs::fallocate(self, FallocateFlags::empty(), 0, length)?)
     }
 
     fn flush_data(&self) -> io::Result<()> {

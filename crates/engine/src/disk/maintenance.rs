@@ -1,4 +1,4 @@
-//! The two background threads: one writes checkpoints, the other reclaims space.
+//! The two background threads: one writes checkpoints, the other reclaims and preallocates space.
 
 use std::io;
 use std::sync::atomic::Ordering;
@@ -100,6 +100,13 @@ impl Engine {
     pub fn run_reclamation(&self) {
         let mut read_time = None;
         while self.reclamation_signal.wait_for_tick() {
+            // A failure also ends the reclamation below.
+            if self.is_preallocation_requested.swap(false, Ordering::Relaxed)
+                && matches!(self.run_critical_io(|| self.preallocate_segment()), Ok(true))
+            {
+                self.is_preallocation_requested.store(true, Ordering::Relaxed);
+                self.reclamation_signal.notify_thread();
+            }
             if self.has_read.swap(false, Ordering::Relaxed) {
                 read_time = Some(Instant::now());
             }

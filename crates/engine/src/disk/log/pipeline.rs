@@ -209,6 +209,10 @@ impl Pipeline {
         self.state.lock().queued_bytes
     }
 
+    pub fn has_short_flushes(&self) -> bool {
+        self.state.lock().last_flush_duration < MIN_OVERLAPPED_FLUSH_DURATION
+    }
+
     /// Returns whether no file data was submitted during the last `duration`.
     pub fn is_idle_for(&self, duration: Duration) -> bool {
         self.state.lock().last_change_time.is_none_or(|time| time.elapsed() >= duration)

@@ -17,6 +17,7 @@ use crate::disk::OpenError;
 use crate::disk::files::{Directory, File};
 use crate::disk::index::Checkpoint;
 use crate::disk::space::compaction::MAX_PENDING_GROUP_COUNT;
+use crate::disk::space::preallocation::SPARE_SEGMENT_NAME;
 
 /// The most segment files that can exist after the last flushed one.
 const MAX_LATER_SEGMENT_COUNT: usize = 2 * MAX_WRITTEN_BATCH_COUNT + 1 + MAX_POOL_SIZE as usize;
@@ -159,5 +160,6 @@ pub fn remove_unused_segments(directory: &dyn Directory, checkpoint: &Checkpoint
     for segment in log_segments.chain(copy_segments) {
         directory.remove_file(&get_segment_name(segment))?;
     }
+    directory.remove_file(SPARE_SEGMENT_NAME)?;
     directory.flush_names()
 }

@@ -37,7 +37,7 @@ pub fn get_segment_name(segment: u64) -> String {
     format!("segment-{segment:012}")
 }
 
-/// The files `start..end` are dead segments that were renamed to the numbers that the log uses next.
+/// The files `start..end` are dead or empty segments that were renamed to the numbers that the log uses next.
 struct PoolRange {
     start: u64,
     /// The names below this are durable.
@@ -80,13 +80,18 @@ impl SegmentPool {
         Ok((segment, self.directory.create_file(&get_segment_name(segment))?, is_recycled))
     }
 
-    /// Moves `segment` into the pool, and returns `false` if the pool is full.
-    pub fn recycle_segment(&self, segment: u64) -> io::Result<bool> {
+    pub fn get_segment_count(&self) -> u64 {
+        let range = self.range.lock();
+        range.end - range.start
+    }
+
+    /// Moves the file `name` into the pool, and returns `false` if the pool is full.
+    pub fn add_file(&self, name: &str) -> io::Result<bool> {
         let mut range = self.range.lock();
         if range.end - range.start >= MAX_POOL_SIZE {
             return Ok(false);
         }
-        self.directory.rename_file(&get_segment_name(segment), &get_segment_name(range.end))?;
+        self.directory.rename_file(name, &get_segment_name(range.end))?;
         range.end += 1;
         Ok(true)
     }

@@ -2,6 +2,8 @@
 
 use std::io::{self, IoSlice};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use stripefs_protocol::compute_checksum;
 
@@ -11,6 +13,9 @@ use super::segment_file::SegmentFile;
 use super::segments::{LogPosition, get_segment_name};
 use crate::disk::Engine;
 
+/// A slower log leaves the write stage idle for most of the time.
+const MIN_PREALLOCATED_BYTES_PER_SECOND: f64 = 200e6;
+
 static PADDING: [u8; BATCH_ALIGNMENT as usize] = [0; BATCH_ALIGNMENT as usize];
 
 /// The segment that the log or compaction appends to.
@@ -19,12 +24,14 @@ pub struct HeadSegment {
     pub end: LogPosition,
     /// The length of the file when it was opened.
     pub recycled_length: u64,
+    open_time: Instant,
 }
 
 impl HeadSegment {
     pub fn new(segment: u64, file: SegmentFile) -> io::Result<Self> {
         let recycled_length = file.get_length()?;
-        Ok(Self { file: Arc::new(file), end: LogPosition { segment, offset: 0 }, recycled_length })
+        let end = LogPosition { segment, offset: 0 };
+        Ok(Self { file: Arc::new(file), end, recycled_length, open_time: Instant::now() })
     }
 
     /// Returns the offset from which nothing more is appended. The unused rest of a recycled file would be garbage.
@@ -35,6 +42,12 @@ impl HeadSegment {
     /// Returns whether writes have queued up behind the flushes of this segment.
     fn is_saturated(&self, engine: &Engine) -> bool {
         self.end.offset / self.file.get_flush_count().max(1) >= engine.limits.saturated_flush_bytes
+    }
+
+    /// Returns whether the write stage, and not the disk, is about to limit the rate.
+    fn needs_preallocation(&self, engine: &Engine) -> bool {
+        self.end.offset as f64 >= MIN_PREALLOCATED_BYTES_PER_SECOND * self.open_time.elapsed().as_secs_f64()
+            && engine.pipeline.has_short_flushes()
     }
 
     /// Returns by how much `length` more bytes increase the size of the log. The first append adds the whole
@@ -96,6 +109,10 @@ impl LogWriter {
             full_head => {
                 let (segment, file, is_recycled) = engine.pool.open_next_segment()?;
                 is_file_new = !is_recycled;
+                if full_head.as_ref().is_some_and(|head| head.needs_preallocation(engine)) {
+                    engine.is_preallocation_requested.store(true, Ordering::Relaxed);
+                    engine.reclamation_signal.notify_thread();
+                }
                 let direct_file = match full_head {
                     Some(head) if head.is_saturated(engine) => {
                         engine.directory.open_direct_file(&get_segment_name(segment))?

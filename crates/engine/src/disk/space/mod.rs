@@ -2,5 +2,6 @@
 
 pub(super) mod account;
 pub(super) mod compaction;
+pub(super) mod preallocation;
 pub(super) mod reclamation;
 pub(super) mod usage;

@@ -153,7 +153,7 @@ impl Engine {
             let is_recycled = !is_idle
                 && recycled_lengths.contains(&length)
                 && self.space.lock().has_room_for_pool()
-                && self.pool.recycle_segment(segment)?;
+                && self.pool.add_file(&name)?;
             if !is_recycled {
                 self.directory.remove_file(&name)?;
                 self.refresh_file_system_usage()?;

@@ -7,6 +7,7 @@ use super::workload::{ReplicaContents, Workload, read_contents};
 use super::*;
 use crate::MemoryStore;
 use crate::disk::log::segments::FIRST_COPY_SEGMENT;
+use crate::disk::space::preallocation::SPARE_SEGMENT_NAME;
 
 /// What recovery must find once the first `event_count` events have happened.
 #[derive(Clone, Copy, Default)]
@@ -38,6 +39,7 @@ struct CrashTest {
     unflushed_prefix: Option<&'static str>,
     /// Continues from some of the crashes, and crashes again after every event of that run.
     crashes_again: bool,
+    preallocates: bool,
 }
 
 impl CrashTest {
@@ -59,6 +61,9 @@ impl CrashTest {
             acknowledgements.push(create_acknowledgement(&states));
             workload.commit_entries(&store);
             states.push(capture_state(&workload.model));
+            if self.preallocates && round % 4 == 1 {
+                store.engine.preallocate_segment().unwrap();
+            }
             if round % 10 == 0 {
                 store.engine.apply_pending_commits().unwrap();
                 store.engine.write_checkpoint().unwrap();
@@ -137,7 +142,7 @@ fn check_segment_files(store: &DiskStore, disk: &SimulatedDisk) -> Result<(), St
 }
 
 const CRASH_TEST: CrashTest =
-    CrashTest { seed: 0, round_count: 70, unflushed_prefix: None, crashes_again: true };
+    CrashTest { seed: 0, round_count: 70, unflushed_prefix: None, crashes_again: true, preallocates: false };
 
 #[test]
 fn a_crash_after_any_event_leaves_a_prefix_with_every_acknowledged_change() {
@@ -156,6 +161,14 @@ fn a_crash_after_any_event_leaves_a_prefix_with_every_acknowledged_change() {
     let is_copy_segment = |segment: &u64| *segment >= FIRST_COPY_SEGMENT;
     assert!(!recycled_segments.iter().all(is_copy_segment), "the log must overwrite recycled segments");
     assert!(recycled_segments.iter().any(is_copy_segment), "compaction must overwrite recycled segments");
+}
+
+#[test]
+fn a_crash_while_segments_are_preallocated_loses_no_change() {
+    let test = CrashTest { seed: 2, round_count: 25, preallocates: true, ..CRASH_TEST };
+    let events = test.check_crashes(DiskImage::default(), vec![capture_state(&MemoryStore::new(0))]).unwrap();
+    let is_preallocation = |event: &&Event| matches!(event, Event::ChangeName(NameChange::Rename(name, _)) if name == SPARE_SEGMENT_NAME);
+    assert!(events.iter().filter(is_preallocation).count() >= 2);
 }
 
 #[test]

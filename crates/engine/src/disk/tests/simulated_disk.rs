@@ -293,6 +293,10 @@ impl File for SimulatedFile {
         Ok(())
     }
 
+    fn allocate_bytes(&self, length: u64) -> io::Result<()> {
+        self.set_length(length)
+    }
+
     fn flush_data(&self) -> io::Result<()> {
         let _gate = self.disk.flush_gate.read();
         let mut state = self.disk.lock_state();

@@ -7,6 +7,7 @@ use rand::{RngExt, SeedableRng};
 use stripefs_protocol::metadata::DiskHealth;
 
 use super::*;
+use crate::disk::space::preallocation::SPARE_SEGMENT_NAME;
 
 const CAPACITY_BYTES: u64 = 32 << 20;
 const RECORD_BYTES: u64 = 32_000;
@@ -234,4 +235,28 @@ fn optional_compaction_waits_until_reads_have_ended() {
     });
     assert_eq!(sum_file_sizes(&disk, "segment-1"), 0);
     wait_until("the segments are compacted", || sum_file_sizes(&disk, "segment-1") > 0);
+}
+
+#[test]
+fn preallocated_segments_are_accounted_and_an_idle_or_restarted_target_releases_them() {
+    let disk = Arc::<SimulatedDisk>::default();
+    let store = open_without_maintenance(&disk).unwrap();
+    create_replica(&store, REPLICA);
+    let check_space = |expected_pool_count: i64| {
+        let space = store.engine.space.lock();
+        assert_eq!(space.pool_bytes, expected_pool_count * store.engine.limits.segment_bytes as i64);
+        assert_eq!(sum_file_sizes(&disk, "segment") as i64, space.log_bytes + space.pool_bytes);
+    };
+    while store.engine.preallocate_segment().unwrap() {}
+    check_space(2);
+    (0..4).for_each(|index| write_range(&store, REPLICA, index + 1, get_record_range(index)));
+    store.engine.write_checkpoint().unwrap();
+    check_space(1);
+    reclaim_all_space(&store);
+    check_space(0);
+
+    store.engine.directory.create_file(SPARE_SEGMENT_NAME).unwrap().allocate_bytes(100).unwrap();
+    drop(store);
+    let _store = open_without_maintenance(&disk).unwrap();
+    assert_eq!(sum_file_sizes(&disk, SPARE_SEGMENT_NAME), 0);
 }
