@@ -81,7 +81,7 @@ offset with the kernel's size before they send a request, so the mount can only 
 | Mapped pages and asynchronous reads through an old descriptor | Open: each write would have to wait for every mount that has the file open |
 | `RWF_APPEND` | Open. The request does not carry the flag. `/proc/PID/syscall` has it for `pwritev2` alone, and every sequential write would have to read it. Not built. |
 
-Each closed row has a test in `tests/mount/coherence.rs` that failed with the refresh turned off.
+[kernel-size.md](kernel-size.md) later closed most of the open rows. Each closed row has a test in `tests/mount/coherence.rs` that failed with the refresh turned off.
 
 ## What stays behind, and why
 

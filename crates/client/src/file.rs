@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -14,7 +15,7 @@ use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 
 use crate::open_file::{LockEpoch, LockRequest, OpenFile, ReadPattern, SeekTarget};
 use crate::session::LayoutLockReference;
-use crate::{Account, Client, Error, Result};
+use crate::{Account, Client, Error, LeaseListener, Result};
 
 /// The longest append. It is stored as one record.
 pub const MAX_APPEND_SIZE: u64 = MAX_STRIPE_SIZE;
@@ -129,14 +130,30 @@ impl File {
     /// `data` has at most [`MAX_APPEND_SIZE`] bytes. If the call fails or is dropped after it has stored a
     /// record that crosses a stripe unit's end, the record's rest appears with the next append.
     pub async fn append_data(&self, data: Bytes) -> Result<u64> {
-        let handle = self.get_writable_handle()?;
-        match data.len() as u64 {
-            0 => handle.file.query_size().await,
-            length @ 1..=MAX_APPEND_SIZE => self
-                .record_write(Box::pin(handle.file.append(data, handle.lock_epoch)).await)
-                .inspect(|_| self.account.record_write(length as usize)),
-            length => Err(Error::AppendTooLarge(length)),
+        if data.is_empty() {
+            return self.get_writable_handle()?.file.query_size().await;
         }
+        Ok(self
+            .append_record(data, None)
+            .await?
+            .expect("an append without an expected offset is never refused"))
+    }
+
+    /// Like [`Self::append_data`], but writes only if the file ends at `offset`. Returns whether it has written.
+    pub async fn append_data_at(&self, offset: u64, data: Bytes) -> Result<bool> {
+        if data.is_empty() {
+            return Ok(self.append_data(data).await? == offset);
+        }
+        Ok(self.append_record(data, Some(offset)).await?.is_some())
+    }
+
+    async fn append_record(&self, data: Bytes, expected_offset: Option<u64>) -> Result<Option<u64>> {
+        let (handle, length) = (self.get_writable_handle()?, data.len());
+        if length as u64 > MAX_APPEND_SIZE {
+            return Err(Error::AppendTooLarge(length as u64));
+        }
+        let result = Box::pin(handle.file.append(data, expected_offset, handle.lock_epoch)).await;
+        Ok(self.record_write(result)?.inspect(|_| self.account.record_write(length)))
     }
 
     /// Returns exact attributes, like `fstat(2)`.
@@ -159,6 +176,14 @@ impl File {
     /// it sends no request, so it misses a new writer until the revocation of the layout lock arrives.
     pub async fn poll_size_and_modification_time(&self) -> Result<(u64, stripefs_layout::Timestamp)> {
         self.get_handle()?.file.poll_size_and_modification_time().await
+    }
+
+    /// Makes a recall of the file's read lease call `listener`, in place of any earlier one. Returns the time
+    /// until the lease expires without a call, or `None` if there is no lease.
+    #[doc(hidden)]
+    pub fn set_lease_listener(&self, listener: Weak<dyn LeaseListener>) -> Option<Duration> {
+        let context = &self.get_handle().ok()?.file.context;
+        context.cache.set_listener(self.id, listener, context.runtime.get_boot_time())
     }
 
     /// Fails with [`Error::LockLost`] if this handle was open when the session lost its locks on the file.

@@ -54,6 +54,7 @@ mod session;
 pub use activity::Account;
 pub use administration::Administration;
 pub use bytes::Bytes;
+pub use cache::LeaseListener;
 pub use client::Client;
 pub use error::{Error, Result};
 pub use file::{File, MAX_APPEND_SIZE};

@@ -1,11 +1,12 @@
 //! Reads and refreshes the kernel's cached size of a file, through a descriptor of the thread that waits for
 //! a request. No notification can lower that size, or tell whether the kernel has applied a reply.
 
-use std::path::{Path, PathBuf};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rustix::fs::{AtFlags, CWD, Statx, StatxFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags};
 use stripefs_client::FileId;
 
 /// Bounds a refresh whose replies the kernel keeps discarding.
@@ -18,40 +19,43 @@ const POLL_INTERVAL: Duration = Duration::from_micros(100);
 pub(crate) type Device = (u32, u32);
 
 /// Sends no request to any file system.
-fn get_cached_status(path: &Path) -> std::io::Result<Statx> {
-    Ok(rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO | StatxFlags::SIZE)?)
+fn get_cached_status(base: impl AsFd, path: &Path) -> std::io::Result<Statx> {
+    let flags = AtFlags::STATX_DONT_SYNC | AtFlags::EMPTY_PATH;
+    Ok(rustix::fs::statx(base, path, flags, StatxFlags::INO | StatxFlags::SIZE)?)
 }
 
 pub(crate) fn get_device(mount_point: &Path) -> std::io::Result<Device> {
-    get_cached_status(mount_point).map(|status| (status.stx_dev_major, status.stx_dev_minor))
+    get_cached_status(CWD, mount_point).map(|status| (status.stx_dev_major, status.stx_dev_minor))
 }
 
-/// Another process's descriptor of a file in this mount. All methods block.
-pub(crate) struct Descriptor {
-    path: PathBuf,
-    identity: (Device, FileId),
-}
+/// An `O_PATH` copy of another process's descriptor of a file in this mount, which stays valid if that process
+/// closes its own. Opening and closing it send no request. All methods block.
+pub(crate) struct Descriptor(OwnedFd);
 
 impl Descriptor {
     /// Returns `None` if the thread has only a mapping of `file`, or is outside the mount's PID namespace.
     pub(crate) fn find(thread_id: u32, device: Device, file: FileId) -> Option<Self> {
-        let entries = std::fs::read_dir(format!("/proc/{thread_id}/fd")).ok()?;
-        entries
-            .filter_map(|entry| Some(Self { path: entry.ok()?.path(), identity: (device, file) }))
-            .find(|descriptor| descriptor.get_cached_size().is_some())
+        let is_file = |status: Statx| {
+            ((status.stx_dev_major, status.stx_dev_minor), FileId(status.stx_ino)) == (device, file)
+        };
+        std::fs::read_dir(format!("/proc/{thread_id}/fd")).ok()?.find_map(|entry| {
+            let path = entry.ok()?.path();
+            get_cached_status(CWD, &path).is_ok_and(is_file).then_some(())?;
+            let copy = rustix::fs::open(&path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
+            // The process may have reused the number.
+            get_cached_status(&copy, "".as_ref()).is_ok_and(is_file).then_some(Self(copy))
+        })
     }
 
-    /// Returns `None` once the descriptor is closed.
     pub(crate) fn get_cached_size(&self) -> Option<u64> {
-        let status = get_cached_status(&self.path).ok()?;
-        let identity = ((status.stx_dev_major, status.stx_dev_minor), FileId(status.stx_ino));
-        (identity == self.identity).then_some(status.stx_size)
+        get_cached_status(&self.0, "".as_ref()).ok().map(|status| status.stx_size)
     }
 
     /// Calls `stat` on a thread without descriptors. If this process were killed, a thread that shared
     /// `/dev/fuse` would keep the connection open, and wait for its reply forever.
     fn start_stat(&self) -> Option<thread::JoinHandle<Option<u64>>> {
-        let path = self.path.clone();
+        // `/proc/self` has the descriptors of the main thread.
+        let path = format!("/proc/self/fd/{}", self.0.as_raw_fd());
         let stat = move || {
             // SAFETY: the descriptors stay open in all other threads, and this one uses none.
             let result =
@@ -59,6 +63,11 @@ impl Descriptor {
             (result == 0).then(|| rustix::fs::stat(&path).ok())?.map(|status| status.st_size as u64)
         };
         thread::Builder::new().name("fuse-stat".into()).spawn(stat).ok()
+    }
+
+    /// Makes the kernel request the file's attributes, and waits until it has applied or discarded them.
+    pub(crate) fn query_attributes(&self) -> Option<()> {
+        self.start_stat()?.join().ok()?.map(drop)
     }
 
     /// Makes the kernel apply a size that was queried during this call. Only the first `stat` can be displaced

@@ -8,7 +8,8 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use stripefs_client::File;
 
-use crate::kernel_inode::KernelInode;
+use crate::kernel_inode::{HandleUse, KernelInode};
+use crate::short_reads::ShortReads;
 
 pub(crate) struct HandleTable<T> {
     next_number: AtomicU64,
@@ -42,8 +43,8 @@ pub(crate) struct OpenFile {
     pub(crate) file: File,
     pub(crate) inode: Arc<KernelInode>,
     pub(crate) is_writable: bool,
-    /// Opened with `O_APPEND`.
-    pub(crate) appends: bool,
+    pub(crate) usage: HandleUse,
+    pub(crate) short_reads: ShortReads,
     /// A write on this handle has already looked for file capabilities.
     pub(crate) has_checked_capabilities: AtomicBool,
 }

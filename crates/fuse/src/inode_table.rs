@@ -1,12 +1,13 @@
 //! Finds the [`KernelInode`] of an open file.
 
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 
 use fuser::Notifier;
 use rustc_hash::FxHashMap;
 use stripefs_client::{Attributes, FileId};
 
-use crate::kernel_inode::KernelInode;
+use crate::kernel_inode::{KernelInode, MAX_OPEN_DURATION};
 
 const RECENT_REPLY_COUNT: usize = 256;
 
@@ -15,11 +16,17 @@ pub(crate) struct InodeTable {
     /// The latest attribute replies, indexed by file ID. The kernel requests a file's
     /// attributes just before it opens the file, so these initialize the inode.
     recent_replies: Vec<Option<Attributes>>,
+    /// When each file was closed with an inflated size. An `open` that was under way has not replaced that size.
+    inflated_close_times: FxHashMap<FileId, Instant>,
 }
 
 impl Default for InodeTable {
     fn default() -> Self {
-        Self { open_inodes: FxHashMap::default(), recent_replies: vec![None; RECENT_REPLY_COUNT] }
+        Self {
+            open_inodes: FxHashMap::default(),
+            inflated_close_times: FxHashMap::default(),
+            recent_replies: vec![None; RECENT_REPLY_COUNT],
+        }
     }
 }
 
@@ -36,6 +43,11 @@ impl InodeTable {
         *self.get_reply_slot(attributes.file) = Some(attributes.clone());
     }
 
+    pub(crate) fn record_inflated_close(&mut self, file: FileId) {
+        remove_entries_if_full(&mut self.inflated_close_times, |time| time.elapsed() >= MAX_OPEN_DURATION);
+        self.inflated_close_times.insert(file, Instant::now());
+    }
+
     pub(crate) fn find_inode(&self, file: FileId) -> Option<Arc<KernelInode>> {
         self.open_inodes.get(&file).and_then(Weak::upgrade)
     }
@@ -44,16 +56,22 @@ impl InodeTable {
         if let Some(inode) = self.find_inode(file) {
             return inode;
         }
-        // Removing closed files only when the table is full takes constant time per open.
-        if self.open_inodes.len() == self.open_inodes.capacity() {
-            self.open_inodes.retain(|_, inode| inode.strong_count() > 0);
-            self.open_inodes.reserve(self.open_inodes.len());
-        }
-        let inode = Arc::new(KernelInode::new(file, notifier.clone()));
+        remove_entries_if_full(&mut self.open_inodes, |inode| inode.strong_count() == 0);
+        let may_be_inflated =
+            self.inflated_close_times.get(&file).is_some_and(|time| time.elapsed() < MAX_OPEN_DURATION);
+        let inode = Arc::new(KernelInode::new(file, notifier.clone(), may_be_inflated));
         if let Some(attributes) = self.get_reply_slot(file).as_ref().filter(|reply| reply.file == file) {
             inode.record_attributes(attributes);
         }
         self.open_inodes.insert(file, Arc::downgrade(&inode));
         inode
+    }
+}
+
+/// Takes constant time per insertion.
+fn remove_entries_if_full<T>(entries: &mut FxHashMap<FileId, T>, is_obsolete: impl Fn(&T) -> bool) {
+    if entries.len() == entries.capacity() {
+        entries.retain(|_, entry| !is_obsolete(entry));
+        entries.reserve(entries.len());
     }
 }

@@ -23,7 +23,9 @@ mod process;
 mod reply;
 mod request;
 mod session_threads;
+mod short_reads;
 mod size_changes;
+mod system_call;
 mod task;
 mod truncate_origin;
 

@@ -39,16 +39,12 @@ impl ThreadStatus {
     }
 }
 
-/// Returns whether the thread, which waits for a reply, is inside `ftruncate(2)`.
-pub(crate) async fn is_in_ftruncate(thread_id: u32) -> bool {
-    loop {
-        let content = std::fs::read_to_string(format!("/proc/{thread_id}/syscall")).unwrap_or_default();
-        match content.split_whitespace().next() {
-            // The kernel reports the call only once the thread sleeps.
-            Some("running") => tokio::time::sleep(std::time::Duration::from_millis(1)).await,
-            number => return number.and_then(|number| number.parse().ok()) == Some(libc::SYS_ftruncate),
-        }
-    }
+/// Returns whether the thread has an `io_uring` descriptor. Unlike its system call, that needs no right to trace.
+pub(crate) fn has_ring_descriptor(thread_id: u32) -> bool {
+    let entries = std::fs::read_dir(format!("/proc/{thread_id}/fd")).into_iter().flatten().flatten();
+    entries
+        .filter_map(|entry| std::fs::read_link(entry.path()).ok())
+        .any(|target| target.as_os_str() == "anon_inode:[io_uring]")
 }
 
 #[cfg(test)]

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 use parking_lot::Mutex;
 
-use crate::process::is_in_ftruncate;
+use crate::system_call::SystemCall;
 
 /// Bounds the probes that no request follows, as after `getcap`.
 const MAX_PROBE_COUNT: usize = 4096;
@@ -52,6 +52,7 @@ impl TruncateOrigin {
     /// Decides about a truncate without a probe. The kernel's own truncate is to its cached size.
     pub(crate) async fn is_from_program(&self, thread_id: u32, is_to_cached_size: bool) -> bool {
         let may_skip_probe = self.0.lock().may_skip_probe;
-        (may_skip_probe && !is_to_cached_size) || is_in_ftruncate(thread_id).await
+        (may_skip_probe && !is_to_cached_size)
+            || SystemCall::read(thread_id).await.is_some_and(|call| call.is_ftruncate())
     }
 }

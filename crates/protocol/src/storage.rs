@@ -112,6 +112,8 @@ pub enum Operation {
     /// with `minimum_offset` bytes and no uncopied overflow, and that offset is in this stripe unit.
     Append {
         minimum_offset: u64,
+        /// Refuses any later offset as if the unit were full.
+        is_exact: bool,
         unit_end: u64,
         data: Payload,
     },

@@ -274,9 +274,9 @@ impl Primary {
     ) -> Result<Mutation, StorageError> {
         Ok(match operation {
             Operation::Write { offset, data } => Mutation::Write { offset, data },
-            Operation::Append { minimum_offset, unit_end, data } => {
+            Operation::Append { minimum_offset, is_exact, unit_end, data } => {
                 let offset = minimum_offset.max(self.head.size).max(self.head.append_end);
-                if offset >= unit_end {
+                if offset >= unit_end || is_exact && offset > minimum_offset {
                     return Err(StorageError::UnitFull { size: local.state.committed.attributes.size });
                 }
                 Mutation::Append { offset, data, unit_end }

@@ -10,7 +10,9 @@ mod opens;
 mod queries;
 
 use std::collections::VecDeque;
+use std::sync::Weak;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use extents::ExtentCache;
 pub(crate) use extents::{Extent, FetchKind};
@@ -66,6 +68,22 @@ struct CachedFile {
     /// The value of `change_count` after this client's latest change of the directory.
     change_number: u64,
     retained_open: Option<Box<RetainedOpen>>,
+    listener: Option<Weak<dyn LeaseListener>>,
+}
+
+/// A cache of the mount that is valid only under a file's read lease.
+#[doc(hidden)]
+pub trait LeaseListener: Send + Sync {
+    /// Runs before the client returns the lease. It must neither wait nor call the client.
+    fn handle_lease_end(&self);
+}
+
+impl Drop for CachedFile {
+    fn drop(&mut self) {
+        if let Some(listener) = self.listener.as_ref().and_then(Weak::upgrade) {
+            listener.handle_lease_end();
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -112,6 +130,18 @@ impl Cache {
         drop(state);
         self.expired_use.notify_one();
         None
+    }
+
+    /// Returns the time from `now` until the lease expires. It is not a use that keeps the renewals running.
+    pub(crate) fn set_listener(
+        &self,
+        file: FileId,
+        listener: Weak<dyn LeaseListener>,
+        now: BootTime,
+    ) -> Option<Duration> {
+        let mut state = self.state.lock();
+        state.files.get_mut(&file).filter(|cached| !cached.is_suspended)?.listener = Some(listener);
+        (now < state.expiry).then(|| state.expiry - now)
     }
 
     pub(crate) fn record_leader_term(&self, term: u64) {

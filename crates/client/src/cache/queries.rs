@@ -82,6 +82,7 @@ impl CacheState {
                     is_suspended: false,
                     change_number: 0,
                     retained_open: None,
+                    listener: None,
                 });
             }
         }

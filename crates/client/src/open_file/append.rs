@@ -64,20 +64,29 @@ impl LayoutView {
 }
 
 impl OpenFile {
-    /// `data` is not empty, and fits in one request.
-    pub(crate) async fn append(self: &Arc<Self>, data: Bytes, lock_epoch: LockEpoch) -> Result<u64> {
+    /// `data` is not empty, and fits in one request. Returns `None` if the file does not end at `expected_offset`.
+    pub(crate) async fn append(
+        self: &Arc<Self>,
+        data: Bytes,
+        expected_offset: Option<u64>,
+        lock_epoch: LockEpoch,
+    ) -> Result<Option<u64>> {
+        let is_exact = expected_offset.is_some();
         let data = Payload::new(data);
         let length = data.data.len() as u64;
         let view = self.get_view();
         let known_size = view.get_known_size();
         // The only object of a file knows the size itself.
-        let mut known_end =
-            (view.objects.len() == 1 && !view.is_unit_boundary(known_size)).then_some((view, known_size));
+        let mut known_end = (!is_exact && view.objects.len() == 1 && !view.is_unit_boundary(known_size))
+            .then_some((view, known_size));
         loop {
             let (view, minimum_offset) = match known_end.take() {
                 Some(known_end) => known_end,
                 None => self.find_end(lock_epoch).await?,
             };
+            if expected_offset.is_some_and(|offset| offset != minimum_offset) {
+                return Ok(None);
+            }
             let range = minimum_offset..minimum_offset.saturating_add(length);
             let unit = view.layout.get_unit(minimum_offset).filter(|_| range.end <= MAX_FILE_SIZE);
             let unit = unit.ok_or(FileError::FileTooLarge)?;
@@ -88,7 +97,7 @@ impl OpenFile {
             let unit_end = unit.range.end;
             // Keeps the object after a restripe, until the overflow is copied.
             let Some(_in_flight) = self.allocate_write_number(object) else { continue };
-            let operation = Operation::Append { minimum_offset, unit_end, data: data.clone() };
+            let operation = Operation::Append { minimum_offset, is_exact, unit_end, data: data.clone() };
             let mutation = Mutation { object, operation, capability: Some(view.capability), lock_epoch };
             let Outcome::Applied { offset } = self.apply_mutation(mutation).await? else { continue };
             if offset.saturating_add(length) > unit_end {
@@ -97,7 +106,7 @@ impl OpenFile {
                     Overflow { origin: object, offset: unit_end, data: overflow, is_appender: true };
                 self.finish_overflow(view, overflow, lock_epoch).await?;
             }
-            return Ok(offset);
+            return Ok(Some(offset));
         }
     }
 

@@ -172,3 +172,30 @@ async fn a_delayed_append_does_not_overflow_onto_an_append_after_an_extending_wr
     );
     assert_eq!(read_runs(&second).await, [(1, 10), (0, UNIT - 10), (3, 1), (4, 5), (2, UNIT)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_of_several_conditional_appends_at_the_same_offset_writes() {
+    let cluster = &Cluster::start().await;
+    let clients = [(); 3].map(|()| cluster.start_client(WaitPolicy::Timeout));
+    let mut files = Vec::new();
+    for (client, link) in &clients {
+        files.push(open_striped(client, 2).await);
+        // Each client finds the size before any append arrives.
+        link.set_interceptor(|request| {
+            Fault::Delay(Duration::from_millis(get_operation(request).map_or(0, |_| 50)))
+        });
+    }
+    let mut expected = Vec::new();
+    for length in [100, 2 * UNIT, 100] {
+        let offset = files[0].get_size().await.unwrap();
+        assert_eq!(files[0].append_data_at(offset + 1, create_data(9, 1)).await, Ok(false));
+        let first_value = 10 * expected.len() as u8 + 1;
+        let appends = files.iter().zip(first_value..).map(|(file, value)| async move {
+            file.append_data_at(offset, create_data(value, length)).await.unwrap().then_some((value, length))
+        });
+        let records: Vec<_> = join_all(appends).await.into_iter().flatten().collect();
+        assert_eq!(records.len(), 1);
+        expected.extend(records);
+    }
+    assert_eq!(read_runs(&files[0]).await, expected);
+}

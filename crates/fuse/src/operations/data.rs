@@ -5,6 +5,7 @@ use std::ops::Range;
 use fuser::{Errno, FallocateFlags, FileHandle, Whence, WriteFlags};
 use stripefs_client::Bytes;
 
+use super::append::{Placement, append_data, find_placement};
 use super::{FileSystem, Result};
 use crate::convert::to_errno;
 use crate::handles::OpenFile;
@@ -35,7 +36,15 @@ impl FileSystem {
         if fills_page_cache {
             return self.read_pages(caller, &open_file, offset, length).await;
         }
-        open_file.file.read_at(offset, length).await.map_err(to_errno)
+        open_file.inode.record_request(caller.thread_id);
+        let range = offset..offset.saturating_add(length as u64);
+        if open_file.short_reads.is_repetition(caller.thread_id, &range).await {
+            // `io_uring` then completes the read with the bytes that it has.
+            return Err(Errno::EINTR);
+        }
+        let data = open_file.file.read_at(offset, length).await.map_err(to_errno)?;
+        open_file.short_reads.record_read(caller.thread_id, range, data.len() as u64).await;
+        Ok(data)
     }
 
     pub(crate) async fn write(&self, caller: &Caller, request: WriteRequest) -> Result<()> {
@@ -48,13 +57,18 @@ impl FileSystem {
             self.clear_privileges(caller, &open_file).await?;
         }
         let end = offset.saturating_add(data.len() as u64);
-        if appends || open_file.inode.is_inflated_offset(offset) {
-            append(&open_file, end, data).await?;
-        } else {
-            let _guard = open_file.inode.begin_write((handle, caller.thread_id), offset..end).await;
-            open_file.file.write_at(offset, data).await.map_err(to_errno)?;
-            open_file.inode.record_extension(end);
+        match find_placement(caller, &open_file.inode, offset, appends).await {
+            Placement::AtOffset => {}
+            Placement::AtEnd => return append_data(&open_file, end, data).await,
+            Placement::Ambiguous => {
+                if Box::pin(self.try_ambiguous_write(caller, &open_file, offset, &data)).await? {
+                    return Ok(());
+                }
+            }
         }
+        let pending_write = open_file.inode.begin_write((handle, caller.thread_id), offset..end).await;
+        open_file.file.write_at(offset, data).await.map_err(to_errno)?;
+        pending_write.complete_write(end);
         Ok(())
     }
 
@@ -139,19 +153,6 @@ impl FileSystem {
         }
         Ok(copied_length)
     }
-}
-
-/// Appends atomically across clients. `kernel_end` is where the kernel expects the record to end.
-async fn append(open_file: &OpenFile, kernel_end: u64, data: Bytes) -> Result<()> {
-    let Some(&last_byte) = data.last() else { return Ok(()) };
-    let length = data.len() as u64;
-    let end = open_file.file.append_data(data).await.map_err(to_errno)? + length;
-    if end > kernel_end {
-        // Other clients have extended the file. The appender holds the inode lock, so no truncate can race.
-        open_file.inode.push_size(end, last_byte).await;
-    }
-    open_file.inode.record_extension(end);
-    Ok(())
 }
 
 /// Writes the dirty pages of a mapping. The kernel sends them up to its own size, which may be inflated or

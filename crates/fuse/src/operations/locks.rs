@@ -29,6 +29,13 @@ async fn wait_for_pending_releases(open_file: &OpenFile) {
     let _ = open_file.inode.pending_release_count.subscribe().wait_for(|count| *count == 0).await;
 }
 
+/// Converts a range that the kernel has computed from an inflated size.
+fn deflate_range(open_file: &OpenFile, request: LockRequest) -> LockRequest {
+    let [start, end] =
+        [request.range.start, request.range.end].map(|offset| open_file.inode.deflate_offset(offset));
+    LockRequest { range: start..end, ..request }
+}
+
 impl FileSystem {
     pub(crate) async fn test_lock(
         &self,
@@ -37,7 +44,7 @@ impl FileSystem {
     ) -> Result<Option<FileLock>> {
         let open_file = self.files.get(handle)?;
         wait_for_pending_releases(&open_file).await;
-        open_file.file.test_lock(request).await.map_err(to_errno)
+        open_file.file.test_lock(deflate_range(&open_file, request)).await.map_err(to_errno)
     }
 
     /// Any signal ends a wait with `EINTR`, as on a local file system.
@@ -51,6 +58,7 @@ impl FileSystem {
         let open_file = self.files.get(handle)?;
         wait_for_pending_releases(&open_file).await;
         open_file.inode.record_lock();
+        let request = deflate_range(&open_file, request);
         let is_unlock = request.kind == LockKind::Unlock;
         if is_unlock {
             // The next holder must see the stores through this mount's mappings.

@@ -1,5 +1,6 @@
 //! The file system's operations, in terms of the client library.
 
+mod append;
 mod data;
 mod directory;
 mod extended_attributes;
@@ -69,11 +70,12 @@ impl FileSystem {
     }
 
     pub(crate) async fn get_attributes(&self, caller: &Caller, file: FileId) -> Result<FileAttr> {
-        let inode = self.find_inode(file);
-        if let Some(attributes) =
-            inode.and_then(|inode| inode.freshness.take_creation_attributes(caller.thread_id))
-        {
-            return Ok(to_fuse_attributes(&attributes));
+        if let Some(inode) = self.find_inode(file) {
+            inode.record_request(caller.thread_id);
+            if let Some(attributes) = inode.freshness.take_creation_attributes(caller.thread_id) {
+                inode.repeat_inflation();
+                return Ok(to_fuse_attributes(&attributes));
+            }
         }
         let result = self.report_attributes(self.client.get_attributes(file).await);
         self.size_changes.wait_until_settled(file, caller.thread_id).await;

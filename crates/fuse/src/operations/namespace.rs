@@ -1,7 +1,8 @@
 //! Changes of names and attributes that need more than one library call's arguments.
 
 use fuser::{Errno, FileAttr, FileHandle, RenameFlags};
-use stripefs_client::{AttributeChanges, FileId, RenameMode, User};
+use stripefs_client::{AttributeChanges, Attributes, FileId, RenameMode, User};
+use stripefs_layout::MAX_FILE_SIZE;
 
 use super::{FileSystem, Result};
 use crate::convert::to_errno;
@@ -29,6 +30,10 @@ impl FileSystem {
         handle: Option<FileHandle>,
     ) -> Result<FileAttr> {
         let open_file = handle.and_then(|handle| self.files.get(handle).ok());
+        if changes.size.is_some_and(|size| size > MAX_FILE_SIZE) {
+            // This also ends the kernel's own truncate to an inflated size.
+            return Err(Errno::EFBIG);
+        }
         let has_probed =
             self.find_inode(file).is_some_and(|inode| inode.truncate_origin.take_probe(caller.thread_id));
         if let (Some(inode), Some(size)) =
@@ -42,13 +47,21 @@ impl FileSystem {
                 tracing::warn!(%file, size, attributes.size, "refused the truncate that follows a failed write");
                 return Err(Errno::EIO);
             }
-            return self.report_attributes(Ok(attributes));
+            return self.report_changed_attributes(Ok(attributes));
         }
         let user = caller.get_user();
-        self.report_attributes(match open_file {
+        self.report_changed_attributes(match open_file {
             Some(open_file) => open_file.file.set_attributes(&user, changes).await,
             None => self.client.set_attributes(&user, file, changes, false).await,
         })
+    }
+
+    /// Converts attributes for a reply to `SETATTR`, which the kernel never discards.
+    fn report_changed_attributes(&self, result: stripefs_client::Result<Attributes>) -> Result<FileAttr> {
+        if let Some(inode) = result.as_ref().ok().and_then(|attributes| self.find_inode(attributes.file)) {
+            inode.suspend_inflation();
+        }
+        self.report_attributes(result)
     }
 
     pub(crate) async fn rename(

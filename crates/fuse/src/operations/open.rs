@@ -9,11 +9,11 @@ use stripefs_client::{
 };
 use tokio::runtime::Handle;
 
-use super::refresh::poll_for_changes;
+use super::refresh::{poll_for_changes, watch_lease};
 use super::{FileSystem, Result};
 use crate::convert::to_errno;
 use crate::handles::OpenFile;
-use crate::kernel_inode::KernelInode;
+use crate::kernel_inode::{HandleUse, KernelInode};
 use crate::request::Caller;
 use crate::task::start_task;
 
@@ -64,18 +64,19 @@ impl FileSystem {
             .open_file(&caller.get_user(), file, get_access_mask(flags))
             .await
             .map_err(to_errno)?;
-        if is_appending(flags)
-            && self.acquire_inode(file.get_id()).prepare_append_open(caller.thread_id).await
-        {
-            // The kernel repeats the whole `open` once after this error.
-            return Err(Errno::ESTALE);
-        }
         let inode = self.acquire_inode(file.get_id());
+        let _append_open = if is_appending(flags) {
+            // The kernel repeats the whole `open` once after this error.
+            Some(inode.prepare_append_open(caller.thread_id).await.ok_or(Errno::ESTALE)?)
+        } else {
+            None
+        };
         if is_writable(flags) && !is_appending(flags) {
             inode.prepare_write_open(caller.thread_id).await;
         }
         // A refresh would end the inflation that the writers of a checkpoint rely on.
-        if !is_writable(flags) || flags.acc_mode() == OpenAccMode::O_RDWR && !inode.may_be_inflated() {
+        if !is_writable(flags) || flags.acc_mode() == OpenAccMode::O_RDWR && !inode.is_inflated_for_writers()
+        {
             self.confirm_size_for_open(file.get_id(), &inode).await;
         }
         Ok(self.insert_file(caller, file, flags))
@@ -106,10 +107,10 @@ impl FileSystem {
                 Err(error) => return Err(to_errno(error)),
             }
         };
-        let handle = self.insert_file(caller, file, flags);
+        let inode = self.acquire_inode(attributes.file);
         let reply = self.report_attributes(Ok(attributes.clone()))?;
-        self.acquire_inode(attributes.file).freshness.record_creation(caller.thread_id, attributes);
-        Ok((reply, handle))
+        inode.freshness.record_creation(caller.thread_id, attributes);
+        Ok((reply, self.insert_file(caller, file, flags)))
     }
 
     /// Returns `None` if the entry is not a regular file.
@@ -135,14 +136,20 @@ impl FileSystem {
 
     fn insert_file(&self, caller: &Caller, file: File, flags: OpenFlags) -> FileHandle {
         file.set_opener(&self.accounting.get_account(caller.thread_id, caller.uid));
-        let (inode, appends) = (self.acquire_inode(file.get_id()), is_appending(flags));
-        inode.record_open(appends, flags.0 & libc::O_DIRECT != 0);
-        let is_writable = is_writable(flags);
+        let (inode, is_writable) = (self.acquire_inode(file.get_id()), is_writable(flags));
+        let usage = HandleUse {
+            appends: is_appending(flags),
+            only_reads: !is_writable && flags.0 & EXECUTE_FLAG == 0,
+            has_direct_flag: flags.0 & libc::O_DIRECT != 0,
+        };
+        inode.record_open(usage, caller.thread_id);
+        watch_lease(&file, &inode);
         let handle = self.files.insert(OpenFile {
             file,
             inode,
             is_writable,
-            appends,
+            usage,
+            short_reads: Default::default(),
             has_checked_capabilities: Default::default(),
         });
         if let Ok(open_file) = self.files.get(handle) {
@@ -172,7 +179,10 @@ impl FileSystem {
     /// Handles the last close of a handle. `close(2)` does not wait for it.
     pub(crate) fn release(&self, handle: FileHandle) -> Result<()> {
         let open_file = self.files.remove(handle)?;
-        open_file.inode.record_close(open_file.appends);
+        open_file.inode.record_close(open_file.usage);
+        if open_file.inode.has_been_inflated() {
+            self.inodes.lock().record_inflated_close(open_file.file.get_id());
+        }
         let pending_release = PendingRelease::new(&open_file.inode);
         let close = async move {
             let _pending_release = pending_release;

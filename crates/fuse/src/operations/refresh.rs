@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use fuser::{FileAttr, FileHandle};
-use stripefs_client::{Bytes, FileId};
+use stripefs_client::{Bytes, File, FileId, LeaseListener};
 use stripefs_layout::MAX_FILE_SIZE;
 
 use super::{FileSystem, Result};
@@ -17,6 +17,9 @@ use crate::request::Caller;
 
 /// Ends a deadlock between copies in opposite directions, each of which delays `stat` of its destination.
 const SIZE_RAISE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A lease that may end before the next poll counts as lost.
+const MIN_LEASE_DURATION: Duration = REFRESH_INTERVAL.saturating_add(Duration::from_millis(100));
 
 /// A thread that has a descriptor of a file in this mount.
 #[derive(Clone, Copy)]
@@ -37,14 +40,19 @@ impl DescriptorOwner {
         matches!(task.await, Ok(Some(())))
     }
 
+    /// Returns `None` if the thread has no descriptor of `file`.
+    pub(super) async fn find_cached_size(self, file: FileId) -> Option<u64> {
+        let find_size = move || Descriptor::find(self.thread_id, self.device, file)?.get_cached_size();
+        tokio::task::spawn_blocking(find_size).await.ok()?
+    }
+
     /// Makes the kernel's size at least `size`, which the file has had. Calls that end at the kernel's size
     /// send no request.
     pub(super) async fn raise_size(self, file: FileId, inode: &KernelInode, size: u64) {
-        if size <= inode.get_size() && inode.find_size_displacer().is_none() {
+        if inode.is_inflated() || size <= inode.get_size() && inode.find_size_displacer().is_none() {
             return;
         }
-        let find_size = move || Descriptor::find(self.thread_id, self.device, file)?.get_cached_size();
-        let Ok(Some(cached_size)) = tokio::task::spawn_blocking(find_size).await else { return };
+        let Some(cached_size) = self.find_cached_size(file).await else { return };
         if cached_size < size {
             // Each write that completes during a `stat` makes the kernel discard its reply.
             let _guard = inode.exclude_writes().await;
@@ -81,7 +89,9 @@ impl FileSystem {
     ) -> Result<FileAttr> {
         let OpenFile { file, inode, .. } = &*self.files.get(handle)?;
         let mut attributes = file.get_attributes().await.map_err(to_errno)?;
-        if inode.freshness.record_seek(attributes.size, inode.get_size() == attributes.size)
+        let follows_inflation = inode.begin_seek(caller.thread_id);
+        if (inode.freshness.record_seek(attributes.size, inode.get_size() == attributes.size)
+            || follows_inflation)
             && self.get_descriptor_owner(caller).run_refresh(file.get_id(), Descriptor::refresh_size).await
         {
             // The kernel has applied a later reply, so it discards this one.
@@ -114,7 +124,11 @@ impl FileSystem {
                 break data;
             }
         };
-        if inode.record_cached_read(length, data.len()).await { Err(fuser::Errno::EIO) } else { Ok(data) }
+        if inode.record_cached_read(offset, length, data.len()).await {
+            Err(fuser::Errno::EIO)
+        } else {
+            Ok(data)
+        }
     }
 }
 
@@ -125,7 +139,17 @@ pub(super) async fn refresh_kernel_cache(open_file: &OpenFile, size: u64, owner:
     let OpenFile { file, inode, .. } = open_file;
     inode.invalidate_pages().await;
     if inode.get_size() != size {
-        owner.run_refresh(file.get_id(), Descriptor::refresh_size).await;
+        let refresh =
+            if inode.is_inflated() { Descriptor::query_attributes } else { Descriptor::refresh_size };
+        owner.run_refresh(file.get_id(), refresh).await;
+    }
+}
+
+/// Inflates the size for readers when the file's lease ends, or now if it has none that outlasts the next poll.
+pub(super) fn watch_lease(file: &File, inode: &Arc<KernelInode>) {
+    let listener = Arc::downgrade(inode);
+    if file.set_lease_listener(listener).is_none_or(|duration| duration < MIN_LEASE_DURATION) {
+        inode.handle_lease_end();
     }
 }
 
@@ -134,8 +158,15 @@ pub(super) async fn poll_for_changes(open_file: Weak<OpenFile>, opener: Descript
     loop {
         tokio::time::sleep(REFRESH_INTERVAL).await;
         let Some(open_file) = open_file.upgrade() else { return };
+        let OpenFile { file, inode, .. } = &*open_file;
+        watch_lease(file, inode);
+        if let Some(time) = inode.find_suspension()
+            && opener.run_refresh(file.get_id(), Descriptor::query_attributes).await
+        {
+            inode.end_suspension(time);
+        }
         if let Err(error) = poll_once(&open_file, opener).await {
-            tracing::debug!(file = %open_file.file.get_id(), "cannot refresh the kernel's cache: {error}");
+            tracing::debug!(file = %file.get_id(), "cannot refresh the kernel's cache: {error}");
         }
     }
 }
@@ -145,7 +176,7 @@ async fn poll_once(open_file: &Arc<OpenFile>, opener: DescriptorOwner) -> stripe
     // The writers of a checkpoint would query all its objects from every node, for a cache that they never use.
     let is_used = !is_writable || inode.has_cache_dependent_readers();
     // A notification could make `lseek` keep an inflated size.
-    if !is_used || inode.may_be_inflated() || !inode.freshness.begin_poll() {
+    if !is_used || inode.is_inflated_for_writers() || !inode.freshness.begin_poll() {
         return Ok(());
     }
     let content_version = file.poll_size_and_modification_time().await?;

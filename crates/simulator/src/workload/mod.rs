@@ -341,7 +341,16 @@ impl Workload {
             }
             CallKind::Append => {
                 let cells = allocate_cells();
-                let call = handle.append_data(encode_cells(cells.clone()));
+                let data = encode_cells(cells.clone());
+                let call = async {
+                    if offset % 4 == 0 {
+                        let size = handle.get_size().await?;
+                        if handle.append_data_at(size, data.clone()).await? {
+                            return Ok(size);
+                        }
+                    }
+                    handle.append_data(data).await
+                };
                 self.run_mutation(file, Operation::Append { offset: None, cells }, call).await
             }
             CallKind::Punch => {

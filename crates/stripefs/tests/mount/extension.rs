@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{IoSlice, Seek, SeekFrom, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -22,16 +23,10 @@ fn write_from_two_threads(file: &File) {
     run_in_parallel(1, |_| file.write_all_at(&CONTENT[10..], 10).unwrap());
 }
 
-/// Returns the kernel's cached size, which no call but this one and `FIONREAD` exposes.
-fn get_cached_size(file: &File) -> u64 {
-    use rustix::fs::{AtFlags, StatxFlags, statx};
-    statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE).unwrap().stx_size
-}
-
 fn create_inflated_file(directory: &SharedDirectory, name: &str) -> File {
     let file = open_file(&directory.get_path(0, name));
     write_from_two_threads(&file);
-    assert_eq!(get_cached_size(&file), 1 << 62);
+    assert!(is_inflated(&file));
     file
 }
 
@@ -129,7 +124,7 @@ fn probe_during_extension(file: &File, probe: impl FnOnce(&dyn Fn() -> u64)) {
     thread::scope(|scope| {
         (0..4).for_each(|_| drop(scope.spawn(extend_file)));
         let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
-            wait_until("the size is inflated", || get_cached_size(file) == 1 << 62);
+            wait_until("the size is inflated", || is_inflated(file));
             probe(&|| written_end.load(Ordering::SeqCst));
         }));
         is_stopped.store(true, Ordering::SeqCst);
@@ -198,4 +193,25 @@ fn sendfile_returns_only_written_bytes_while_threads_extend_the_last_pages() {
         // A record that is still in flight is a hole, but a file always ends with a record.
         assert_eq!(copy.last().filter(|byte| **byte != 1), None, "round {round}: {} bytes", copy.len());
     }
+}
+
+#[test]
+fn lock_relative_to_the_end_ignores_the_inflated_size() {
+    let directory = SharedDirectory::create();
+    let file = create_inflated_file(&directory, "file");
+    let lock = libc::flock {
+        l_type: libc::F_WRLCK as i16,
+        l_whence: libc::SEEK_END as i16,
+        l_start: -3,
+        l_len: 5,
+        l_pid: 0,
+    };
+    // SAFETY: `F_SETLK` takes a pointer to `flock`.
+    assert_eq!(unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETLK, &lock) }, 0);
+    let remote = open_file(&directory.get_path(1, "file"));
+    let conflict = control_lock(&remote, libc::F_GETLK, libc::F_WRLCK, 0..100).unwrap();
+    assert_eq!(
+        (conflict.l_type, conflict.l_start, conflict.l_len),
+        (lock.l_type, CONTENT.len() as i64 - 3, 5)
+    );
 }

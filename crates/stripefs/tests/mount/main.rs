@@ -8,8 +8,10 @@ mod fixture;
 #[path = "../../../client/examples/checkpoint.rs"]
 mod example;
 
+mod append_flag;
 mod coherence;
 mod extension;
+mod followers;
 mod locks;
 mod outage;
 mod permissions;

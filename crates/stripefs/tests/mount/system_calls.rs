@@ -6,6 +6,8 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::ptr::null_mut;
 
+use io_uring::{IoUring, opcode, squeue, types};
+
 fn check_result(result: i64) -> io::Result<usize> {
     usize::try_from(result).map_err(|_| io::Error::last_os_error())
 }
@@ -19,13 +21,15 @@ pub fn get_errno<T>(result: Result<T, impl Into<io::Error>>) -> i32 {
 /// Runs one Linux AIO request on the buffer at `address`, and waits for it.
 fn run_asynchronous_request(
     file: &File,
-    opcode: u16,
+    (opcode, flags): (u16, i32),
     address: usize,
     range: Range<u64>,
 ) -> io::Result<usize> {
     // SAFETY: `iocb` is plain data.
     let mut request: libc::iocb = unsafe { std::mem::zeroed() };
     request.aio_lio_opcode = opcode;
+    // SAFETY: the private field `aio_rw_flags` is the fourth 32-bit word, on a little-endian machine.
+    unsafe { (&raw mut request).cast::<i32>().add(3).write(flags) };
     request.aio_fildes = file.as_raw_fd() as u32;
     request.aio_buf = address as u64;
     request.aio_nbytes = range.end - range.start;
@@ -46,7 +50,7 @@ fn run_asynchronous_request(
 
 pub fn read_asynchronously(file: &File, range: Range<u64>) -> Vec<u8> {
     let mut data = vec![0; (range.end - range.start) as usize];
-    let length = run_asynchronous_request(file, 0, data.as_mut_ptr() as usize, range).unwrap();
+    let length = run_asynchronous_request(file, (0, 0), data.as_mut_ptr() as usize, range).unwrap();
     data.truncate(length);
     data
 }
@@ -54,20 +58,56 @@ pub fn read_asynchronously(file: &File, range: Range<u64>) -> Vec<u8> {
 /// `None` passes an unmapped buffer of one page.
 pub fn write_asynchronously(file: &File, offset: u64, data: Option<&[u8]>) -> io::Result<usize> {
     let (address, length) = data.map_or((4096, 4096), |data| (data.as_ptr() as usize, data.len()));
-    run_asynchronous_request(file, 1, address, offset..offset + length as u64)
+    run_asynchronous_request(file, (1, 0), address, offset..offset + length as u64)
 }
 
-/// Runs one `io_uring` write from an unmapped buffer, in the submitting thread or in a kernel worker.
-pub fn write_bad_buffer_with_ring(file: &File, offset: u64, uses_worker: bool) -> io::Result<usize> {
-    use io_uring::{IoUring, opcode, squeue, types};
-    let write = opcode::Write::new(types::Fd(file.as_raw_fd()), 4096 as *const u8, 4096).offset(offset);
+/// Runs one Linux AIO write with `RWF_APPEND`.
+pub fn append_asynchronously(file: &File, data: &[u8]) -> io::Result<usize> {
+    run_asynchronous_request(file, (1, libc::RWF_APPEND), data.as_ptr() as usize, 0..data.len() as u64)
+}
+
+/// Runs one `io_uring` request, in the submitting thread or in a kernel worker, and waits for it.
+fn run_ring_request(request: squeue::Entry, uses_worker: bool) -> io::Result<usize> {
     let flags = if uses_worker { squeue::Flags::ASYNC } else { squeue::Flags::empty() };
     let mut ring = IoUring::new(1)?;
-    // SAFETY: the kernel validates the buffer's address.
-    unsafe { ring.submission().push(&write.build().flags(flags)) }.unwrap();
+    // SAFETY: the kernel validates the buffer's address, and the buffer outlives this call.
+    unsafe { ring.submission().push(&request.flags(flags)) }.unwrap();
     ring.submit_and_wait(1)?;
     let result = ring.completion().next().unwrap().result();
     usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result))
+}
+
+pub fn write_bad_buffer_with_ring(file: &File, offset: u64, uses_worker: bool) -> io::Result<usize> {
+    let write = opcode::Write::new(types::Fd(file.as_raw_fd()), 4096 as *const u8, 4096);
+    run_ring_request(write.offset(offset).build(), uses_worker)
+}
+
+/// `flags` are `RWF_` flags. It repeats the write once after `EAGAIN`.
+pub fn write_with_ring(file: &File, offset: u64, data: &[u8], flags: i32) -> io::Result<usize> {
+    let write = opcode::Write::new(types::Fd(file.as_raw_fd()), data.as_ptr(), data.len() as u32);
+    let request = write.offset(offset).rw_flags(flags).build();
+    match run_ring_request(request.clone(), false) {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => run_ring_request(request, false),
+        result => result,
+    }
+}
+
+pub fn read_with_ring(file: &File, range: Range<u64>) -> Vec<u8> {
+    let mut data = vec![0; (range.end - range.start) as usize];
+    let read = opcode::Read::new(types::Fd(file.as_raw_fd()), data.as_mut_ptr(), data.len() as u32);
+    let length = run_ring_request(read.offset(range.start).build(), false).unwrap();
+    data.truncate(length);
+    data
+}
+
+/// Returns whether the kernel's cached size is past the largest file size.
+pub fn is_inflated(file: &File) -> bool {
+    get_cached_size(file) > 1 << 62
+}
+
+pub fn get_cached_size(file: &File) -> u64 {
+    use rustix::fs::{AtFlags, StatxFlags, statx};
+    statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE).unwrap().stx_size
 }
 
 /// Returns what `sendfile` copies from `offset` to the end of the file, up to `max_length` bytes.

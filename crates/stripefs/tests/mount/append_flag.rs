@@ -1,0 +1,88 @@
+//! `RWF_APPEND` writes go to the true end of a file, although their requests lack the flag.
+
+use std::fs::File;
+use std::io::{self, IoSlice};
+use std::os::unix::fs::FileExt;
+
+use rustix::io::{ReadWriteFlags, pwritev2};
+
+use crate::support::*;
+use crate::system_calls::*;
+
+type Append = fn(&File, &[u8]) -> io::Result<usize>;
+
+const APPEND_CALLS: [(&str, Append); 3] = [
+    ("pwritev2", |file, data| Ok(pwritev2(file, &[IoSlice::new(data)], 0, ReadWriteFlags::APPEND)?)),
+    ("io_submit", append_asynchronously),
+    ("io_uring", |file, data| write_with_ring(file, 0, data, libc::RWF_APPEND)),
+];
+
+#[test]
+fn append_flag_keeps_the_data_of_another_mount() {
+    let directory = SharedDirectory::create();
+    for (name, append) in APPEND_CALLS {
+        let [local, remote] = directory.open_on_both_mounts(name);
+        let mut expected = Vec::new();
+        // The kernel splits the long record into several requests.
+        for (seed, length) in [10, 3 * MIB, 10, 10].into_iter().enumerate() {
+            let (remote_data, record) = (generate_data(seed, 100), generate_data(seed + 7, length));
+            remote.write_all_at(&remote_data, expected.len() as u64).unwrap();
+            assert_eq!(append(&local, &record).unwrap(), length, "{name}");
+            expected.extend([remote_data, record].concat());
+            assert!(read_content(&remote) == expected, "{name}: content differs after record {seed}");
+            if seed == 2 {
+                local.metadata().unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn concurrent_writes_with_the_append_flag_lose_no_record() {
+    let directory = SharedDirectory::create();
+    for (name, append) in APPEND_CALLS {
+        let files = directory.open_on_both_mounts(name);
+        let barrier = std::sync::Barrier::new(4);
+        run_in_parallel(4, |rank| {
+            barrier.wait();
+            (0..20).for_each(|index| {
+                assert_eq!(append(&files[rank % 2], &[(rank * 20 + index) as u8]).unwrap(), 1)
+            });
+        });
+        let mut content = read_content(&files[0]);
+        content.sort();
+        assert_eq!(content, Vec::from_iter(0..80), "{name}");
+    }
+}
+
+#[test]
+fn write_at_the_stale_end_stays_at_its_offset() {
+    let directory = SharedDirectory::create();
+    let writes: [Append; 4] = [
+        |file, data| file.write_at(data, 0),
+        |file, data| Ok(pwritev2(file, &[IoSlice::new(data)], 0, ReadWriteFlags::DSYNC)?),
+        |file, data| write_asynchronously(file, 0, Some(data)),
+        |file, data| write_with_ring(file, 0, data, 0),
+    ];
+    for (index, write) in writes.into_iter().enumerate() {
+        for (remote_offset, expected) in [(0, &b"LOCALe"[..]), (6, b"LOCAL\0remote")] {
+            let [local, remote] = directory.open_on_both_mounts(&format!("{index}-{remote_offset}"));
+            remote.write_all_at(b"remote", remote_offset).unwrap();
+            assert_eq!(write(&local, b"LOCAL").unwrap(), 5);
+            assert_eq!(read_content(&remote), expected, "call {index}");
+        }
+    }
+}
+
+#[test]
+fn no_append_flag_overrides_an_append_descriptor() {
+    let directory = SharedDirectory::create();
+    let path = directory.get_path(0, "file");
+    std::fs::write(&path, "data").unwrap();
+    let flags = ReadWriteFlags::from_bits_retain(libc::RWF_NOAPPEND as u32);
+    match pwritev2(open_for_appending(&path), &[IoSlice::new(b"D")], 0, flags) {
+        // Before Linux 6.9.
+        Err(error) => assert_eq!(error, rustix::io::Errno::OPNOTSUPP),
+        Ok(_) => assert_eq!(std::fs::read(directory.get_path(1, "file")).unwrap(), b"Data"),
+    }
+}
