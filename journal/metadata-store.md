@@ -143,3 +143,9 @@ no leader repeats the probe. Removing the fence or the vote restriction makes te
 other replicas are lost, when the restarted disk is known to be current. That test also hit an assertion in
 openraft, which remembers the commit of entries that it lacks and applied it to their replacements. A
 follower now ignores a commit beyond the entries that it was sent.
+
+## A corrupt block on the leader
+
+Only a command's failed read stopped a replica. A query's returned `EIO`, so one bad block on the leader made its files
+unreadable until a command happened to need it, although the followers had intact rows. Found by reading; a test with one flipped bit
+showed that the replica kept leading. Any failed read now stops the replica, and its caller is sent to the next leader.

@@ -57,7 +57,7 @@ pub trait ReplicatedStore: Send + Sync + 'static {
     /// one round of messages.
     fn confirm_leadership(&self) -> BoxFuture<'static, Result<u64, ConsensusError>>;
 
-    /// Returns a snapshot of the applied state.
+    /// Returns a snapshot of the applied state. A read that fails on the disk stops the replica.
     fn get_view(&self) -> Arc<dyn View>;
 
     /// Returns the term in which this replica believes that it leads, once it has applied all commands

@@ -178,7 +178,9 @@ impl ReplicatedStore for RaftStore {
 
     fn get_leader_term(&self) -> Result<u64, ConsensusError> {
         let term = self.0.leadership.borrow().as_ref().map(|leadership| leadership.term);
-        term.ok_or_else(|| self.0.create_error())
+        // The replica's task ends the term too, but the caller of a failed read must see that at once.
+        let has_failed = self.0.node.storage.directory.check_failure().is_err();
+        term.filter(|_| !has_failed).ok_or_else(|| self.0.create_error())
     }
 
     fn wait_for_leader_change(&self, known_term: Option<u64>) -> BoxFuture<'static, ()> {

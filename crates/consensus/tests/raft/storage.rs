@@ -126,3 +126,33 @@ async fn a_log_write_error_stops_the_replica() {
     let error = store.wait_for_failure().await;
     assert!(error.0.contains("cannot write the log"), "{error}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_query_that_reads_a_corrupt_block_stops_the_replica() {
+    for is_scan in [false, true] {
+        let mut cluster = Cluster::format(1).await;
+        cluster.options.snapshot_entry_count = 8;
+        cluster.start_replicas([0]).await;
+        // The value fills the table's first block, which a start does not read.
+        cluster
+            .commit_command(&format!("a={}", (0..5000).map(|number| number.to_string()).collect::<String>()))
+            .await;
+        let tables = cluster.get_directory(0).join("state/0/tables");
+        while std::fs::read_dir(&tables).unwrap().count() == 0 {
+            cluster.commit_command("z=x").await;
+        }
+        cluster.crash_replicas([0]).await;
+        let table = std::fs::read_dir(&tables).unwrap().map(|entry| entry.unwrap().path()).min().unwrap();
+        let mut content = std::fs::read(&table).unwrap();
+        content[1000] ^= 1;
+        std::fs::write(&table, content).unwrap();
+
+        cluster.start_replicas([0]).await;
+        let store = &cluster.stores[&cluster.wait_for_leader().await];
+        let view = store.get_view();
+        let error = if is_scan { view.scan_range(b"a"..b"b", 1).err() } else { view.get_value(b"a").err() };
+        assert!(error.is_some());
+        assert!(store.get_leader_term().is_err(), "the replica still leads");
+        assert!(store.wait_for_failure().await.0.contains("cannot access the state"));
+    }
+}

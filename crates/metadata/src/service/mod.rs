@@ -162,6 +162,16 @@ impl Replica {
         Ok(leader)
     }
 
+    /// Sends the caller to the next leader if a failure of the store has stopped this one.
+    fn convert_failure(&self, failure: Failure) -> MetadataError {
+        match failure.into() {
+            MetadataError::StoreFailed(_) if self.store.get_leader_term().is_err() => {
+                MetadataError::NotLeader { leader: None }
+            }
+            error => error,
+        }
+    }
+
     async fn answer_frame(&self, peer: &Peer, frame: Frame) -> Result<Frame> {
         match admission::admit_request(peer.role, frame, self.options.squashes_root)? {
             MetadataRequest::Relay(request) => self.answer_relay_request(peer, request).await,
@@ -184,7 +194,8 @@ impl Service for MetadataService {
         let (replica, peer) = (self.replica.clone(), peer.clone());
         self.replica.runtime.spawn(async move {
             // An error has the same encoding for every response type.
-            let encode_error = |failure: Failure| Frame::encode(&Err::<(), MetadataError>(failure.into()));
+            let encode_error =
+                |failure| Frame::encode(&Err::<(), MetadataError>(replica.convert_failure(failure)));
             responder
                 .respond_with_frame(replica.answer_frame(&peer, request).await.unwrap_or_else(encode_error));
         });

@@ -18,7 +18,7 @@ pub const ROOT: FileId = FileId::ROOT;
 pub const SECOND: Duration = Duration::from_secs(1);
 pub type Result<T> = std::result::Result<T, MetadataError>;
 
-struct DisconnectedTransport;
+pub struct DisconnectedTransport;
 
 impl Transport for DisconnectedTransport {
     fn call_frame(

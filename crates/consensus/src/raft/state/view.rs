@@ -35,6 +35,11 @@ impl StateView {
             checkpoint: Arc::new(checkpoint),
         }
     }
+
+    /// The other replicas have intact rows, and can answer only once this one no longer leads.
+    fn report_failure(&self, error: &StoreError) {
+        self.checkpoint.tree.directory.report_failure(&error.0);
+    }
 }
 
 impl View for StateView {
@@ -45,7 +50,7 @@ impl View for StateView {
         let mut buffers = std::iter::once(&self.active).chain(&self.frozen);
         match buffers.find_map(|buffer| buffer.get_change(key, self.version)) {
             Some(value) => Ok(value),
-            None => self.checkpoint.get_value(key),
+            None => self.checkpoint.get_value(key).inspect_err(|error| self.report_failure(error)),
         }
     }
 
@@ -53,7 +58,9 @@ impl View for StateView {
         if range.start.len().max(range.end.len()) > u16::MAX.into() {
             return Err(StoreError(format!("a scan bound is longer than {} bytes", u16::MAX)));
         }
-        let scan_checkpoint = |range: Range<&[u8]>, limit| self.checkpoint.scan_range(range, limit);
+        let scan_checkpoint = |range: Range<&[u8]>, limit| {
+            self.checkpoint.scan_range(range, limit).inspect_err(|error| self.report_failure(error))
+        };
         scan_merged(
             range.start..range.end.min(PROGRESS_KEY),
             limit,
