@@ -22,7 +22,6 @@ use crate::tls::wire::{convert_tls_error, create_protocol_error};
 /// A body is the content, its type, optional padding and the tag.
 const BODY_SIZES: Range<usize> = 1 + TAG_SIZE..MAX_CONTENT_SIZE + 2 + TAG_SIZE;
 
-/// Must not be read again after an error.
 pub(in crate::tls) struct RecordReader<R> {
     stream: R,
     key: TrafficKey,
@@ -32,6 +31,8 @@ pub(in crate::tls) struct RecordReader<R> {
     record_offset: usize,
     /// The part of `block` that is decrypted but not yet returned.
     plaintext: Range<usize>,
+    /// A record was refused. Returning the later ones would cut it out of the stream.
+    has_failed: bool,
 }
 
 /// What a record holds.
@@ -59,7 +60,15 @@ fn parse_plaintext(plaintext: &[u8]) -> io::Result<Content> {
 
 impl<R> RecordReader<R> {
     pub(super) fn new(stream: R, key: TrafficKey, schedule: Arc<KeySchedule>) -> Self {
-        Self { stream, key, schedule, block: Vec::new(), record_offset: 0, plaintext: 0..0 }
+        Self {
+            stream,
+            key,
+            schedule,
+            block: Vec::new(),
+            record_offset: 0,
+            plaintext: 0..0,
+            has_failed: false,
+        }
     }
 
     /// Decrypts the next record, into `output` if it fits there. Returns `false` if it is incomplete.
@@ -118,12 +127,15 @@ impl<R: AsyncRead + Unpin> AsyncRead for RecordReader<R> {
         output: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let (reader, capacity) = (self.get_mut(), output.remaining());
+        if reader.has_failed {
+            return Poll::Ready(Err(create_protocol_error("an earlier TLS record was refused")));
+        }
         while capacity > 0 && output.remaining() == capacity {
             if !reader.plaintext.is_empty() {
                 let length = reader.plaintext.len().min(capacity);
                 output.put_slice(&reader.block[reader.plaintext.start..][..length]);
                 reader.plaintext.start += length;
-            } else if !reader.open_record(output)? {
+            } else if !reader.open_record(output).inspect_err(|_| reader.has_failed = true)? {
                 ready!(reader.poll_read_block(context))?;
             }
         }

@@ -22,6 +22,18 @@ async fn connect_peers(pipe_size: usize) -> (TlsStream<DuplexStream>, Streams) {
     (client.unwrap(), server.unwrap().0)
 }
 
+/// Returns the two ends of one direction.
+async fn connect_record_layers() -> Streams {
+    let credential = Authority::generate().unwrap().issue_credential(Role::Server, "node").unwrap();
+    let (client, server) = duplex(1 << 20);
+    let ((_, writer), ((reader, _), _)) = tokio::try_join!(
+        crate::tls::handshake::connect_tls(credential.client_config, split(client)),
+        accept_tls(credential.server_config, split(server))
+    )
+    .unwrap();
+    (reader, writer)
+}
+
 fn create_data(size: usize) -> Vec<u8> {
     // Many records end in zeros, which must not be taken for padding.
     (0..size).map(|index| if index % 3 == 0 { 0 } else { (index / 7) as u8 }).collect()
@@ -51,13 +63,7 @@ async fn rustls_exchanges_any_size_with_the_record_layer_across_key_updates() {
 
 #[tokio::test]
 async fn a_key_is_replaced_at_its_record_limit() {
-    let credential = Authority::generate().unwrap().issue_credential(Role::Server, "node").unwrap();
-    let (client, server) = duplex(1 << 20);
-    let ((_, mut writer), ((mut reader, _), _)) = tokio::try_join!(
-        crate::tls::handshake::connect_tls(credential.client_config, split(client)),
-        accept_tls(credential.server_config, split(server))
-    )
-    .unwrap();
+    let (mut reader, mut writer) = connect_record_layers().await;
     // AES-GCM's limit is 2^24 records: here two with data, and the update.
     (writer.get_key().sequence, reader.get_key().sequence) = ((1 << 24) - 3, (1 << 24) - 3);
     let (data, mut received) = (create_data(5 * MAX_CONTENT_SIZE), vec![0; 5 * MAX_CONTENT_SIZE]);
@@ -92,5 +98,36 @@ async fn a_changed_repeated_or_truncated_record_is_an_error() {
             }
             assert_eq!(received, expected, "case {case}");
         }
+    }
+}
+
+#[tokio::test]
+async fn padding_and_empty_records_add_no_bytes() {
+    let (mut reader, mut writer) = connect_record_layers().await;
+    writer.seal_record(APPLICATION_DATA, b"").unwrap();
+    // The last byte that is not zero is the content type.
+    writer.seal_record(0, &[b'a', 0, APPLICATION_DATA, 0, 0]).unwrap();
+    writer.write_all(b"b").await.and(writer.flush().await).unwrap();
+    let mut received = [1; 3];
+    reader.read_exact(&mut received).await.unwrap();
+    assert_eq!(&received, b"a\0b");
+}
+
+#[tokio::test]
+async fn no_data_is_returned_after_an_alert_or_an_invalid_record() {
+    let records: [(u8, &[u8]); 7] = [
+        (0, &[0; 9]),
+        (ALERT, &[1, 0]),
+        (ALERT, &[2, 20]),
+        (20, &[1]),
+        (HANDSHAKE, &KEY_UPDATE_PREFIX),
+        (HANDSHAKE, &[24, 0, 0, 1, 2]),
+        (APPLICATION_DATA, &[1; MAX_CONTENT_SIZE + 1]),
+    ];
+    for (index, (content_type, content)) in records.into_iter().enumerate() {
+        let (mut reader, mut writer) = connect_record_layers().await;
+        writer.seal_record(content_type, content).unwrap();
+        writer.write_all(b"later").await.and(writer.flush().await).unwrap();
+        assert!(reader.read_u8().await.is_err() && reader.read_u8().await.is_err(), "record {index}");
     }
 }

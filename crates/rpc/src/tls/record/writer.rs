@@ -31,7 +31,7 @@ impl<W> RecordWriter<W> {
         Self { stream, key, schedule, records: Vec::new(), written_size: 0 }
     }
 
-    fn seal_record(&mut self, content_type: u8, content: &[u8]) -> io::Result<()> {
+    pub(super) fn seal_record(&mut self, content_type: u8, content: &[u8]) -> io::Result<()> {
         acquire_buffer(&mut self.records);
         let header = make_tls13_aad(content.len() + 1 + TAG_SIZE);
         self.records.extend_from_slice(&header);
