@@ -25,6 +25,8 @@ use crate::Role;
 
 /// Only certificates of [`Role::Server`] hold this name, and every connecting node verifies it.
 pub(crate) const SERVER_NAME: &str = "server.stripefs.invalid";
+/// As strong as the key exchange and the cipher. With rcgen's default, P-384, signatures dominate a handshake.
+const KEY_ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
 const AUTHORITY_FORMAT: &str = "stripefs authority version ";
 const CREDENTIAL_FORMAT: &str = "stripefs credential version ";
 const FORMAT_VERSION: &str = "1";
@@ -57,7 +59,7 @@ pub struct Authority {
 impl Authority {
     pub fn generate() -> Result<Self, CredentialError> {
         let generate = || {
-            let key = KeyPair::generate()?;
+            let key = KeyPair::generate_for(KEY_ALGORITHM)?;
             let mut parameters = create_parameters("authority", "stripefs");
             parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
             parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
@@ -77,7 +79,7 @@ impl Authority {
                 parameters.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
                 parameters.subject_alt_names = vec![rcgen::SanType::DnsName(SERVER_NAME.try_into()?)];
             }
-            let key = KeyPair::generate()?;
+            let key = KeyPair::generate_for(KEY_ALGORITHM)?;
             let certificate = parameters.signed_by(&key, &self.issuer)?;
             Credential::parse_pem(
                 [&self.certificate_pem, &certificate.pem(), &key.serialize_pem()]
