@@ -1,11 +1,10 @@
 //! The changes that wait for the write stage.
 //!
 //! A few replicas with deep queues can saturate a disk. In one FIFO queue, each step of every other call would
-//! wait for all of their data. So the changes of replicas with little queued data have their own queue, and
-//! the two queues get equal shares of the disk. The changes of one replica keep their order.
+//! wait for all of their data. So half of a saturated disk serves the oldest change, and half serves the replica
+//! with the least queued data. The changes of one replica keep their order.
 
-use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
 use stripefs_layout::{MIB, ReplicaId};
@@ -14,8 +13,8 @@ use super::batch::Operation;
 use super::blob::BlobData;
 use crate::Completion;
 
-/// The most file data that one replica has in the sparse queue.
-const MAX_SPARSE_BYTES: u64 = 2 * MIB;
+/// A queue of this size is too short to be worth sorting.
+const MAX_UNSORTED_BYTES: u64 = 4 * MIB;
 /// What a change costs in addition to its file data.
 const CHANGE_OVERHEAD_BYTES: u64 = 1024;
 
@@ -26,67 +25,87 @@ pub struct QueuedOperation {
     pub completion: Completion,
 }
 
-/// The cost of one replica's changes in each queue.
+impl QueuedOperation {
+    fn get_cost(&self) -> u64 {
+        self.data_bytes + CHANGE_OVERHEAD_BYTES
+    }
+}
+
+/// One replica's sorted changes, with their numbers.
 #[derive(Default)]
-struct ReplicaBacklog {
-    sparse_bytes: u64,
-    bulk_bytes: u64,
+struct Backlog {
+    changes: VecDeque<(u64, QueuedOperation)>,
+    cost: u64,
 }
 
 #[derive(Default)]
 pub struct ChangeQueue {
-    sparse: VecDeque<QueuedOperation>,
-    bulk: VecDeque<QueuedOperation>,
-    backlogs: FxHashMap<ReplicaId, ReplicaBacklog>,
-    /// How many more bytes were taken from `sparse` than from `bulk`, since one of them was empty.
-    sparse_excess_bytes: i64,
+    /// Older than all changes in `backlogs`.
+    unsorted: VecDeque<QueuedOperation>,
+    unsorted_cost: u64,
+    backlogs: FxHashMap<ReplicaId, Backlog>,
+    /// The replicas in `backlogs`, by the number of their first change.
+    by_age: BTreeMap<u64, ReplicaId>,
+    by_cost: BTreeSet<(u64, ReplicaId)>,
+    next_number: u64,
+    /// The cost of the changes that were taken by age, less that of those taken by cost.
+    age_excess: i64,
 }
 
 impl ChangeQueue {
     pub fn is_empty(&self) -> bool {
-        self.backlogs.is_empty()
+        self.unsorted.is_empty() && self.backlogs.is_empty()
     }
 
     pub fn push_back(&mut self, change: QueuedOperation) {
-        let backlog = self.backlogs.entry(change.replica).or_default();
-        let cost = change.data_bytes + CHANGE_OVERHEAD_BYTES;
-        if backlog.bulk_bytes == 0 && backlog.sparse_bytes + change.data_bytes <= MAX_SPARSE_BYTES {
-            backlog.sparse_bytes += cost;
-            self.sparse.push_back(change);
-        } else {
-            backlog.bulk_bytes += cost;
-            self.bulk.push_back(change);
+        let (replica, cost) = (change.replica, change.get_cost());
+        if self.backlogs.is_empty() && self.unsorted_cost < MAX_UNSORTED_BYTES {
+            self.unsorted_cost += cost;
+            return self.unsorted.push_back(change);
         }
+        let backlog = self.backlogs.entry(replica).or_default();
+        if backlog.changes.is_empty() {
+            self.by_age.insert(self.next_number, replica);
+        }
+        self.by_cost.remove(&(backlog.cost, replica));
+        backlog.cost += cost;
+        self.by_cost.insert((backlog.cost, replica));
+        backlog.changes.push_back((self.next_number, change));
+        self.next_number += 1;
     }
 
-    /// A replica's changes in `sparse` are older than those in `bulk`.
-    fn is_bulk_next(&self) -> bool {
-        self.bulk.front().is_some_and(|change| {
-            self.sparse.is_empty()
-                || (self.sparse_excess_bytes > 0 && self.backlogs[&change.replica].sparse_bytes == 0)
-        })
+    fn select_replica(&self) -> Option<&ReplicaId> {
+        if self.age_excess < 0 {
+            self.by_age.values().next()
+        } else {
+            self.by_cost.first().map(|(_, replica)| replica)
+        }
     }
 
     /// Returns the change that [`Self::pop_front`] would.
     pub fn front(&self) -> Option<&QueuedOperation> {
-        if self.is_bulk_next() { self.bulk.front() } else { self.sparse.front() }
+        self.unsorted.front().or_else(|| Some(&self.backlogs[self.select_replica()?].changes.front()?.1))
     }
 
     pub fn pop_front(&mut self) -> Option<QueuedOperation> {
-        let is_bulk = self.is_bulk_next();
-        let change = if is_bulk { self.bulk.pop_front() } else { self.sparse.pop_front() }?;
-        let cost = change.data_bytes + CHANGE_OVERHEAD_BYTES;
-        if let Entry::Occupied(mut entry) = self.backlogs.entry(change.replica) {
-            let backlog = entry.get_mut();
-            *(if is_bulk { &mut backlog.bulk_bytes } else { &mut backlog.sparse_bytes }) -= cost;
-            if backlog.bulk_bytes + backlog.sparse_bytes == 0 {
-                entry.remove();
-            }
+        if let Some(change) = self.unsorted.pop_front() {
+            self.unsorted_cost -= change.get_cost();
+            return Some(change);
         }
-        self.sparse_excess_bytes += if is_bulk { -(cost as i64) } else { cost as i64 };
-        if self.sparse.is_empty() || self.bulk.is_empty() {
-            self.sparse_excess_bytes = 0;
+        let replica = *self.select_replica()?;
+        let backlog = self.backlogs.get_mut(&replica)?;
+        let (number, change) = backlog.changes.pop_front()?;
+        let cost = change.get_cost();
+        self.by_age.remove(&number);
+        self.by_cost.remove(&(backlog.cost, replica));
+        backlog.cost -= cost;
+        if let Some((next_number, _)) = backlog.changes.front() {
+            self.by_age.insert(*next_number, replica);
+            self.by_cost.insert((backlog.cost, replica));
+        } else {
+            self.backlogs.remove(&replica);
         }
+        self.age_excess += if self.age_excess < 0 { cost as i64 } else { -(cost as i64) };
         Some(change)
     }
 }
@@ -104,12 +123,12 @@ mod tests {
     }
 
     #[test]
-    fn a_lone_change_does_not_wait_for_the_backlog_of_another_replica() {
+    fn a_short_backlog_does_not_wait_for_the_longer_ones_of_other_replicas() {
         let mut queue = ChangeQueue::default();
-        (0..100).for_each(|_| push_change(&mut queue, 1, MIB));
-        push_change(&mut queue, 2, MIB);
-        let index = std::iter::from_fn(|| queue.pop_front()).position(|change| change.replica.0 == 2);
-        assert!(index.is_some_and(|index| index <= 2), "the change was at index {index:?}");
+        (0..96).for_each(|index| push_change(&mut queue, 1 + index % 6, MIB));
+        (0..6).for_each(|_| push_change(&mut queue, 0, MIB));
+        let changes = std::iter::from_fn(|| queue.pop_front()).take(4 + 2 * 6);
+        assert_eq!(changes.filter(|change| change.replica.0 == 0).count(), 6);
     }
 
     #[test]
