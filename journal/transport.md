@@ -61,3 +61,7 @@ request to all replicas every 5 s would make ten per node in 10 s instead of sev
 A metadata replica sometimes ended an orderly stop with SIGABRT: 3 times in one 45 s batch of repeated stops. The backtrace
 was in AWS-LC, whose destructor frees its seed generator during `exit` while other threads still connect. The program now
 ends with `_exit`.
+
+A program that uses the library cannot be made to do that, nor to set `AWS_LC_SYS_NO_JITTER_ENTROPY`: `aws-lc-sys` has no
+feature for it, and Cargo reads no dependency's configuration. So an `atexit` handler waits for running handshake steps
+and refuses later ones (`exit_gate.rs`).

@@ -11,6 +11,7 @@ use rustls::{ClientConfig, ServerConfig};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::admission::PADDING;
+use super::exit_gate::enter_gate;
 use super::record::{HEADER_SIZE, KeySchedule, RecordReader, RecordWriter, parse_body_size};
 use super::wire::{convert_tls_error, create_protocol_error};
 use crate::credential::SERVER_NAME;
@@ -27,7 +28,10 @@ pub(super) async fn connect_tls<R: AsyncRead + Unpin, W: AsyncWrite + Unpin>(
     mut stream: (R, W),
 ) -> io::Result<(RecordReader<R>, RecordWriter<W>)> {
     let server_name = ServerName::try_from(SERVER_NAME).map_err(io::Error::other)?;
-    let mut connection = UnbufferedClientConnection::new(config, server_name).map_err(convert_tls_error)?;
+    let mut connection = {
+        let _gate = enter_gate()?;
+        UnbufferedClientConnection::new(config, server_name).map_err(convert_tls_error)?
+    };
     exchange_records(&mut connection, |connection, input| connection.process_tls_records(input), &mut stream)
         .await?;
     KeySchedule::create_streams(
@@ -99,6 +103,7 @@ fn advance_handshake<Side>(
     input: &mut Vec<u8>,
     output: &mut Vec<u8>,
 ) -> io::Result<bool> {
+    let _gate = enter_gate()?;
     let UnbufferedStatus { discard, state } = process_records(connection, input);
     let can_advance = match state.map_err(convert_tls_error)? {
         ConnectionState::EncodeTlsData(mut records) => {

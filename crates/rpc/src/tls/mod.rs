@@ -6,6 +6,7 @@
 mod admission;
 mod connector;
 mod descriptors;
+mod exit_gate;
 mod handshake;
 mod listener;
 mod outbox;
