@@ -37,6 +37,7 @@ struct AccountState {
 
 /// The calls of one user and job. A service that acts for others creates one for each of its callers.
 #[derive(Clone)]
+#[doc(hidden)]
 pub struct Account(Arc<AccountState>);
 
 impl Account {
@@ -195,6 +196,7 @@ impl Context {
 
 impl Client {
     /// Returns an account for one caller. [`crate::File::set_opener`] gives its job to a handle.
+    #[doc(hidden)]
     pub fn create_account(&self, uid: u32) -> Account {
         Account::new(&self.context.meter, uid, None, None)
     }

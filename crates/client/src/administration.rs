@@ -6,7 +6,7 @@ use stripefs_protocol::metadata::{ClusterStatus, GetStatus, MetadataError, Reque
 
 use crate::{Client, Result};
 
-/// Sends the requests of [`stripefs_protocol::metadata::AdministrationRequest`].
+/// The calls that need an administrator's credential.
 #[derive(Clone)]
 pub struct Administration(Client);
 
@@ -19,11 +19,13 @@ impl Client {
 
 impl Administration {
     /// Sends a request that has no [`RequestId`], and repeats it until the leader answers.
+    #[doc(hidden)]
     pub async fn call<C: Call<Error = MetadataError>>(&self, call: C) -> Result<C::Response> {
         self.0.context.call_metadata(call).await
     }
 
     /// Like [`Self::call`], for the request that `build_call` builds from a new [`RequestId`].
+    #[doc(hidden)]
     pub async fn call_with_id<C: Call<Error = MetadataError>>(
         &self,
         build_call: impl FnOnce(RequestId) -> C,

@@ -14,7 +14,7 @@ use crate::open_file::OpenFile;
 use crate::session::LayoutLockReference;
 use crate::{ClientDescription, ClientOptions, Error, File, Result, SessionOptions, find_slurm_job};
 
-const WRITE_MASK: u8 = 2;
+const WRITE_MASK: u8 = libc::W_OK as u8;
 
 /// A connection to one cluster. Clones are cheap and share one session.
 #[derive(Clone)]
@@ -59,6 +59,7 @@ impl Client {
     }
 
     /// Returns a client on any runtime and transport.
+    #[doc(hidden)]
     pub fn start(
         runtime: Runtime,
         transport: Arc<dyn Transport>,
@@ -88,6 +89,7 @@ impl Client {
     }
 
     /// Returns whether the client has a session whose lease has not ended.
+    #[doc(hidden)]
     pub fn has_lease(&self) -> bool {
         let now = self.context.runtime.get_boot_time();
         self.context.sessions.get_current().is_some_and(|session| now < session.get_lease_end())

@@ -89,6 +89,7 @@ impl File {
     }
 
     /// Attributes this handle's reads and writes to the Slurm job of `opener`.
+    #[doc(hidden)]
     pub fn set_opener(&self, opener: &Account) {
         self.account.set_opener(opener);
     }
@@ -174,6 +175,7 @@ impl File {
 
     /// Returns the size and the modification time, cheaply enough to be polled. While the file has no writers
     /// it sends no request, so it misses a new writer until the revocation of the layout lock arrives.
+    #[doc(hidden)]
     pub async fn poll_size_and_modification_time(&self) -> Result<(u64, stripefs_layout::Timestamp)> {
         self.get_handle()?.file.poll_size_and_modification_time().await
     }

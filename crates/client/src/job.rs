@@ -28,6 +28,7 @@ fn find_job_in_environment(environment: &[u8]) -> Option<u32> {
 /// Its cgroup, which a user cannot choose, takes precedence over its environment. Reading another process's
 /// environment takes locks that the process holds during `execve` and page faults, so a thread that serves
 /// that process's file system must not call this.
+#[doc(hidden)]
 pub fn find_slurm_job(directory: &Path) -> Option<u32> {
     let read_file = |name| std::fs::read(directory.join(name)).unwrap_or_default();
     find_job_in_cgroups(&read_file("cgroup")).or_else(|| find_job_in_environment(&read_file("environ")))

@@ -18,6 +18,8 @@
 //! them by [`FileId`] and take the [`User`], for a service that acts for others. Whoever can read the
 //! credential is trusted to name that user.
 //!
+//! Items that this documentation omits serve the mount and the `stripefs` command, and may change in any release.
+//!
 //! # Guarantees
 //!
 //! - Nothing is buffered. A write is durable on every copy when it returns, and a read that starts later
@@ -62,10 +64,15 @@ pub use file_system::FileSystem;
 pub use job::find_slurm_job;
 pub use open_file::LockRequest;
 pub use options::{ClientOptions, OpenOptions, SessionOptions, WaitPolicy, get_current_user};
-pub use stripefs_layout::{FileId, Generation, Placement, StripeCount, Striping, Timestamp};
+pub use stripefs_layout::{
+    ComponentChange, FileId, Generation, MigrationId, ObjectId, Placement, SessionId, StripeCount, Striping,
+    Timestamp,
+};
 pub use stripefs_protocol::AccessMode;
 pub use stripefs_protocol::metadata::{
-    Activity, AttributeChanges, Attributes, Capacity, ClientDescription, DirectoryEntry, DirectoryPage,
-    ExtendedAttributeChange, FileError, FileKind, FileLock, LockFamily, LockKind, Name, NewFile, RenameMode,
-    StripingReport, TimeChange, User,
+    Activity, ArchiveAction, ArchiveState, AttributeChanges, Attributes, Capacity, ClientDescription,
+    ClusterStatus, DirectoryEntry, DirectoryPage, ExtendedAttributeChange, FileError, FileKind, FileLock,
+    LockFamily, LockKind, MetadataError, Name, NewFile, RenameMode, StripingReport, TimeChange, User,
 };
+pub use stripefs_protocol::storage::StorageError;
+pub use stripefs_rpc::{AddressFile, RpcError};

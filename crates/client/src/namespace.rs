@@ -16,7 +16,7 @@ impl Client {
     /// has lost an object: its name must still resolve, so that it can be deleted.
     pub async fn look_up_name(&self, user: &User, parent: FileId, name: &[u8]) -> Result<Attributes> {
         loop {
-            let stored = self.lookup_inexact(user, parent, name).await?;
+            let stored = self.look_up_inexact(user, parent, name).await?;
             match self.complete_attributes(stored.clone()).await {
                 Err(Error::Metadata(MetadataError::ObjectLost { .. })) => return Ok(stored),
                 // The entry was removed or replaced between the two steps.
@@ -28,6 +28,7 @@ impl Client {
 
     /// Returns the result of [`Self::look_up_name`] if it is cached, for a caller that has itself checked the search
     /// permission of a user with these user and group IDs. That spares it finding the supplementary groups.
+    #[doc(hidden)]
     pub fn find_cached_name(
         &self,
         ids: (u32, u32),
@@ -38,7 +39,7 @@ impl Client {
     }
 
     /// Like [`Self::look_up_name`], without asking any storage server for the size and times.
-    pub(crate) async fn lookup_inexact(
+    pub(crate) async fn look_up_inexact(
         &self,
         user: &User,
         parent: FileId,

@@ -20,6 +20,7 @@ pub enum WaitPolicy {
 
 /// The options that do not depend on the transport.
 #[derive(Clone, Debug, Default)]
+#[doc(hidden)]
 pub struct SessionOptions {
     /// Applies to every call.
     pub wait_policy: WaitPolicy,
@@ -40,7 +41,7 @@ pub struct ClientOptions {
     /// A client or administrator credential, with mode 0600.
     pub credential_path: PathBuf,
     /// A file in which the client records the replicas' addresses when they change.
-    pub address_file: Option<stripefs_rpc::AddressFile>,
+    pub address_file: Option<crate::AddressFile>,
     /// Applies to every call.
     pub wait_policy: WaitPolicy,
     /// Set if the client serves a mount. Its calls are then not attributed to this process's user and Slurm job.
@@ -60,7 +61,7 @@ impl ClientOptions {
     }
 }
 
-/// How [`crate::Client::open_path`] opens a file.
+/// How [`crate::FileSystem::open_file`] opens a file.
 #[derive(Clone, Debug)]
 pub struct OpenOptions {
     /// Whether the handle can write.

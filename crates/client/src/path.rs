@@ -45,7 +45,7 @@ impl Client {
         let mut link_count = 0;
         while let Some(name) = names.pop().filter(|_| !path.is_empty()) {
             let is_last = names.is_empty();
-            let attributes = match self.lookup_inexact(user, parent, &name).await {
+            let attributes = match self.look_up_inexact(user, parent, &name).await {
                 Err(Error::File(FileError::NotFound)) if is_last => {
                     return Ok(ResolvedPath { parent, name, attributes: None, requires_directory });
                 }
@@ -76,12 +76,6 @@ impl Client {
     /// Returns the ID of the file at `path`, following symbolic links. It asks no storage server.
     pub async fn resolve_path(&self, user: &User, path: impl AsRef<Path>) -> Result<FileId> {
         Ok(self.walk_path(user, path.as_ref(), true).await?.get_attributes()?.file)
-    }
-
-    /// Returns the directory that contains the last component of `path`, and that component.
-    pub async fn resolve_parent(&self, user: &User, path: impl AsRef<Path>) -> Result<(FileId, Vec<u8>)> {
-        let resolved = self.walk_path(user, path.as_ref(), false).await?;
-        Ok((resolved.parent, resolved.name))
     }
 
     /// Returns the attributes of the file at `path`, following symbolic links like `stat(2)`.
@@ -127,7 +121,8 @@ impl Client {
     }
 
     async fn open_existing(&self, user: &User, file: FileId, options: &OpenOptions) -> Result<File> {
-        let file = self.open_file(user, file, if options.access == AccessMode::Read { 4 } else { 6 }).await?;
+        let mask = if options.access == AccessMode::Read { libc::R_OK } else { libc::R_OK | libc::W_OK };
+        let file = self.open_file(user, file, mask as u8).await?;
         if options.truncates {
             file.set_size(0).await?;
         }
@@ -170,8 +165,12 @@ impl Client {
         new_path: impl AsRef<Path>,
         mode: RenameMode,
     ) -> Result<()> {
-        let (old_parent, old_name) = self.resolve_parent(user, old_path).await?;
-        let (new_parent, new_name) = self.resolve_parent(user, new_path).await?;
-        self.rename_entry(user, old_parent, &old_name, new_parent, &new_name, mode).await
+        let old = self.walk_path(user, old_path.as_ref(), false).await?;
+        let new = self.walk_path(user, new_path.as_ref(), false).await?;
+        let moves_file = old.attributes.is_some_and(|attributes| attributes.kind != FileKind::Directory);
+        if moves_file && new.requires_directory && mode != RenameMode::Exchange {
+            return Err(FileError::NotDirectory.into());
+        }
+        self.rename_entry(user, old.parent, &old.name, new.parent, &new.name, mode).await
     }
 }

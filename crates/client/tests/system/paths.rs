@@ -25,6 +25,8 @@ async fn paths_follow_symbolic_links() {
     ] {
         assert_eq!(client.resolve_path(ROOT, path).await, Err(expected.into()), "{path:?}");
     }
+    let renamed = client.rename_path(ROOT, "/run/data", "/missing/", RenameMode::Replace).await;
+    assert_eq!(renamed, Err(FileError::NotDirectory.into()));
     client.remove_path(ROOT, "/latest").await.unwrap();
     assert_eq!(client.remove_path(ROOT, "/run").await, Err(FileError::NotEmpty.into()));
 }
