@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use fuser::{Errno, FileHandle};
+use fuser::{Errno, FileHandle, OpenAccMode};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use stripefs_client::File;
@@ -42,7 +42,7 @@ impl<T> HandleTable<T> {
 pub(crate) struct OpenFile {
     pub(crate) file: File,
     pub(crate) inode: Arc<KernelInode>,
-    pub(crate) is_writable: bool,
+    pub(crate) access_mode: OpenAccMode,
     pub(crate) usage: HandleUse,
     pub(crate) short_reads: ShortReads,
     /// A write on this handle has already looked for file capabilities.

@@ -35,12 +35,10 @@ impl InodeTable {
         &mut self.recent_replies[file.0 as usize % RECENT_REPLY_COUNT]
     }
 
-    /// Records attributes that are about to be sent to the kernel.
-    pub(crate) fn record_attributes(&mut self, attributes: &Attributes) {
-        if let Some(inode) = self.find_inode(attributes.file) {
-            inode.record_attributes(attributes);
-        }
+    /// Records attributes that are about to be sent to the kernel. Returns the inode that must record them too.
+    pub(crate) fn record_attributes(&mut self, attributes: &Attributes) -> Option<Arc<KernelInode>> {
         *self.get_reply_slot(attributes.file) = Some(attributes.clone());
+        self.find_inode(attributes.file)
     }
 
     pub(crate) fn record_inflated_close(&mut self, file: FileId) {

@@ -85,7 +85,11 @@ impl FileSystem {
     /// Converts attributes for a reply. Every reply with attributes replaces the kernel's size.
     pub(crate) fn report_attributes(&self, result: stripefs_client::Result<Attributes>) -> Result<FileAttr> {
         let attributes = result.map_err(to_errno)?;
-        self.inodes.lock().record_attributes(&attributes);
+        // The inode may send notifications, which must not delay the replies about other files.
+        let inode = self.inodes.lock().record_attributes(&attributes);
+        if let Some(inode) = inode {
+            inode.record_attributes(&attributes);
+        }
         Ok(to_fuse_attributes(&attributes))
     }
 }

@@ -136,10 +136,10 @@ impl FileSystem {
 
     fn insert_file(&self, caller: &Caller, file: File, flags: OpenFlags) -> FileHandle {
         file.set_opener(&self.accounting.get_account(caller.thread_id, caller.uid));
-        let (inode, is_writable) = (self.acquire_inode(file.get_id()), is_writable(flags));
+        let inode = self.acquire_inode(file.get_id());
         let usage = HandleUse {
             appends: is_appending(flags),
-            only_reads: !is_writable && flags.0 & EXECUTE_FLAG == 0,
+            only_reads: !is_writable(flags) && flags.0 & EXECUTE_FLAG == 0,
             has_direct_flag: flags.0 & libc::O_DIRECT != 0,
         };
         inode.record_open(usage, caller.thread_id);
@@ -147,7 +147,7 @@ impl FileSystem {
         let handle = self.files.insert(OpenFile {
             file,
             inode,
-            is_writable,
+            access_mode: flags.acc_mode(),
             usage,
             short_reads: Default::default(),
             has_checked_capabilities: Default::default(),

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use fuser::{FileAttr, FileHandle};
+use fuser::{FileAttr, FileHandle, OpenAccMode};
 use stripefs_client::{Bytes, File, FileId, LeaseListener};
 use stripefs_layout::MAX_FILE_SIZE;
 
@@ -172,9 +172,13 @@ pub(super) async fn poll_for_changes(open_file: Weak<OpenFile>, opener: Descript
 }
 
 async fn poll_once(open_file: &Arc<OpenFile>, opener: DescriptorOwner) -> stripefs_client::Result<()> {
-    let OpenFile { file, inode, is_writable, .. } = &**open_file;
+    let OpenFile { file, inode, access_mode, .. } = &**open_file;
     // The writers of a checkpoint would query all its objects from every node, for a cache that they never use.
-    let is_used = !is_writable || inode.has_cache_dependent_readers();
+    let is_used = match access_mode {
+        OpenAccMode::O_RDONLY => true,
+        OpenAccMode::O_RDWR => !inode.has_had_writes(),
+        OpenAccMode::O_WRONLY => false,
+    } || inode.has_cache_dependent_readers();
     // A notification could make `lseek` keep an inflated size.
     if !is_used || inode.is_inflated_for_writers() || !inode.freshness.begin_poll() {
         return Ok(());

@@ -204,7 +204,8 @@ fn cached_size_and_pages_follow_remote_writes_without_any_call() {
     wait_until("sendfile shows the extension", || read_with_sendfile(&mapped, 0, 100) == b"new end");
 
     let writer = open_file(&directory.get_path(0, "followed"));
-    let follower = File::open(directory.get_path(1, "followed")).unwrap();
+    // The size is not inflated for a writable descriptor.
+    let follower = open_file(&directory.get_path(1, "followed"));
     writer.write_all_at(b"data", 0).unwrap();
     wait_until("an asynchronous read shows the extension", || {
         read_asynchronously(&follower, 0..100) == b"data"
