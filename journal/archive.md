@@ -45,3 +45,10 @@ in flight, so a file on 32 servers should see about 350 ms on this tier; that wa
   `restore` now replaces the limit.
 - A primary keeps its backing in memory only. In one simulator seed it was unloaded between each `Configure` and the
   next fill call a second later, so the fill never ended. The call now follows within 100 ms.
+
+## Three limits on a fill
+
+A fill is limited by the local link, by its commit latency and, from the archive, by the fetch window. The first looked redundant, and
+stays (read, not measured). The commit window sees only the time after a fetch. If the receiving link is the bottleneck, chunks
+arrive one at a time and commit quickly, so that window grows to 8 MiB of fetches, and a read's fetch waits behind them.
+A restripe has no fetch window to prevent that, and read-ahead and uploads need the link's limit in any case.
