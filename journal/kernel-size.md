@@ -39,4 +39,6 @@ fail it for every file that was written in the last 5 s. Neither was built.
   and the requests of one long append would arrive in any order. So the mount fails the continuation, which completes the read.
 - **`lseek(SEEK_END)` returned the raised size,** in round 12 of a test with three threads that open and close the file. The refresh had
   picked another thread's descriptor, which was then closed. It now works on an `O_PATH` copy.
+- From reading the new code: a reader's open could raise the size between two requests of one long append, whose rest was then taken
+  for plain writes. A raised size now excludes an append only once a plain write has held the inode lock.
 - From the source: a lock relative to `SEEK_END` was placed at the raised size, where it excluded nobody.

@@ -59,6 +59,8 @@ struct State {
     inflated_size: Option<u64>,
     /// No reply that the kernel could apply has been sent since the latest inflation.
     is_inflated: bool,
+    /// A write has held the inode lock since `is_inflated` became true, so no append from before is still running.
+    has_write_since_inflation: bool,
     readers: Readers,
     /// The direct writes that await their reply. Each holds the kernel's inode lock.
     pending_write_count: usize,
@@ -187,6 +189,7 @@ impl KernelInode {
     /// No `lseek(SEEK_END)` may lie between its reply and its return. A pending write proves that, because both
     /// hold the kernel's inode lock; `state` delays the write's reply.
     fn inflate_size(&self, state: &mut State) {
+        state.has_write_since_inflation &= state.is_inflated;
         (state.may_be_inflated, state.inflated_size) = (true, Some(state.size));
         // The invalidation also frees the page of the previous store.
         let result = self

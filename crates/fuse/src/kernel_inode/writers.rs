@@ -103,7 +103,7 @@ impl KernelInode {
         let state = self.state.lock();
         // An append holds the kernel's inode lock exclusively.
         state.pending_write_count == 0
-            && !state.is_inflated
+            && !(state.is_inflated && state.has_write_since_inflation)
             && (state.min_size..=state.max_size.unwrap_or(u64::MAX)).contains(&offset)
     }
 
@@ -129,6 +129,7 @@ impl KernelInode {
         } else {
             self.inflate_under_inode_lock(&mut state);
         }
+        state.has_write_since_inflation = true;
         if is_first_write {
             self.first_write.notify_waiters();
         }

@@ -38,6 +38,22 @@ fn append_flag_keeps_the_data_of_another_mount() {
 }
 
 #[test]
+fn long_append_survives_a_reader_that_opens_the_file_meanwhile() {
+    let directory = SharedDirectory::create();
+    let [local, remote] = directory.open_on_both_mounts("file");
+    remote.write_all_at(b"remote", 0).unwrap();
+    let record = generate_data(0, 32 * MIB);
+    std::thread::scope(|scope| {
+        let appender = scope.spawn(|| APPEND_CALLS[0].1(&local, &record).unwrap());
+        while remote.metadata().unwrap().len() == 6 && !appender.is_finished() {}
+        // This inflates the size, but the append's later requests continue from the true one.
+        let _reader = File::open(directory.get_path(0, "file")).unwrap();
+        assert_eq!(appender.join().unwrap(), record.len());
+    });
+    assert!(read_content(&remote) == [b"remote", &record[..]].concat());
+}
+
+#[test]
 fn concurrent_writes_with_the_append_flag_lose_no_record() {
     let directory = SharedDirectory::create();
     for (name, append) in APPEND_CALLS {
