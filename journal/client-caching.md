@@ -98,7 +98,8 @@ offset with the kernel's size before they send a request, so the mount can only 
 - **Cold random reads.** Fetching pages instead of blocks, on the caller's task, changed little by itself (811 to 842
   a second). The rest is the wake-ups of a storage request.
 - **A single writer** waits for two durable copies in each call, which both peers buffer.
-- **Rereading more than 256 MiB** misses, because the cache evicts in insertion order.
+- **Rereading more than 256 MiB** missed on every extent while the cache evicted in insertion order. It now evicts in a pseudorandom
+  order and passes over unused read-ahead once: `stream-read-warm` rose from 677 and 760 to 1,078 and 1,164 in alternating runs.
 
 A renewal that waited for a shared confirmation round delayed each following recall, so an unlink of a file that other
 mounts had cached took 25 ms (160 a second over 4 mounts). A holder with recalls now skips that wait (606 a second).

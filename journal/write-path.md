@@ -188,3 +188,102 @@ of 554 ms, a p99 of 1,208 and a maximum of 1,373. We did not build fair queueing
   within a stripe unit. Cut-through forwarding was not built: it can hide one hop, 12%, and the peers lead by 3 x because they
   return before anything is durable. The kernel splits larger calls into sequential requests of 1 MiB.
   The mount accepts 8 MiB if `fs.fuse.max_pages_limit` is raised, which we did not measure.
+
+# Third attempt
+
+Builds without LTO, on tmpfs. The host alternated between two states for minutes at a time: one 1 KiB write took about 0.6 ms
+in one and 1.3 ms in the other. So small effects were compared on clusters that all stayed up and took turns within seconds.
+
+## Three changes to the main job
+
+Three alternating rounds, each on a new cluster: 4 GiB of `segmented` and 1 GiB of small records, not read back. Each row
+adds to the one above it.
+
+| | `segmented` | CPU s/GB | Small | CPU s/GB |
+|---|--:|--:|--:|--:|
+| Before | 2,395, 2,482, 2,734 | 5.0–5.8 | 1,361, 1,475, 1,543 | 11.2–12.4 |
+| Rotated rows, and at most one pending wake-up in the engine | 3,357, 3,514, 3,528 | 5.6–5.7 | 1,493, 1,540, 1,638 | 10.2–11.9 |
+| One engine thread while flushes are short | 2,961, 3,471, 3,645 | 5.0–5.4 | 1,410, 1,610, 1,626 | 9.8–11.2 |
+| Preallocated segments | 3,829, 3,897, 4,243 | 5.1–5.5 | 1,474, 1,672, 1,759 | 9.9–11.5 |
+
+**Rotated rows (+40%).** We had blamed the write stage for `segmented`, but a profile over time showed 6 to 8 busy cores for the
+first 0.4 s, 20 in the middle, and under 10 at the end. Each rank's region was a multiple of a row of 8 units, so all 64
+began on one object and left it one by one. Any power-of-two region does this. Now each row starts at a hashed object. A fixed skew per
+row would only move the bad distances, so it was not built. Stripes of 256 KiB on top of the rotation gave 3,788 against 3,507 in one run.
+
+**One engine thread (5% less CPU, no certain gain in rate).** A first run with a single thread gave 1,643 against 1,373 and 1,436 with small
+records, which did not repeat. We kept it for the CPU time: the engine's `futex` calls fell from 2.0% to 0.3% of all CPUs.
+A flush of 50 µs or more, as on any disk here, still overlaps the next batch.
+
+**Preallocated segments (+12%).** The copy was only a sixth of the engine threads' time, and most of the rest was the kernel
+allocating pages. The first attempt had found no gain in this. The reclamation thread now puts empty segments into the pool, whose accounting
+and crash rules already exist. It does so only while flushes are short, because `fallocate` lost on disk in the first attempt.
+
+On a slower host, 4 GiB of `drain-growing`, verified, ran at 2,006, 2,009 and 2,052 without preallocation, and at 2,344, 2,431 and 2,440
+with it (+20%). That is 79 to 90% of `wide-strided` in the same rounds. The servers that take over a third replica gain most.
+In one session on a fast host: `segmented` 3,868 against MooseFS's 937, `drain-growing` 3,280 against 4,002 without a drain, and
+`drain` 3,267 against 3,946, each with p99 at 2.3 to 3.0 times the median.
+
+## The tail
+
+A copy of the benchmark recorded every write's start and duration, after the three changes.
+
+| | Median, p99 (ms) | Writes above p99 that began in the first 100 ms | p99 in each later 100 ms |
+|---|--:|--:|--:|
+| `segmented`, 6 GiB | 13.8, 41 | 60% | 31 to 45 |
+| Small, 3 GiB | 1.7, 8.1 | 31% | 9 until 0.6 s, then 4 to 11 |
+
+Before the rotation, p99 of `segmented` was 5.9 to 9.2 times the median. In runs of a second it is still 3.9 to 5.7 times, because
+the start is over 1% of their writes. The first write to each of a file's two components waits for its allocation and for up to three TLS handshakes in turn.
+Those used P-384, the default of rcgen. With P-256 the two writes took 14 to 21 and 21 to 27 ms on a new cluster, against 24 to 28 and 29 to 36.
+The rate of small records then rose by half within 0.9 s, probably because the ranks begin in one stripe unit and drift apart.
+
+## What TLS costs, and whether our record layer pays
+
+The prototype used the unbuffered API of rustls with the same buffers, batching and system calls. That API still allocates and
+copies each record in both directions. The third variant copies in place of AES-GCM.
+
+| | Small, new clusters | CPU s/GB | `segmented` | Small, median of 5 turns on a slow host | CPU s/GB |
+|---|--:|--:|--:|--:|--:|
+| Our record layer | 1,410, 1,610, 1,626 | 9.8–11.2 | 2,961, 3,471, 3,645 | 930 | 17.8 |
+| rustls, unbuffered | 1,195, 1,386, 1,414 | 11.6–13.3 | 2,953, 3,202, 3,354 | 847 | 19.1 |
+| No encryption | | | | 950 | 16.1 |
+
+With small records rustls was slower in all 8 pairs, by 2 to 24%, so the record layer stays. With 1 MiB records the difference is within the
+noise (`drain-growing`: 1,840 to 2,022 against 2,006 to 2,052). Encryption costs about 10% of the CPU time and 2% of the rate. A second review against RFC 8446 found no fault in nonces,
+key updates, limits, padding or truncation. It found that a read after an error would have skipped the refused record. No caller did that, and the reader now refuses.
+
+## Small records and single writers: still missed
+
+Of the busy time with small records, wake-ups and context switches take 19%, tmpfs 16%, and AES-GCM and CRC-32C 7%. Almost half of the CPUs
+are idle, because each of the 64 writers waits for a chain of seven thread hops. Upper medians of four turns, against 1,069, 866 and 6,716 for the default:
+
+| Variant | Small | One 1 KiB write (µs) | One unaligned 1 MiB write (µs) |
+|---|--:|--:|--:|
+| Stripes of 1 MiB | 1,133 | 880 | 5,865 |
+| Stripes of 256 KiB | 948 | 968 | 5,398 |
+| One FUSE thread | 1,049 | 1,148 | 7,063 |
+| One worker per mount | 1,060 | 1,067 | 7,890 |
+| One worker per server | 1,069 | 1,039 | 6,504 |
+| The connection's thread runs an idle engine's stages | 1,011 | 851 | 6,311 |
+| Reno instead of BBR | 1,001 | 976 | 6,358 |
+
+Turns of one variant differed by up to 80%, so none is a certain gain. Running the stages on the connection's thread removes a hop, and took 472
+against 689 µs once on a fast host. It was dropped, because a stalled disk would then silence the connection and hide which target is at fault.
+Not zeroing the buffer before decryption gained nothing either.
+
+Traces of the scheduler and of system calls, which slow each call a little:
+
+| µs since the call | Mount sends | Primary has it all | Backup has it all | Backup's write is flushed | Returns |
+|---|--:|--:|--:|--:|--:|
+| 1 KiB | 121 | 177 | 309 | 381 | 599 |
+| 1 MiB, aligned | 1,032 | 2,540 | 3,620 | 4,880 | over 4,960 |
+
+- **1 KiB.** There are seven wake-ups on the path, and the roofline has six. The two appends and flushes take under 15 µs each.
+- **1 MiB.** The call is the sum of about ten passes over cold memory, of 0.1 to 0.9 ms each. An unaligned buffer adds a second request, for 0.7 to 1.5 ms.
+  The kernel ran the primary on the sender's core, only after the last byte was sent. So cut-through forwarding would have little to overlap here, and was not built.
+  Stripes of 256 KiB split the call over four servers, which is the most that splitting could gain: 20 to 27%, and still short of Ceph's buffered rate.
+  They are not the default, because a request of 1 MiB would no longer be atomic, and small records lost.
+- **Creates.** Of 1.9 ms, 0.5 is FUSE and the mount, 0.4 is the leader until it sends the entry, 0.5 the follower, and 0.5 the leader until it replies. The three
+  flushes take 2 µs each; the rest is handovers between tasks and threads. One worker per runtime gave 3.0 to 4.4 ms, against 2.7 to 4.0 with four.
+- **Cold random reads.** A read of 4 KiB took 350 to 500 µs in the trace, of which the store is 35. The rest is five wake-ups.
