@@ -93,18 +93,12 @@ fn is_media_error(error: &io::Error) -> bool {
 /// Reads blobs, and keeps the last segment open.
 pub struct BlobReader<'a> {
     directory: &'a dyn Directory,
-    allows_direct_reads: bool,
     segment: Option<(u64, Arc<dyn File>)>,
 }
 
 impl<'a> BlobReader<'a> {
     pub fn new(directory: &'a dyn Directory) -> Self {
-        Self { directory, allows_direct_reads: true, segment: None }
-    }
-
-    /// Returns a reader for data that the caller prefetches, whatever its size.
-    pub fn without_direct_reads(directory: &'a dyn Directory) -> Self {
-        Self { allows_direct_reads: false, ..Self::new(directory) }
+        Self { directory, segment: None }
     }
 
     fn open_segment(&mut self, segment: u64) -> io::Result<&dyn File> {
@@ -118,7 +112,7 @@ impl<'a> BlobReader<'a> {
     /// reading ahead, into the data of the other replicas that share the segment.
     pub fn prefetch_parts(&mut self, parts: impl Iterator<Item = (Blob, Range<u64>)>) {
         let mut ranges: Vec<_> = parts
-            .filter(|(_, bytes)| !self.allows_direct_reads || bytes.end - bytes.start < MIN_DIRECT_READ_BYTES)
+            .filter(|(_, bytes)| bytes.end - bytes.start < MIN_DIRECT_READ_BYTES)
             .flat_map(|(blob, bytes)| {
                 blob.locate_blocks(&find_covering_blocks(&bytes)).map(|range| (blob.position.segment, range))
             })
@@ -145,7 +139,7 @@ impl<'a> BlobReader<'a> {
         buffer: &mut Vec<u8>,
     ) -> io::Result<Vec<u8>> {
         let (directory, length) = (self.directory, data.end - data.start);
-        let is_large = self.allows_direct_reads && length >= MIN_DIRECT_READ_BYTES;
+        let is_large = length >= MIN_DIRECT_READ_BYTES;
         let file = self.open_segment(segment)?;
         if is_large && file.probe_cache_miss(table.start) {
             directory.read_direct(&get_segment_name(segment), data.start, length as usize, buffer)?;

@@ -157,10 +157,9 @@ impl Engine {
             self.find_live_parts(segment, &owner, &mut parts)?;
         }
         let groups = split_into_groups(&parts, MAX_GROUP_BYTES.min(self.limits.segment_bytes));
-        let (mut reader, mut receivers) =
-            (BlobReader::without_direct_reads(&*self.directory), VecDeque::new());
+        let (mut reader, mut receivers) = (BlobReader::new(&*self.directory), VecDeque::new());
         for (index, group) in groups.iter().enumerate() {
-            // The disk reads the next group while this one is written.
+            // The disk reads the small parts of the next group while this one is written.
             for group in groups.iter().take(index + 2).skip(if index == 0 { 0 } else { index + 1 }) {
                 reader.prefetch_parts(group.iter().map(|part| (part.blob, part.range.clone())));
             }
