@@ -27,7 +27,8 @@ pub(super) struct Sample {
     /// By how much the sources of those drains were found to have grown.
     pub drained_growth_bytes: u64,
     /// The mean, if any request ended.
-    pub application_latency: Option<Duration>,
+    pub disk_latency: Option<Duration>,
+    pub link_latency: Duration,
     pub background_bytes: u64,
 }
 
@@ -41,6 +42,8 @@ pub(super) struct Feedback {
     pub drained_file_rate: f64,
     pub drained_growth_rate: f64,
     pub application_latency: f64,
+    /// The part of `application_latency` that was not spent in the queue of a limited link.
+    pub disk_latency: Duration,
     background_rate: f64,
     /// The application latency without background work, or with as little as the classes allow.
     baseline: Option<f64>,
@@ -58,6 +61,7 @@ impl Default for Feedback {
             drained_file_rate: 0.0,
             drained_growth_rate: 0.0,
             application_latency: 0.0,
+            disk_latency: Duration::ZERO,
             background_rate: 0.0,
             baseline: None,
             deviation: 0.0,
@@ -79,14 +83,16 @@ impl Feedback {
         self.background_rate = self.background_rate.midpoint(sample.background_bytes as f64 / seconds);
         self.background_absence =
             if sample.background_bytes > 0 { 0.0 } else { self.background_absence + seconds };
-        let Some(latency) = sample.application_latency.map(|latency| latency.as_secs_f64()) else {
+        let Some(disk_latency) = sample.disk_latency else {
             self.application_absence += seconds;
             if self.application_absence > ABSENCE_SECONDS + 2.0 * self.application_latency {
                 self.spare_rate = f64::INFINITY;
             }
             return;
         };
-        (self.application_latency, self.application_absence) = (latency, 0.0);
+        let latency = (disk_latency + sample.link_latency).as_secs_f64();
+        (self.application_latency, self.disk_latency, self.application_absence) =
+            (latency, disk_latency, 0.0);
         let is_background_absent = self.background_absence > ABSENCE_SECONDS;
         let baseline = self.baseline.get_or_insert(latency);
         // Latency that stays high at the floor is the applications' own, so it becomes the baseline.
@@ -124,7 +130,8 @@ mod tests {
                 forwarded_bytes: 0,
                 drained_file_bytes: 0,
                 drained_growth_bytes: 0,
-                application_latency: (application_share > 0.0).then(|| Duration::from_secs_f64(latency)),
+                link_latency: Duration::ZERO,
+                disk_latency: (application_share > 0.0).then(|| Duration::from_secs_f64(latency)),
                 background_bytes: (share * CAPACITY / 10.0) as u64,
             });
             if tick >= 100 {

@@ -41,6 +41,10 @@ const DRAINED_FILE_RATIO: f64 = 0.1;
 /// The further bytes that a drain may copy for each byte by which its sources grow. Those bytes spare it
 /// nothing, so their third copy is a pure loss until the file has moved.
 const DRAINED_GROWTH_RATIO: f64 = 4.0;
+/// While writes wait longer than this for the disk, that ratio falls in proportion, because the copy's share
+/// of the disk multiplies their wait.
+const FULL_GROWTH_RATIO_LATENCY: Duration = Duration::from_millis(250);
+const MIN_DRAINED_GROWTH_RATIO: f64 = 1.0;
 /// A file counts as being drained for this long after its last chunk.
 const DRAINED_FILE_DURATION: Duration = Duration::from_secs(2);
 
@@ -76,13 +80,18 @@ impl IoClass {
                 let drained_file_rate = feedback.drained_file_rate.min(application_rate);
                 ratio * (application_rate - drained_file_rate)
                     + DRAINED_FILE_RATIO * drained_file_rate
-                    + DRAINED_GROWTH_RATIO * feedback.drained_growth_rate
+                    + compute_growth_ratio(feedback.disk_latency) * feedback.drained_growth_rate
             }
             // Forwarding lasts as long as the copy does, so a slower copy costs applications more in total.
             Self::Copy(_) => ratio * application_rate + FORWARD_RATIO * feedback.forward_rate,
             Self::Scrub => 0.0,
         }
     }
+}
+
+fn compute_growth_ratio(disk_latency: Duration) -> f64 {
+    let factor = FULL_GROWTH_RATIO_LATENCY.div_duration_f64(disk_latency.max(FULL_GROWTH_RATIO_LATENCY));
+    (DRAINED_GROWTH_RATIO * factor).max(MIN_DRAINED_GROWTH_RATIO)
 }
 
 /// A token bucket. A chunk may start while the balance is not negative.
@@ -223,7 +232,8 @@ impl IoScheduler {
             forwarded_bytes: self.forwarded_bytes.swap(0, Ordering::Relaxed),
             drained_file_bytes: if are_all_written { drained_file_bytes } else { 0 },
             drained_growth_bytes: self.drained_growth_bytes.swap(0, Ordering::Relaxed),
-            application_latency: disk_latency.map(|latency| Duration::from_nanos(latency) + link_latency),
+            disk_latency: disk_latency.map(Duration::from_nanos),
+            link_latency,
             background_bytes: std::mem::take(&mut state.background_bytes),
         });
     }
@@ -348,10 +358,10 @@ mod tests {
 
     /// Returns a drain's guaranteed bytes per byte written to `file`. Files 1 to `drained_count` are being
     /// drained, and the source of file 1 grows by `growth_bytes`.
-    fn measure_guarantee(file: FileId, drained_count: u64, growth_bytes: u64) -> f64 {
+    fn measure_guarantee(file: FileId, drained_count: u64, growth_bytes: u64, latency_ms: u64) -> f64 {
         let scheduler = IoScheduler::new(Runtime::from_tokio(tokio::runtime::Handle::current()), None);
         (1..=drained_count).for_each(|id| scheduler.record_drain_fetch(FileId(id), ReplicaId(id), 100 * MIB));
-        scheduler.record_request(MIB, Duration::from_millis(1));
+        scheduler.record_request(MIB, Duration::from_millis(latency_ms));
         scheduler.record_file_write(file, MIB);
         scheduler.record_drain_fetch(FileId(1), ReplicaId(1), 100 * MIB + growth_bytes);
         scheduler.handle_tick(WaitTotal::default());
@@ -362,10 +372,17 @@ mod tests {
 
     #[tokio::test]
     async fn a_drain_is_slower_behind_overwrites_of_its_file_and_faster_while_that_grows() {
-        assert_eq!(measure_guarantee(FileId(2), 1, 0), 0.5);
-        assert_eq!(measure_guarantee(FileId(1), 2, 0), 0.5);
-        assert_eq!(measure_guarantee(FileId(1), 1, 0), 0.1);
+        assert_eq!(measure_guarantee(FileId(2), 1, 0, 1), 0.5);
+        assert_eq!(measure_guarantee(FileId(1), 2, 0, 1), 0.5);
+        assert_eq!(measure_guarantee(FileId(1), 1, 0, 1), 0.1);
         // After one tick, the smoothed growth has reached half of the smoothed application rate.
-        assert_eq!(measure_guarantee(FileId(1), 1, MIB), 2.1);
+        assert_eq!(measure_guarantee(FileId(1), 1, MIB, 1), 2.1);
+    }
+
+    #[tokio::test]
+    async fn the_drain_of_a_growing_file_yields_to_writes_that_wait_long_for_the_disk() {
+        let guarantees =
+            [250, 500, 1000, 4000].map(|latency_ms| measure_guarantee(FileId(1), 1, MIB, latency_ms));
+        assert_eq!(guarantees, [2.1, 1.1, 0.6, 0.6]);
     }
 }
