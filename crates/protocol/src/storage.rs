@@ -141,6 +141,8 @@ pub struct Mutate {
     pub id: WriteId,
     /// This attempt gets no version after the deadline.
     pub deadline: ServerClock,
+    /// An earlier attempt has waited past its deadline, so this one passes the others in the primary's queue.
+    pub is_overdue: bool,
     pub modification_time: Timestamp,
     pub operation: Operation,
 }

@@ -54,6 +54,7 @@ pub struct Conditions {
 pub struct MutationRequest {
     pub id: WriteId,
     pub deadline: ServerClock,
+    pub is_overdue: bool,
     pub modification_time: Timestamp,
     pub operation: Operation,
 }

@@ -126,13 +126,13 @@ impl Primary {
                 {
                     requests.defer_request(request, Blocker::NoSpace, tick_count);
                 } else {
-                    requests.unassigned.push_back(request);
+                    requests.queue_mutation(request);
                 }
             }
             RequestKind::Fill(Mutation::Fill { .. }) if self.find_space_problem(local).is_some() => {
                 requests.defer_request(request, Blocker::NoSpace, tick_count);
             }
-            RequestKind::Fill(_) => requests.unassigned.push_back(request),
+            RequestKind::Fill(_) => requests.queue_mutation(request),
             RequestKind::ReadData if local.durable.get_complete_epoch() != Some(self.epoch) => {
                 requests.defer_request(request, Blocker::NotReady, tick_count);
             }

@@ -7,7 +7,7 @@ use stripefs_protocol::object::GenerationChange;
 use stripefs_protocol::storage::StorageError;
 
 use crate::local::LocalReplica;
-use crate::{BLOCKED_TICKS, Reply, Request};
+use crate::{BLOCKED_TICKS, Reply, Request, RequestKind};
 
 /// What a deferred request waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -45,7 +45,7 @@ pub(crate) struct UnconfirmedRead<T> {
 pub(crate) struct Requests<T> {
     /// Waiting for the controller.
     pub deferred: Vec<Deferred<T>>,
-    /// Mutations waiting for capacity in the tail, in order of arrival.
+    /// Mutations waiting for capacity in the tail: the overdue ones and then the others, each in order of arrival.
     pub unassigned: VecDeque<Request<T>>,
     /// In order of sequence.
     pub uncommitted: VecDeque<Uncommitted<T>>,
@@ -74,6 +74,16 @@ impl<T> Requests<T> {
             && self.uncommitted.is_empty()
             && self.reads.is_empty()
             && self.configure_calls.is_empty()
+    }
+
+    pub fn queue_mutation(&mut self, request: Request<T>) {
+        let is_overdue = |request: &Request<T>| matches!(&request.kind, RequestKind::Mutate(mutation) if mutation.is_overdue);
+        let index = if is_overdue(&request) {
+            self.unassigned.partition_point(is_overdue)
+        } else {
+            self.unassigned.len()
+        };
+        self.unassigned.insert(index, request);
     }
 
     pub fn defer_request(&mut self, request: Request<T>, blocker: Blocker, tick_count: u32) {

@@ -227,9 +227,22 @@ impl Service for StorageServer {
         };
         match request {
             StorageRequest::ReadClock(_) => responder.respond::<ReadClock>(Ok(self.node.get_clock())),
-            StorageRequest::Mutate(Mutate { access, id, deadline, modification_time, operation }) => {
+            StorageRequest::Mutate(Mutate {
+                access,
+                id,
+                deadline,
+                is_overdue,
+                modification_time,
+                operation,
+            }) => {
                 let kind = check_operation(&operation).map(|()| {
-                    RequestKind::Mutate(MutationRequest { id, deadline, modification_time, operation })
+                    RequestKind::Mutate(MutationRequest {
+                        id,
+                        deadline,
+                        is_overdue,
+                        modification_time,
+                        operation,
+                    })
                 });
                 self.submit_client_request(access, kind, Continuation::Mutate, responder);
             }

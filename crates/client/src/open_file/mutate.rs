@@ -117,6 +117,7 @@ impl OpenFile {
                 access: target.create_access(capability),
                 id,
                 deadline: sample.get_deadline(expiry),
+                is_overdue: !lifetime_extension.is_zero(),
                 modification_time: context.runtime.get_wall_time(),
                 operation: mutation.operation.clone(),
             };

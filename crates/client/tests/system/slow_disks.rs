@@ -78,3 +78,25 @@ async fn the_slowest_of_several_saturated_disks_is_not_failed_over() {
     let (durations, ()) = tokio::join!(run_writers(&file, 60, Duration::ZERO), watch_disks);
     assert!(*durations.iter().max().unwrap() > Duration::from_secs(1), "the disks must have long queues");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_expires_in_a_long_queue_does_not_wait_through_it_again() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let file = open_striped(&client, 1).await;
+    file.write_at(0, create_data(1, 100)).await.unwrap();
+    cluster.change_durations.iter().for_each(|duration| *duration.lock() = Duration::from_millis(16));
+    // A fair queue serves each writer every 9.6 s, of which an attempt would wait 5.5 s for its version.
+    let (end, data) = (Instant::now() + Duration::from_secs(20), create_data(2, UNIT));
+    let run_writer = async |_| {
+        let mut slowest = Duration::ZERO;
+        while Instant::now() < end {
+            let start = Instant::now();
+            file.write_at(0, data.clone()).await.unwrap();
+            slowest = slowest.max(start.elapsed());
+        }
+        slowest
+    };
+    let slowest = join_all((0..600).map(run_writer)).await.into_iter().max().unwrap();
+    assert!((9..12).contains(&slowest.as_secs()), "the slowest write took {slowest:?}");
+}
