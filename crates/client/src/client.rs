@@ -78,11 +78,6 @@ impl Client {
         self.context.cache.enable();
     }
 
-    /// Returns the addresses of the metadata replicas that the client knows.
-    pub fn get_metadata_addresses(&self) -> Vec<SocketAddr> {
-        self.context.metadata.get_addresses()
-    }
-
     /// Opens the session, if there is none, and returns its ID, which `stripefs client list` shows.
     pub async fn open_session(&self) -> Result<SessionId> {
         Ok(self.context.get_session().await?.id)

@@ -13,7 +13,6 @@
 //! 64 KiB, so it is read in pages that each carry the length and the checksum of the whole.
 
 use std::io;
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use fuser::Errno;
@@ -39,8 +38,8 @@ const MAX_READ_ATTEMPT_COUNT: usize = 100;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileIdentity {
     pub file: FileId,
-    /// The metadata replicas that the mount knows.
-    pub metadata_addresses: Vec<SocketAddr>,
+    /// As in the mount's credential.
+    pub cluster_id: String,
 }
 
 #[derive(Debug, thiserror::Error)]

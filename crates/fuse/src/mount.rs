@@ -51,6 +51,7 @@ pub struct Mount {
 /// have the policy of [`MountOptions::get_wait_policy`].
 pub fn mount_file_system(
     client: Client,
+    cluster_id: String,
     mount_point: &Path,
     options: MountOptions,
 ) -> Result<Mount, MountError> {
@@ -62,7 +63,7 @@ pub fn mount_file_system(
     client.enable_cache();
     let accounting = Arc::new(Accounting::start(client.clone()).map_err(to_mount_error)?);
     let metrics = accounting.metrics.clone();
-    let file_system = Arc::new(FileSystem::new(client, accounting));
+    let file_system = Arc::new(FileSystem::new(client, cluster_id, accounting));
     let mut session = Session::new(
         Dispatcher::new(file_system.clone(), config.n_threads.unwrap_or(1)),
         mount_point,

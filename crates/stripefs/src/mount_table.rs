@@ -10,18 +10,12 @@ use anyhow::{Context, Result, ensure};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::mount::{UnmountFlags, unmount};
 
-const SOURCE_PREFIX: &str = "stripefs:";
+const FILE_SYSTEM_TYPE: &[u8] = b"fuse.stripefs";
 
 #[derive(Debug, PartialEq)]
 pub struct MountEntry {
     id: u64,
     pub mount_point: PathBuf,
-    pub cluster_id: String,
-}
-
-/// Returns the source that a mount of the cluster shows in the mount table.
-pub fn format_source(cluster_id: &str) -> String {
-    format!("{SOURCE_PREFIX}{cluster_id}")
 }
 
 /// Decodes the octal escapes with which the kernel writes white space and backslashes.
@@ -40,8 +34,8 @@ fn parse_entry(line: &[u8]) -> Option<MountEntry> {
     let mut fields = line.split(|&byte| byte == b' ');
     let id = str::from_utf8(fields.next()?).ok()?.parse().ok()?;
     let mount_point = OsString::from_vec(decode_field(fields.nth(3)?)).into();
-    let source = str::from_utf8(fields.skip_while(|field| *field != b"-").nth(2)?).ok()?;
-    Some(MountEntry { id, mount_point, cluster_id: source.strip_prefix(SOURCE_PREFIX)?.into() })
+    let file_system_type = fields.skip_while(|field| *field != b"-").nth(1)?;
+    (file_system_type == FILE_SYSTEM_TYPE).then_some(MountEntry { id, mount_point })
 }
 
 fn list_mounts() -> Result<Vec<MountEntry>> {
@@ -95,8 +89,8 @@ mod tests {
 
     #[test]
     fn escapes_in_mount_points_are_decoded() {
-        let line = br"41 22 0:39 / /a\040b\134c rw shared:7 - fuse.stripefs stripefs:ab12 rw";
-        let expected = MountEntry { id: 41, mount_point: "/a b\\c".into(), cluster_id: "ab12".into() };
+        let line = br"41 22 0:39 / /a\040b\134c rw shared:7 - fuse.stripefs /etc/stripefs rw";
+        let expected = MountEntry { id: 41, mount_point: "/a b\\c".into() };
         assert_eq!(parse_entry(line), Some(expected));
         assert_eq!(parse_entry(b"23 22 0:21 / /run rw - tmpfs tmpfs rw"), None);
     }

@@ -26,8 +26,7 @@ impl FileSystem {
     ) -> Result<Bytes> {
         match VirtualAttribute::parse(name) {
             Some(VirtualAttribute::Identity { page_index }) => {
-                let identity =
-                    FileIdentity { file, metadata_addresses: self.client.get_metadata_addresses() };
+                let identity = FileIdentity { file, cluster_id: self.cluster_id.clone() };
                 control::encode_page(&identity, page_index)
             }
             // Like `stat`, this needs only the search permission that led to the file.

@@ -32,6 +32,7 @@ type Result<T> = std::result::Result<T, Errno>;
 
 pub(crate) struct FileSystem {
     pub(crate) client: Client,
+    cluster_id: String,
     pub(crate) accounting: Arc<Accounting>,
     pub(crate) size_changes: SizeChanges,
     notifier: OnceLock<Notifier>,
@@ -42,9 +43,10 @@ pub(crate) struct FileSystem {
 }
 
 impl FileSystem {
-    pub(crate) fn new(client: Client, accounting: Arc<Accounting>) -> Self {
+    pub(crate) fn new(client: Client, cluster_id: String, accounting: Arc<Accounting>) -> Self {
         Self {
             client,
+            cluster_id,
             accounting,
             size_changes: SizeChanges::default(),
             notifier: OnceLock::new(),

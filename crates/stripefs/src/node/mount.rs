@@ -13,7 +13,7 @@ use super::run_node;
 use crate::configuration::Configuration;
 use crate::local::NodeKind;
 use crate::monitoring::node_metrics::add_mount_metrics;
-use crate::mount_table::{detach_mounts, format_source, is_mount_point};
+use crate::mount_table::{detach_mounts, is_mount_point};
 
 /// Starts the error of a mount that fails because this machine or user has no FUSE.
 pub const FUSE_UNAVAILABLE_MESSAGE: &str = "FUSE is unavailable";
@@ -47,12 +47,8 @@ async fn keep_session_open(client: Client) {
 pub fn run_mount(configuration: &Configuration) -> Result<()> {
     let settings = &configuration.mount;
     let path = settings.mount_point.as_ref().context("MOUNT_POINT or mount.mount_point is missing")?;
-    let mut options: MountOptions = settings.options.join(",").parse()?;
-    ensure!(
-        options.source_name == MountOptions::default().source_name,
-        "the option fsname is not supported, because a mount's source identifies its cluster"
-    );
-    options.source_name = format_source(configuration.load_credential()?.get_cluster_id());
+    let options: MountOptions = settings.options.join(",").parse()?;
+    let cluster_id = configuration.load_credential()?.get_cluster_id().to_owned();
     run_node(NodeKind::Mount, &configuration.process, async |context| {
         let (mount_point, has_dead_mount) =
             inspect_mount_point(path).with_context(|| format!("cannot mount on {path:?}"))?;
@@ -73,7 +69,7 @@ pub fn run_mount(configuration: &Configuration) -> Result<()> {
             tracing::info!(?mount_point, "replacing a dead mount");
             detach_mounts(&mount_point)?;
         }
-        let mount = mount_file_system(client.clone(), &mount_point, options)?;
+        let mount = mount_file_system(client.clone(), cluster_id, &mount_point, options)?;
         let (source, requests) = (client.clone(), mount.get_metrics());
         context.metrics.set_source(move |scrape| {
             add_mount_metrics(&scrape, &source, requests.clone());

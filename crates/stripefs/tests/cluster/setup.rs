@@ -134,10 +134,12 @@ fn mount_helper_returns_once_mounted_and_its_process_ends_with_the_mount() {
     machines.start_server(11, &["disk11"]);
     machines.start_server(12, &["disk12"]);
     machines.mount();
-    assert!(is_mounted_below(&machines.get_path("mnt")));
+    // systemd finds the options of fstab by this source.
+    let expected = format!("client {} fuse.stripefs", machines.get_path("mnt").display());
+    assert_contains(&fs::read_to_string("/proc/self/mounts").unwrap(), &expected);
     fs::write(machines.get_path("mnt/file"), "content").unwrap();
     machines.mount();
-    assert_eq!(count_processes_using(&machines.get_path("client")), 1, "`mount -a` repeats the call");
+    assert_eq!(count_processes_using(&machines.get_path("client")), 1, "a repeated call starts no process");
     machines.unmount();
     wait_until("the mount's process has exited", || count_processes_using(&machines.get_path("client")) == 0);
 

@@ -121,7 +121,6 @@ fn striping_is_read_and_set_through_the_mount() {
     );
     let identity = control::get_file_identity(&path).unwrap();
     assert_eq!(identity.file, FileId(fs::metadata(&path).unwrap().ino()));
-    assert_eq!(identity.metadata_addresses.len(), 3);
 }
 
 #[test]

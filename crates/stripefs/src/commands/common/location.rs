@@ -171,16 +171,16 @@ impl FileAccess {
             Location::Mounted(path) => path,
             Location::InCluster(path) => return self.resolve_path(path).await,
         };
-        let mount = run_on_path(path, find_mount).await?;
+        let identity = run_on_path(path, control::get_file_identity).await?;
         let load_id = async || {
             anyhow::Ok(self.selector.load_configuration()?.load_credential()?.get_cluster_id().to_owned())
         };
         ensure!(
-            mount.cluster_id == *self.cluster_id.get_or_try_init(load_id).await?,
+            identity.cluster_id == *self.cluster_id.get_or_try_init(load_id).await?,
             "its mount belongs to another cluster than {:?}",
             self.selector.get_path()
         );
-        Ok(run_on_path(path, control::get_file_identity).await?.file)
+        Ok(identity.file)
     }
 
     pub async fn get_striping(&self, location: &Location) -> Result<StripingReport> {

@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::{CommandFactory, Parser};
 use stripefs_fuse::MountOptions;
+use stripefs_fuse::control::get_file_identity;
 
 use crate::configuration::Configuration;
 use crate::local::spawn_in_new_session;
@@ -104,13 +105,17 @@ impl HelperArguments {
                 None => options.push(option),
             }
         }
+        // systemd sees `_netdev` only if the mount has the source that mount(8) has recorded. Otherwise it takes the
+        // mount for a local one, and stops the network before it unmounts.
+        let source = self.configuration.to_string_lossy();
+        ensure!(!source.contains(','), "the path {source:?} contains a comma, which a mount's source cannot");
+        options.push(format!("fsname={source}"));
         let options = options.join(",");
         options.parse::<MountOptions>()?;
-        // `mount -a` does not recognize the mount, whose source is the cluster's ID.
+        // A dead mount does not answer, and is replaced.
         let cluster_id = configuration.load_credential()?.get_cluster_id().to_owned();
-        let is_mounted = find_mount(&mount_point)
-            .is_ok_and(|mount| mount.mount_point == mount_point && mount.cluster_id == cluster_id)
-            && rustix::fs::statfs(&mount_point).err() != Some(rustix::io::Errno::NOTCONN);
+        let is_mounted = find_mount(&mount_point).is_ok_and(|mount| mount.mount_point == mount_point)
+            && get_file_identity(&mount_point).is_ok_and(|identity| identity.cluster_id == cluster_id);
         if self.is_fake || is_mounted {
             return Ok(());
         }
