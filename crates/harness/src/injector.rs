@@ -31,6 +31,9 @@ const SESSION_FAULT_DURATION: Duration = Duration::from_secs(40);
 const EXPOSURE_DURATION: Duration = Duration::from_secs(4);
 /// A slow disk alternates between these times in which it is frozen and in which it works.
 const SLOW_DISK_CYCLE: [Duration; 2] = [Duration::from_millis(400), Duration::from_millis(20)];
+/// The times in which a mount is paused and in which it runs. It keeps its read leases, so after each pause the
+/// calls that began meanwhile race with the recalls.
+const MOUNT_PAUSE_CYCLE: [Duration; 2] = [Duration::from_millis(60), Duration::from_millis(30)];
 /// Less than the reserve of a target, which must then take no more data but stay healthy.
 const FULL_DISK_FREE_BYTES: u64 = 100 << 20;
 /// The default of the metadata service.
@@ -54,6 +57,7 @@ pub enum FaultKind {
     PauseFollower,
     KillMount,
     PauseMount,
+    PauseMountRepeatedly,
     ExpireMount,
     EvictMount,
     RollingRestart,
@@ -110,7 +114,7 @@ impl Injector<'_> {
                 leaders
             }
             KillFollower | PauseFollower => followers,
-            KillMount | PauseMount | ExpireMount | EvictMount => mounts,
+            KillMount | PauseMount | PauseMountRepeatedly | ExpireMount | EvictMount => mounts,
             PauseAllStorage => return Ok(servers),
             RollingRestart | KillAllServers | CutAllPower => return Ok([replicas, servers].concat()),
             KillEverything => return Ok([replicas, servers, mounts].concat()),
@@ -132,7 +136,7 @@ impl Injector<'_> {
         use FaultKind::*;
         let (cluster, disks, node) = (self.cluster, self.disks, nodes[0]);
         let duration = match kind {
-            PauseAllStorage | FillStorageDisk | SlowStorageDisk => LONG_FAULT_DURATION,
+            PauseAllStorage | FillStorageDisk | SlowStorageDisk | PauseMountRepeatedly => LONG_FAULT_DURATION,
             ExpireMount => SESSION_FAULT_DURATION,
             _ => Duration::from_secs_f64(FAULT_SECONDS[self.random.random_range(0..FAULT_SECONDS.len())]),
         };
@@ -154,6 +158,16 @@ impl Injector<'_> {
                 nodes.iter().try_for_each(|&node| cluster.pause_node(node))?;
                 thread::sleep(duration);
                 nodes.iter().try_for_each(|&node| cluster.resume_node(node))?;
+            }
+            PauseMountRepeatedly => {
+                let [paused_duration, running_duration] = MOUNT_PAUSE_CYCLE;
+                let deadline = Instant::now() + duration;
+                while Instant::now() < deadline {
+                    cluster.pause_node(node)?;
+                    thread::sleep(paused_duration);
+                    cluster.resume_node(node)?;
+                    thread::sleep(running_duration);
+                }
             }
             KillStorage | KillLeader | KillFollower | KillMount | KillAllServers | KillEverything => {
                 restart_nodes(&|| Ok(()))?
@@ -227,7 +241,7 @@ impl Injector<'_> {
             start,
             end: get_unix_time(),
             is_outage: matches!(kind, PauseAllStorage | KillAllServers | KillEverything | CutAllPower),
-            paused_mounts: list_mounts(&[PauseMount, ExpireMount]),
+            paused_mounts: list_mounts(&[PauseMount, PauseMountRepeatedly, ExpireMount]),
             killed_mounts: list_mounts(&[KillMount, KillEverything]),
             expired_mounts: list_mounts(&[ExpireMount, EvictMount]),
         })?;

@@ -63,7 +63,7 @@ fn list_failed_servers(
     if let Some(Ok(StripingReport::File { objects, .. })) =
         file.map(|file| administrator.call(GetStriping { file }))
     {
-        // The sources of a swap are standbys too for a moment, but only a failover leaves an incomplete member.
+        // A standby beside a complete write set has returned too late, and is about to be deleted.
         let is_incomplete_member = |replica: &ReplicaReport| {
             matches!(replica.role, ReplicaRole::Primary | ReplicaRole::Backup) && !replica.is_complete
         };

@@ -113,6 +113,8 @@ pub enum ReplicaRole {
     Destination,
     /// Left the write set in a failover, and may return.
     Standby,
+    /// Never returns to the write set, and is deleted once that is complete.
+    Retiring,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

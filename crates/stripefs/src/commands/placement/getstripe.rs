@@ -110,6 +110,7 @@ fn convert_object(object: &ObjectReport) -> ObjectView {
             ReplicaRole::Backup => "backup",
             ReplicaRole::Destination => "destination",
             ReplicaRole::Standby => "standby",
+            ReplicaRole::Retiring => "retiring",
         },
         is_complete: replica.is_complete,
     };
