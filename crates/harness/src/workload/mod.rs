@@ -61,6 +61,7 @@ const SCENARIOS: &[Scenario] = &[
     ("rebalance", movement::rebalance_targets),
     ("mirror", movement::mirror_file),
     ("cached-names", models::change_cached_names),
+    ("cached-modes", models::change_cached_modes),
     ("locks", locks::increment_counters),
     ("saturate", saturation::saturate_cluster),
     ("watch", saturation::watch_failovers),

@@ -3,9 +3,9 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, Permissions, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Barrier;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -17,6 +17,8 @@ use stripefs_layout::KIB;
 use super::worker::{CallResult, TestFile, Worker};
 
 const STEP_COUNT: usize = 500;
+const CACHED_MODE_COUNT: usize = 64;
+const MODE_CHANGE_INTERVAL: Duration = Duration::from_millis(20);
 const NAME_COUNT: u32 = 8;
 /// Exceeds the time after a change in which no read lease is granted.
 const IDLE_DURATION: Duration = Duration::from_millis(1100);
@@ -195,6 +197,40 @@ fn compare_names(worker: &mut Worker, fills_caches: bool) -> CallResult {
             .call_on_mount(mount_index, "unlink", |root| fs::remove_file(root.join(directory).join(name)))?;
     }
     worker.call_on_mount(mount_index, "rmdir", |root| fs::remove_dir(root.join(directory)))
+}
+
+/// Changes the modes of cached files in turn, and checks each at once on another mount. If that mount is paused,
+/// only a change that has waited for the recall is visible in time.
+pub fn change_cached_modes(worker: &mut Worker) {
+    let _ = compare_modes(worker);
+}
+
+fn compare_modes(worker: &mut Worker) -> CallResult {
+    let directory = &worker.workload.directory.join(format!("modes-{}", worker.workload.allocate_number()));
+    let (writer_index, reader_index) = (worker.choose_mount(), worker.choose_mount());
+    worker.call_on_mount(writer_index, "mkdir", |root| fs::create_dir(root.join(directory)))?;
+    let paths: Vec<_> = (0..CACHED_MODE_COUNT).map(|index| directory.join(index.to_string())).collect();
+    for path in &paths {
+        worker.call_on_mount(writer_index, "creat", |root| File::create(root.join(path)).map(drop))?;
+    }
+    let get_mode = |worker: &mut Worker, path: &Path| {
+        worker.call_on_mount(reader_index, "stat", |root| Ok(fs::metadata(root.join(path))?.mode() & 0o777))
+    };
+    std::thread::sleep(IDLE_DURATION);
+    paths.iter().try_for_each(|path| get_mode(worker, path).map(drop))?;
+    for path in &paths {
+        std::thread::sleep(MODE_CHANGE_INTERVAL);
+        let change_mode = |root: &Path| fs::set_permissions(root.join(path), Permissions::from_mode(0o700));
+        worker.call_on_mount(writer_index, "chmod", change_mode)?;
+        let mode = get_mode(worker, path)?;
+        if mode != 0o700 {
+            worker.report_mismatch(format!("{path:?} has mode {mode:o} on mount {reader_index}, not 700"));
+        }
+    }
+    for path in &paths {
+        worker.call_on_mount(writer_index, "unlink", |root| fs::remove_file(root.join(path)))?;
+    }
+    worker.call_on_mount(writer_index, "rmdir", |root| fs::remove_dir(root.join(directory)))
 }
 
 /// Threads on different mounts race to create one name with `O_EXCL`, and then to lock the file.
