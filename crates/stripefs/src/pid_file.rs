@@ -77,12 +77,13 @@ impl Process {
         }
     }
 
-    /// Returns whether some thread has yet to obey a SIGSTOP.
-    pub fn is_stop_pending(&self) -> bool {
+    /// Returns whether some thread has yet to obey a SIGSTOP. One that is blocked in the kernel counts only
+    /// with `includes_blocked`.
+    pub fn is_stop_pending(&self, includes_blocked: bool) -> bool {
+        let states: &[_] = if includes_blocked { &["R", "S", "D"] } else { &["R", "S"] };
         let threads = fs::read_dir(format!("/proc/{}/task", self.id)).into_iter().flatten().flatten();
         let mut statuses = threads.filter_map(|thread| fs::read_to_string(thread.path().join("status")).ok());
-        statuses
-            .any(|status| ["R", "S", "D"].iter().any(|state| status.contains(&format!("\nState:\t{state}"))))
+        statuses.any(|status| states.iter().any(|state| status.contains(&format!("\nState:\t{state}"))))
     }
 
     /// Returns false on a timeout.

@@ -109,7 +109,8 @@ impl LocalCluster {
         let process = self.get_process(node)?;
         process.send_signal(Signal::STOP)?;
         let deadline = Instant::now() + SIGNAL_TIMEOUT;
-        while process.is_stop_pending() {
+        // A mount's cache invalidation can wait in the kernel for a request that its stopped threads must answer.
+        while process.is_stop_pending(node.kind != NodeKind::Mount) {
             ensure!(Instant::now() < deadline, "{node} still runs {SIGNAL_TIMEOUT:?} after SIGSTOP");
             thread::sleep(POLL_INTERVAL);
         }
