@@ -72,14 +72,13 @@ its session.
 mount could not even delete the file if it was unsealed. Those calls now fail with `EIO`, and the name still resolves.
 There is no override that revives an older copy: it would return old bytes as current ones.
 
-**7. A slow disk is not failed over** (open). A target counts as stalled only after 2.5 s without any completed write. At
-20 operations a second calls took up to 6.1 s, and at 5 MiB/s up to 5.3 s. docs/guarantees.md states the limit. The
-harness's own slow disk, which works for 20 ms in every 420 ms, was too mild to show it.
+**7. A slow disk was not failed over.** A target counted as stalled only after 2.5 s without any completed write. At
+20 operations a second calls took up to 6.1 s, and at 5 MiB/s up to 5.3 s. The harness's own slow disk, which works for
+20 ms in every 420 ms, was too mild to show it. The controller now compares the disks' rates; see [slow-disks.md](slow-disks.md).
 
-**8. Saturation alone can pass 5 s** (open). With four of six storage servers left, after their data was rebuilt, three
-reads and a rename took 6.0 to 7.2 s. We did not find the cause; 24 objects became degraded at that time, so a
-false failover on a link is possible. The third client, whose history is cut by its power losses and is not checked,
-logged 3 MiB writes of up to 7.8 s during a one-way partition under saturation.
+**8. Saturation alone passed 5 s.** With four of six storage servers left, three reads and a rename took 6.0 to 7.2 s, and
+3 MiB writes up to 7.8 s during a one-way partition. We suspected a false failover. In a reproduction, which reached 5.0 s, each step of a call
+waited in one disk's FIFO queue behind the saturating files; see [slow-disks.md](slow-disks.md).
 
 **9. A soft mount's 5 s were not exact.** One read waited 14.2 s and then succeeded. We first suspected that the cache's fetch and
 its fallbacks each timed out in turn. The cause was another client's writes to the file: each new generation made the read start again,
@@ -95,7 +94,9 @@ it refused to start, as it should. The copy is now flushed.
 **11. The harness counted swaps as failovers.** It took every standby of the saturated file for a failed replica, but a
 swap's sources are standbys until they are retired. It reported 78 and 101 false failovers in run 11, while each of the
 ten servers that the surviving logs declare down had a fault. A standby now counts only beside an incomplete member,
-which left 0 and 1 in run 12. Runs 10 and 11 therefore say nothing about false failovers on links.
+which left 0 and 1 in run 12. Runs 10 and 11 therefore say nothing about false failovers on links. A later run
+still counted 15 for five faults, while the leader's log showed no false one. We attribute the rest to swaps' sources, which stay while
+their object is degraded. The product now reports those as retiring, not as standbys. The harness therefore misses the failover of a replica that is being migrated, unless its server is declared down.
 
 **12. Returning servers made intact data count as lost** (simulator, 1 seed in 100,000). Catch-up passes that found no
 source while both complete replicas were down still counted when those returned. `status` listed the file as damaged,
@@ -113,10 +114,10 @@ Each row removes one rule from the product, on real processes.
 | A server is down after 0.2 s of silence | `FailoverStorm`, with 81 false failovers in 25 s |
 | The engine does not flush | A target does not open after the first power loss. |
 | Idle objects are never repaired | Missed twice: every file was in use when the server failed. With the scenario `idle` and a later fault, "the data was not rebuilt". |
-| A change does not wait for its recalls | **Missed** in 25 s. The recall arrives within the next call's latency. |
+| A change does not wait for its recalls | Missed in 25 s, because the recall arrives within the next call's latency. With the scenario `cached-modes` and a mount that is paused for 60 ms of every 90 ms, 2 stale modes in 20 s. |
 | Writes have no deadline | **Missed** in 400 s of paused servers. The late write is applied before any later call can tell. |
 
-The simulator has a defect for the first miss, and unit tests show that the checker rejects a late write. No defect was
+Catching the last one needs a network that delays an attempt past its error, as the simulator's does. Unit tests show that the checker rejects a late write. No defect was
 tried for `fsck`; its own tests plant missing and orphaned replicas.
 
 ## Review of the simulator's corruption rule (5b5d534)

@@ -109,7 +109,7 @@ impl LocalCluster {
         let process = self.get_process(node)?;
         process.send_signal(Signal::STOP)?;
         let deadline = Instant::now() + SIGNAL_TIMEOUT;
-        // A mount's cache invalidation can wait in the kernel for a request that its stopped threads must answer.
+        // A mount calls its own file system, and that thread then waits in the kernel for the stopped ones.
         while process.is_stop_pending(node.kind != NodeKind::Mount) {
             ensure!(Instant::now() < deadline, "{node} still runs {SIGNAL_TIMEOUT:?} after SIGSTOP");
             thread::sleep(POLL_INTERVAL);
