@@ -20,6 +20,9 @@ use super::{BATCH_SIZE, CommandBatch, LeaderId, Metrics, NodeId, Raft};
 const QUORUM_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Replaces `QUORUM_TIMEOUT` for a new leader, whose followers must first flush its vote.
 const FIRST_QUORUM_TIMEOUT: Duration = Duration::from_secs(10);
+/// A leader resigns when its own log lacks an entry that a quorum of its followers has had for this long. They
+/// commit without it, but each query that misses its cache would wait for its disk.
+const OWN_DISK_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 pub(super) struct Proposal {
@@ -47,12 +50,25 @@ pub(super) fn is_reachable(metrics: &Metrics, node_id: NodeId) -> bool {
     node_id == metrics.id || last_reply.is_some_and(|time| time.elapsed() < QUORUM_TIMEOUT)
 }
 
+/// Returns the number of the leader's entries that `node_id` has flushed.
+fn count_matched_entries(metrics: &Metrics, node_id: NodeId) -> Option<u64> {
+    let log_id = metrics.replication.as_ref()?.get(&node_id).and_then(|log_id| *log_id);
+    Some(log_id.map_or(0, |log_id| log_id.index + 1))
+}
+
+/// Returns the number of entries that a quorum has flushed without the leader.
+fn count_follower_quorum_entries(metrics: &Metrics) -> Option<u64> {
+    let voters = || metrics.membership_config.voter_ids();
+    let followers = voters().filter(|id| *id != metrics.id);
+    let mut counts: Vec<_> = followers.filter_map(|id| count_matched_entries(metrics, id)).collect();
+    counts.sort_unstable_by_key(|count| std::cmp::Reverse(*count));
+    counts.get(voters().count() / 2).copied()
+}
+
 /// Returns the number of the leader's entries that `node_id` has not acknowledged.
 pub(super) fn get_lag(metrics: &Metrics, node_id: NodeId) -> u64 {
-    let Some(replication) = &metrics.replication else { return 0 };
-    let matched_count =
-        replication.get(&node_id).and_then(|log_id| *log_id).map_or(0, |log_id| log_id.index + 1);
-    metrics.last_log_index.map_or(0, |index| index + 1).saturating_sub(matched_count)
+    let entry_count = metrics.last_log_index.map_or(0, |index| index + 1);
+    count_matched_entries(metrics, node_id).map_or(0, |count| entry_count.saturating_sub(count))
 }
 
 /// Stops heartbeats and asks the best other voter to take over. Returns false if there is none.
@@ -98,6 +114,8 @@ impl Replica {
     async fn wait_for_term_end(&self, raft: &Raft, leader_id: LeaderId) -> &'static str {
         let start_time = Instant::now();
         let receiver = raft.metrics();
+        // An entry count that the followers reached before this replica, and when.
+        let mut awaited_flush: Option<(u64, Instant)> = None;
         loop {
             {
                 let metrics = receiver.borrow_watched();
@@ -115,6 +133,13 @@ impl Replica {
                 };
                 if !has_quorum && !is_sole_voter {
                     return "no quorum answers";
+                }
+                let own_count = count_matched_entries(&metrics, metrics.id).unwrap_or(u64::MAX);
+                awaited_flush = awaited_flush
+                    .or_else(|| Some((count_follower_quorum_entries(&metrics)?, Instant::now())))
+                    .filter(|(count, _)| *count > own_count);
+                if awaited_flush.is_some_and(|(_, time)| time.elapsed() >= OWN_DISK_TIMEOUT) {
+                    return "its disk lags behind the followers'";
                 }
             }
             sleep(POLL_INTERVAL).await;

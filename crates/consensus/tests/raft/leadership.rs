@@ -1,5 +1,8 @@
 //! Elections, failover and the leader's calls.
 
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::path::Path;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -126,4 +129,28 @@ async fn only_raft_frames_from_servers_bypass_the_inner_service() {
         let reply = call_service(service.clone(), role, request.clone()).await.unwrap();
         assert_eq!(reply == request, is_echoed, "{role:?} {header:?}");
     }
+}
+
+/// Makes each `open` of `path` block until the result is dropped.
+fn block_opens(path: &Path) -> File {
+    let file = File::create(path).unwrap();
+    // Without an owner, the kernel sends no signal when the lease is contended.
+    for (command, argument) in [(libc::F_SETLEASE, libc::F_WRLCK), (libc::F_SETOWN, 0)] {
+        // SAFETY: both commands take an integer, and the descriptor is open.
+        assert_eq!(unsafe { libc::fcntl(file.as_raw_fd(), command, argument) }, 0);
+    }
+    file
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_whose_disk_hangs_resigns() {
+    let cluster = Cluster::start(3).await;
+    let leader = cluster.wait_for_leader().await;
+    let _lease = block_opens(&cluster.get_directory(leader).join("log/000000000001"));
+    // More than the first log file holds. The followers commit the rest.
+    for _ in 0..20 {
+        drop(cluster.stores[&leader].propose_command(vec![b'x'; 1 << 20]).await);
+    }
+    wait_until("another replica leads", || cluster.find_leader().filter(|index| *index != leader)).await;
+    cluster.commit_command("key=a").await;
 }
