@@ -25,7 +25,6 @@ const SCAN_CHUNK_BYTES: u64 = 1 << 20;
 
 struct LogReader<'a> {
     directory: &'a dyn Directory,
-
     nonce: u64,
 }
 
@@ -99,12 +98,16 @@ impl LogReader<'_> {
         &self,
         position: LogPosition,
         header: BatchHeader,
-    ) -> io::Result<Option<(Batch, Vec<Blob>)>> {
+    ) -> Result<Option<(Batch, Vec<Blob>)>, OpenError> {
         let bytes = self.read_bytes(position.add_bytes(HEADER_BYTES as u64), header.operations_length)?;
-        Ok(bytes
-            .filter(|bytes| compute_checksum(bytes) == header.operations_checksum)
-            .and_then(|bytes| postcard::from_bytes(&bytes).ok())
-            .map(|operations| Batch::locate_blobs(header, self.nonce, position, operations)))
+        let Some(bytes) = bytes.filter(|bytes| compute_checksum(bytes) == header.operations_checksum) else {
+            return Ok(None);
+        };
+        // An intact batch is not a torn one, so it must not end the log.
+        let operations = postcard::from_bytes(&bytes).map_err(|error| {
+            OpenError::Corrupt(format!("batch {} has an unknown encoding: {error}", header.counter))
+        })?;
+        Ok(Some(Batch::locate_blobs(header, self.nonce, position, operations)))
     }
 
     fn verify_blobs(&self, blobs: &[Blob]) -> io::Result<bool> {
@@ -122,7 +125,6 @@ impl LogReader<'_> {
 /// Passes each whole batch after `checkpoint` to `apply_batch`.
 pub fn replay_log(
     directory: &dyn Directory,
-
     checkpoint: &Checkpoint,
     mut apply_batch: impl FnMut(Batch) -> io::Result<()>,
 ) -> Result<(), OpenError> {

@@ -1,12 +1,13 @@
 //! Flipped bits and unreadable sectors.
 
-use stripefs_protocol::VersionSet;
 use stripefs_protocol::history::Extent;
+use stripefs_protocol::{VersionSet, compute_checksum};
 
 use super::workload::read_contents;
 use super::*;
 use crate::disk::direct_reader::DirectReader;
-use crate::disk::log::batch::WATERMARK_NAME;
+use crate::disk::log::batch::{BatchHeader, HEADER_BYTES, WATERMARK_NAME};
+use crate::disk::log::segments::{LogPosition, get_segment_name};
 
 const RECORD_BYTES: u64 = 20_000;
 const SECOND_BLOCK: Range<u64> = 4096..8192;
@@ -92,6 +93,26 @@ fn later_batches_prove_corruption_if_the_watermark_is_lost() {
     }
     corrupt_second_block(&disk, 1);
     assert_only_second_block_is_corrupt(&open_without_maintenance(&disk.copy_disk()).unwrap());
+}
+
+#[test]
+fn an_intact_last_batch_with_an_unknown_encoding_is_not_dropped_as_torn() {
+    let (disk, _store) = create_store(1);
+    let directory = disk.open_directory();
+    directory.remove_file(WATERMARK_NAME).unwrap();
+    let (name, record_offset) = find_record(&disk, 1);
+    let segment = (0..).find(|&segment| get_segment_name(segment) == name).unwrap();
+    let position = LogPosition { segment, offset: record_offset as u64 / 4096 * 4096 };
+    let file = directory.open_file(&name).unwrap().unwrap();
+    let bytes = file.read_bytes(position.offset, HEADER_BYTES).unwrap();
+    let nonce = u64::from_le_bytes(bytes.as_chunks().0[0]);
+    let mut header = BatchHeader::decode(&bytes, nonce, position).unwrap();
+    let operations = vec![0xff; header.operations_length as usize];
+    header.operations_checksum = compute_checksum(&operations);
+    file.write_bytes(position.offset, &[&header.encode(nonce, position), &operations[..]].concat()).unwrap();
+    file.flush_data().unwrap();
+    let result = open_without_maintenance(&disk.copy_disk());
+    assert!(matches!(result, Err(OpenError::Corrupt(reason)) if reason.contains("unknown encoding")));
 }
 
 #[test]
