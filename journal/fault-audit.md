@@ -30,8 +30,12 @@ records every POSIX call on real mounts while nodes fail, and checks the record.
 | 11, 14 machines | bba02b4, saturation | 30 min, 66 faults, 4.4 million calls | **Not clean.** No wrong result or unpermitted error; full redundancy, a clean `fsck` and no leak. 24 stalls: on slow disks (finding 7), under saturation (8) and on the soft mount (9). Finding 11 again. |
 | 12, 14 machines | 40db8a0 | 4.5 min, 12 faults, 0.7 million calls | Clean; slowest 3.04 s, saturated. It had no slow disk, so it does not retest finding 7. |
 | 13, one machine | 40db8a0, disk images, saturation | 13 min, 106 faults, 1.8 million calls | **Not clean:** one early `EAGAIN` on the soft mount (finding 9). No wrong result, stall or false failover; slowest 3.11 s. `fsck` was clean after each fault; the leak check did not run. |
+| 14, 14 machines | The first fixes of findings 7 and 8, saturation | 10 min, the second schedule of run 11, 1.6 million calls | Clean; slowest 3.59 s, and 2.16 s on slow disks |
+| 15, 14 machines | 4ce9427 with the scenario `cached-modes`, saturation | 10 min, the third schedule of run 11, 1.5 million calls | Clean; slowest 2.97 s |
+| 16, 14 machines | The same with the queue of 8ba2e72 | 6 min, the first 20 faults of run 11, 1.0 million calls | Clean; slowest 3.68 s |
+| 17, 12 machines | Near 8ba2e72, four storage servers, saturation | 5 min, slow disks and one-way partitions, 0.7 million calls | **Not clean:** 7 stalls of up to 8.2 s and one `EAGAIN` on a soft mount, all after one fault (finding 13). No wrong result. |
 
-Runs 10 to 13 used release builds without link-time optimization. In run 11 a destroyed server stayed away for 8 minutes.
+Runs 14 to 16 logged slow requests. They and run 17 were not independent of the fixes, and skipped the leak check. Runs 10 to 17 used release builds without link-time optimization. In run 11 a destroyed server stayed away for 8 minutes.
 All its data was rebuilt when a second one was destroyed after 6, and clients lost power and sessions meanwhile.
 
 ## Findings
@@ -101,6 +105,11 @@ their object is degraded. The product now reports those as retiring, not as stan
 **12. Returning servers made intact data count as lost** (simulator, 1 seed in 100,000). Catch-up passes that found no
 source while both complete replicas were down still counted when those returned. `status` listed the file as damaged,
 and a read of a corrupt block failed although the other copy was intact. A pass now counts only if it could ask every replica.
+
+**13. Two saturated servers pass 5 s** (open). In run 17 a slow disk was avoided after 1.2 s, while the workload drained another of the
+four servers. Calls then took up to 8.2 s until the saturation ended, also after the disk had recovered. We provoked 5.9 s in the same way.
+One of the two remaining servers had no idle CPU time, and the slowest writes went to it while its disk's queue was short. We suspect that
+they wait in its replication connections, which carry many objects but get no larger share than a client's connection. We did not confirm that.
 
 ## Can the checks fail?
 

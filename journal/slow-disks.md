@@ -23,11 +23,13 @@ sequential requests of 1 MiB.
 
 With six servers the second queue still let 3 MiB writes take 3.8 s: six writers of one file exceeded the 2 MiB, and waited behind the saturating files.
 Now half of the disk serves the oldest change, and half the replica with the least queued data, which needs no such threshold.
+We did not isolate that step's gain: the next run had other faults, and 1 MiB writes of the saturating files took up to 3.3 s in it, with no queue at any disk.
 
 Rejected untried:
 - Equal shares for all replicas. A drain with four replicas would get a sixteenth of a disk beside 64 written ones, whatever its I/O class guarantees.
 - Deferring restripes while a disk is busy. That does nothing for large writes.
-- A priority lane for small messages. A slow write's time was nearly all in the disk's queue.
+- A priority lane for small messages. A slow write's time was nearly all in the disk's queue. With that shorter, the network's queues
+  show; see finding 13 in [fault-audit.md](fault-audit.md).
 
 Two suspicions from reading the code were true, but we saw neither cause a stall. A read was refused at its reply after any
 generation change; now only a truncate or the end of the file does that. Replies to reads had a memory limit only per connection.
@@ -43,15 +45,15 @@ So a disk must also have a low rate per second of busy time.
 
 | Backlogged disk | The pool's median rate over its own |
 |---|--:|
-| Saturated, 34 heartbeats | 1.0 to 1.9 |
-| Limited to 20 operations or 5 MiB a second, when it was avoided | 6 to 12 |
+| Saturated | 1.0 to 1.9 |
+| Limited to 20 operations or 5 MiB a second, when it was avoided | 5 to 41 |
 
 The threshold is 4.
 
 | Slowest call | Before | After |
 |---|--:|--:|
 | 20 operations or 5 MiB a second, saturated | 5.9 s (6.1 s in the audit) | 2.2 s on the checked clients, with six servers |
-| The same with four servers | | 2.7 s, and 3.7 s on the third client |
+| The same with four servers | | 2.7 s, and 3.7 s on the third client; 8.2 s in a later run, beside a drain |
 
 Mistakes on the way:
 - A floor of 4 MiB/s under the median, meant for idle pools, made one of four equally slow disks count as slow. A test in virtual time found it.
