@@ -108,7 +108,7 @@ and a read of a corrupt block failed although the other copy was intact. A pass 
 
 **13. Two saturated servers pass 5 s** (open). In run 17 a slow disk was avoided after 1.2 s, while the workload drained another of the
 four servers. Calls then took up to 8.2 s until the saturation ended, also after the disk had recovered. We provoked 5.9 s in the same way.
-One of the two remaining servers had no idle CPU time, and the slowest writes went to it while its disk's queue was short. We suspect that
+One of the two remaining servers had no idle CPU time, and the slowest writes went to it, at 3 to 7 MiB/s for one object, while neither of its disks had a queue. We suspect that
 they wait in its replication connections, which carry many objects but get no larger share than a client's connection. We did not confirm that.
 
 ## Can the checks fail?
