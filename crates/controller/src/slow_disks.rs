@@ -80,9 +80,18 @@ impl ClusterMap {
                     continue;
                 }
                 let reference_rate = *reference_rates.entry((get_pool(id), index)).or_insert_with(|| {
-                    let peers = list_targets().filter(|(peer, _)| get_pool(**peer) == get_pool(id));
+                    let peers: Vec<_> =
+                        list_targets().filter(|(peer, _)| get_pool(**peer) == get_pool(id)).collect();
+                    // Targets that share a saturated device get rates in proportion to their queues. A slow disk
+                    // soon holds all callers, which ends the backlog of the others.
+                    let backlog_count =
+                        peers.iter().filter(|(_, peer)| peer.speed.speeds[index].is_backlogged).count();
+                    if backlog_count >= peers.len().div_ceil(2).max(2) {
+                        return 0;
+                    }
                     // Only primaries serve reads, and a disk reads at least as fast as it writes.
                     let rates = peers
+                        .iter()
                         .filter_map(|(_, peer)| peer.speed.speeds[index].rate.or(peer.speed.speeds[0].rate));
                     compute_reference_rate(rates.collect())
                 });

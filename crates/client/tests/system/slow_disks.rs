@@ -100,3 +100,19 @@ async fn a_write_that_expires_in_a_long_queue_does_not_wait_through_it_again() {
     let slowest = join_all((0..600).map(run_writer)).await.into_iter().max().unwrap();
     assert!((9..12).contains(&slowest.as_secs()), "the slowest write took {slowest:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_disk_is_failed_over_while_most_are_backlogged() {
+    let (cluster, client, file) = start_cluster().await;
+    for (duration, milliseconds) in cluster.change_durations.iter().zip([40, 250, 40, 40]) {
+        *duration.lock() = Duration::from_millis(milliseconds);
+    }
+    // These writers never wait for each other, so the faster disks stay backlogged too.
+    let writes = join_all((0..160).map(|index| file.write_at(index % 4 * UNIT, create_data(2, 100))));
+    let watch_disks = async {
+        tokio::time::sleep(Duration::from_millis(2500)).await;
+        list_avoided_servers(&client).await
+    };
+    let (results, avoided_servers) = tokio::join!(writes, watch_disks);
+    assert!(results.iter().all(Result::is_ok) && avoided_servers.is_empty(), "{avoided_servers:?}");
+}
