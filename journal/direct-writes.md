@@ -33,3 +33,82 @@ writes 64 MiB files in pieces of 2 MiB, with a flush every 8 MiB, shows what its
 The disk serves one request at a time, and it is twice as fast with contiguous memory. Depth gains nothing, so io_uring cannot
 either. The page cache supplies large folios only while memory is not fragmented, and must first
 [fault them in](storage-engine.md#sustained-writes-the-page-cache-was-the-limit).
+
+**New blocks are a second limit, which no file system can avoid.** The direct loop, which touches no new memory, fell from 2,100
+to 500 after 24 GiB in one run, and from 3,200 to 933 after 50 GiB in the next. Overwrites then still reached 2,720. On a second
+machine, fio's 28 GiB averaged 895 to 1,160. We suspect the host's cache. Ceph slows in the same way: in a 16 GiB `drain-growing`
+the disk fell from 2,199 to 450. A run's rate therefore depends on its size, and only equal sizes compare. The earlier
+comparison of 14 GiB with Ceph's 9 did not.
+
+## Decision
+
+A segment is written directly if the mean flush of the previous one covered 2 MiB. The write stage copies into huge pages in
+place of the page cache, and the flush stage writes them with one call, so the pipeline is unchanged. One writer, and the 64 of
+`drain-small`, stay buffered and are read back from memory. The choice is per segment because a buffered and a direct write to
+one large folio must not run concurrently. 
+
+| `drain-growing` | Buffered | Direct | Read back, buffered | Direct |
+|---|--:|--:|--:|--:|
+| 12 GiB, fast disk, single runs | 718, 887 | 990 | 4,161, 4,211 | 3,428 |
+| … p99 / median, and slowest write (s) | 3.5 and 2.6; 2.8 and 1.6 | 2.1 and 1.3 | | |
+| 14 GiB, second machine, three alternating runs | 502 (400–517) | 604 (532–634) | 3,328 (3,164–3,454) | 2,774 (2,636–3,040) |
+
+Half of fio's rate on 28 GiB was 484 (448–580) in those rounds, and fio read at 3,400 (3,109–3,530). The cost is the read-back,
+which no longer finds 1 GiB per target in memory; `server.write_cache_bytes` restores that.
+
+## Overwrites during a drain
+
+An 8 GiB `drain` reached 797 buffered, and 945 and 832 direct, against 1,413 without a drain. On the second machine it
+reached 375 (335–457) and 383 (383–459), against 649 (253–673). So **the writers keep about 60%, not 75%**:
+
+- They cause 2.75 bytes of I/O per byte instead of 2, which allows 73%. The third copy alone allows 80%.
+- The destinations need 4 GiB of new blocks, while plain overwrites reuse segments. The disk was slow in the last seconds of each drain.
+
+With no guarantee for the copy, the count fell only to about 2.66, so we kept 0.1. The drain lasts one pass of the writers, whose
+forwarded writes do most of it. Dropping the source from the write set would save the third copy, but a failure of the
+remaining replica would then block reads until the copy ends. We did not build that.
+
+## Slow writes
+
+Once the disk is slow, 512 MiB in flight take over 2 s even without a drain, while the median comes from the fast start. So
+**both tail goals are missed** in runs that reach that state. Two things made it worse:
+
+- A write that waited for over 4 s expired, and its retry waited through the queue again. It now goes first. In a test where a
+  fair queue takes 9.6 s, the slowest write fell from 21 s to under 12.
+- The copy's guarantee of 4 bytes per byte of growth takes half of a slow disk, by calculation. It now falls with the disk's latency.
+
+| 16 GiB `drain-growing`, second machine, three alternating runs | Rate | p99 (s) | Slowest (s) | Drain (s) |
+|---|--:|--:|--:|--:|
+| Before both | 515 (369–555) | 5.1 (4.6–8.6) | 11.7 (9.0–13.7) | 21 (20–38) |
+| After | 455 (441–530) | 6.3 (6.3–6.8) | 8.9 (8.8–10.6) | 28 (19–30) |
+
+These ranges overlap, and we did not measure the two changes separately. In four of the six runs, a target was wrongly failed
+over as a slow disk, at 8 to 18 MB/s against a median of 37 to 80. No disk is now suspect while half of its pool is backlogged;
+these runs were not repeated with that rule. p99 is also above the 4.0 to 4.6 s of the 14 GiB runs, whose layout still kept each
+writer on one object. We suspect that writers now collect at the slowest object.
+
+## Reads
+
+| Read-back of 8 GiB after overwrites | Rate | Disk bytes per byte |
+|---|--:|--:|
+| Before (one run) | 1,560 | 1.32 |
+| After (second machine, three runs) | 2,561 (2,379–2,606) | 1.15 to 1.18 |
+
+Two changes were measured together. A target without writes counted as idle, and so compacted and discarded segments beside
+the readers; reads now count too. And the first four streams of a client took its whole read-ahead budget, and each read 32 MiB
+past its end; streams now share it equally. After a drain the rate is still about 1,720, beside the discards of the drained servers.
+
+## A full target
+
+One store of 3 GiB at 85%, with uniform overwrites of 1 MiB and 128 MiB of cache. One run each of the first pass:
+
+| Variant | Rate | Slowest write (ms) |
+|---|--:|--:|
+| Buffered | 113 | 281 |
+| Direct log | 149 | 250 |
+| … and compaction reads large blobs directly (chosen) | 220 | 147 |
+| … and writes its copies directly | 171 | 232 |
+
+Over five passes on a buffered store of 2 GiB, the rates were 273, 141, 158, 206 and 185, with 5.0 to 5.9 bytes of I/O per byte and a constant
+145 MiB of memory. Compaction reads and writes in turn on one thread, so the disk is only 61% busy. A store of 16 GiB at 85%
+opened in 100 ms and 5 MiB after its process had exited without a checkpoint.

@@ -38,7 +38,7 @@ The runs above last 2 to 12 s. At `95169e5` we sized the disk runs for 15 s at t
 to 47 s. [docs/performance.md](../docs/performance.md#main-job) has the figures. `drain-small` kept its lead (2.8 x), but
 `drain-growing` fell from 1.8 x Ceph to 0.88 x, level with `baseline`, and its slowest writes took 5.9 to 9.7 s.
 
-We did not profile these runs. What the figures show:
+[direct-writes.md](direct-writes.md) has the later profile. What the figures showed at the time:
 
 - The disk was slower: fio's better run in each round reached 963 to 1,210 MiB/s over 16 GiB, against 3,269 over 8 GiB above.
   One round's rates do not predict each other: the round with the best fio run had the worst `drain-growing`.

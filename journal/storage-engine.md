@@ -160,7 +160,7 @@ redb writes its allocator's state with each checkpoint. That grows with the inde
 | A new name needs a flush of its directory | The same: only ext4 without a journal flushes parents there | **Was wrong** for a target directory that the operator had just created. Its ancestors are now flushed. |
 | `RWF_NOWAIT` starts the read that it cannot serve | `filemap_get_pages` | Holds, so the probe first disables read-ahead. |
 
-The engine uses no `fallocate`, and `O_DIRECT` only to read flushed data.
+The engine uses no `fallocate`. It later got [direct writes](direct-writes.md) for saturated disks.
 
 ## Wrong guesses
 
