@@ -100,19 +100,20 @@ impl Engine {
     pub fn run_reclamation(&self) {
         let mut read_time = None;
         while self.reclamation_signal.wait_for_tick() {
-            // A failure also ends the reclamation below.
-            if self.is_preallocation_requested.swap(false, Ordering::Relaxed)
-                && matches!(self.run_critical_io(|| self.preallocate_segment()), Ok(true))
-            {
-                self.is_preallocation_requested.store(true, Ordering::Relaxed);
-                self.reclamation_signal.notify_thread();
-            }
             if self.has_read.swap(false, Ordering::Relaxed) {
                 read_time = Some(Instant::now());
             }
             // Optional compaction and deletion would take the disk from a restart that reads the checkpoint.
             let is_idle = self.pipeline.is_idle_for(IDLE_DELAY)
                 && read_time.is_none_or(|time| time.elapsed() >= IDLE_DELAY);
+            // The reclamation below deletes an idle target's pool, and also ends after a failure.
+            if self.is_preallocation_requested.swap(false, Ordering::Relaxed)
+                && !is_idle
+                && matches!(self.run_critical_io(|| self.preallocate_segment()), Ok(true))
+            {
+                self.is_preallocation_requested.store(true, Ordering::Relaxed);
+                self.reclamation_signal.notify_thread();
+            }
             match self.run_critical_io(|| self.reclaim_space(is_idle)) {
                 Ok(true) => self.reclamation_signal.notify_thread(),
                 Ok(false) => {}

@@ -260,3 +260,16 @@ fn preallocated_segments_are_accounted_and_an_idle_or_restarted_target_releases_
     let _store = open_without_maintenance(&disk).unwrap();
     assert_eq!(sum_file_sizes(&disk, SPARE_SEGMENT_NAME), 0);
 }
+
+#[test]
+fn a_target_that_becomes_idle_stops_preallocating() {
+    let (disk, store) = open_store();
+    store.engine.is_preallocation_requested.store(true, Ordering::Relaxed);
+    wait_until("the target has no segment and no request for one in 100 samples", || {
+        (0..100).all(|_| {
+            thread::sleep(Duration::from_millis(1));
+            !store.engine.is_preallocation_requested.load(Ordering::Relaxed)
+                && sum_file_sizes(&disk, "segment") == 0
+        })
+    });
+}
