@@ -100,7 +100,9 @@ swap's sources are standbys until they are retired. It reported 78 and 101 false
 ten servers that the surviving logs declare down had a fault. A standby now counts only beside an incomplete member,
 which left 0 and 1 in run 12. Runs 10 and 11 therefore say nothing about false failovers on links. A later run
 still counted 15 for five faults, while the leader's log showed no false one. We attribute the rest to swaps' sources, which stay while
-their object is degraded. The product now reports those as retiring, not as standbys. The harness therefore misses the failover of a replica that is being migrated, unless its server is declared down.
+their object is degraded. The product now reports those as retiring, not as standbys.
+A source also retires when it fails, so the harness counts one that retires without a new generation, which every swap
+starts. The runs above lacked that rule, and missed such a failover unless its server was declared down.
 
 **12. Returning servers made intact data count as lost** (simulator, 1 seed in 100,000). Catch-up passes that found no
 source while both complete replicas were down still counted when those returned. `status` listed the file as damaged,
