@@ -34,8 +34,9 @@ records every POSIX call on real mounts while nodes fail, and checks the record.
 | 15, 14 machines | 4ce9427 with the scenario `cached-modes`, saturation | 10 min, the third schedule of run 11, 1.5 million calls | Clean; slowest 2.97 s |
 | 16, 14 machines | The same with the queue of 8ba2e72 | 6 min, the first 20 faults of run 11, 1.0 million calls | Clean; slowest 3.68 s |
 | 17, 12 machines | Near 8ba2e72, four storage servers, saturation | 5 min, slow disks and one-way partitions, 0.7 million calls | **Not clean:** 7 stalls of up to 8.2 s and one `EAGAIN` on a soft mount, all after one fault (finding 13). No wrong result. |
+| 18, 14 machines | 6d62d12, saturation | 5 min, the faults of run 17, 0.9 million calls | **Not clean:** one write of 5.6 MB took 6.4 s (finding 13). No wrong result. A storage machine was lost after 53 s, for an unknown reason. |
 
-Runs 14 to 16 logged slow requests. They and run 17 were not independent of the fixes, and skipped the leak check. Runs 10 to 17 used release builds without link-time optimization. In run 11 a destroyed server stayed away for 8 minutes.
+All of runs 14 to 18 but 17 logged slow requests. They were not independent of the fixes, and skipped the leak check. Runs 10 to 18 used release builds without link-time optimization. In run 11 a destroyed server stayed away for 8 minutes.
 All its data was rebuilt when a second one was destroyed after 6, and clients lost power and sessions meanwhile.
 
 ## Findings
@@ -108,10 +109,11 @@ starts. The runs above lacked that rule, and missed such a failover unless its s
 source while both complete replicas were down still counted when those returned. `status` listed the file as damaged,
 and a read of a corrupt block failed although the other copy was intact. A pass now counts only if it could ask every replica.
 
-**13. Two saturated servers pass 5 s** (open). In run 17 a slow disk was avoided after 1.2 s, while the workload drained another of the
+**13. Two or three saturated servers pass 5 s** (open). In run 17 a slow disk was avoided after 1.2 s, while the workload drained another of the
 four servers. Calls then took up to 8.2 s until the saturation ended, also after the disk had recovered. We provoked 5.9 s in the same way.
 One of the two remaining servers had no idle CPU time, and the slowest writes went to it, at 3 to 7 MiB/s for one object, while neither of its disks had a queue. We suspect that
 they wait in its replication connections, which carry many objects but get no larger share than a client's connection. We did not confirm that.
+Run 18 had three servers left, beside a lost, a slow and a draining one. Its slow write was six sequential requests, while one disk had 100 MiB queued.
 
 ## Can the checks fail?
 
