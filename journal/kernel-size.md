@@ -42,3 +42,6 @@ fail it for every file that was written in the last 5 s. Neither was built.
 - From reading the new code: a reader's open could raise the size between two requests of one long append, whose rest was then taken
   for plain writes. A raised size now excludes an append only once a plain write has held the inode lock.
 - From the source: a lock relative to `SEEK_END` was placed at the raised size, where it excluded nobody.
+- **`{ make; cat results; } > log` failed with `EFBIG` under a `tail -f` on the same mount.** `make` sets `O_APPEND` with
+  `F_SETFL`, which sends no request, so its position came from the raised size. A write-only handle now prevents raising it for
+  read-only ones, and `copy_file_range` appends at such a position, as `write` did.

@@ -21,6 +21,7 @@ use std::time::{Duration, Instant};
 use fuser::{INodeNo, Notifier};
 use parking_lot::Mutex;
 use stripefs_client::{Attributes, FileId};
+use stripefs_layout::MAX_FILE_SIZE;
 use tokio::sync::{Notify, OwnedRwLockWriteGuard, RwLock, oneshot, watch};
 
 pub(crate) use self::readers::HandleUse;
@@ -48,7 +49,7 @@ struct State {
     /// The bounds of the kernel's size, unless it is inflated. They differ because it can discard any reply.
     min_size: u64,
     max_size: Option<u64>,
-    /// The writer and the end of the latest write.
+    /// The writer and the end of the latest write, until only read-only handles remain.
     last_write: Option<(Writer, u64)>,
     has_concurrent_writers: bool,
     /// A reply has raised `size` since the first write, so the kernel may have discarded it.
@@ -205,7 +206,8 @@ impl KernelInode {
     /// Returns whether the kernel took `offset` from an inflated size, as it does for `RWF_APPEND`.
     pub(crate) fn is_inflated_offset(&self, offset: u64) -> bool {
         let state = self.state.lock();
-        offset >= INFLATED_BASE && (state.may_be_inflated || state.inflated_size.is_some())
+        (INFLATED_BASE..=INFLATED_BASE + MAX_FILE_SIZE).contains(&offset)
+            && (state.may_be_inflated || state.inflated_size.is_some())
     }
 
     /// Converts a lock's offset that the kernel has computed from an inflated size, as it does for `SEEK_END`.

@@ -4,7 +4,8 @@
 //! offset. A read lease makes that unnecessary, because the size is inflated before the lease is returned.
 //!
 //! It applies to files with a read-only handle, and to those with asynchronous I/O, of which `O_DIRECT` is a sign.
-//! Other files keep their true size, which the position after `RWF_APPEND` and loop devices depend on.
+//! Other files keep their true size, which the position after `RWF_APPEND` and loop devices depend on. So does a
+//! file with a write-only handle, such as a redirected standard output, on which `make` sets `O_APPEND` unnoticed.
 
 use std::time::Instant;
 
@@ -19,6 +20,8 @@ pub(crate) struct HandleUse {
     pub(crate) appends: bool,
     /// Opened with `O_RDONLY`, and not by `execve`.
     pub(crate) only_reads: bool,
+    /// Opened with `O_WRONLY`.
+    pub(crate) only_writes: bool,
     pub(crate) has_direct_flag: bool,
 }
 
@@ -26,6 +29,7 @@ pub(crate) struct HandleUse {
 pub(super) struct Readers {
     handle_count: usize,
     read_only_handle_count: usize,
+    write_only_handle_count: usize,
     has_asynchronous_writes: bool,
     has_lost_lease: bool,
     /// An opener is outside the mount's PID namespace, so its `lseek` could not be given the true size.
@@ -53,7 +57,8 @@ impl State {
     fn needs_inflation(&self) -> bool {
         let readers = &self.readers;
         let has_asynchronous_io = self.uses_direct_flag || readers.has_asynchronous_writes;
-        (readers.has_read_only_handles() || has_asynchronous_io && readers.handle_count > 0)
+        (readers.has_read_only_handles() && readers.write_only_handle_count == 0
+            || has_asynchronous_io && readers.handle_count > 0)
             && readers.has_lost_lease
             && !readers.has_unknown_opener
             && self.can_inflate()
@@ -67,6 +72,7 @@ impl KernelInode {
         state.uses_direct_flag |= handle.has_direct_flag;
         state.readers.handle_count += 1;
         state.readers.read_only_handle_count += usize::from(handle.only_reads);
+        state.readers.write_only_handle_count += usize::from(handle.only_writes);
         state.readers.has_unknown_opener |= thread_id == 0;
     }
 
@@ -75,7 +81,12 @@ impl KernelInode {
         state.append_handle_count -= usize::from(handle.appends);
         state.readers.handle_count -= 1;
         state.readers.read_only_handle_count -= usize::from(handle.only_reads);
-        if handle.appends {
+        state.readers.write_only_handle_count -= usize::from(handle.only_writes);
+        if state.readers.handle_count == state.readers.read_only_handle_count {
+            // No write is running, so each later `O_APPEND` open would pause writes for nothing.
+            state.last_write = None;
+        }
+        if handle.appends || handle.only_writes {
             self.inflate_for_readers(&mut state);
         }
     }

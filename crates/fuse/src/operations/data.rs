@@ -124,6 +124,8 @@ impl FileSystem {
         if caller.uid != 0 {
             self.clear_privileges(caller, &destination).await?;
         }
+        // An append can leave the descriptor's position at an inflated size.
+        let appends = destination.inode.is_inflated_offset(destination_offset);
         let mut copied_length = 0;
         while copied_length < length {
             let chunk_length = (length - copied_length).min(COPY_CHUNK_SIZE);
@@ -131,8 +133,13 @@ impl FileSystem {
                 let data = source.file.read_at(source_offset + copied_length, chunk_length as usize).await?;
                 let length = data.len() as u64;
                 if length > 0 {
-                    destination.file.write_at(destination_offset + copied_length, data).await?;
-                    destination.inode.record_extension(destination_offset + copied_length + length);
+                    let mut offset = destination_offset + copied_length;
+                    if appends {
+                        offset = destination.file.append_data(data).await?;
+                    } else {
+                        destination.file.write_at(offset, data).await?;
+                    }
+                    destination.inode.record_extension(offset + length);
                 }
                 Ok(length)
             };

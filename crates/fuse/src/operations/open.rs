@@ -140,6 +140,7 @@ impl FileSystem {
         let usage = HandleUse {
             appends: is_appending(flags),
             only_reads: !is_writable(flags) && flags.0 & EXECUTE_FLAG == 0,
+            only_writes: flags.acc_mode() == OpenAccMode::O_WRONLY,
             has_direct_flag: flags.0 & libc::O_DIRECT != 0,
         };
         inode.record_open(usage, caller.thread_id);

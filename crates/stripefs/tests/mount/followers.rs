@@ -6,6 +6,8 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::thread;
 
+use rustix::fs::OFlags;
+
 use crate::support::*;
 use crate::system_calls::*;
 
@@ -81,6 +83,42 @@ fn followed_file_keeps_its_permissions_and_local_positions() {
         writer.set_permissions(Permissions::from_mode(mode)).unwrap();
         assert_eq!(rustix::fs::access(&path, rustix::fs::Access::EXEC_OK).is_ok(), mode == 0o755);
     }
+}
+
+/// Appends as `make` does to its standard output.
+fn append_with_temporary_flag(mut file: &File, data: &[u8]) {
+    rustix::fs::fcntl_setfl(file, OFlags::APPEND).unwrap();
+    file.write_all(data).unwrap();
+    rustix::fs::fcntl_setfl(file, OFlags::empty()).unwrap();
+}
+
+#[test]
+fn redirected_output_keeps_its_position_beside_a_reader() {
+    let directory = SharedDirectory::create();
+    let path = directory.get_path(1, "file");
+    // A writer on the other mount prevents leases.
+    let _writer = open_file(&directory.get_path(0, "file"));
+    let reader = File::open(&path).unwrap();
+    let mut output = File::create(&path).unwrap();
+    output.write_all(b"first").unwrap();
+    append_with_temporary_flag(&output, b"second");
+    assert_eq!(output.stream_position().unwrap(), 11);
+    drop(output);
+    wait_until("the size is inflated again", || is_inflated(&reader));
+}
+
+#[test]
+fn only_offsets_from_an_inflated_size_append() {
+    let directory = SharedDirectory::create();
+    let [_writer, output] = directory.open_on_both_mounts("file");
+    let reader = File::open(directory.get_path(1, "file")).unwrap();
+    wait_until("the size is inflated", || is_inflated(&reader));
+    append_with_temporary_flag(&output, b"first");
+    let source = open_file(&directory.get_path(1, "source"));
+    source.write_all_at(b"second", 0).unwrap();
+    assert_eq!(rustix::fs::copy_file_range(&source, None, &output, None, 100), Ok(6));
+    assert_eq!(get_errno(output.write_at(b"x", i64::MAX as u64 - 1)), libc::EFBIG);
+    assert_eq!(read_content(&reader), b"firstsecond");
 }
 
 #[test]
