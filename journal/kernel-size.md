@@ -45,3 +45,5 @@ fail it for every file that was written in the last 5 s. Neither was built.
 - **`{ make; cat results; } > log` failed with `EFBIG` under a `tail -f` on the same mount.** `make` sets `O_APPEND` with
   `F_SETFL`, which sends no request, so its position came from the raised size. A write-only handle now prevents raising it for
   read-only ones, and `copy_file_range` appends at such a position, as `write` did.
+- **Through overlayfs, 1,336 of 1,421 `lseek(SEEK_END)` calls of four threads returned the raised size.** Their descriptors are the
+  overlay's, so the refresh found none. Overlayfs opens with `O_NOATIME` where its mounter may, and that flag now prevents raising.

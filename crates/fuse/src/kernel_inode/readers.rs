@@ -23,6 +23,8 @@ pub(crate) struct HandleUse {
     /// Opened with `O_WRONLY`.
     pub(crate) only_writes: bool,
     pub(crate) has_direct_flag: bool,
+    /// Opened with `O_NOATIME`, as overlayfs opens the files of its layers.
+    pub(crate) may_be_stacked: bool,
 }
 
 #[derive(Default)]
@@ -32,7 +34,7 @@ pub(super) struct Readers {
     write_only_handle_count: usize,
     has_asynchronous_writes: bool,
     has_lost_lease: bool,
-    /// An opener is outside the mount's PID namespace, so its `lseek` could not be given the true size.
+    /// An opener is outside the mount's PID namespace or behind overlayfs, so its `lseek` could not be given the true size.
     has_unknown_opener: bool,
     /// The thread of the latest `lseek(SEEK_END)`, until that is known to have returned.
     seeking_thread: Option<u32>,
@@ -73,7 +75,7 @@ impl KernelInode {
         state.readers.handle_count += 1;
         state.readers.read_only_handle_count += usize::from(handle.only_reads);
         state.readers.write_only_handle_count += usize::from(handle.only_writes);
-        state.readers.has_unknown_opener |= thread_id == 0;
+        state.readers.has_unknown_opener |= thread_id == 0 || handle.may_be_stacked;
     }
 
     pub(crate) fn record_close(&self, handle: HandleUse) {

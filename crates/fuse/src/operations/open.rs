@@ -142,6 +142,7 @@ impl FileSystem {
             only_reads: !is_writable(flags) && flags.0 & EXECUTE_FLAG == 0,
             only_writes: flags.acc_mode() == OpenAccMode::O_WRONLY,
             has_direct_flag: flags.0 & libc::O_DIRECT != 0,
+            may_be_stacked: flags.0 & libc::O_NOATIME != 0,
         };
         inode.record_open(usage, caller.thread_id);
         watch_lease(&file, &inode);

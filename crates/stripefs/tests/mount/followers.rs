@@ -107,6 +107,17 @@ fn redirected_output_keeps_its_position_beside_a_reader() {
     wait_until("the size is inflated again", || is_inflated(&reader));
 }
 
+/// The mount finds no descriptor of such a reader, so it could not correct the size for `lseek(SEEK_END)`.
+#[test]
+fn file_that_is_opened_as_by_overlayfs_keeps_its_true_size() {
+    let directory = SharedDirectory::create();
+    let _writer = open_file(&directory.get_path(0, "file"));
+    let path = directory.get_path(1, "file");
+    let reader = File::options().read(true).custom_flags(libc::O_NOATIME).open(path).unwrap();
+    reader.metadata().unwrap();
+    assert!(!is_inflated(&reader));
+}
+
 #[test]
 fn only_offsets_from_an_inflated_size_append() {
     let directory = SharedDirectory::create();
