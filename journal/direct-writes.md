@@ -83,9 +83,17 @@ Once the disk is slow, 512 MiB in flight take over 2 s even without a drain, whi
 | After | 455 (441–530) | 6.3 (6.3–6.8) | 8.9 (8.8–10.6) | 28 (19–30) |
 
 These ranges overlap, and we did not measure the two changes separately. In four of the six runs, a target was wrongly failed
-over as a slow disk, at 8 to 18 MB/s against a median of 37 to 80. No disk is now suspect while half of its pool is backlogged;
-these runs were not repeated with that rule. p99 is also above the 4.0 to 4.6 s of the 14 GiB runs, whose layout still kept each
-writer on one object. We suspect that writers now collect at the slowest object.
+over as a slow disk, at 8 to 18 MB/s against a median of 37 to 80. No disk is now suspect while half of its pool is backlogged.
+With that rule, none of six more runs had a failover. They also show the second change by itself:
+
+| 14 GiB, three alternating runs | Rate | p99 (s) | Slowest (s) | Drain (s) |
+|---|--:|--:|--:|--:|
+| A fixed guarantee of 4 | 459 (459–519) | 7.9 (6.8–9.4) | 11.4 (9.4–15.8) | 24 (20–24) |
+| Falling with the latency (chosen) | 491 (423–506) | 6.3 (6.2–6.7) | 8.2 (7.6–9.2) | 22 (22–25) |
+
+Both are worse than the direct runs under [Decision](#decision), which had 604, a p99 of 4.0 to 4.2 s, slowest writes of 5.7 to 7.7 s
+and drains of 9 to 16 s. Those ran on another instance of that machine, and before rows of stripe units started at a pseudorandom object. We suspect
+that writers, which that older layout kept on one object each, now collect at the slowest one. We did not isolate it.
 
 ## Reads
 
