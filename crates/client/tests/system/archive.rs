@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use stripefs_archive::TierFaults;
 use stripefs_client::*;
-use stripefs_layout::MigrationId;
+use stripefs_layout::{MigrationId, ServerId};
 use stripefs_protocol::metadata::{
     ArchiveAction, CancelMigration, GetMigrations, MetadataRequest, MigrationPhase, PauseMigrations,
-    Residency, SessionRequest,
+    Residency, ServerState, SessionRequest, SetServerState,
 };
 use stripefs_protocol::storage::{Mutate, Operation, StorageRequest};
 use tokio::time::{Instant, sleep};
@@ -286,4 +286,14 @@ async fn a_restore_finishes_although_its_primaries_are_unloaded_between_retries(
     fixture.cluster.tier.set_faults(TierFaults::default());
     sleep_seconds(20).await;
     assert_eq!(fixture.get_residency().await, Residency::Online);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_uses_a_draining_server_if_reads_would_otherwise_wait() {
+    let fixture = Fixture::start().await;
+    fixture.archive_and_release().await;
+    let request = SetServerState { servers: [0, 1, 2].map(ServerId).into(), state: ServerState::Draining };
+    fixture.client.get_administration().call(request).await.unwrap();
+    let read = tokio::time::timeout(Duration::from_secs(5), read_runs(&fixture.file));
+    assert_eq!(read.await.unwrap(), [(1, SIZE)]);
 }

@@ -21,6 +21,7 @@ pub enum BackingChange {
     /// Gives a released file objects, ahead of its queued migrations.
     Restore {
         components: Vec<(u16, Vec<Vec<TargetId>>)>,
+        uses_draining_servers: bool,
         bandwidth_limit: Option<u64>,
     },
     SetRestoreError(Option<String>),
@@ -37,11 +38,11 @@ pub fn apply_change(
 ) -> Result<(), UpdateError> {
     match change {
         BackingChange::Restripe(restripe) => swap_objects(update, *restripe),
-        BackingChange::Restore { components, bandwidth_limit } => {
+        BackingChange::Restore { components, uses_draining_servers, bandwidth_limit } => {
             check_condition(update.record.is_released(), "the file is not released")?;
             let intent = MigrationIntent { bandwidth_limit, ..MigrationIntent::new(CopyPriority::Restore) };
             let id = enqueue_migration(update, intent);
-            start_fill(update, id, components)
+            start_fill(update, id, components, uses_draining_servers)
         }
         BackingChange::SetRestoreError(error) => {
             update.record.archive.restore_error = error;
@@ -91,11 +92,12 @@ pub(super) fn start_fill(
     update: &mut FileUpdate,
     id: MigrationId,
     components: Vec<(u16, Vec<Vec<TargetId>>)>,
+    uses_draining_servers: bool,
 ) -> Result<(), UpdateError> {
     check_condition(dequeue_migration(update, id)?, "the migration is not queued")?;
     RUNNING_MIGRATIONS.put_row(update.transaction, &id, &update.file);
     update.counters.running_migration_count += 1;
-    allocate_components(update, components, false)?;
+    allocate_components(update, components, uses_draining_servers)?;
     update.record.start_barrier(None, false);
     let (generation, moved_bytes) = (update.record.generation, update.record.get_backed_bytes());
     let report = update_report(update, id, |report| {

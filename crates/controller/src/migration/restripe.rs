@@ -105,5 +105,5 @@ pub(super) fn swap_objects(update: &mut FileUpdate, restripe: Restripe) -> Resul
         record.seal_state = SealState::Unsealed;
     }
     update_report(update, id, |report| report.old_generation = generation)?;
-    start_fill(update, id, plan.components)
+    start_fill(update, id, plan.components, false)
 }

@@ -28,6 +28,11 @@ pub fn plan_component(
     plan(false, false).or_else(|_| plan(true, false)).or_else(|_| plan(true, true))
 }
 
+pub fn has_draining_target(cluster: &ClusterMap, components: &[(u16, Vec<Vec<TargetId>>)]) -> bool {
+    let mut targets = components.iter().flat_map(|(_, write_sets)| write_sets).flatten();
+    targets.any(|&target| cluster.is_draining(target))
+}
+
 fn choose_write_sets(
     candidates: &Candidates,
     record: &FileRecord,

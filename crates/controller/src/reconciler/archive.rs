@@ -16,7 +16,7 @@ use crate::archive::state::ArchiveJob;
 use crate::command::file::FileChange;
 use crate::migration::MigrationChange;
 use crate::migration::backing::BackingChange;
-use crate::planning::allocation::plan_component;
+use crate::planning::allocation::{has_draining_target, plan_component};
 use crate::planning::placement::hash_pair;
 use crate::scheduler::pause::find_pause;
 use crate::scheduler::slots::SlotRequest;
@@ -141,9 +141,13 @@ impl Reconciler {
             match plan_objects(step, hash_pair(self.seed, step.record.revision)) {
                 Ok(components) => {
                     let bandwidth_limit = self.restore.demand.flatten();
+                    let uses_draining_servers = has_draining_target(step.cluster, &components);
                     self.restore.fill_start_time = step.now + FILL_DELAY;
-                    step.changes
-                        .push(FileChange::Backing(BackingChange::Restore { components, bandwidth_limit }));
+                    step.changes.push(FileChange::Backing(BackingChange::Restore {
+                        components,
+                        uses_draining_servers,
+                        bandwidth_limit,
+                    }));
                 }
                 Err(error) => {
                     self.restore.demand = None;

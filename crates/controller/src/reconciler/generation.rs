@@ -10,7 +10,7 @@ use stripefs_protocol::metadata::MetadataError;
 use super::{Reconciler, Step};
 use crate::cluster::TICK_INTERVAL;
 use crate::command::file::{FileChange, ObjectTotals};
-use crate::planning::allocation::plan_component;
+use crate::planning::allocation::{has_draining_target, plan_component};
 use crate::planning::placement::hash_pair;
 use crate::state::{FileRecord, SealState};
 
@@ -137,7 +137,6 @@ fn plan_write(step: &Step, ranges: &[Range<u64>], seed: u64) -> Result<FileChang
         Ok((index, plan_component(step.cluster, record, index, min_copies, hash_pair(seed, index.into()))?))
     });
     let components: Vec<_> = components.collect::<Result<_, MetadataError>>()?;
-    let mut targets = components.iter().flat_map(|(_, write_sets)| write_sets).flatten();
-    let uses_draining_servers = targets.any(|&target| step.cluster.is_draining(target));
+    let uses_draining_servers = has_draining_target(step.cluster, &components);
     Ok(FileChange::PrepareWrite { components, uses_draining_servers })
 }
