@@ -9,7 +9,7 @@ mod disk_record;
 mod host_list;
 pub mod local;
 mod monitoring;
-mod mount_table;
+pub mod mount_table;
 mod node;
 mod output;
 mod pid_file;

@@ -110,10 +110,9 @@ impl Machines {
     }
 
     pub fn unmount(&self) {
-        // It also works for a user other than root.
-        expect_success(
-            Command::new("fusermount3").args(["-u", "-z"]).arg(self.get_path("mnt")).output().unwrap(),
-        );
+        // The mount point itself may be dead.
+        let mount_point = self.directory.path().canonicalize().unwrap().join("mnt");
+        stripefs::mount_table::detach_mounts(&mount_point).unwrap();
     }
 }
 
