@@ -189,6 +189,8 @@ fn write_fixture(archive: &Path) {
     let mut manifest = describe_tree(&cluster);
     wait_until("the servers crash with writes that only their logs hold", || {
         cluster.start().unwrap();
+        // The first write after a restart waits for old leases, and idle targets write a checkpoint meanwhile.
+        writer.write_range("logged/restriped", 0, KIB);
         let indexes: Vec<_> = servers.iter().map(read_index).collect();
         writer.write_range("logged/restriped", rand::random_range(1..KIB), 200 * KIB);
         let stat = cluster.get_path(0, "logged/restriped").metadata().unwrap();
