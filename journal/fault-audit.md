@@ -35,8 +35,17 @@ records every POSIX call on real mounts while nodes fail, and checks the record.
 | 16, 14 machines | The same with the queue of 8ba2e72 | 6 min, the first 20 faults of run 11, 1.0 million calls | Clean; slowest 3.68 s |
 | 17, 12 machines | Near 8ba2e72, four storage servers, saturation | 5 min, slow disks and one-way partitions, 0.7 million calls | **Not clean:** 7 stalls of up to 8.2 s and one `EAGAIN` on a soft mount, all after one fault (finding 13). No wrong result. |
 | 18, 14 machines | 6d62d12, saturation | 5 min, the faults of run 17, 0.9 million calls | **Not clean:** one write of 5.6 MB took 6.4 s (finding 13). No wrong result. A storage machine was lost after 53 s, for an unknown reason. |
+| 19, 14 machines | 4065a70, saturation | 30 min, the three schedules of run 11 with new seeds, 66 faults, 4.8 million calls, 3,557 finished migrations and restripes, 85 drains | Clean, with full redundancy, a clean `fsck` and no leak. Slowest 3.00 s, saturated and without a fault; 2.96 s under a single fault; 1.61 s on slow disks. |
+| 20, one machine | 4065a70, disk images, saturation | 30 min, 189 faults of all 30 kinds, 3.9 million calls | Clean, with `fsck` before each fault, full redundancy and no leak. Slowest 2.73 s under a single fault; no false failover. |
 
-All of runs 14 to 18 but 17 logged slow requests. They were not independent of the fixes, and skipped the leak check. Runs 10 to 18 used release builds without link-time optimization. In run 11 a destroyed server stayed away for 8 minutes.
+Runs 19 and 20 followed the fixes and were independent of them. Each ran once. Neither repeats the schedule of finding 13. In run 19 one client
+counted 4 failovers without a fault, too few for a storm, and the other none. We did not find their cause; each server and disk that the
+surviving logs declare down or slow had a fault.
+
+Beside them, 100,000 simulator seeds found finding 14. The test suite ran on two cores of Linux 7.3: 640 tests passed, among them all 63 of
+the mount, and one hung (finding 15).
+
+All of runs 14 to 18 but 17 logged slow requests. They were not independent of the fixes, and skipped the leak check. Runs 10 to 20 used release builds without link-time optimization. In run 11 a destroyed server stayed away for 8 minutes.
 All its data was rebuilt when a second one was destroyed after 6, and clients lost power and sessions meanwhile.
 
 ## Findings
@@ -115,6 +124,15 @@ One of the two remaining servers had no idle CPU time, and the slowest writes we
 they wait in its replication connections, which carry many objects but get no larger share than a client's connection. We did not confirm that.
 Run 18 had three servers left, beside a lost, a slow and a draining one. Its slow write was six sequential requests, while one disk had 100 MiB queued.
 
+**14. A restore could not use a draining server** (simulator, seed 13741 at 4065a70). Of four servers one was draining, one was cut off, and one
+had a disk that was avoided as slow. The plan for a released file's new objects fell back to the draining server, but only a write's command could
+permit that. Every proposal was refused, and reads of the file were still waiting after 5 s. A restore now carries the same permission (3fc6619),
+and all 100,000 seeds pass. Runs 19 and 20 precede that fix.
+
+**15. The test suite hung as root without `fusermount3`.** The fixture for several machines ran that program to unmount, and panicked in its
+destructor. With the nodes killed, the removal of its directory then waited on the hard mount forever. We killed the mount and installed the
+program, so that the remaining tests ran. The fixture now unmounts as the product does (c8605bd).
+
 ## Can the checks fail?
 
 Each row removes one rule from the product, on real processes.
@@ -143,5 +161,21 @@ all in the older convergence check and none in it.
 
 ## Not covered
 
-`mmap` under faults; archive tiers on several machines; a failed flush on several machines; clock rates on real machines;
-the calls in flight on a client that loses power.
+The harness checks durability, freshness, atomicity, the content after migrations, leaks, stalls, errors and recovery directly. It does not check
+these promises, or only in part:
+
+| Promise | Gap | Other coverage |
+|---|---|---|
+| The kernel's cache: `mmap`, `sendfile`, `copy_file_range`, AIO, `io_uring`, `O_DIRECT`, `RWF_APPEND`, `lseek` | The workload makes none of these calls. | Mount tests, without server faults |
+| Permissions, extended attributes, links, times, byte-range and open file description locks | Likewise. It takes whole-file locks and changes modes. | Mount tests |
+| Fresh names | The calls on a directory are sequential, except for the race for `O_EXCL`. | Mount tests, the simulator |
+| Freshness and atomicity between machines | Only `exchange` and `locks`; linearizability is checked among one machine's mounts. A client that loses power is not checked. | The simulator |
+| Migrations yield to load | Only the 5 s limit. The slowdown is not measured, and an aborted migration passes. | Tests in virtual time |
+| A stale generation is refused; a failed write is never applied later | Only through wrong content. A write without a deadline was missed. | The simulator |
+| The library's errors | All file I/O goes through mounts. | The simulator |
+| `EIO` without an intact copy, `ENOSPC` on a full cluster, I/O without a metadata majority, failure domains of several servers | No fault produces these. | Cluster tests, controller tests, tests in virtual time |
+| 1.5 s for a recall, 36 s for a dead client's locks, 5 s for a soft error | The limits are 5 s, 90 s, and 11 s for reads only. | |
+| `close` and `fsync` report a failed write; signals end a wait | Not checked | Mount tests |
+| The limits on hard links and locks | Not reached | No test names their errors. |
+| Archive tiers, failed flushes, rollback and corruption | On one machine only. Run 19 had no tier, so it released no file. | The simulator |
+| Clock rates | Equal on real machines | The simulator |

@@ -61,6 +61,8 @@ missed most of them.
 | b66dd93 | 0 of 48,000 | With links to the leader as single faults, and the change below. |
 | bba02b4 | 2 | 1 read waited over 5 s behind a restripe's fills on a slow link (seed 72204). 1 read failed although a returning replica was intact (seed 49848; [fault-audit.md](fault-audit.md), finding 12). |
 | 40db8a0 | 0 | With both fixes. The slowest call under a single fault took 4.91 s. |
+| 4065a70 | 1 | A read of a released file waited, because its restore could not use a draining server (seed 13741; [fault-audit.md](fault-audit.md), finding 14). |
+| 3fc6619 | 0 | The same seeds, with that fix. The slowest call under a single fault took 4.23 s. |
 
 The three reads of 3e94f16 are two failures at once, and waiting is the right answer. The simulator counted them as one, because
 it ended a corruption fault when it injected it. That fault now lasts until the data is repaired, which it also requires.
