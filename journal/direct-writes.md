@@ -93,7 +93,22 @@ With that rule, none of six more runs had a failover. They also show the second 
 
 Both are worse than the direct runs under [Decision](#decision), which had 604, a p99 of 4.0 to 4.2 s, slowest writes of 5.7 to 7.7 s
 and drains of 9 to 16 s. Those ran on another instance of that machine, and before rows of stripe units started at a pseudorandom object. We suspect
-that writers, which that older layout kept on one object each, now collect at the slowest one. We did not isolate it.
+that writers, which that older layout kept on one object each, now collect at the slowest one. The next section isolates that.
+
+## Rotated rows
+
+Three alternating runs of a 14 GiB `drain-growing`, with release builds that differ only in the rotation:
+
+| | Rate | p99 (s) | Slowest (s) | Drain (s) |
+|---|--:|--:|--:|--:|
+| Rotated rows (chosen) | 567, 667, 528 | 2.5, 1.9, 3.8 | 3.2, 2.9, 5.4 | 6.9, 5.8, 8.2 |
+| Every row starts at object 0 | 849, 624, 614 | 1.2, 2.0, 1.8 | 1.4, 2.5, 2.5 | 6.2, 7.3, 7.9 |
+
+So the rotation costs this case about 10% of its rate, within the noise, and it lengthens the tail. The case's stride is a multiple of a row.
+Without the rotation each writer stays on one object, which caps that object's queue at an eighth of the bytes in flight. With it, writers
+can collect at the slowest object, as they would with any other stride. The same coincidence costs `segmented` 30% without the rotation
+([write-path.md](write-path.md#three-changes-to-the-main-job)), because all its writers then share one object. We kept the layout whose behaviour does not
+depend on the stride. A limit on each client's bytes in flight per object would only move the queue, so we did not build one.
 
 ## Reads
 

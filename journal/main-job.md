@@ -35,7 +35,7 @@ after the point at which the disk slows down. We did not isolate the change; the
 ## Runs of at least 15 s
 
 The runs above last 2 to 12 s. At `95169e5` we sized the disk runs for 15 s at the rates that we expected, and they took 26
-to 47 s. [docs/performance.md](../docs/performance.md#main-job) has the figures. `drain-small` kept its lead (2.8 x), but
+to 47 s. Against Ceph, `drain-growing` reached 351 and 399 MiB/s, `drain` 232 and 323, and `drain-small` 327 and 117. So `drain-small` kept its lead (2.8 x), but
 `drain-growing` fell from 1.8 x Ceph to 0.88 x, level with `baseline`, and its slowest writes took 5.9 to 9.7 s.
 
 [direct-writes.md](direct-writes.md) has the later profile. What the figures showed at the time:
@@ -47,3 +47,7 @@ to 47 s. [docs/performance.md](../docs/performance.md#main-job) has the figures.
   Ceph also writes into preallocated files, while our segments grow.
 - The overwrite guarantee of [io-classes.md](io-classes.md#overwrites-and-growth) makes `drain` last 34 to 44 s, against Ceph's
   5 to 6, and yet the writers kept only 47% of `overwrite`. That reference ran for 15 s and varied from 262 to 600 MiB/s.
+
+With equal sizes and direct writes ([performance.md](../docs/performance.md#main-job)), Ceph is still ahead in `drain-growing`. Without a drain the two are level, at the
+disk's limit. Ceph's drain ends in 2 to 5 s and ours in 12 to 28, during which a quarter of the replicas have a third copy. `baseline` has the same rate,
+so the direct writes' gain is not visible at this size; its slowest write is 2 to 3 times as long.
