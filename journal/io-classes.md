@@ -63,7 +63,7 @@ The conclusion above was wrong: the throttle did not cause that regression. The 
 With 2 of 8 servers draining, writers store 2.5 copies instead of 2, so on a saturated disk they keep at most 80%. They keep
 75% only if the copy moves under a sixth of their bytes. That suffices when they overwrite the file, because each forwarded
 write replaces a part of the copy. When they extend it, nothing is replaced, and the shortest drain costs least.
-Single runs on disk, each against the overwrites without a drain in its session:
+Single runs on disk, each against the overwrites without a drain in its series:
 
 | Guarantee for writes to the drained file | `drain`: MiB/s | Without a drain | p99 / median | Drain (s) |
 |---|--:|--:|--:|--:|

@@ -81,7 +81,7 @@ guess too; see [Long runs](#long-runs-measure-the-hypervisors-memory).
 # Second attempt
 
 These figures are from builds without LTO, on Linux 6.18 and 32 vCPUs with AVX-512. Other jobs were suspended, but the host
-was shared and some tests kept running. Runs last 1 to 3 s, and equal settings differed by up to 25% between sessions.
+was shared and some tests kept running. Runs last 1 to 3 s, and equal settings differed by up to 25% between series.
 `b8cb106` has most of the variants.
 
 ## A measured limit
@@ -103,10 +103,10 @@ The better bound is the engine's write stage, which is serial per target at abou
 
 | Change | Small | CPU s/GB | 128 writers of 1 MiB | CPU s/GB |
 |---|--:|--:|--:|--:|
-| Before (session A) | 882–1,023 | 18.2–21.0 | 1,507–1,933 | 8.4–10.0 |
+| Before (series A) | 882–1,023 | 18.2–21.0 | 1,507–1,933 | 8.4–10.0 |
 | Records without copies | 1,049–1,105 | 16.2–17.5 | 1,404–2,616 | 6.9–10.2 |
 | … and sending from the thread that has the data | 993–1,268 | 15.1–19.2 | 1,556–2,873 | 7.0–9.5 |
-| Before (session B) | 844–967 | 18.1–19.5 | 1,300–1,655 | 8.3–10.1 |
+| Before (series B) | 844–967 | 18.1–19.5 | 1,300–1,655 | 8.3–10.1 |
 | Both | 1,080–1,131 | 15.5–16.0 | 1,658–1,894 | 7.6–8.6 |
 | Both, with a copy in place of AES-GCM (a temporary patch) | 1,138–1,199 | 14.5–15.6 | 1,787–1,930 | 7.3–8.2 |
 
@@ -131,14 +131,14 @@ Timestamps along one write, as means in µs since the client sent it:
 No stage dominates, no thread is over half busy, and 42% of the CPUs are idle. Each hand-over costs 170 to 250 µs on an idle
 machine, and twice that under load. Wake-ups and context switches take 27% of the busy time, and AES-GCM and CRC-32C 5%.
 
-| Variant, against the default of its session | Small | CPU s/GB | Segmented |
+| Variant, against the default of its series | Small | CPU s/GB | Segmented |
 |---|--:|--:|--:|
 | Work stealing (the default) | 1,247 | 13.7 | 2,413 |
 | Two workers, and block checksums before the engine's queue | 1,265 | 13.8 | 2,394 |
 | Two threads with a runtime each | 1,366 | 12.0 | 2,259 |
 | Four such threads | 1,091 | 14.6 | 2,458 |
 | One such thread, two FUSE threads | 1,385 | 10.6 | 1,687 |
-| One thread of each kind (another session) | 1,681 | 10.2 | |
+| One thread of each kind (another series) | 1,681 | 10.2 | |
 | … each pinned to a core | 1,653 | 9.7 | |
 | … pinned, with the engine polling for 300 µs | 1,896 | 9.8 | |
 | … pinned, with stripes of 512 KiB | 1,960 | 9.3 | |
@@ -221,7 +221,7 @@ and crash rules already exist. It does so only while flushes are short, because 
 
 On a slower host, 4 GiB of `drain-growing`, verified, ran at 2,006, 2,009 and 2,052 without preallocation, and at 2,344, 2,431 and 2,440
 with it (+20%). That is 79 to 90% of `wide-strided` in the same rounds. The servers that take over a third replica gain most.
-In one session on a fast host: `segmented` 3,868 against MooseFS's 937, `drain-growing` 3,280 against 4,002 without a drain, and
+In one series on a fast host: `segmented` 3,868 against MooseFS's 937, `drain-growing` 3,280 against 4,002 without a drain, and
 `drain` 3,267 against 3,946, each with p99 at 2.3 to 3.0 times the median.
 
 ## The tail
