@@ -37,6 +37,8 @@ records every POSIX call on real mounts while nodes fail, and checks the record.
 | 18, 14 machines | 6d62d12, saturation | 5 min, the faults of run 17, 0.9 million calls | **Not clean:** one write of 5.6 MB took 6.4 s (finding 13). No wrong result. A storage machine was lost after 53 s, for an unknown reason. |
 | 19, 14 machines | 4065a70, saturation | 30 min, the three schedules of run 11 with new seeds, 66 faults, 4.8 million calls, 3,557 finished migrations and restripes, 85 drains | Clean, with full redundancy, a clean `fsck` and no leak. Slowest 3.00 s, saturated and without a fault; 2.96 s under a single fault; 1.61 s on slow disks. |
 | 20, one machine | 4065a70, disk images, saturation | 30 min, 189 faults of all 30 kinds, 3.9 million calls | Clean, with `fsck` before each fault, full redundancy and no leak. Slowest 2.73 s under a single fault; no false failover. |
+| 21, 14 machines | b4b77c0, seeds 1641 to 1644 | 30 min, 66 faults, 4.7 million calls | **Not clean:** 49 stalls of up to 8.7 s (finding 16) and one `EIO` (17). No wrong result; a clean `fsck` and no leak. |
+| 22, one machine | b4b77c0, seed 1640 | 30 min, 191 faults, 4.7 million calls | Clean, with a clean `fsck` and no leak; slowest call under a single fault 2.52 s |
 
 Runs 19 and 20 followed the fixes and were independent of them. Each ran once. Neither repeats the schedule of finding 13. In run 19 one client
 counted 4 failovers without a fault, too few for a storm, and the other none. We did not find their cause; each server and disk that the
@@ -45,7 +47,7 @@ surviving logs declare down or slow had a fault.
 Beside them, 100,000 simulator seeds found finding 14. The test suite ran on two cores of Linux 7.3: 640 tests passed, among them all 63 of
 the mount, and one hung (finding 15).
 
-All of runs 14 to 18 but 17 logged slow requests. They were not independent of the fixes, and skipped the leak check. Runs 10 to 20 used release builds without link-time optimization. In run 11 a destroyed server stayed away for 8 minutes.
+All of runs 14 to 18 but 17 logged slow requests. They were not independent of the fixes, and skipped the leak check. Runs 10 to 22 used release builds without link-time optimization. In run 11 a destroyed server stayed away for 8 minutes.
 All its data was rebuilt when a second one was destroyed after 6, and clients lost power and sessions meanwhile.
 
 ## Findings
@@ -132,6 +134,19 @@ and all 100,000 seeds pass. Runs 19 and 20 precede that fix.
 **15. The test suite hung as root without `fusermount3`.** The fixture for several machines ran that program to unmount, and panicked in its
 destructor. With the nodes killed, the removal of its directory then waited on the hard mount forever. We killed the mount and installed the
 program, so that the remaining tests ran. The fixture now unmounts as the product does (c8605bd).
+
+**16. Saturation during a drain passes 5 s with all servers up** (open). Run 21 repeated run 19 with other seeds, and had 49 stalls in two
+periods of saturation that overlapped drains. Writes of 8.7 and 6.8 s had waited 8.5 and 6.4 s before any fault began. The second was of 3 MiB, so
+several requests in turn, while single writes of 1 MiB took up to 2.8 s. No disk had been declared slow before it. So run 19 does not show that finding 8 is fixed.
+
+The cause is unconfirmed. The saturating threads keep 96 MiB in flight, which is 2.8 s at 35 MB/s if all of it collects at one server.
+Rotated rows let writers collect in that way ([direct-writes.md](direct-writes.md#rotated-rows)), and only the disk shares its time among objects: a
+connection carries many objects in one order. Next to try: compare this load with and without the rotation, and share connections among objects.
+
+**17. A cut-off client's write failed on a waiting mount** (open). In run 21 a client was cut off for 45 s with a write in flight. Its session expired, and a
+restripe freed the old object, which alone could tell whether the write had been applied. The client reports that as `EIO` by design, rather than
+risk applying it twice. The guarantees did not state this, and the harness does not permit it; its check is unchanged. To remove the error, the record of
+applied writes would have to outlive the object.
 
 ## Can the checks fail?
 

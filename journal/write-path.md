@@ -117,7 +117,7 @@ Each range is three alternating runs. So the two changes gain 16% with small rec
   Buffers are kept per thread: the allocator maps a page for each one of 256 KiB. This kernel has no TLS module.
   The unbuffered API of rustls panics if it is called again after an error with another input, so a test mutates handshakes.
 - **Sending from the thread that has the data.** The first attempt sent 47 KB under the replica's lock, and lost. Now a thread
-  sends once it has released its locks. Alone this gained 6% and 14% in two single runs, and nothing certain in session A.
+  sends once it has released its locks. Alone this gained 6% and 14% in two single runs, and nothing certain in series A.
 
 ## Small records: why the goal of 2,900 is missed
 
