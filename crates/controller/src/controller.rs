@@ -8,7 +8,12 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use parking_lot::{Mutex, RwLock};
 use stripefs_consensus::{ConsensusError, ReplicatedStore, StoreError, View, decode_value};
+use stripefs_controller_state::command::Command;
+use stripefs_controller_state::record::FileRecord;
+use stripefs_controller_state::record::archive::TierRecord;
+use stripefs_controller_state::record::tables::{Counters, FILES, SERVERS, TARGETS, TIER};
 use stripefs_layout::{BootTime, FileId, Generation, ServerId};
+use stripefs_planning::cluster::ClusterMap;
 use stripefs_protocol::metadata::{FileError, MetadataError};
 use stripefs_protocol::storage::StorageError;
 use stripefs_protocol::{Call, CapabilityKey};
@@ -16,14 +21,9 @@ use stripefs_rpc::{CallError, Lane, RpcError, Transport};
 use stripefs_runtime::Runtime;
 use tokio::sync::{Notify, SetOnce};
 
-use crate::archive::tier::TierRecord;
-use crate::cluster::ClusterMap;
-use crate::command::Command;
 use crate::reconciler::Mailbox;
 use crate::scheduler::pacer::Pacer;
 use crate::scheduler::slots::TargetSlots;
-use crate::state::FileRecord;
-use crate::state::tables::{Counters, FILES, SERVERS, TARGETS, TIER};
 use crate::{ControllerOptions, background};
 
 /// Every call to a storage server is idempotent, so one that takes longer is repeated.

@@ -1,7 +1,7 @@
 //! Separates a refused request from a failed disk, which must stop a replica that applies a command.
 
 use stripefs_consensus::{ConsensusError, StoreError};
-use stripefs_controller::UpdateError;
+use stripefs_controller_state::UpdateError;
 use stripefs_layout::StripingError;
 use stripefs_protocol::metadata::{FileError, MetadataError};
 

@@ -21,4 +21,4 @@ pub use options::{LeaseDefect, MetadataOptions, RootDirectory};
 pub use service::MetadataService;
 pub use state::MetadataStateMachine;
 pub use stripefs_controller::ControllerOptions;
-pub use stripefs_controller::list_revoked_names;
+pub use stripefs_controller_state::list_revoked_names;

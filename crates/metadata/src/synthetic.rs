@@ -1,7 +1,8 @@
 //! Copies the rows that a create leaves, so that a benchmark can build a large state quickly.
 
 use stripefs_consensus::{StoreError, Transaction};
-pub use stripefs_controller::synthetic::*;
+
+pub use stripefs_controller_state::synthetic::*;
 use stripefs_layout::{ClientId, FileId, Timestamp};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::{Create, FileKind, MetadataError, Name, NewFile, RequestId, User};

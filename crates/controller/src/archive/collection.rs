@@ -4,39 +4,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use stripefs_consensus::Transaction;
+use stripefs_controller_state::command::Command;
+use stripefs_controller_state::record::archive::ArchiveCounters;
+use stripefs_controller_state::record::tables::{ARCHIVE_COPIES, RETIRED_COPIES};
 use stripefs_layout::ArchiveCopyId;
 use stripefs_protocol::archive::{AccessTier, ListCopies, TierAction};
 use stripefs_protocol::metadata::MetadataError;
 
-use super::state::ArchiveCounters;
+use crate::Controller;
 use crate::background::log_failure;
-use crate::command::Command;
-use crate::state::tables::{ARCHIVE_COPIES, RETIRED_COPIES};
-use crate::{Controller, UpdateError};
 
 /// A copy is deleted this long after it was seen retired, when the requests that were using it have ended.
 const DELETION_DELAY: Duration = Duration::from_secs(2);
 const SEARCH_RETRY_DELAY: Duration = Duration::from_secs(30);
 const PAGE_SIZE: usize = 4096;
 const CONCURRENT_DELETION_COUNT: usize = 32;
-
-/// A copy is referenced before its first object is written, and never again after its retirement, so this
-/// check cannot race with an upload.
-pub fn retire_copies(transaction: &mut dyn Transaction, copies: &[ArchiveCopyId]) -> Result<(), UpdateError> {
-    let last_copy = ArchiveCounters::load(transaction)?.last_copy;
-    for copy in copies {
-        if *copy <= last_copy && ARCHIVE_COPIES.get_row(transaction, copy)?.is_none() {
-            RETIRED_COPIES.put_row(transaction, copy, &());
-        }
-    }
-    Ok(())
-}
-
-pub fn forget_copies(transaction: &mut dyn Transaction, copies: &[ArchiveCopyId]) -> Result<(), UpdateError> {
-    copies.iter().for_each(|copy| RETIRED_COPIES.delete_row(transaction, copy));
-    Ok(())
-}
 
 pub async fn delete_retired_copies(controller: Arc<Controller>) {
     let mut cursor = None;

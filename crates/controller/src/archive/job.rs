@@ -4,6 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use stripefs_controller_state::command::Command;
+use stripefs_controller_state::command::archive::{AdvanceJob, JobChange};
+use stripefs_controller_state::record::archive::ArchiveJob;
+use stripefs_controller_state::record::{FileRecord, SealState};
 use stripefs_layout::{ArchiveCopyId, FileId, MigrationId, ObjectId};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::archive::{AccessTier, ArchiveError, FileDescription, TierAction};
@@ -13,11 +17,7 @@ use stripefs_protocol::metadata::{
 use stripefs_protocol::storage::{ObjectAccess, StatObject, StorageError};
 use stripefs_rpc::{CallError, Lane};
 
-use super::command::{AdvanceJob, JobChange};
-use super::state::ArchiveJob;
 use crate::Controller;
-use crate::command::Command;
-use crate::state::{FileRecord, SealState};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// The delays add up to 2.5 s.

@@ -4,10 +4,8 @@
 //! fill of backed objects, which the file's reconciler starts.
 
 pub mod collection;
-pub mod command;
 pub mod job;
 pub mod requests;
-pub mod state;
 pub mod tier;
 mod upload;
 

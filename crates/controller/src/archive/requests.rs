@@ -2,47 +2,20 @@
 
 use std::sync::Arc;
 
-use stripefs_consensus::{StoreError, Transaction, View};
-use stripefs_layout::{FileId, MigrationId};
-use stripefs_protocol::archive::FileDescription;
+use stripefs_consensus::{StoreError, View};
+use stripefs_controller_state::command::Command;
+use stripefs_controller_state::record::archive::ArchiveCounters;
+use stripefs_controller_state::record::tables::FAILED_RESTORES;
+use stripefs_layout::FileId;
 use stripefs_protocol::metadata::{
-    ArchiveAction, ArchiveState, CopyState, MetadataError, Residency, StartArchiveAction, TierStatus,
-    WaitReason,
+    ArchiveState, CopyState, MetadataError, Residency, TierStatus, WaitReason,
 };
-use stripefs_protocol::storage::CopyPriority;
 
-use super::state::{ArchiveCounters, ArchiveJob};
-use crate::command::Command;
-use crate::migration::queue::queue_intent;
+use crate::Controller;
 use crate::reconciler::Demand;
 use crate::requests::layout::{MAX_WAIT, RETRY_DELAY, Subscription};
-use crate::state::MigrationIntent;
-use crate::state::tables::{FAILED_RESTORES, TIER};
-use crate::{Controller, UpdateError};
 
 const MAX_FAILED_RESTORE_COUNT: usize = 100;
-
-/// Queues a job behind the file's earlier migrations. The caller makes a retried request take effect once.
-pub fn start_archive_action(
-    transaction: &mut dyn Transaction,
-    request: &StartArchiveAction,
-    description: FileDescription,
-) -> Result<MigrationId, UpdateError> {
-    if TIER.get_row(transaction, &())?.is_none() {
-        let reason = "the cluster has no archive tier; `stripefs tier configure` sets one";
-        return Err(MetadataError::InvalidRequest(reason.into()).into());
-    }
-    let job = match request.action {
-        ArchiveAction::Archive => ArchiveJob::Archive(Box::new(description)),
-        ArchiveAction::Release => ArchiveJob::Release,
-    };
-    let intent = MigrationIntent {
-        archive_job: Some(job),
-        bandwidth_limit: request.bandwidth_limit,
-        ..MigrationIntent::new(CopyPriority::Rebalance)
-    };
-    queue_intent(transaction, request.file, intent)
-}
 
 impl Controller {
     pub fn get_tier_status(&self, view: &dyn View) -> Result<Option<TierStatus>, StoreError> {

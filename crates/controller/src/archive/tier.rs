@@ -4,43 +4,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use serde::{Deserialize, Serialize};
-use stripefs_consensus::Transaction;
+use stripefs_controller_state::command::Command;
+use stripefs_controller_state::command::tier::SetTier;
+use stripefs_controller_state::record::archive::TierRecord;
+use stripefs_controller_state::record::tables::{ARCHIVE_COPIES, TIER};
 use stripefs_protocol::archive::{ArchiveId, ProbeTier, TierConfiguration, TierLocation};
 use stripefs_protocol::metadata::{ConfigureTier, MetadataError};
 use stripefs_rpc::{CallError, Lane};
 
-use crate::command::{Command, check_condition};
-use crate::state::tables::{ARCHIVE_COPIES, TIER};
-use crate::{Controller, UpdateError};
+use crate::Controller;
 
 /// Two rounds of probes fit in a client's timeout.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_DEFAULT_TIER_DELAY: Duration = Duration::from_millis(50);
 const MAX_DEFAULT_TIER_DELAY: Duration = Duration::from_secs(2);
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TierRecord {
-    pub configuration: TierConfiguration,
-    /// Follows [`crate::ControllerOptions::default_tier`], until an administrator configures another.
-    pub is_default: bool,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SetTier {
-    record: TierRecord,
-    /// The location was not checked for existing copies.
-    requires_no_copies: bool,
-}
-
-pub fn set_tier(transaction: &mut dyn Transaction, command: SetTier) -> Result<(), UpdateError> {
-    let revision = TIER.get_row(transaction, &())?.map_or(0, |record| record.configuration.revision);
-    check_condition(command.record.configuration.revision == revision + 1, "the tier has changed")?;
-    let has_copies = !ARCHIVE_COPIES.scan_rows(transaction, &(), None, 1)?.is_empty();
-    check_condition(!(has_copies && command.requires_no_copies), "the tier has its first copy")?;
-    TIER.put_row(transaction, &(), &command.record);
-    Ok(())
-}
 
 /// Makes the default tier the cluster's, as soon as storage servers are up.
 pub async fn apply_default_tier(controller: Arc<Controller>) {

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
+use stripefs_controller_state::command::archive::JobChange;
+use stripefs_controller_state::record::archive::Upload;
+use stripefs_controller_state::record::tables::UPLOADED_CHUNKS;
 use stripefs_protocol::archive::{
     AccessTier, ArchiveCopy, ChunkRun, FileDescription, TierAction, UploadChunk, UploadOutcome,
 };
 
-use super::command::JobChange;
 use super::job::{CHANGED_DURING_UPLOAD, Job, JobError, JobResult, separate_damage};
-use super::state::Upload;
-use crate::state::tables::UPLOADED_CHUNKS;
 
 const MIN_RUNNING_CHUNK_COUNT: usize = 4;
 const MAX_RUNNING_CHUNK_COUNT: usize = 32;

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
+use stripefs_controller_state::command::Command;
+use stripefs_planning::cluster::TICK_INTERVAL;
 use stripefs_protocol::timing::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT};
 
 use super::log_failure;
 use crate::Controller;
-use crate::cluster::TICK_INTERVAL;
-use crate::command::Command;
 use crate::scheduler::pacer::SAMPLE_INTERVAL;
 
 pub async fn run_ticks(controller: Arc<Controller>) {

@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stripefs_consensus::{StoreError, View};
+use stripefs_controller_state::command::pause::find_pause;
+use stripefs_controller_state::record::tables::{Counters, MIGRATIONS, QUEUED_MIGRATIONS};
 use stripefs_layout::{FileId, MigrationId};
 use stripefs_protocol::storage::CopyPriority;
 
 use super::log_failure;
 use super::scan::Scanner;
 use crate::Controller;
-use crate::scheduler::pause::find_pause;
-use crate::state::tables::{Counters, MIGRATIONS, QUEUED_MIGRATIONS};
 
 /// The least time between two passes over the whole queue, which find deferred and resumed migrations.
 const MIN_PASS_INTERVAL: Duration = Duration::from_millis(500);

@@ -6,7 +6,13 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use stripefs_consensus::{StoreError, View};
+use stripefs_controller_state::command::Command;
+use stripefs_controller_state::command::rebalance::{RebalanceChange, find_queued_rebalance, load_status};
+use stripefs_controller_state::record::rebalance::{PlannedMove, Quotas};
+use stripefs_controller_state::record::tables::*;
 use stripefs_layout::{BootTime, FileId, MigrationId, TargetId};
+use stripefs_planning::balance::{plan_low_space_rebalance, plan_move};
+use stripefs_planning::hash::hash_pair;
 use stripefs_protocol::metadata::{MetadataError, RebalanceStatus};
 use stripefs_protocol::storage::{CopyPriority, ListReplicas, StoredReplica};
 use stripefs_protocol::timing::HEARTBEAT_INTERVAL;
@@ -14,11 +20,6 @@ use stripefs_rpc::Lane;
 
 use super::{PAGE_SIZE, log_failure};
 use crate::Controller;
-use crate::command::Command;
-use crate::planning::placement::hash_pair;
-use crate::scheduler::balance::{PlannedMove, Quotas, plan_relief};
-use crate::scheduler::rebalance::{RebalanceChange, find_queued_rebalance, load_status};
-use crate::state::tables::*;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Planning pauses at this many unfinished migrations, so that the plan stays close to the cluster's state.
@@ -59,7 +60,7 @@ async fn advance_rebalance(
         let now = controller.runtime.get_boot_time();
         if now >= *next_relief_check {
             *next_relief_check = now + RELIEF_CHECK_INTERVAL;
-            start_relief(controller, &status).await?;
+            start_low_space_rebalance(controller, &status).await?;
         }
         return Ok(false);
     }
@@ -83,8 +84,11 @@ async fn advance_rebalance(
     Ok(false)
 }
 
-async fn start_relief(controller: &Controller, status: &RebalanceStatus) -> Result<(), MetadataError> {
-    let quotas = Quotas::new(&plan_relief(&controller.cluster.read()));
+async fn start_low_space_rebalance(
+    controller: &Controller,
+    status: &RebalanceStatus,
+) -> Result<(), MetadataError> {
+    let quotas = Quotas::new(&plan_low_space_rebalance(&controller.cluster.read()));
     if quotas.sources.is_empty() {
         return Ok(());
     }
@@ -215,7 +219,7 @@ fn plan_command(
         earlier_moves.extend(moves.get(&identity.file).into_iter().flatten());
         let (cluster, seed) = (controller.cluster.read(), hash_pair(0, replica.0));
         if let Some(planned) =
-            quotas.plan_move(&cluster, &record, &earlier_moves, (replica, stored_bytes), seed)
+            plan_move(quotas, &cluster, &record, &earlier_moves, (replica, stored_bytes), seed)
         {
             quotas.sources.entry(target).and_modify(|source| source.select_replica(stored_bytes));
             moves.entry(identity.file).or_default().push(planned);

@@ -6,16 +6,16 @@ use std::time::Duration;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stripefs_consensus::{Key, StoreError, Table, View};
+use stripefs_controller_state::command::Command;
+use stripefs_controller_state::record::tables::{ENDED_MIGRATIONS, FILES, PENDING_FILES};
 use stripefs_layout::FileId;
+use stripefs_planning::cluster::TICK_INTERVAL;
 use stripefs_protocol::metadata::MetadataError;
 use tokio::sync::Semaphore;
 
 use super::{PAGE_SIZE, log_failure};
 use crate::Controller;
-use crate::cluster::TICK_INTERVAL;
-use crate::command::Command;
 use crate::reconciler::Demand;
-use crate::state::tables::{ENDED_MIGRATIONS, FILES, PENDING_FILES};
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(5);
 

@@ -6,7 +6,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefs_consensus::View;
+use stripefs_controller_state::command::Command;
+use stripefs_controller_state::record::tables::{
+    Counters, FILES, RETIRED_REPLICAS, TARGET_REPLICAS, TargetCounts,
+};
 use stripefs_layout::{BootTime, Epoch, TargetId};
+use stripefs_planning::cluster::ClusterMap;
 use stripefs_protocol::metadata::MetadataError;
 use stripefs_protocol::storage::{DeleteReplicas, ListReplicas};
 use stripefs_rpc::Lane;
@@ -14,9 +19,6 @@ use stripefs_rpc::Lane;
 use super::scan::Scanner;
 use super::{PAGE_SIZE, log_failure};
 use crate::Controller;
-use crate::cluster::ClusterMap;
-use crate::command::Command;
-use crate::state::tables::{Counters, FILES, RETIRED_REPLICAS, TARGET_REPLICAS, TargetCounts};
 
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(200);
 const MIN_RESCAN_DELAY: Duration = Duration::from_millis(250);

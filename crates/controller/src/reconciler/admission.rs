@@ -4,18 +4,19 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{AbortHandle, Aborted, abortable};
+use stripefs_controller_state::command::pause::find_pause;
+use stripefs_controller_state::migration::MigrationChange;
+use stripefs_controller_state::migration::begin::Move;
+use stripefs_controller_state::migration::mirror::list_unmirrored_destinations;
+use stripefs_controller_state::record::{FileRecord, MigrationIntent, RunningMigration};
 use stripefs_layout::{MigrationId, TargetId};
+use stripefs_planning::moves::is_small_file;
 use stripefs_protocol::metadata::WaitReason;
 use stripefs_protocol::storage::CopyPriority;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{Event, Reconciler, Step};
-use crate::migration::MigrationChange;
-use crate::migration::begin::{Move, is_small_file};
-use crate::migration::mirror::list_unmirrored_destinations;
-use crate::scheduler::pause::find_pause;
 use crate::scheduler::slots::{SlotPermit, SlotRequest};
-use crate::state::{FileRecord, MigrationIntent, RunningMigration};
 
 /// At this interval a file that is far back in a target's queue gives up its position in a full scan window,
 /// so that the scan reaches the files of other targets. Its next pass finds the file again.

@@ -4,7 +4,15 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{AbortHandle, Aborted, abortable};
+use stripefs_controller_state::command::file::FileChange;
+use stripefs_controller_state::command::pause::find_pause;
+use stripefs_controller_state::migration::MigrationChange;
+use stripefs_controller_state::migration::backing::BackingChange;
+use stripefs_controller_state::record::archive::ArchiveJob;
+use stripefs_controller_state::record::{FileRecord, MigrationIntent};
 use stripefs_layout::{BootTime, MIB, MigrationId, TargetId};
+use stripefs_planning::allocation::{has_draining_target, plan_component};
+use stripefs_planning::hash::hash_pair;
 use stripefs_protocol::archive::ArchiveError;
 use stripefs_protocol::metadata::{MetadataError, WaitReason};
 use stripefs_protocol::storage::StorageError;
@@ -12,15 +20,7 @@ use stripefs_protocol::storage::StorageError;
 use super::admission::{Admission, build_request};
 use super::{Event, Reconciler, Step};
 use crate::archive::job::Job;
-use crate::archive::state::ArchiveJob;
-use crate::command::file::FileChange;
-use crate::migration::MigrationChange;
-use crate::migration::backing::BackingChange;
-use crate::planning::allocation::{has_draining_target, plan_component};
-use crate::planning::placement::hash_pair;
-use crate::scheduler::pause::find_pause;
 use crate::scheduler::slots::SlotRequest;
-use crate::state::{FileRecord, MigrationIntent};
 
 /// A job that cannot proceed holds no slots for this long.
 const JOB_RETRY_DELAY: Duration = Duration::from_secs(1);

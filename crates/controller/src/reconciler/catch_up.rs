@@ -3,17 +3,17 @@
 use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
+use stripefs_controller_state::migration::mirror::list_unmirrored_destinations;
+use stripefs_controller_state::record::{ObjectRecord, Replica};
 use stripefs_layout::{BootTime, Epoch, Generation, ReplicaId};
+use stripefs_planning::copy_progress::CopyProgress;
+use stripefs_planning::moves::is_small_file;
 use stripefs_protocol::storage::{CatchUp, CatchUpStatus, CopyPriority, StorageError};
 use stripefs_rpc::{CallError, Lane};
 
 use super::failure_reports::FailureKind;
 use super::{Backoff, CallResult, Event, Reconciler, Step};
-use crate::migration::begin::is_small_file;
-use crate::migration::copy::CopyProgress;
-use crate::migration::mirror::list_unmirrored_destinations;
 use crate::scheduler::slots::SlotRequest;
-use crate::state::{ObjectRecord, Replica};
 
 /// Progress is reported, and priorities and limits apply, at this interval.
 const CALL_DURATION: Duration = Duration::from_millis(500);
@@ -30,7 +30,7 @@ pub struct CopyState {
     unreachable_count: u32,
     complete_epoch: Option<Epoch>,
     /// How many consecutive passes had every replica as a source, met no error, and left the member incomplete.
-    pub fruitless_pass_count: u32,
+    pub no_progress_pass_count: u32,
     /// The last call failed although every replica was a source.
     pub lacks_intact_source: bool,
     /// The sealed generation in which the current or last pass began, and whether a pass is unfinished.
@@ -42,7 +42,7 @@ pub struct CopyState {
 
 impl CopyState {
     pub fn start_epoch(&mut self) {
-        (self.backoff, self.unreachable_count, self.fruitless_pass_count) = (Backoff::default(), 0, 0);
+        (self.backoff, self.unreachable_count, self.no_progress_pass_count) = (Backoff::default(), 0, 0);
         (self.lacks_intact_source, self.has_all_sources) = (false, false);
     }
 
@@ -231,13 +231,14 @@ impl Reconciler {
             copy.progress.record_status(&status, copy.has_bandwidth_limit);
             self.migration.hot_file.record_copy_progress(id);
         }
-        let is_fruitless =
+        let has_made_no_progress =
             status.has_finished_pass && status.copied_bytes == 0 && !copy.is_complete_in(object.get_epoch());
-        if is_fruitless && object.is_member(id) {
-            copy.fruitless_pass_count = if copy.has_all_sources { copy.fruitless_pass_count + 1 } else { 0 };
+        if has_made_no_progress && object.is_member(id) {
+            copy.no_progress_pass_count =
+                if copy.has_all_sources { copy.no_progress_pass_count + 1 } else { 0 };
             return copy.backoff.record_failure(now);
         }
-        (copy.backoff, copy.fruitless_pass_count) = (Backoff::default(), 0);
+        (copy.backoff, copy.no_progress_pass_count) = (Backoff::default(), 0);
         if copy.progress.is_ready && status.has_finished_pass && !object.is_member(id) {
             copy.backoff.next_attempt = now + RENEWAL_INTERVAL;
         } else {

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use futures::FutureExt;
+use stripefs_controller_state::command::object::ObjectChange;
+use stripefs_controller_state::record::{ObjectRecord, SealState, WriteSet};
 use stripefs_layout::{BootTime, Generation, ReplicaId};
 use stripefs_protocol::object::{Member, ObjectConfiguration, PriorWriteSet};
 use stripefs_protocol::storage::{Configure, ObjectStatus};
@@ -10,8 +12,6 @@ use stripefs_rpc::Lane;
 
 use super::fill::describe_backing;
 use super::{Backoff, CallResult, Event, Reconciler, Step};
-use crate::command::object::ObjectChange;
-use crate::state::{ObjectRecord, SealState, WriteSet};
 
 /// How long the record of one object's activation waits for the answers of the file's other objects.
 const BATCH_DELAY: Duration = Duration::from_millis(100);

@@ -3,16 +3,16 @@
 use std::ops::Range;
 
 use futures::FutureExt;
+use stripefs_controller_state::command::object::{MAX_DAMAGED_RANGE_COUNT, ObjectChange};
+use stripefs_controller_state::record::ObjectRecord;
 use stripefs_layout::MAX_STRIPE_SIZE;
+use stripefs_planning::cluster::ClusterMap;
+use stripefs_planning::failover::is_object_lost;
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::storage::{ObjectAccess, Read};
 use stripefs_rpc::Lane;
 
 use super::{Event, ObjectTracker, Reconciler, Step};
-use crate::cluster::ClusterMap;
-use crate::command::object::{MAX_DAMAGED_RANGE_COUNT, ObjectChange};
-use crate::planning::failover::is_object_lost;
-use crate::state::ObjectRecord;
 
 /// Stands for an object that serves no read at all, so that any successful read disproves it.
 const UNREADABLE_OBJECT: Range<u64> = 0..1;
@@ -47,7 +47,8 @@ impl DamageState {
 /// Returns whether some of the object's history exists only on disks that are lost.
 fn is_unrecoverable(cluster: &ClusterMap, object: &ObjectRecord, tracker: &ObjectTracker) -> bool {
     let primary_copy = tracker.copies.get(&object.get_primary().id);
-    let lacks_source = primary_copy.is_some_and(|copy| copy.fruitless_pass_count >= MAX_FRUITLESS_PASS_COUNT)
+    let lacks_source = primary_copy
+        .is_some_and(|copy| copy.no_progress_pass_count >= MAX_FRUITLESS_PASS_COUNT)
         && object
             .replicas
             .iter()

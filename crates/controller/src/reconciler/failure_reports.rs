@@ -2,17 +2,17 @@
 
 use std::time::Duration;
 
+use stripefs_controller_state::command::object::ObjectChange;
+use stripefs_controller_state::record::{FileRecord, ObjectRecord};
 use stripefs_layout::{BootTime, Epoch, ReplicaId, ServerId, TargetId};
+use stripefs_planning::cluster::{ClusterMap, TICK_INTERVAL};
+use stripefs_planning::failover::{FailoverPlanner, ObjectFailures};
+use stripefs_planning::hash::hash_pair;
 use stripefs_protocol::metadata::{Problem, ProblemReport, RouteFailure};
 use stripefs_protocol::storage::StorageError;
 use stripefs_rpc::CallError;
 
 use super::{Backoff, ObjectTracker, Reconciler, Step};
-use crate::cluster::{ClusterMap, TICK_INTERVAL};
-use crate::command::object::ObjectChange;
-use crate::planning::failover::{FailoverPlanner, ObjectFailures};
-use crate::planning::placement::hash_pair;
-use crate::state::{FileRecord, ObjectRecord};
 
 /// Reports are repeated while their cause lasts.
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);

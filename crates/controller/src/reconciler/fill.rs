@@ -3,7 +3,12 @@
 use std::time::Duration;
 
 use futures::FutureExt;
+use stripefs_controller_state::command::file::FileChange;
+use stripefs_controller_state::command::pause::find_pause;
+use stripefs_controller_state::migration::backing::BackingChange;
+use stripefs_controller_state::record::{FileRecord, ObjectRecord, SourceRecord};
 use stripefs_layout::{BootTime, ObjectId};
+use stripefs_planning::cluster::TICK_INTERVAL;
 use stripefs_protocol::backing::{
     Backing, BackingSource, FillObject, FillStatus, FrozenLayout, FrozenObject,
 };
@@ -11,11 +16,6 @@ use stripefs_protocol::storage::StorageError;
 use stripefs_rpc::{CallError, Lane};
 
 use super::{Backoff, CallResult, Event, Reconciler, Step};
-use crate::cluster::TICK_INTERVAL;
-use crate::command::file::FileChange;
-use crate::migration::backing::BackingChange;
-use crate::scheduler::pause::find_pause;
-use crate::state::{FileRecord, ObjectRecord, SourceRecord};
 
 /// Progress is reported, and limits apply, at this interval.
 const CALL_DURATION: Duration = Duration::from_millis(500);

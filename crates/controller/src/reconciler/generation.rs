@@ -4,15 +4,15 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
+use stripefs_controller_state::command::file::{FileChange, ObjectTotals};
+use stripefs_controller_state::record::{FileRecord, SealState};
 use stripefs_layout::{BootTime, Generation};
+use stripefs_planning::allocation::{has_draining_target, plan_component};
+use stripefs_planning::cluster::TICK_INTERVAL;
+use stripefs_planning::hash::hash_pair;
 use stripefs_protocol::metadata::MetadataError;
 
 use super::{Reconciler, Step};
-use crate::cluster::TICK_INTERVAL;
-use crate::command::file::{FileChange, ObjectTotals};
-use crate::planning::allocation::{has_draining_target, plan_component};
-use crate::planning::placement::hash_pair;
-use crate::state::{FileRecord, SealState};
 
 /// The time that writers get to report that they have closed the file.
 const SEAL_DEMAND_LIFETIME: Duration = Duration::from_millis(250);

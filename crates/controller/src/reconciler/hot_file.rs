@@ -6,7 +6,13 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
+use stripefs_controller_state::command::file::FileChange;
+use stripefs_controller_state::command::object::{MemberChoice, ObjectChange, Reconfiguration};
+use stripefs_controller_state::migration::MigrationChange;
+use stripefs_controller_state::record::{FileRecord, ObjectRecord, Replica, RunningMigration};
 use stripefs_layout::{BootTime, ReplicaId, TargetId};
+use stripefs_planning::hot_file::{BackOff, HotFilePolicy, Round, Verdict};
+use stripefs_planning::moves::plan_moves_avoiding;
 use stripefs_protocol::metadata::{SlowdownBudget, WaitReason};
 use stripefs_protocol::storage::{CopyPriority, LoadCounters, MeasureLoad};
 use stripefs_rpc::Lane;
@@ -14,12 +20,6 @@ use stripefs_rpc::Lane;
 use super::admission::Admission;
 use super::migration::report_drain_blocker;
 use super::{Event, Reconciler, Step};
-use crate::command::file::FileChange;
-use crate::command::object::{MemberChoice, ObjectChange, Reconfiguration};
-use crate::migration::MigrationChange;
-use crate::migration::begin::plan_moves_avoiding;
-use crate::migration::hot_file::{BackOff, HotFilePolicy, Round, Verdict};
-use crate::state::{FileRecord, ObjectRecord, Replica, RunningMigration};
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 /// Most migrations end before this, and need no measurement.

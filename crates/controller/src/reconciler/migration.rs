@@ -3,20 +3,21 @@
 use std::ops::ControlFlow;
 use std::time::Duration;
 
+use stripefs_controller_state::command::file::FileChange;
+use stripefs_controller_state::migration::MigrationChange;
+use stripefs_controller_state::migration::begin::create_drain_intent;
+use stripefs_controller_state::migration::mirror::list_unmirrored_destinations;
+use stripefs_controller_state::migration::swap::is_ready_to_swap;
+use stripefs_controller_state::record::{FileRecord, RunningMigration};
 use stripefs_layout::{BootTime, MigrationId, TargetId};
+use stripefs_planning::hash::hash_pair;
+use stripefs_planning::moves::{is_small_file, plan_moves, plan_moves_avoiding, plan_swap};
 use stripefs_protocol::metadata::{ServerState, WaitReason};
 use stripefs_protocol::storage::CopyPriority;
 
 use super::admission::Admission;
 use super::hot_file::HotFileState;
 use super::{Reconciler, Step};
-use crate::command::file::FileChange;
-use crate::migration::MigrationChange;
-use crate::migration::begin::{create_drain_intent, is_small_file, plan_moves, plan_moves_avoiding};
-use crate::migration::mirror::list_unmirrored_destinations;
-use crate::migration::swap::{is_ready_to_swap, plan_swap};
-use crate::planning::placement::hash_pair;
-use crate::state::{FileRecord, RunningMigration};
 
 const MAX_RETRY_COUNT: u8 = 8;
 /// How long a migration waits for a target that can take over from a failed destination.

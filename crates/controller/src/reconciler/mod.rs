@@ -25,8 +25,16 @@ use std::time::Duration;
 use futures::future::{Aborted, BoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+
 pub use mailbox::{Demand, Mailbox, Progress};
+use stripefs_controller_state::command::Command;
+use stripefs_controller_state::command::file::{FileChange, UpdateFile};
+use stripefs_controller_state::command::object::ObjectChange;
+use stripefs_controller_state::command::pause::find_pause;
+use stripefs_controller_state::record::tables::{FILES, MIGRATIONS};
+use stripefs_controller_state::record::{FileRecord, MigrationIntent, ObjectRecord};
 use stripefs_layout::{BootTime, Epoch, FileId, Generation, MigrationId, ObjectId, ReplicaId};
+use stripefs_planning::cluster::ClusterMap;
 use stripefs_protocol::backing::FillStatus;
 use stripefs_protocol::metadata::{FileError, MetadataError};
 use stripefs_protocol::storage::{CatchUpStatus, ObjectStatus, StorageError};
@@ -34,14 +42,7 @@ use stripefs_rpc::CallError;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::Controller;
-use crate::cluster::ClusterMap;
-use crate::command::Command;
-use crate::command::file::{FileChange, UpdateFile};
-use crate::command::object::ObjectChange;
-use crate::scheduler::pause::find_pause;
 use crate::scheduler::slots::SlotPermit;
-use crate::state::tables::{FILES, MIGRATIONS};
-use crate::state::{FileRecord, MigrationIntent, ObjectRecord};
 
 /// After this long without a demand or progress, retries are left to the periodic scan.
 const RETRY_PERIOD: Duration = Duration::from_secs(10);

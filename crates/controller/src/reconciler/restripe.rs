@@ -2,18 +2,19 @@
 
 use std::time::Duration;
 
+use stripefs_controller_state::command::file::FileChange;
+use stripefs_controller_state::command::pause::find_pause;
+use stripefs_controller_state::migration::MigrationChange;
+use stripefs_controller_state::migration::backing::BackingChange;
+use stripefs_controller_state::migration::restripe::Restripe;
+use stripefs_controller_state::record::{MigrationIntent, SealState};
 use stripefs_layout::{BootTime, MigrationId};
+use stripefs_planning::hash::hash_pair;
+use stripefs_planning::restripe::plan_restripe;
 use stripefs_protocol::storage::ObjectStatus;
 
 use super::admission::{Admission, build_request};
 use super::{Event, Reconciler, Step};
-use crate::command::file::FileChange;
-use crate::migration::MigrationChange;
-use crate::migration::backing::BackingChange;
-use crate::migration::restripe::{Restripe, plan_restripe};
-use crate::planning::placement::hash_pair;
-use crate::scheduler::pause::find_pause;
-use crate::state::{MigrationIntent, SealState};
 
 /// Writers wait at most this long for the seal, and then run for as long before the next try.
 const SEAL_TIMEOUT: Duration = Duration::from_secs(1);

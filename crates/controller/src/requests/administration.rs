@@ -5,6 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stripefs_consensus::{StoreError, View};
+use stripefs_controller_state::command::Command;
+use stripefs_controller_state::record::archive::ArchiveCounters;
+use stripefs_controller_state::record::tables::{
+    Counters, DAMAGED_FILES, FILES, MIGRATIONS, QUEUED_MIGRATIONS, RUNNING_MIGRATIONS, TargetCounts,
+};
 use stripefs_layout::{DEFAULT_COPY_COUNT, MigrationId};
 use stripefs_protocol::metadata::{
     Capacity, DataStatus, DiskHealth, GetMigrations, ListMigrations, MetadataError, MigrationPhase,
@@ -12,11 +17,6 @@ use stripefs_protocol::metadata::{
 };
 
 use crate::Controller;
-use crate::archive::state::ArchiveCounters;
-use crate::command::Command;
-use crate::state::tables::{
-    Counters, DAMAGED_FILES, FILES, MIGRATIONS, QUEUED_MIGRATIONS, RUNNING_MIGRATIONS, TargetCounts,
-};
 
 const MAX_DAMAGED_FILE_COUNT: usize = 100;
 

@@ -11,6 +11,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use stripefs_consensus::{StoreError, View};
+use stripefs_controller_state::command::Command;
+use stripefs_controller_state::record::ObjectRecord;
+use stripefs_controller_state::record::tables::{FILES, RETIRED_REPLICAS, TARGET_REPLICAS};
 use stripefs_layout::{FileId, ReplicaId, TargetId};
 use stripefs_protocol::Call;
 use stripefs_protocol::metadata::*;
@@ -19,9 +22,6 @@ use stripefs_protocol::storage::{FindAbsentReplicas, ListReplicas, StorageError}
 use stripefs_rpc::Lane;
 
 use crate::Controller;
-use crate::command::Command;
-use crate::state::ObjectRecord;
-use crate::state::tables::{FILES, RETIRED_REPLICAS, TARGET_REPLICAS};
 
 const PAGE_SIZE: usize = 1024;
 

@@ -3,16 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use stripefs_controller_state::record::{FileRecord, ObjectRecord, SealState};
 use stripefs_layout::{FileId, Generation};
+use stripefs_planning::failover::{is_epoch_stale, is_object_lost};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{
     GetLayout, LayoutGrant, MetadataError, ObjectReport, ReplicaReport, ReplicaRole, Route, StripingReport,
 };
 
 use crate::Controller;
-use crate::planning::failover::{is_epoch_stale, is_object_lost};
 use crate::reconciler::{Demand, Mailbox, Progress};
-use crate::state::{FileRecord, ObjectRecord, SealState};
 
 /// After this long a request fails with `Unavailable`, and its sender repeats it.
 pub(crate) const MAX_WAIT: Duration = Duration::from_secs(1);

@@ -4,21 +4,22 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use stripefs_consensus::{StoreError, View};
+use stripefs_controller_state::command::Command;
+use stripefs_controller_state::command::pause::find_pause;
+use stripefs_controller_state::command::rebalance::{RebalanceChange, load_status};
+use stripefs_controller_state::record::rebalance::Quotas;
+use stripefs_controller_state::record::tables::{Counters, FILES, TARGET_REPLICAS};
+use stripefs_controller_state::record::{FileRecord, MigrationRecord, ObjectRecord, Replica};
 use stripefs_layout::{MigrationId, Placement, ReplicaId, TargetId};
+use stripefs_planning::balance::plan_balance;
+use stripefs_planning::cluster::ClusterMap;
+use stripefs_planning::failover::list_unfenced_write_sets;
+use stripefs_planning::placement::Candidates;
 use stripefs_protocol::metadata::*;
 use stripefs_protocol::storage::{CompareReplicas, CopyPriority};
 use stripefs_rpc::Lane;
 
 use crate::Controller;
-use crate::cluster::ClusterMap;
-use crate::command::Command;
-use crate::planning::failover::list_unfenced_write_sets;
-use crate::planning::placement::Candidates;
-use crate::scheduler::balance::{Quotas, plan_balance};
-use crate::scheduler::pause::find_pause;
-use crate::scheduler::rebalance::{RebalanceChange, load_status};
-use crate::state::tables::{Counters, FILES, TARGET_REPLICAS};
-use crate::state::{FileRecord, MigrationRecord, ObjectRecord, Replica};
 
 const STOP_CHECK_PAGE_SIZE: usize = 4096;
 

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
+use stripefs_controller_state::command::Command;
+use stripefs_controller_state::command::membership::Register;
 use stripefs_protocol::metadata::{
     DiskIdentity, Heartbeat, HeartbeatResponse, MetadataError, RegisterServer, Registration, ReportProblems,
     ReportStop, TargetRegistration,
 };
 
 use crate::Controller;
-use crate::command::Command;
-use crate::command::membership::Register;
 use crate::reconciler::Demand;
 
 const MAX_DISK_COUNT: usize = 1024;

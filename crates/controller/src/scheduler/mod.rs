@@ -1,8 +1,5 @@
-//! Decides which files move and when: slots, the admission rate, pauses and rebalancing.
+//! Decides when files move: slots and the admission rate.
 
-pub mod balance;
 pub mod pacer;
-pub mod pause;
 pub mod progress;
-pub mod rebalance;
 pub mod slots;

@@ -44,7 +44,7 @@ pub struct Pacer {
     request_count: AtomicU64,
     schedule: Mutex<Schedule>,
     admission_queue: tokio::sync::Mutex<()>,
-    queueing_queue: tokio::sync::Mutex<()>,
+    enqueue_order_lock: tokio::sync::Mutex<()>,
 }
 
 impl Pacer {
@@ -55,7 +55,7 @@ impl Pacer {
             request_count: AtomicU64::new(0),
             schedule: Mutex::new(Schedule { rate_share: 1.0, ..Schedule::default() }),
             admission_queue: Default::default(),
-            queueing_queue: Default::default(),
+            enqueue_order_lock: Default::default(),
         }
     }
 
@@ -81,7 +81,7 @@ impl Pacer {
 
     /// Returns when the next request to queue a migration may proceed.
     pub async fn wait_for_queueing(&self, runtime: &Runtime) {
-        wait_in_queue(runtime, &self.queueing_queue, |now| self.reserve_queueing(now)).await;
+        wait_in_queue(runtime, &self.enqueue_order_lock, |now| self.reserve_queueing(now)).await;
     }
 
     fn reserve_admission(&self, now: BootTime) -> Duration {

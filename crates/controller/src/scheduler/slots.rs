@@ -49,7 +49,7 @@ impl Table {
         self.classes.entry((target, request.is_small)).or_default().entry(request.priority).or_default()
     }
 
-    fn has_room(&self, target: TargetId, request: &SlotRequest, miss_count: u32) -> bool {
+    fn has_free_slot(&self, target: TargetId, request: &SlotRequest, miss_count: u32) -> bool {
         let Some(classes) = self.classes.get(&(target, request.is_small)) else { return true };
         let files_per_slot = if request.is_small { SMALL_FILES_PER_SLOT } else { 1 };
         let slot_count = self.slot_count * if miss_count < MAX_MISS_COUNT { 1 } else { 2 };
@@ -67,7 +67,7 @@ impl Table {
     fn try_to_admit(&mut self, ticket: u64, waiter: Waiter) -> Result<Waiter, TargetId> {
         let Waiter { request, miss_count, .. } = &waiter;
         let Some(&target) =
-            request.targets.iter().find(|&&target| !self.has_room(target, request, *miss_count))
+            request.targets.iter().find(|&&target| !self.has_free_slot(target, request, *miss_count))
         else {
             self.take_slots(request);
             return Ok(waiter);
@@ -80,7 +80,7 @@ impl Table {
     fn pop_waiter(&mut self, target: TargetId, is_small: bool) -> Option<(u64, Waiter)> {
         let mut heads =
             self.classes[&(target, is_small)].values().filter_map(|class| class.waiters.values().next());
-        let priority = heads.find(|waiter| self.has_room(target, &waiter.request, 0))?.request.priority;
+        let priority = heads.find(|waiter| self.has_free_slot(target, &waiter.request, 0))?.request.priority;
         self.classes.get_mut(&(target, is_small))?.get_mut(&priority)?.waiters.pop_first()
     }
 

@@ -1,7 +1,7 @@
 //! `stat`, `chmod`, `chown`, `truncate`, `utimensat` and `setstripe`.
 
 use stripefs_consensus::{StoreError, Transaction, View};
-use stripefs_controller::{FileSummary, get_file_summary};
+use stripefs_controller_state::{FileSummary, get_file_summary};
 use stripefs_layout::{FileId, MAX_FILE_SIZE, Timestamp};
 use stripefs_protocol::metadata::{
     AttributeChanges, Attributes, FileError, FileKind, SetAttributes, SetStriping, TimeChange, User,
@@ -126,13 +126,13 @@ pub(crate) fn set_attributes(
     let resolve_time = |change| if let TimeChange::At(time) = change { time } else { now };
     inode.access_time = changes.access_time.map_or(inode.access_time, resolve_time);
     if let Some(size) = changes.size {
-        stripefs_controller::truncate_file(transaction, *file, size, now)?;
+        stripefs_controller_state::truncate_file(transaction, *file, size, now)?;
     }
     match changes.modification_time {
         None => {}
         Some(TimeChange::Now) if changes.size.is_some() => {}
         Some(change) if inode.is_regular() => {
-            stripefs_controller::set_modification_time(transaction, *file, resolve_time(change), now)?;
+            stripefs_controller_state::set_modification_time(transaction, *file, resolve_time(change), now)?;
         }
         Some(change) => inode.modification_time = resolve_time(change),
     }
@@ -151,12 +151,16 @@ pub(crate) fn set_striping(
     let striping = request.striping.clone();
     match &mut inode.content {
         Content::Regular => {
-            stripefs_controller::set_striping(transaction, request.file, &striping.unwrap_or_default())?;
+            stripefs_controller_state::set_striping(
+                transaction,
+                request.file,
+                &striping.unwrap_or_default(),
+            )?;
         }
         Content::Directory { default_striping, .. } => {
             striping
                 .iter()
-                .try_for_each(|striping| stripefs_controller::check_striping(transaction, striping))?;
+                .try_for_each(|striping| stripefs_controller_state::check_striping(transaction, striping))?;
             *default_striping = striping;
         }
         _ => return Err(FileError::InvalidArgument.into()),

@@ -106,7 +106,7 @@ pub(crate) fn create_file(
     }
     if let NewFile::Regular { striping } = &request.new_file {
         let striping = striping.clone().or_else(|| parent.get_default_striping()).unwrap_or_default();
-        stripefs_controller::create_file(transaction, inode.file, &striping, now)?;
+        stripefs_controller_state::create_file(transaction, inode.file, &striping, now)?;
     }
     insert_entry(transaction, parent.file, name, &mut inode, now)?;
     inode.save_inode(transaction);

@@ -1,7 +1,7 @@
 //! Reads what a client may cache.
 
 use stripefs_consensus::View;
-use stripefs_controller::get_file_summary;
+use stripefs_controller_state::get_file_summary;
 use stripefs_layout::FileId;
 use stripefs_protocol::metadata::{DirectoryPage, LeaseQuery, LeasedFile, Name, ReadDirectory};
 

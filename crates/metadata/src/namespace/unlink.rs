@@ -67,7 +67,7 @@ pub(crate) fn delete_orphan(transaction: &mut dyn Transaction, file: FileId, now
         ORPHANS.delete_row(transaction, &file);
         let inode = get_inode(transaction, file)?;
         delete_inode(transaction, &inode)?;
-        stripefs_controller::delete_file(transaction, file, now)?;
+        stripefs_controller_state::delete_file(transaction, file, now)?;
     }
     Ok(())
 }

@@ -108,7 +108,8 @@ impl Leader {
                 encode_response::<SetRevocation>(controller.set_revocation(request).await?)
             }
             Request::ListRevokedNames(_) => encode_response::<ListRevokedNames>(
-                self.read_applied_state(|view| Ok(stripefs_controller::list_revoked_names(view)?)).await?,
+                self.read_applied_state(|view| Ok(stripefs_controller_state::list_revoked_names(view)?))
+                    .await?,
             ),
             Request::GetCredentialName(_) => {
                 return Err(

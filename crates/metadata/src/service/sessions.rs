@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stripefs_consensus::View;
-use stripefs_controller::get_file_summary;
+use stripefs_controller_state::get_file_summary;
 use stripefs_layout::{FileId, SessionId};
 use stripefs_protocol::metadata::{ClientDescription, CloseSession, OpenSession, RenewSession, Renewal};
 use stripefs_protocol::timing::SESSION_POLL_INTERVAL;

@@ -8,12 +8,13 @@ pub(crate) mod tables;
 use std::time::Duration;
 
 use bytes::Bytes;
+
 pub(crate) use replies::Reply;
 use replies::{RequestState, get_request_state, record_reply};
 use serde::{Deserialize, Serialize};
 pub(crate) use sessions::SessionRecord;
 use stripefs_consensus::{StateMachine, StoreError, Transaction, View, decode_value, encode_value};
-use stripefs_controller::FIRST_COMMAND_TAG;
+use stripefs_controller_state::FIRST_COMMAND_TAG;
 use stripefs_layout::{ClientId, FileId, SessionId, Timestamp};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::{
@@ -173,18 +174,22 @@ fn apply_change(
         Change::SetStriping(request) => encode_response(namespace::set_striping(transaction, &request, now)),
         Change::StartMigration(request) => {
             namespace::get_regular_file(transaction, request.file)?;
-            encode_response(stripefs_controller::start_migration(transaction, &request))
+            encode_response(stripefs_controller_state::start_migration(transaction, &request))
         }
         Change::PauseMigrations(request) => {
-            encode_response(stripefs_controller::pause_migrations(transaction, request))
+            encode_response(stripefs_controller_state::pause_migrations(transaction, request))
         }
         Change::SetCopyCount(request) => {
             namespace::get_regular_file(transaction, request.file)?;
-            encode_response(stripefs_controller::set_copy_count(transaction, &request))
+            encode_response(stripefs_controller_state::set_copy_count(transaction, &request))
         }
         Change::StartArchiveAction(request) => {
             let description = namespace::describe_file(transaction, request.file, now)?;
-            encode_response(stripefs_controller::start_archive_action(transaction, &request, description))
+            encode_response(stripefs_controller_state::start_archive_action(
+                transaction,
+                &request,
+                description,
+            ))
         }
         Change::SetFileLock { request, refusal } => {
             let is_granted = file_locks::set_file_lock(transaction, request.file, request.lock)?;
@@ -247,7 +252,7 @@ impl StateMachine for MetadataStateMachine {
     ) -> Result<Vec<u8>, StoreError> {
         let (&tag, body) = command.split_first().ok_or_else(|| StoreError("the command is empty".into()))?;
         if tag >= FIRST_COMMAND_TAG {
-            return stripefs_controller::apply_command(transaction, command);
+            return stripefs_controller_state::apply_command(transaction, command);
         }
         check_schema_version(tag)?;
         let result = apply_once(transaction, decode_value(body)?).and_then(|reply| Ok(reply?));

@@ -1,0 +1,36 @@
+//! Changes a file's copy count. Its reconciler then adds or drops replicas as it does after a failure.
+
+use std::collections::BTreeSet;
+
+use stripefs_consensus::Transaction;
+use stripefs_protocol::metadata::{MetadataError, ServerState, SetCopyCount};
+
+use crate::UpdateError;
+use crate::record::FileUpdate;
+use crate::record::tables::SERVERS;
+
+pub fn set_copy_count(transaction: &mut dyn Transaction, request: &SetCopyCount) -> Result<(), UpdateError> {
+    let &SetCopyCount { file, old_copy_count, copy_count, .. } = request;
+    let mut update = FileUpdate::load(transaction, file)?;
+    let mut striping = update.record.get_striping().into_owned();
+    let current_count = std::mem::replace(&mut striping.copy_count, copy_count);
+    striping.validate()?;
+    if current_count != old_copy_count {
+        let reason = format!("the copy count has changed from {old_copy_count} to {current_count}");
+        return Err(MetadataError::InvalidRequest(reason).into());
+    }
+    let pool = update.record.get_placement().pool;
+    let servers =
+        SERVERS.scan_rows(update.transaction, &(), None, usize::MAX)?.into_iter().map(|(_, server)| server);
+    let usable = servers
+        .filter(|server| server.state == ServerState::Active && (pool.is_none() || pool == server.pool));
+    let domain_count = usable.map(|server| server.failure_domain).collect::<BTreeSet<_>>().len();
+    if copy_count > current_count && domain_count < copy_count.into() {
+        let reason =
+            format!("{copy_count} copies need as many failure domains, and the file may use {domain_count}");
+        return Err(MetadataError::InvalidRequest(reason).into());
+    }
+    update.record.set_striping(striping);
+    update.record.revision += 1;
+    Ok(update.store_record()?)
+}

@@ -1,0 +1,164 @@
+//! The command with which a file's reconciler changes its record.
+
+use serde::{Deserialize, Serialize};
+use stripefs_consensus::Transaction;
+use stripefs_layout::{Epoch, FileId, Generation, ObjectId, Stripe, TargetId, Timestamp};
+
+use super::object::{self, ObjectChange};
+use crate::UpdateError;
+use crate::error::check_condition;
+use crate::migration::backing::BackingChange;
+use crate::migration::{self, MigrationChange};
+use crate::record::{FileUpdate, ObjectRecord, Replica, SealState, TargetMembership, WriteSet};
+
+/// Applies all of `changes` or none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UpdateFile {
+    pub file: FileId,
+    /// The revision of the record that the changes were planned from.
+    pub revision: u64,
+    pub now: Timestamp,
+    pub changes: Vec<FileChange>,
+}
+
+/// The file's attributes according to its objects, in a generation in which nobody writes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObjectTotals {
+    pub size: u64,
+    pub modification_time: Option<Timestamp>,
+    /// `None` if a primary is incomplete.
+    pub stored_bytes: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FileChange {
+    /// Unseals the file, and gives each listed component one object per write set.
+    PrepareWrite {
+        components: Vec<(u16, Vec<Vec<TargetId>>)>,
+        uses_draining_servers: bool,
+    },
+    BeginSeal,
+    /// Every object has committed `generation`. Finishes a seal if that is still the file's generation.
+    ConfirmGeneration {
+        generation: Generation,
+        totals: ObjectTotals,
+    },
+    /// Applies only while `epoch` is the object's.
+    Object {
+        object: ObjectId,
+        epoch: Epoch,
+        change: ObjectChange,
+    },
+    Migration(MigrationChange),
+    Backing(BackingChange),
+}
+
+pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Result<(), UpdateError> {
+    let mut update = FileUpdate::load(transaction, command.file)?;
+    check_condition(update.record.revision == command.revision, "the file has changed")?;
+    update.record.revision += 1;
+    for change in command.changes {
+        match change {
+            FileChange::PrepareWrite { components, uses_draining_servers } => {
+                prepare_write(&mut update, components, uses_draining_servers)?
+            }
+            FileChange::BeginSeal => {
+                update.record.seal_state = SealState::Sealing;
+                update.record.start_barrier(None, false);
+            }
+            FileChange::ConfirmGeneration { generation, totals } => {
+                confirm_generation(&mut update, generation, totals);
+            }
+            FileChange::Object { object, epoch, change } => {
+                object::apply_change(&mut update, object, epoch, change, command.now)?;
+            }
+            FileChange::Backing(change) => {
+                migration::backing::apply_change(&mut update, change, command.now)?
+            }
+            FileChange::Migration(change) => migration::apply_change(&mut update, change, command.now)?,
+        }
+    }
+    object::retire_standbys(&mut update)?;
+    migration::activate::update_phase(&mut update, command.now)?;
+    Ok(update.store_record()?)
+}
+
+/// Returns a replica on a target that may get new data. Since this is checked here, a plan from before a drain
+/// cannot add a replica after the drain has finished.
+pub fn place_replica(
+    update: &mut FileUpdate,
+    target: TargetId,
+    allows_draining: bool,
+) -> Result<Replica, UpdateError> {
+    let accepts_replicas =
+        TargetMembership::load(update.transaction, target)?.accepts_replicas(allows_draining);
+    check_condition(accepts_replicas, "a target takes no new replicas")?;
+    Ok(Replica::new(update.counters.allocate_replica(), target))
+}
+
+fn prepare_write(
+    update: &mut FileUpdate,
+    components: Vec<(u16, Vec<Vec<TargetId>>)>,
+    uses_draining_servers: bool,
+) -> Result<(), UpdateError> {
+    check_condition(!update.record.is_released(), "the file is released")?;
+    update.record.seal_state = SealState::Unsealed;
+    update.record.start_barrier(None, false);
+    allocate_components(update, components, uses_draining_servers)
+}
+
+/// Gives each listed component one object per write set.
+pub fn allocate_components(
+    update: &mut FileUpdate,
+    components: Vec<(u16, Vec<Vec<TargetId>>)>,
+    uses_draining_servers: bool,
+) -> Result<(), UpdateError> {
+    let layout = update.record.get_layout();
+    for (component_index, write_sets) in components {
+        let component = layout.components.get(usize::from(component_index));
+        let component = component.ok_or_else(|| UpdateError::from_conflict("the striping has changed"))?;
+        let stripe_count = write_sets.len() as u16;
+        let epoch = update.counters.allocate_epoch();
+        for (stripe_index, targets) in (0..).zip(write_sets) {
+            check_condition(!targets.is_empty(), "a write set is empty")?;
+            let mut replicas = Vec::new();
+            for target in targets {
+                // The history is empty, and these members take all of it.
+                replicas.push(Replica {
+                    is_complete: true,
+                    ..place_replica(update, target, uses_draining_servers)?
+                });
+            }
+            let members = replicas.iter().map(|replica| replica.id).collect();
+            update.record.objects.push(ObjectRecord {
+                id: update.counters.allocate_object(),
+                component_index,
+                stripe_index,
+                stripe: Stripe::new(component, stripe_index, stripe_count),
+                replicas,
+                write_set: WriteSet { epoch, members, is_read_only: false },
+                is_activated: false,
+                prior_write_sets: Vec::new(),
+                failover_time: None,
+                damaged_ranges: Vec::new(),
+                freeze: None,
+            });
+        }
+    }
+    Ok(())
+}
+
+fn confirm_generation(update: &mut FileUpdate, generation: Generation, totals: ObjectTotals) {
+    let record = &mut update.record;
+    record.confirm_generation(generation);
+    if record.seal_state == SealState::Sealing && record.generation == generation {
+        record.seal_state = SealState::Sealed;
+        record.size = record.size.max(totals.size);
+        // Too low a figure would make `tar --sparse` and `cp` skip data.
+        record.stored_bytes = totals.stored_bytes.unwrap_or(record.size).max(record.get_backed_bytes());
+        if let Some(time) = totals.modification_time {
+            record.modification_time = record.modification_time.max(time);
+            record.change_time = record.change_time.max(time);
+        }
+    }
+}

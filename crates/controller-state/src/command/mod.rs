@@ -1,0 +1,95 @@
+//! Deterministic changes of the replicated state.
+
+pub mod archive;
+mod budget;
+pub mod copies;
+pub mod file;
+pub mod membership;
+pub mod namespace;
+pub mod object;
+pub mod pause;
+pub mod rebalance;
+mod retirement;
+pub mod revocation;
+pub mod tier;
+
+use serde::{Deserialize, Serialize};
+use stripefs_consensus::{StoreError, Transaction, decode_value, encode_value};
+use stripefs_layout::{ArchiveCopyId, Epoch, FileId, MigrationId, ReplicaId, TargetId, Timestamp};
+use stripefs_protocol::metadata::{SetRevocation, SetServerState, SetSlowdownBudget};
+
+use crate::{UpdateError, migration};
+
+/// Commands whose first byte is at least this belong to [`apply_command`]. The byte is the format version.
+pub const FIRST_COMMAND_TAG: u8 = 128;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    UpdateFile(file::UpdateFile),
+    RegisterServer(membership::Register),
+    SetServerState(SetServerState),
+    RecordHeartbeats(Vec<membership::HeartbeatSample>),
+    FinishRollbackCheck { target: TargetId, rollback_epoch: Epoch },
+    RetireOrphans { target: TargetId, replicas: Vec<(FileId, ReplicaId)> },
+    ForgetRetiredReplicas { target: TargetId, replicas: Vec<ReplicaId> },
+    ChangeRebalance(rebalance::RebalanceChange),
+    SetSlowdownBudget(SetSlowdownBudget),
+    CancelMigration { id: MigrationId, now: Timestamp },
+    ForgetMigrations(Vec<(u64, MigrationId)>),
+    SetTier(Box<tier::SetTier>),
+    AdvanceJob(archive::AdvanceJob),
+    ResumeRestore { file: FileId, migration: MigrationId, limit: Option<u64> },
+    RetireCopies(Vec<ArchiveCopyId>),
+    ForgetCopies(Vec<ArchiveCopyId>),
+    SetRevocation(SetRevocation),
+}
+
+impl Command {
+    pub fn encode_command(&self) -> Vec<u8> {
+        encode_value(&(FIRST_COMMAND_TAG, self))
+    }
+}
+
+/// Applies one of the controller's commands, and returns an encoded `Result<(), MetadataError>`.
+pub fn apply_command(transaction: &mut dyn Transaction, command: &[u8]) -> Result<Vec<u8>, StoreError> {
+    let Some((&FIRST_COMMAND_TAG, body)) = command.split_first() else {
+        let version = command.first();
+        return Err(StoreError(format!("controller command format {version:?} is not {FIRST_COMMAND_TAG}")));
+    };
+    let result = match decode_value(body)? {
+        Command::UpdateFile(update) => file::update_file(transaction, update),
+        Command::RegisterServer(register) => membership::register_server(transaction, register),
+        Command::SetServerState(request) => membership::set_server_state(transaction, &request),
+        Command::RecordHeartbeats(samples) => membership::record_heartbeats(transaction, &samples),
+        Command::FinishRollbackCheck { target, rollback_epoch } => {
+            membership::finish_rollback_check(transaction, target, rollback_epoch)
+        }
+        Command::RetireOrphans { target, replicas } => {
+            retirement::retire_orphans(transaction, target, &replicas)
+        }
+        Command::ForgetRetiredReplicas { target, replicas } => {
+            retirement::forget_replicas(transaction, target, &replicas)
+        }
+        Command::ChangeRebalance(change) => rebalance::apply_change(transaction, change),
+        Command::SetSlowdownBudget(request) => budget::set_slowdown_budget(transaction, &request),
+        Command::CancelMigration { id, now } => migration::abort::cancel_migration(transaction, id, now),
+        Command::AdvanceJob(command) => archive::advance_job(transaction, command),
+        Command::ResumeRestore { file, migration, limit } => {
+            archive::resume_restore(transaction, file, migration, limit)
+        }
+        Command::RetireCopies(copies) => tier::retire_copies(transaction, &copies),
+        Command::ForgetCopies(copies) => tier::forget_copies(transaction, &copies),
+        Command::SetRevocation(request) => revocation::set_revocation(transaction, request),
+        Command::SetTier(command) => tier::set_tier(transaction, *command),
+        Command::ForgetMigrations(keys) => migration::queue::forget_migrations(transaction, &keys),
+    };
+    let reply = match result {
+        Ok(()) => Ok(()),
+        Err(UpdateError::Store(error)) => return Err(error),
+        Err(UpdateError::Refused(error)) => {
+            transaction.roll_back_command();
+            Err(error)
+        }
+    };
+    Ok(encode_value(&reply))
+}

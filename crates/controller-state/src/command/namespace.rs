@@ -1,0 +1,131 @@
+//! Changes that the namespace makes inside its own commands. After each but `create_file` commits, the
+//! leader calls [`crate::Controller::notify_file_changed`].
+
+use stripefs_consensus::{StoreError, Transaction, View};
+use stripefs_layout::{FileId, Generation, MAX_FILE_SIZE, Placement, Striping, Timestamp};
+use stripefs_protocol::metadata::{FileError, MetadataError};
+
+use crate::UpdateError;
+use crate::migration::abort::abort_all_migrations;
+use crate::record::tables::{FILES, SERVERS};
+use crate::record::{FileRecord, FileUpdate, SealState};
+
+/// The attributes of a regular file that follow from its data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FileSummary {
+    pub generation: Generation,
+    pub size: u64,
+    pub stored_bytes: u64,
+    pub modification_time: Timestamp,
+    pub change_time: Timestamp,
+    /// If false, the file is not sealed and its objects may have a greater size and later times.
+    pub is_exact: bool,
+    /// A restripe is queued until its swap.
+    pub has_queued_migration: bool,
+}
+
+pub fn get_file_summary(view: &dyn View, file: FileId) -> Result<Option<FileSummary>, StoreError> {
+    Ok(FILES.get_row(view, &file)?.map(|record| FileSummary {
+        generation: record.generation,
+        size: record.size,
+        stored_bytes: record.stored_bytes,
+        modification_time: record.modification_time,
+        change_time: record.change_time,
+        is_exact: record.seal_state == SealState::Sealed,
+        has_queued_migration: !record.queued_migrations.is_empty(),
+    }))
+}
+
+/// Refuses a striping that is out of limits or names an unknown server or pool.
+pub fn check_striping(view: &dyn View, striping: &Striping) -> Result<(), UpdateError> {
+    striping.validate()?;
+    check_placement(view, &striping.placement)
+}
+
+pub(crate) fn check_placement(view: &dyn View, placement: &Placement) -> Result<(), UpdateError> {
+    for server in placement.servers.iter().chain(&placement.first_server) {
+        SERVERS.get_row(view, server)?.ok_or(MetadataError::UnknownServer(*server))?;
+    }
+    if let Some(pool) = &placement.pool
+        && !SERVERS
+            .scan_rows(view, &(), None, usize::MAX)?
+            .iter()
+            .any(|(_, server)| server.pool == placement.pool)
+    {
+        return Err(MetadataError::InvalidRequest(format!("no storage server is in pool {pool:?}")).into());
+    }
+    Ok(())
+}
+
+/// Creates an empty, sealed file without objects.
+pub fn create_file(
+    transaction: &mut dyn Transaction,
+    file: FileId,
+    striping: &Striping,
+    now: Timestamp,
+) -> Result<(), UpdateError> {
+    check_striping(transaction, striping)?;
+    FILES.put_row(transaction, &file, &FileRecord::new(striping, now));
+    Ok(())
+}
+
+/// Sets the size, and the modification and change times.
+pub fn truncate_file(
+    transaction: &mut dyn Transaction,
+    file: FileId,
+    size: u64,
+    now: Timestamp,
+) -> Result<(), UpdateError> {
+    if size > MAX_FILE_SIZE {
+        return Err(FileError::FileTooLarge.into());
+    }
+    let mut update = FileUpdate::load(transaction, file)?;
+    let record = &mut update.record;
+    record.start_barrier(Some(size), true);
+    record.size = size;
+    record.stored_bytes = record.stored_bytes.min(size);
+    (record.modification_time, record.change_time) = (now, now);
+    Ok(update.store_record()?)
+}
+
+pub fn set_modification_time(
+    transaction: &mut dyn Transaction,
+    file: FileId,
+    time: Timestamp,
+    now: Timestamp,
+) -> Result<(), UpdateError> {
+    let mut update = FileUpdate::load(transaction, file)?;
+    update.record.start_barrier(None, true);
+    (update.record.modification_time, update.record.change_time) = (time, now);
+    Ok(update.store_record()?)
+}
+
+/// Replaces the striping of a file without objects.
+pub fn set_striping(
+    transaction: &mut dyn Transaction,
+    file: FileId,
+    striping: &Striping,
+) -> Result<(), UpdateError> {
+    check_striping(transaction, striping)?;
+    let mut update = FileUpdate::load(transaction, file)?;
+    if !update.record.objects.is_empty() {
+        let reason =
+            "the file already has objects; only a file that was never written can change its striping";
+        return Err(MetadataError::InvalidRequest(reason.into()).into());
+    }
+    update.record.set_striping(striping.clone());
+    update.record.revision += 1;
+    update.record.start_barrier(None, false);
+    Ok(update.store_record()?)
+}
+
+/// Ends the migrations of a file that is unlinked and unlocked, and retires its replicas.
+pub fn delete_file(
+    transaction: &mut dyn Transaction,
+    file: FileId,
+    now: Timestamp,
+) -> Result<(), UpdateError> {
+    let mut update = FileUpdate::load(transaction, file)?;
+    abort_all_migrations(&mut update, now)?;
+    Ok(update.delete_record()?)
+}

@@ -1,0 +1,59 @@
+//! Ends a migration before its swap, and leaves the old layout.
+
+use stripefs_consensus::{StoreError, Transaction};
+use stripefs_layout::{MigrationId, Timestamp};
+use stripefs_protocol::metadata::{MetadataError, MigrationPhase};
+
+use super::mirror::leave_mirror;
+use super::{end_migration, get_unswapped_migration};
+use crate::UpdateError;
+use crate::command::object::retire_standbys;
+use crate::error::check_condition;
+use crate::record::FileUpdate;
+use crate::record::tables::MIGRATIONS;
+
+pub(super) fn abort_migration(
+    update: &mut FileUpdate,
+    id: MigrationId,
+    reason: String,
+    now: Timestamp,
+) -> Result<(), UpdateError> {
+    if !update.record.queued_migrations.contains(&id) {
+        check_condition(get_unswapped_migration(&mut update.record)?.id == id, "the migration has ended")?;
+        leave_mirror(update)?;
+        for replica in update.record.objects.iter_mut().flat_map(|object| &mut object.replicas) {
+            replica.is_abandoned |= replica.replaces.take().is_some();
+            replica.is_leaving &= replica.is_abandoned;
+        }
+    }
+    Ok(end_migration(update, id, MigrationPhase::Aborted { reason }, now)?)
+}
+
+/// Has no effect on a migration that has swapped or ended.
+pub fn cancel_migration(
+    transaction: &mut dyn Transaction,
+    id: MigrationId,
+    now: Timestamp,
+) -> Result<(), UpdateError> {
+    let report = MIGRATIONS.get_row(transaction, &id)?.ok_or(MetadataError::UnknownMigration(id))?;
+    if !matches!(report.phase, MigrationPhase::Queued | MigrationPhase::Copying | MigrationPhase::Mirroring) {
+        return Ok(());
+    }
+    let mut update = FileUpdate::load(transaction, report.file)?;
+    update.record.revision += 1;
+    abort_migration(&mut update, id, "cancelled by an administrator".into(), now)?;
+    retire_standbys(&mut update)?;
+    Ok(update.store_record()?)
+}
+
+/// Ends the migrations of a file that is being deleted.
+pub fn abort_all_migrations(update: &mut FileUpdate, now: Timestamp) -> Result<(), StoreError> {
+    let aborted = MigrationPhase::Aborted { reason: "the file was deleted".into() };
+    let fill = update.record.get_fill().map(|fill| fill.id);
+    for id in update.record.queued_migrations.clone().into_iter().chain(fill) {
+        end_migration(update, id, aborted.clone(), now)?;
+    }
+    let Some(migration) = &update.record.migration else { return Ok(()) };
+    let phase = if migration.swap_generation.is_some() { MigrationPhase::Finished } else { aborted };
+    end_migration(update, migration.id, phase, now)
+}

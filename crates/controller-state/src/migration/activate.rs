@@ -1,0 +1,34 @@
+//! Follows a migration's phase, and finishes it once the swap is active on all objects.
+//!
+//! The sources are then freed like any other standby replica, except that their deletion waits for older
+//! layout locks.
+
+use stripefs_consensus::StoreError;
+use stripefs_layout::Timestamp;
+use stripefs_protocol::metadata::MigrationPhase;
+
+use super::mirror::list_unmirrored_destinations;
+use super::{end_migration, update_report};
+use crate::record::FileUpdate;
+
+pub fn update_phase(update: &mut FileUpdate, now: Timestamp) -> Result<(), StoreError> {
+    let record = &update.record;
+    let Some(migration) = &record.migration else { return Ok(()) };
+    let id = migration.id;
+    let phase = match migration.swap_generation {
+        Some(generation)
+            if record.objects.iter().all(|object| object.is_activated)
+                && (record.objects.is_empty() || record.confirmed_generation >= generation) =>
+        {
+            return end_migration(update, id, MigrationPhase::Finished, now);
+        }
+        Some(_) => MigrationPhase::Activating,
+        None if list_unmirrored_destinations(record).next().is_some() => MigrationPhase::Copying,
+        None => MigrationPhase::Mirroring,
+    };
+    let swap_time = migration.swap_generation.map(|_| now);
+    update_report(update, id, |report| {
+        (report.phase, report.swap_time) = (phase, report.swap_time.or(swap_time))
+    })
+    .map(drop)
+}

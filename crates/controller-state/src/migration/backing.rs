@@ -1,0 +1,123 @@
+//! Swaps a file's objects for backed ones, and removes the backing once they are filled.
+
+use serde::{Deserialize, Serialize};
+use stripefs_layout::{MigrationId, ObjectId, Sequence, TargetId, Timestamp};
+use stripefs_protocol::metadata::MigrationPhase;
+use stripefs_protocol::object::GenerationChange;
+use stripefs_protocol::storage::CopyPriority;
+
+use super::queue::enqueue_migration;
+use super::restripe::{Restripe, swap_objects};
+use super::{dequeue_migration, end_migration, update_report};
+use crate::UpdateError;
+use crate::command::file::allocate_components;
+use crate::error::check_condition;
+use crate::record::tables::RUNNING_MIGRATIONS;
+use crate::record::{FileUpdate, Freeze, MigrationIntent, RunningMigration};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BackingChange {
+    Restripe(Box<Restripe>),
+    /// Gives a released file objects, ahead of its queued migrations.
+    Restore {
+        components: Vec<(u16, Vec<Vec<TargetId>>)>,
+        uses_draining_servers: bool,
+        bandwidth_limit: Option<u64>,
+    },
+    SetRestoreError(Option<String>),
+    /// Every object of the layout has reported that it is filled.
+    FinishFill,
+    /// Nothing is backed by the frozen objects, and no client can have a mutation in flight to them.
+    FreeFrozenObjects,
+}
+
+pub fn apply_change(
+    update: &mut FileUpdate,
+    change: BackingChange,
+    now: Timestamp,
+) -> Result<(), UpdateError> {
+    match change {
+        BackingChange::Restripe(restripe) => swap_objects(update, *restripe),
+        BackingChange::Restore { components, uses_draining_servers, bandwidth_limit } => {
+            check_condition(update.record.is_released(), "the file is not released")?;
+            let intent = MigrationIntent { bandwidth_limit, ..MigrationIntent::new(CopyPriority::Restore) };
+            let id = enqueue_migration(update, intent);
+            start_fill(update, id, components, uses_draining_servers)
+        }
+        BackingChange::SetRestoreError(error) => {
+            update.record.archive.restore_error = error;
+            Ok(())
+        }
+        BackingChange::FinishFill => {
+            let fill =
+                update.record.get_fill().ok_or_else(|| UpdateError::from_conflict("no fill is running"))?;
+            end_migration(update, fill.id, MigrationPhase::Finished, now)?;
+            update.record.backing = None;
+            // A sealed file is sealed again, with the bytes that its own objects store.
+            update.record.start_barrier(None, false);
+            Ok(())
+        }
+        BackingChange::FreeFrozenObjects => {
+            update.record.objects.retain(|object| object.freeze.is_none());
+            Ok(())
+        }
+    }
+}
+
+/// Takes all objects out of the layout of a sealed file, in a new generation. `sequences` has the last
+/// committed version of each.
+pub(crate) fn freeze_objects(
+    update: &mut FileUpdate,
+    sequences: &[(ObjectId, Sequence)],
+) -> Result<(), UpdateError> {
+    let record = &mut update.record;
+    check_condition(record.is_immutable(), "the file is not sealed")?;
+    check_condition(record.backing.is_none() && !record.has_backing_work(), "the file is backed")?;
+    let listed_ids = sequences.iter().map(|(object, _)| *object);
+    check_condition(
+        record.objects.iter().map(|object| object.id).eq(listed_ids),
+        "the objects have changed",
+    )?;
+    record.start_barrier(None, false);
+    for (object, &(_, sequence)) in record.objects.iter_mut().zip(sequences) {
+        check_condition(!object.write_set.is_read_only, "an object cannot commit a generation")?;
+        object.freeze = Some(Freeze { generation: record.generation, sequence });
+    }
+    Ok(())
+}
+
+/// Starts the queued migration `id` as the fill of new objects, in a new generation. `components` must list
+/// every component in which the file's backing has data.
+pub(super) fn start_fill(
+    update: &mut FileUpdate,
+    id: MigrationId,
+    components: Vec<(u16, Vec<Vec<TargetId>>)>,
+    uses_draining_servers: bool,
+) -> Result<(), UpdateError> {
+    check_condition(dequeue_migration(update, id)?, "the migration is not queued")?;
+    RUNNING_MIGRATIONS.put_row(update.transaction, &id, &update.file);
+    update.counters.running_migration_count += 1;
+    allocate_components(update, components, uses_draining_servers)?;
+    update.record.start_barrier(None, false);
+    let (generation, moved_bytes) = (update.record.generation, update.record.get_backed_bytes());
+    let report = update_report(update, id, |report| {
+        (report.phase, report.new_generation, report.moved_bytes) =
+            (MigrationPhase::Filling, Some(generation), moved_bytes);
+    })?;
+    let record = &mut update.record;
+    let backing =
+        record.backing.as_mut().ok_or_else(|| UpdateError::from_conflict("the file has no backing"))?;
+    backing.migration = Some(RunningMigration {
+        id,
+        intent: report.intent,
+        retry_count: 0,
+        swap_generation: Some(generation),
+    });
+    let backing_length = Some(backing.length);
+    record.pending_changes.push(GenerationChange {
+        generation,
+        backing_length,
+        ..GenerationChange::default()
+    });
+    Ok(())
+}

@@ -1,0 +1,16 @@
+//! The replicated records.
+
+pub mod archive;
+mod backing;
+mod file;
+mod membership;
+mod object;
+pub mod rebalance;
+pub mod tables;
+mod update;
+
+pub use backing::*;
+pub use file::*;
+pub use membership::*;
+pub use object::*;
+pub use update::FileUpdate;

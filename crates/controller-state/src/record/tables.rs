@@ -1,0 +1,109 @@
+//! The controller's tables, which use the tags from 128.
+
+use serde::{Deserialize, Serialize};
+use stripefs_consensus::{StoreError, Table, View};
+use stripefs_layout::{
+    ArchiveCopyId, Epoch, FileId, Generation, MigrationId, ObjectId, ReplicaId, ServerId, TargetId,
+};
+use stripefs_protocol::archive::ChunkRun;
+use stripefs_protocol::metadata::RebalanceStatus;
+
+use super::{FileRecord, MigrationRecord, ServerRecord, TargetRecord};
+use crate::record::archive::{ArchiveCounters, TierRecord};
+use crate::record::rebalance::Quotas;
+
+pub const COUNTERS: Table<(), Counters> = Table::new(128);
+pub const FILES: Table<FileId, FileRecord> = Table::new(129);
+/// The files for which [`FileRecord::has_outstanding_work`] holds.
+pub const PENDING_FILES: Table<FileId, ()> = Table::new(130);
+pub const DAMAGED_FILES: Table<FileId, ()> = Table::new(131);
+pub const SERVERS: Table<ServerId, ServerRecord> = Table::new(132);
+pub const TARGETS: Table<TargetId, TargetRecord> = Table::new(133);
+/// Every replica that a file record references.
+pub const TARGET_REPLICAS: Table<(TargetId, (FileId, ReplicaId)), ()> = Table::new(134);
+pub const TARGET_COUNTS: Table<TargetId, TargetCounts> = Table::new(135);
+pub const RETIRED_REPLICAS: Table<(TargetId, ReplicaId), RetiredReplica> = Table::new(136);
+pub const MIGRATIONS: Table<MigrationId, MigrationRecord> = Table::new(137);
+/// Keyed by the priority first.
+pub const QUEUED_MIGRATIONS: Table<(u8, MigrationId), FileId> = Table::new(138);
+pub const RUNNING_MIGRATIONS: Table<MigrationId, FileId> = Table::new(139);
+/// Keyed by the wall time of the end, in seconds.
+pub const ENDED_MIGRATIONS: Table<(u64, MigrationId), ()> = Table::new(140);
+pub const REVOKED_NAMES: Table<(), std::collections::BTreeSet<String>> = Table::new(149);
+pub const REBALANCE_STATUS: Table<(), RebalanceStatus> = Table::new(150);
+/// With a revision that each change increases.
+pub const REBALANCE_QUOTAS: Table<(), (u64, Quotas)> = Table::new(151);
+
+pub const TIER: Table<(), TierRecord> = Table::new(160);
+/// Every copy that a file record references.
+pub const ARCHIVE_COPIES: Table<ArchiveCopyId, FileId> = Table::new(161);
+pub const RETIRED_COPIES: Table<ArchiveCopyId, ()> = Table::new(162);
+pub const ARCHIVE_COUNTERS: Table<(), ArchiveCounters> = Table::new(163);
+/// The verified chunks of each unfinished upload, in pages by their first index.
+pub const UPLOADED_CHUNKS: Table<(ArchiveCopyId, u64), Vec<ChunkRun>> = Table::new(164);
+pub const FAILED_RESTORES: Table<FileId, String> = Table::new(165);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Numbers configurations, registrations and deletions.
+    pub last_epoch: Epoch,
+    pub last_object: ObjectId,
+    pub last_replica: ReplicaId,
+    pub last_migration: MigrationId,
+    /// Increases when a server or target record changes, other than by heartbeats.
+    pub membership_revision: u64,
+    pub object_count: u64,
+    pub degraded_object_count: u64,
+    pub retired_replica_count: u64,
+    pub queued_migration_count: u64,
+    pub running_migration_count: u64,
+    pub are_migrations_paused: bool,
+}
+
+impl Counters {
+    pub fn load(view: &dyn View) -> Result<Self, StoreError> {
+        Ok(COUNTERS.get_row(view, &())?.unwrap_or_default())
+    }
+
+    pub fn allocate_epoch(&mut self) -> Epoch {
+        self.last_epoch = self.last_epoch.get_next();
+        self.last_epoch
+    }
+
+    pub fn allocate_object(&mut self) -> ObjectId {
+        self.last_object = self.last_object.get_next();
+        self.last_object
+    }
+
+    pub fn allocate_replica(&mut self) -> ReplicaId {
+        self.last_replica = self.last_replica.get_next();
+        self.last_replica
+    }
+
+    pub fn allocate_migration(&mut self) -> MigrationId {
+        self.last_migration = self.last_migration.get_next();
+        self.last_migration
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TargetCounts {
+    pub referenced_replica_count: u64,
+    /// Members of objects that are not degraded. Those objects are degraded while the target is offline.
+    pub healthy_member_count: u64,
+}
+
+impl TargetCounts {
+    pub fn load(view: &dyn View, target: TargetId) -> Result<Self, StoreError> {
+        Ok(TARGET_COUNTS.get_row(view, &target)?.unwrap_or_default())
+    }
+}
+
+/// A replica that awaits deletion. No record references it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetiredReplica {
+    /// Above every epoch that permitted the replica's creation.
+    pub epoch: Epoch,
+    /// The deletion waits until no layout lock on this file is older than this generation.
+    pub swap: Option<(FileId, Generation)>,
+}

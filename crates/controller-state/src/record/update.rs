@@ -1,0 +1,135 @@
+//! The only path by which a file record changes. It keeps every index and count consistent.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stripefs_consensus::{StoreError, Table, Transaction};
+use stripefs_layout::{FileId, ReplicaId, TargetId};
+use stripefs_protocol::metadata::FileError;
+
+use super::tables::*;
+use super::{FileRecord, SealState};
+use crate::UpdateError;
+use crate::record::archive::ArchiveEntries;
+
+/// What the indexes hold about one file.
+#[derive(Default)]
+struct IndexEntries {
+    /// The value tells whether a migration moves the replica away.
+    replicas: BTreeMap<(TargetId, ReplicaId), bool>,
+    healthy_members: BTreeSet<(TargetId, ReplicaId)>,
+    object_count: u64,
+    degraded_object_count: u64,
+    is_pending: bool,
+    is_damaged: bool,
+    archive: ArchiveEntries,
+}
+
+impl IndexEntries {
+    fn new(record: &FileRecord) -> Self {
+        let mut entries = Self {
+            object_count: record.objects.len() as u64,
+            is_pending: record.has_outstanding_work(),
+            is_damaged: record.is_damaged(),
+            archive: ArchiveEntries::new(record),
+            ..Self::default()
+        };
+        for object in &record.objects {
+            let replicas = object.replicas.iter();
+            entries
+                .replicas
+                .extend(replicas.map(|replica| ((replica.target, replica.id), replica.is_leaving)));
+            if object.is_degraded(record.get_copy_count()) {
+                entries.degraded_object_count += 1;
+            } else {
+                entries
+                    .healthy_members
+                    .extend(object.list_copies().map(|replica| (replica.target, replica.id)));
+            }
+        }
+        entries
+    }
+}
+
+/// A file record that a command is changing. Dropping it discards the changes to the record and counters.
+pub struct FileUpdate<'a> {
+    pub transaction: &'a mut dyn Transaction,
+    pub file: FileId,
+    pub record: FileRecord,
+    pub counters: Counters,
+    previous: IndexEntries,
+}
+
+impl<'a> FileUpdate<'a> {
+    pub fn load(transaction: &'a mut dyn Transaction, file: FileId) -> Result<Self, UpdateError> {
+        let record = FILES.get_row(transaction, &file)?.ok_or(FileError::StaleHandle)?;
+        let counters = Counters::load(transaction)?;
+        Ok(Self { transaction, file, previous: IndexEntries::new(&record), record, counters })
+    }
+
+    pub fn store_record(mut self) -> Result<(), StoreError> {
+        let record = &mut self.record;
+        if record.objects.is_empty() {
+            record.confirm_generation(record.generation);
+            if record.seal_state == SealState::Sealing {
+                record.seal_state = SealState::Sealed;
+            }
+        }
+        record.invalidate_copies();
+        FILES.put_row(self.transaction, &self.file, record);
+        let entries = IndexEntries::new(record);
+        self.update_indexes(&entries, true)
+    }
+
+    pub fn delete_record(self) -> Result<(), StoreError> {
+        FILES.delete_row(self.transaction, &self.file);
+        self.update_indexes(&IndexEntries::default(), false)
+    }
+
+    /// Queues each replica that the record no longer references for deletion.
+    fn update_indexes(self, current: &IndexEntries, may_have_locks: bool) -> Result<(), StoreError> {
+        let Self { transaction, file, record, mut counters, previous } = self;
+        current.archive.update_indexes(transaction, file, &previous.archive)?;
+        let mut deltas = BTreeMap::<TargetId, (i64, i64)>::new();
+        for &(target, replica) in current.replicas.keys().filter(|key| !previous.replicas.contains_key(key)) {
+            TARGET_REPLICAS.put_row(transaction, &(target, (file, replica)), &());
+            deltas.entry(target).or_default().0 += 1;
+        }
+        let mut deletion_epoch = None;
+        for (&(target, replica), &is_leaving) in &previous.replicas {
+            if !current.replicas.contains_key(&(target, replica)) {
+                let epoch = *deletion_epoch.get_or_insert_with(|| counters.allocate_epoch());
+                let swap = (is_leaving && may_have_locks).then_some((file, record.generation));
+                TARGET_REPLICAS.delete_row(transaction, &(target, (file, replica)));
+                RETIRED_REPLICAS.put_row(transaction, &(target, replica), &RetiredReplica { epoch, swap });
+                counters.retired_replica_count += 1;
+                deltas.entry(target).or_default().0 -= 1;
+            }
+        }
+        for &(target, _) in current.healthy_members.difference(&previous.healthy_members) {
+            deltas.entry(target).or_default().1 += 1;
+        }
+        for &(target, _) in previous.healthy_members.difference(&current.healthy_members) {
+            deltas.entry(target).or_default().1 -= 1;
+        }
+        for (target, (referenced_delta, healthy_delta)) in deltas {
+            let mut counts = TargetCounts::load(transaction, target)?;
+            counts.referenced_replica_count =
+                counts.referenced_replica_count.saturating_add_signed(referenced_delta);
+            counts.healthy_member_count = counts.healthy_member_count.saturating_add_signed(healthy_delta);
+            TARGET_COUNTS.put_row(transaction, &target, &counts);
+        }
+
+        let mut update_flag = |table: Table<FileId, ()>, was_set, is_set| match (was_set, is_set) {
+            (false, true) => table.put_row(transaction, &file, &()),
+            (true, false) => table.delete_row(transaction, &file),
+            _ => {}
+        };
+        update_flag(PENDING_FILES, previous.is_pending, current.is_pending);
+        update_flag(DAMAGED_FILES, previous.is_damaged, current.is_damaged);
+        counters.object_count = counters.object_count + current.object_count - previous.object_count;
+        counters.degraded_object_count =
+            counters.degraded_object_count + current.degraded_object_count - previous.degraded_object_count;
+        COUNTERS.put_row(transaction, &(), &counters);
+        Ok(())
+    }
+}

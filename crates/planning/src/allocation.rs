@@ -1,0 +1,104 @@
+//! Chooses the write sets of a new component.
+
+use stripefs_controller_state::record::FileRecord;
+use stripefs_layout::{MAX_STRIPE_COUNT, StripeCount, TargetId};
+use stripefs_protocol::metadata::{FileError, MetadataError};
+
+use super::placement::{Candidates, Load};
+use crate::cluster::ClusterMap;
+use crate::hash::hash_pair;
+
+/// A greedy choice of backups can leave the last object without an unused server, so several are tried.
+const BACKUP_ATTEMPT_COUNT: u64 = 4;
+
+/// Returns one write set per stripe of the component, each with its primary first. Draining servers and slow
+/// disks are used only if writes would otherwise wait.
+pub fn plan_component(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    component_index: u16,
+    min_copies: u8,
+    seed: u64,
+) -> Result<Vec<Vec<TargetId>>, MetadataError> {
+    let placement = record.get_placement();
+    let plan = |includes_draining, includes_slow| {
+        let candidates =
+            Candidates::new(cluster, &placement, 0, includes_draining).include_slow_targets(includes_slow);
+        choose_write_sets(&candidates, record, component_index, min_copies, seed)
+    };
+    plan(false, false).or_else(|_| plan(true, false)).or_else(|_| plan(true, true))
+}
+
+pub fn has_draining_target(cluster: &ClusterMap, components: &[(u16, Vec<Vec<TargetId>>)]) -> bool {
+    let mut targets = components.iter().flat_map(|(_, write_sets)| write_sets).flatten();
+    targets.any(|&target| cluster.is_draining(target))
+}
+
+fn choose_write_sets(
+    candidates: &Candidates,
+    record: &FileRecord,
+    component_index: u16,
+    min_copies: u8,
+    seed: u64,
+) -> Result<Vec<Vec<TargetId>>, MetadataError> {
+    let striping = record.get_striping();
+    let requested_count = match striping.components[usize::from(component_index)].stripe_count {
+        StripeCount::AtMost(count) => count,
+        StripeCount::All => MAX_STRIPE_COUNT,
+    };
+    let primaries = choose_primaries(candidates, requested_count as usize, seed);
+    let attempt_count = if primaries.len() > 1 { BACKUP_ATTEMPT_COUNT } else { 1 };
+    let attempts = (0..attempt_count)
+        .map(|attempt| add_backups(candidates, &primaries, striping.copy_count, hash_pair(!seed, attempt)));
+    let write_sets = attempts.min_by_key(|(_, load)| load.get_imbalance()).unwrap_or_default().0;
+    let copy_count = write_sets.iter().map(Vec::len).min().unwrap_or(0);
+    if copy_count >= usize::from(min_copies.max(1)) {
+        Ok(write_sets)
+    } else if candidates.has_full_target() {
+        Err(FileError::NoSpace.into())
+    } else {
+        Err(MetadataError::Unavailable(format!(
+            "writes need {min_copies} failure domains, and storage servers are up in {copy_count}"
+        )))
+    }
+}
+
+fn choose_primaries(candidates: &Candidates, requested_count: usize, seed: u64) -> Vec<TargetId> {
+    let cluster = candidates.cluster;
+    let listed = candidates.list_targets(0).filter(|&target| candidates.is_listed(target));
+    let listed_count = listed.take(requested_count).count();
+    let mut load = Load::default();
+    let choose_primary = |stripe_index| {
+        let primary = candidates.choose_target(&[], hash_pair(seed, stripe_index as u64), |target| {
+            let counts = load.get_counts(cluster, target);
+            let is_first =
+                stripe_index == 0 && candidates.placement.first_server == Some(cluster.get_server_id(target));
+            (counts.1 == 0).then_some((!is_first, counts))
+        })?;
+        load.add_target(cluster, primary);
+        Some(primary)
+    };
+    (0..if listed_count > 0 { listed_count } else { requested_count }).map_while(choose_primary).collect()
+}
+
+fn add_backups(
+    candidates: &Candidates,
+    primaries: &[TargetId],
+    copy_count: u8,
+    seed: u64,
+) -> (Vec<Vec<TargetId>>, Load) {
+    let cluster = candidates.cluster;
+    let mut load = Load::new(cluster, primaries.iter().copied());
+    let mut write_sets: Vec<_> = primaries.iter().map(|&primary| vec![primary]).collect();
+    for _ in 1..copy_count {
+        for write_set in &mut write_sets {
+            if let Some(backup) =
+                candidates.choose_target(write_set, seed, |target| Some(load.get_counts(cluster, target)))
+            {
+                load.add_target(cluster, backup);
+                write_set.push(backup);
+            }
+        }
+    }
+    (write_sets, load)
+}

@@ -1,0 +1,342 @@
+//! Chooses an object's next write set after a failure, a restart or a return.
+
+use stripefs_controller_state::command::object::{MemberChoice, Reconfiguration};
+use stripefs_controller_state::record::{FileRecord, ObjectRecord, Replica, WriteSet};
+use stripefs_layout::{ReplicaId, TargetId};
+
+use super::placement::{Candidates, Load};
+use crate::cluster::{ClusterMap, LINK_FAILURE_TTL_TICKS};
+
+/// When writes would otherwise wait, a failed link is tried again after this many ticks.
+const LINK_RETRY_TICKS: u64 = 20;
+
+/// What was reported about an object in its current epoch, beyond what heartbeats show.
+#[derive(Clone, Debug, Default)]
+pub struct ObjectFailures {
+    /// Must leave the write set, and may return.
+    pub unreachable: Vec<ReplicaId>,
+    /// Must leave for good.
+    pub missing: Vec<ReplicaId>,
+    /// Full or corrupt: leave for good if another target can take them.
+    pub unfit: Vec<ReplicaId>,
+    /// Somebody cannot reach the primary, although its server is alive.
+    pub needs_other_primary: bool,
+    pub needs_epoch: bool,
+    /// The space that a replica of the object needs.
+    pub stored_bytes: u64,
+}
+
+pub struct FailoverPlanner<'a> {
+    pub cluster: &'a ClusterMap,
+    pub record: &'a FileRecord,
+    pub min_copies: u8,
+    pub seed: u64,
+    /// Computed on first use, and shared by the file's objects so that replacements spread.
+    pub load: Option<Load>,
+}
+
+/// The copies of the next write set while they are being chosen.
+struct Draft<'a> {
+    object: &'a ObjectRecord,
+    failures: &'a ObjectFailures,
+    kept: Vec<&'a Replica>,
+    replacements: Vec<TargetId>,
+    abandoned: Vec<ReplicaId>,
+    includes_slow_targets: bool,
+}
+
+impl Draft<'_> {
+    fn list_targets(&self) -> Vec<TargetId> {
+        self.kept.iter().map(|replica| replica.target).chain(self.replacements.iter().copied()).collect()
+    }
+
+    fn count_copies(&self) -> usize {
+        self.kept.len() + self.replacements.len()
+    }
+
+    fn is_kept(&self, id: ReplicaId) -> bool {
+        self.kept.iter().any(|replica| replica.id == id)
+    }
+}
+
+/// Returns whether a server that `object` needs refuses its epoch, because it has registered since.
+pub fn is_epoch_stale(cluster: &ClusterMap, object: &ObjectRecord) -> bool {
+    let priors = object.prior_write_sets.iter().filter(|_| !object.is_activated);
+    let mut replicas =
+        priors.chain([&object.write_set]).flat_map(|write_set| object.list_replicas(write_set));
+    replicas.any(|replica| cluster.get_registration(replica.target) > object.get_epoch())
+}
+
+/// Returns the write sets that the next epoch must fence.
+pub fn list_unfenced_write_sets<'a>(
+    cluster: &'a ClusterMap,
+    object: &'a ObjectRecord,
+) -> impl Iterator<Item = &'a WriteSet> {
+    object.prior_write_sets.iter().chain([&object.write_set]).filter(|write_set| {
+        let has_registered = |replica: &Replica| cluster.get_registration(replica.target) > write_set.epoch;
+        !(write_set.is_read_only && object.list_replicas(write_set).any(has_registered))
+    })
+}
+
+/// Returns whether no epoch can be activated, because a write set has only lost or rolled-back disks.
+pub fn is_object_lost(cluster: &ClusterMap, object: &ObjectRecord) -> bool {
+    list_unfenced_write_sets(cluster, object).any(|write_set| {
+        object.list_replicas(write_set).all(|member| {
+            cluster.is_lost(member.target) || !cluster.is_reliable(member.target, write_set.epoch)
+        })
+    })
+}
+
+impl FailoverPlanner<'_> {
+    /// Returns `None` if the write set is right, or no better one could be activated.
+    pub fn plan_reconfiguration(
+        &mut self,
+        object: &ObjectRecord,
+        failures: &ObjectFailures,
+    ) -> Option<Reconfiguration> {
+        let cluster = self.cluster;
+        let can_activate = list_unfenced_write_sets(cluster, object).all(|write_set| {
+            object.list_replicas(write_set).any(|replica| {
+                cluster.is_reachable(replica.target)
+                    && cluster.is_reliable(replica.target, write_set.epoch)
+                    && !failures.missing.contains(&replica.id)
+            })
+        });
+        if !can_activate {
+            return None;
+        }
+        // A slow disk is better than writes that wait for a failure domain, or reads that wait for a copy.
+        let has_slow_source = object.list_copies().any(|replica| {
+            cluster.is_working(replica.target)
+                && !cluster.is_available(replica.target)
+                && cluster.is_complete(object, replica)
+        });
+        let min_copies = usize::from(self.min_copies);
+        let mut draft = self
+            .create_draft(object, failures, false)
+            .filter(|draft| draft.count_copies() >= min_copies)
+            .filter(|draft| !has_slow_source || self.has_whole_history(draft))
+            .or_else(|| self.create_draft(object, failures, true))?;
+        let is_read_only = draft.count_copies() < min_copies;
+        if is_read_only && !(self.record.is_immutable() && self.has_whole_history(&draft)) {
+            return None;
+        }
+        self.choose_primary(&mut draft)?;
+        let plan = self.finish_plan(draft, is_read_only);
+        let current_members = object.write_set.members.iter().map(|&id| MemberChoice::Existing(id));
+        let has_changed = !plan.members.iter().copied().eq(current_members)
+            || !plan.promoted.is_empty()
+            || object.list_destinations().any(|destination| plan.abandoned.contains(&destination.id));
+        (has_changed || failures.needs_epoch || is_epoch_stale(cluster, object)).then_some(plan)
+    }
+
+    /// Returns `None` if no member of the current write set is usable.
+    fn create_draft<'a>(
+        &mut self,
+        object: &'a ObjectRecord,
+        failures: &'a ObjectFailures,
+        includes_slow_targets: bool,
+    ) -> Option<Draft<'a>> {
+        let (kept, replacements, abandoned) = (Vec::new(), Vec::new(), failures.missing.clone());
+        let mut draft = Draft { object, failures, kept, replacements, abandoned, includes_slow_targets };
+        draft.kept = object.list_copies().filter(|replica| self.is_usable(&draft, replica)).collect();
+        self.promote_destinations(&mut draft);
+        self.drop_surplus_copies(&mut draft);
+        // A surviving member makes it likely that the next epoch can fence this one, even if this one is
+        // never activated.
+        let has_survivor = draft.kept.iter().any(|replica| object.is_member(replica.id));
+        if !has_survivor && !object.write_set.is_read_only {
+            return None;
+        }
+        self.fill_write_set(&mut draft, self.record.get_copy_count(), false);
+        self.fill_write_set(&mut draft, self.min_copies, true);
+        self.replace_unfit_member(&mut draft);
+        self.restore_standbys(&mut draft);
+        Some(draft)
+    }
+
+    fn is_usable(&self, draft: &Draft, replica: &Replica) -> bool {
+        let (cluster, failures) = (self.cluster, draft.failures);
+        !replica.is_abandoned
+            && (cluster.is_available(replica.target)
+                || (draft.includes_slow_targets && cluster.is_working(replica.target)))
+            && !failures.unreachable.contains(&replica.id)
+            && !failures.missing.contains(&replica.id)
+    }
+
+    fn has_whole_history(&self, draft: &Draft) -> bool {
+        draft.kept.iter().any(|replica| self.cluster.is_complete(draft.object, replica))
+    }
+
+    /// Returns whether `target` can be in one write set with `peers`.
+    fn is_compatible(&self, target: TargetId, peers: &[TargetId], link_memory_ticks: u64) -> bool {
+        peers.iter().all(|&peer| {
+            self.cluster.get_domain(peer) != self.cluster.get_domain(target)
+                && !self.cluster.has_link_failed(peer, target, link_memory_ticks)
+        })
+    }
+
+    /// Lets a migration destination take over from its failed source.
+    fn promote_destinations(&self, draft: &mut Draft) {
+        for destination in draft.object.list_destinations() {
+            if let Some(source) = destination.replaces.filter(|&source| !draft.is_kept(source))
+                && self.is_usable(draft, destination)
+                && self.is_compatible(destination.target, &draft.list_targets(), LINK_FAILURE_TTL_TICKS)
+            {
+                draft.kept.push(destination);
+                draft.abandoned.push(source);
+            }
+        }
+    }
+
+    /// Follows a lower copy count. The dropped replicas stay as sources until the others are complete.
+    fn drop_surplus_copies(&self, draft: &mut Draft) {
+        let (object, copy_count) = (draft.object, self.record.get_copy_count().into());
+        if draft.kept.len() > copy_count {
+            draft.kept.sort_by_key(|replica| {
+                let is_leaving = replica.is_leaving || self.cluster.is_draining(replica.target);
+                (!self.cluster.is_complete(object, replica), !object.is_member(replica.id), is_leaving)
+            });
+            draft.abandoned.extend(draft.kept.drain(copy_count..).map(|replica| replica.id));
+        }
+    }
+
+    /// Adds standbys, and then new replicas, until the draft has `copy_count` copies.
+    fn fill_write_set(&mut self, draft: &mut Draft, copy_count: u8, is_last_resort: bool) {
+        let link_memory_ticks = if is_last_resort { LINK_RETRY_TICKS } else { LINK_FAILURE_TTL_TICKS };
+        let required_bytes = if is_last_resort { 0 } else { draft.failures.stored_bytes };
+        while draft.count_copies() < copy_count.into() {
+            let peers = draft.list_targets();
+            let standbys = draft.object.list_standbys().filter(|standby| {
+                self.is_usable(draft, standby)
+                    && (is_last_resort || !self.cluster.is_suspect(self.cluster.get_server(standby.target)))
+                    && self.is_compatible(standby.target, &peers, link_memory_ticks)
+            });
+            if let Some(standby) = standbys.min_by_key(|standby| standby.is_replacement) {
+                draft.kept.push(standby);
+            } else if let Some(target) =
+                self.choose_replacement(draft, &peers, required_bytes, is_last_resort)
+            {
+                draft.replacements.push(target);
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn choose_replacement(
+        &mut self,
+        draft: &Draft,
+        peers: &[TargetId],
+        required_bytes: u64,
+        is_last_resort: bool,
+    ) -> Option<TargetId> {
+        let Draft { object, failures, .. } = draft;
+        let cluster = self.cluster;
+        let link_memory_ticks = if is_last_resort { LINK_RETRY_TICKS } else { LINK_FAILURE_TTL_TICKS };
+        let placement = self.record.get_placement();
+        let candidates = Candidates::new(cluster, &placement, required_bytes, is_last_resort)
+            .include_slow_targets(draft.includes_slow_targets);
+        let mut load = self.load.take().unwrap_or_else(|| Load::from_objects(cluster, &self.record.objects));
+        let target = candidates.choose_target(peers, self.seed, |target| {
+            let list_residents = || object.replicas.iter().filter(move |replica| replica.target == target);
+            let is_excluded = list_residents().any(|replica| {
+                failures.unreachable.contains(&replica.id) || failures.unfit.contains(&replica.id)
+            });
+            let displaces_destination = object
+                .list_destinations()
+                .any(|destination| cluster.get_domain(destination.target) == cluster.get_domain(target));
+            let penalty = (list_residents().count(), displaces_destination, load.get_counts(cluster, target));
+            (!is_excluded && !peers.is_empty() && self.is_compatible(target, peers, link_memory_ticks))
+                .then_some(penalty)
+        });
+        target.into_iter().for_each(|target| load.add_target(cluster, target));
+        self.load = Some(load);
+        target
+    }
+
+    /// Replaces one member at a time, so that the write set keeps a survivor.
+    fn replace_unfit_member(&mut self, draft: &mut Draft) {
+        let Some(index) = draft.kept.iter().rposition(|replica| draft.failures.unfit.contains(&replica.id))
+        else {
+            return;
+        };
+        let unfit = draft.kept.remove(index);
+        let has_survivor = draft.kept.iter().any(|replica| draft.object.is_member(replica.id));
+        let (peers, required_bytes) = (draft.list_targets(), draft.failures.stored_bytes);
+        // Writes wait for a full member, so a draining server or a link that failed earlier is a last resort.
+        let mut choose_target =
+            |is_last_resort| self.choose_replacement(draft, &peers, required_bytes, is_last_resort);
+        match has_survivor.then(|| choose_target(false).or_else(|| choose_target(true))).flatten() {
+            Some(target) => {
+                draft.replacements.push(target);
+                draft.abandoned.push(unfit.id);
+            }
+            None => draft.kept.insert(index, unfit),
+        }
+    }
+
+    /// Gives a standby that has returned its position back from a replacement that is still incomplete.
+    fn restore_standbys(&self, draft: &mut Draft) {
+        let object = draft.object;
+        for standby in object.list_standbys().filter(|standby| object.is_activated && !standby.is_replacement)
+        {
+            let Some(index) = draft.kept.iter().rposition(|replica| replica.is_replacement) else { return };
+            let mut peers = draft.list_targets();
+            peers.remove(index);
+            let mut others = draft.kept.iter().filter(|replica| replica.id != draft.kept[index].id);
+            if others.any(|replica| object.is_member(replica.id))
+                && self.is_usable(draft, standby)
+                && self.cluster.is_stable(standby.target)
+                && !self.cluster.is_draining(standby.target)
+                && self.is_compatible(standby.target, &peers, LINK_FAILURE_TTL_TICKS)
+            {
+                draft.kept[index] = standby;
+            }
+        }
+    }
+
+    /// Moves the replica that lacks the least data to the front. The current primary wins a tie.
+    fn choose_primary(&self, draft: &mut Draft) -> Option<()> {
+        let object = draft.object;
+        let (index, _) = draft.kept.iter().enumerate().min_by_key(|(_, replica)| {
+            let is_primary = replica.id == object.get_primary().id;
+            let is_complete = self.cluster.is_complete(object, replica);
+            (!is_complete, replica.is_replacement, is_primary == draft.failures.needs_other_primary)
+        })?;
+        draft.kept[..=index].rotate_right(1);
+        Some(())
+    }
+
+    /// Keeps the destinations that are healthy and whose swap would still leave distinct failure domains.
+    fn finish_plan(&self, mut draft: Draft, is_read_only: bool) -> Reconfiguration {
+        let object = draft.object;
+        let mut members: Vec<_> =
+            draft.kept.iter().map(|replica| MemberChoice::Existing(replica.id)).collect();
+        members.extend(draft.replacements.iter().map(|&target| MemberChoice::Replacement(target)));
+        let staying = draft.kept.iter().filter(|replica| object.find_destination(replica.id).is_none());
+        let mut peers: Vec<_> =
+            staying.map(|replica| replica.target).chain(draft.replacements.clone()).collect();
+        let mut promoted = Vec::new();
+        let mut mirrors = Vec::new();
+        for destination in object.list_destinations() {
+            if draft.is_kept(destination.id) {
+                promoted.push(destination.id);
+            } else if !is_read_only
+                && destination.replaces.is_some_and(|source| draft.is_kept(source))
+                && self.is_usable(&draft, destination)
+                && !draft.failures.unfit.contains(&destination.id)
+                && !self.cluster.is_draining(destination.target)
+                && self.is_compatible(destination.target, &peers, 0)
+            {
+                peers.push(destination.target);
+                mirrors.push(destination.id);
+            } else {
+                draft.abandoned.push(destination.id);
+            }
+        }
+        let mirrors = object.write_set.members.iter().filter(|member| mirrors.contains(member));
+        members.extend(mirrors.map(|&id| MemberChoice::Existing(id)));
+        Reconfiguration { members, is_read_only, promoted, abandoned: draft.abandoned }
+    }
+}

@@ -1,0 +1,15 @@
+//! Pure functions that choose targets, write sets and moves from the replicated records and the leader's
+//! [`cluster::ClusterMap`]. Their results become commands.
+
+pub mod allocation;
+pub mod balance;
+pub mod cluster;
+pub mod copy_progress;
+pub mod failover;
+pub mod hash;
+pub mod hot_file;
+pub mod moves;
+pub mod placement;
+pub mod restripe;
+#[cfg(test)]
+mod tests;

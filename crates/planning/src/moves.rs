@@ -1,0 +1,144 @@
+//! Chooses the replicas that a migration moves, their destinations, and the primaries after its swap.
+
+use stripefs_controller_state::migration::begin::Move;
+use stripefs_controller_state::migration::swap::{ObjectSwap, is_moving, list_final_members};
+use stripefs_controller_state::record::{FileRecord, MigrationIntent, ObjectRecord, Replica};
+use stripefs_layout::{MIB, Placement, TargetId};
+use stripefs_protocol::storage::CopyPriority;
+
+use crate::cluster::{ClusterMap, LINK_FAILURE_TTL_TICKS};
+use crate::placement::{Candidates, Load};
+
+const SMALL_FILE_BYTES: u64 = 4 * MIB;
+
+#[derive(Clone, Debug, Default)]
+pub struct MovePlan {
+    pub moves: Vec<Move>,
+    /// The targets of the replicas that must move and have no destination.
+    pub blocked_targets: Vec<TargetId>,
+}
+
+/// Returns whether the file is sealed, and copying it costs round trips rather than bandwidth.
+pub fn is_small_file(record: &FileRecord) -> bool {
+    record.is_immutable() && record.stored_bytes <= SMALL_FILE_BYTES
+}
+
+/// Plans the moves of a new migration, or the missing destinations of the running one.
+pub fn plan_moves(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    intent: &MigrationIntent,
+    seed: u64,
+) -> MovePlan {
+    plan_moves_avoiding(cluster, record, intent, seed, &[])
+}
+
+/// Like [`plan_moves`], but takes one of `slow_targets` only if no other target is suitable.
+pub fn plan_moves_avoiding(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    intent: &MigrationIntent,
+    seed: u64,
+    slow_targets: &[TargetId],
+) -> MovePlan {
+    let is_explicit = intent.placement != Placement::default();
+    let placement = if is_explicit { intent.placement.clone() } else { record.get_placement() };
+    let is_drain = intent.priority == CopyPriority::Drain;
+    let is_misplaced = |target| {
+        let is_listed =
+            placement.servers.is_empty() || placement.servers.contains(&cluster.get_server_id(target));
+        let is_in_pool = placement.pool.is_none() || placement.pool == cluster.get_server(target).record.pool;
+        is_explicit && !(is_listed && is_in_pool)
+    };
+    let find_planned = |id| intent.moves.iter().find(|planned| planned.source == id);
+    // `Some(true)` must move; `Some(false)` moves if it can.
+    let classify_replica = |object: &ObjectRecord, replica: &Replica| match record.migration {
+        Some(_) => (replica.is_leaving && object.find_destination(replica.id).is_none()).then_some(true),
+        None if is_drain => cluster.is_draining(replica.target).then_some(true),
+        None if !intent.moves.is_empty() => find_planned(replica.id).map(|_| false),
+        None => Some(is_misplaced(replica.target)),
+    };
+    let list_staying = |object| {
+        let copies = ObjectRecord::list_copies(object);
+        let staying =
+            copies.filter(move |replica| !replica.is_leaving && classify_replica(object, replica).is_none());
+        staying.chain(object.list_destinations()).map(|replica| replica.target)
+    };
+    let mut load = Load::new(cluster, record.objects.iter().flat_map(list_staying));
+    let old_load = Load::new(
+        cluster,
+        record.objects.iter().flat_map(|object| object.list_copies().map(|replica| replica.target)),
+    );
+    let required_bytes = record.stored_bytes / record.objects.len().max(1) as u64;
+    let candidates = Candidates::new(cluster, &placement, required_bytes, false);
+
+    let mut plan = MovePlan::default();
+    for (object_index, object) in record.objects.iter().enumerate() {
+        let get_final_target = |copy: &Replica| object.find_destination(copy.id).unwrap_or(copy).target;
+        let mut final_targets: Vec<_> = object.list_copies().map(get_final_target).collect();
+        let mut sources: Vec<_> = object
+            .list_copies()
+            .enumerate()
+            .filter_map(|(index, replica)| Some((classify_replica(object, replica)?, index, replica)))
+            .collect();
+        sources.sort_by_key(|&(must_move, ..)| !must_move);
+        for (must_move, index, source) in sources {
+            let mut peers = final_targets.clone();
+            peers.remove(index);
+            let planned = find_planned(source.id).map(|planned| planned.destination);
+            let destination = candidates.choose_target(&peers, seed, |target| {
+                if !must_move && planned.is_some_and(|planned| planned != target) {
+                    return None;
+                }
+                let server = cluster.get_server_id(target);
+                // A rebalance may move a replica to another target of its own server.
+                let stays_on_server = planned == Some(target) && target != source.target;
+                let is_in_use = object.list_members().chain(object.list_destinations()).any(|replica| {
+                    (cluster.get_server_id(replica.target) == server
+                        && !(stays_on_server && replica.id == source.id))
+                        || cluster.has_link_failed(replica.target, target, LINK_FAILURE_TTL_TICKS)
+                });
+                let is_first = (object_index, index) == (0, 0) && placement.first_server == Some(server);
+                let (server_count, target_count) = load.get_counts(cluster, target);
+                let is_used_by_file = old_load.get_counts(cluster, target).0 > 0;
+                (!is_in_use && !object.write_set.is_read_only && (is_drain || candidates.is_listed(target)))
+                    .then_some((
+                        slow_targets.contains(&target),
+                        !is_first,
+                        server_count,
+                        is_used_by_file,
+                        target_count,
+                    ))
+            });
+            load.add_target(cluster, destination.unwrap_or(source.target));
+            match destination {
+                Some(destination) => {
+                    final_targets[index] = destination;
+                    plan.moves.push(Move { object: object.id, source: source.id, destination });
+                }
+                None if must_move => plan.blocked_targets.push(source.target),
+                None => {}
+            }
+        }
+    }
+    plan
+}
+
+/// Gives each object whose primary leaves the new member whose server has the fewest of the file's primaries.
+pub fn plan_swap(cluster: &ClusterMap, record: &FileRecord) -> Vec<ObjectSwap> {
+    let staying_primaries =
+        record.objects.iter().map(ObjectRecord::get_primary).filter(|primary| !primary.is_leaving);
+    let mut load = Load::new(cluster, staying_primaries.map(|primary| primary.target));
+    let plan_object = |object: &ObjectRecord| {
+        let mut primary = object.get_primary();
+        if primary.is_leaving {
+            let members = list_final_members(object);
+            primary = members.min_by_key(|member| {
+                (!member.is_complete && !member.is_destination(), load.get_counts(cluster, member.target))
+            })?;
+            load.add_target(cluster, primary.target);
+        }
+        Some(ObjectSwap { object: object.id, epoch: object.get_epoch(), primary: primary.id })
+    };
+    record.objects.iter().filter(|object| is_moving(object)).filter_map(plan_object).collect()
+}

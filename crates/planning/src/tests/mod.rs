@@ -1,0 +1,10 @@
+//! Tests of the commands and planners. The simulator tests them together with the tasks.
+
+mod balance;
+mod failover;
+mod fixture;
+mod generations;
+mod membership;
+mod migration;
+mod placement;
+mod slow_disks;

@@ -1,0 +1,76 @@
+use stripefs_layout::{MIB, TargetId};
+use stripefs_protocol::metadata::DiskSpeed;
+
+use super::fixture::*;
+use crate::allocation::plan_component;
+use crate::failover::ObjectFailures;
+
+const FAST: DiskSpeed = DiskSpeed { rate: Some(400 * MIB), is_backlogged: false };
+const SLOW: DiskSpeed = DiskSpeed { rate: Some(5 * MIB), is_backlogged: true };
+
+/// Makes `targets` report `speeds` for writes and reads, and all other targets fast writes and no reads.
+fn report_speeds(fixture: &mut Fixture, targets: &[TargetId], speeds: [DiskSpeed; 2]) {
+    let get_speeds = |id| if targets.contains(id) { speeds } else { [FAST, DiskSpeed::default()] };
+    fixture.speeds = fixture.cluster.targets.keys().map(|id| (*id, get_speeds(id))).collect();
+    fixture.advance_ticks(5);
+}
+
+#[test]
+fn only_a_disk_that_alone_is_backlogged_and_far_slower_is_avoided() {
+    let saturated = DiskSpeed { rate: Some(150 * MIB), is_backlogged: true };
+    let unused = DiskSpeed { is_backlogged: false, ..SLOW };
+    for (count, speeds, expects_available) in [
+        (1, [SLOW, FAST], false),
+        (1, [FAST, SLOW], false),
+        (1, [saturated; 2], true),
+        (1, [unused; 2], true),
+        (2, [SLOW; 2], true),
+        (6, [SLOW; 2], true),
+    ] {
+        let mut fixture = Fixture::new(6);
+        report_speeds(&mut fixture, &Vec::from_iter((0..count).map(TargetId)), speeds);
+        assert_eq!(fixture.cluster.is_available(TargetId(0)), expects_available, "{count} with {speeds:?}");
+    }
+}
+
+#[test]
+fn a_disk_stays_out_of_use_for_longer_until_it_has_been_fast_again() {
+    let (mut fixture, target) = (Fixture::new(4), TargetId(0));
+    let measure_quarantine = |fixture: &mut Fixture| {
+        report_speeds(fixture, &[target], [SLOW, FAST]);
+        report_speeds(fixture, &[target], [DiskSpeed { is_backlogged: false, ..SLOW }, FAST]);
+        let mut seconds = 0;
+        while !fixture.cluster.is_available(target) {
+            fixture.advance_ticks(10);
+            seconds += 1;
+        }
+        fixture.advance_ticks(100);
+        seconds
+    };
+    assert_eq!([(); 5].map(|()| measure_quarantine(&mut fixture)), [10, 40, 160, 640, 640]);
+    report_speeds(&mut fixture, &[], [FAST; 2]);
+    assert_eq!(measure_quarantine(&mut fixture), 10);
+}
+
+#[test]
+fn a_slow_disk_is_used_only_if_no_other_can_replace_it() {
+    for (server_count, expects_use) in [(2, true), (3, false)] {
+        let mut fixture = Fixture::with_file(server_count, 1);
+        let slow = fixture.list_member_targets()[0];
+        report_speeds(&mut fixture, &[slow], [SLOW, FAST]);
+        let write_sets = plan_component(&fixture.cluster, &fixture.get_record(), 0, 2, 1).unwrap();
+        assert_eq!(write_sets[0].contains(&slow), expects_use);
+        fixture.reconfigure_object(&ObjectFailures { needs_epoch: true, ..ObjectFailures::default() });
+        assert_eq!(fixture.list_member_targets().contains(&slow), expects_use);
+    }
+}
+
+#[test]
+fn a_slow_disk_stays_in_a_write_set_whose_other_copy_fails() {
+    let mut fixture = Fixture::with_file(4, 1);
+    let targets = fixture.list_member_targets();
+    report_speeds(&mut fixture, &targets[1..], [SLOW, FAST]);
+    fixture.fail_over(&targets[..1]);
+    assert_eq!(fixture.list_member_targets()[0], targets[1]);
+    assert_eq!(fixture.plan_reconfiguration(&ObjectFailures::default()), None);
+}
