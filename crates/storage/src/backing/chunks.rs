@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use stripefs_layout::{Epoch, Generation, intersect_ranges, subtract_ranges};
 use stripefs_protocol::Frame;
 use stripefs_protocol::history::Mutation;
@@ -20,6 +20,11 @@ use crate::client_requests::{Continuation, Token, respond_with_error};
 
 /// With more chunks in memory, the source is faster than the object's disks.
 const MAX_UNSTORED_CHUNK_COUNT: usize = 64;
+/// Each extent of a fragmented chunk is a mutation of its own, and a client's mutation queues behind those in
+/// flight. This is a quarter of a replica's tail.
+pub(super) const MAX_RUNNING_FILL_COUNT: usize = 256;
+/// With more extents waiting for their commit, a read leaves its chunk to the background fill.
+const MAX_UNSTORED_PIECE_COUNT: usize = 16 * MAX_RUNNING_FILL_COUNT;
 /// How long a reader waits for the background fill's fetch, which its I/O class may hold for seconds.
 const ESCALATION_DELAY: Duration = Duration::from_millis(50);
 
@@ -27,6 +32,8 @@ const ESCALATION_DELAY: Duration = Duration::from_millis(50);
 pub(super) struct Chunk {
     /// Set when a reader finds the chunk under way.
     is_awaited: SetOnce<()>,
+    /// Set when the background fill depends on the chunk being stored.
+    is_required: SetOnce<()>,
     /// Includes the backing's data for every byte that was unfilled when the fetch began, or is later.
     pub fetched: SetOnce<Result<Pieces, StorageError>>,
     /// Set once the fills are committed, to the time that their commit took.
@@ -38,12 +45,18 @@ pub(super) struct ChunkTable {
     /// The chunks that are being fetched or stored, by their offset.
     running: BTreeMap<u64, Arc<Chunk>>,
     /// The last fill found no space. Until the background fill succeeds again, reads store nothing.
-    pub is_full: bool,
+    is_full: bool,
+    unstored_piece_count: usize,
 }
 
 impl ChunkTable {
     pub fn is_backlogged(&self) -> bool {
         self.running.len() > MAX_UNSTORED_CHUNK_COUNT
+    }
+
+    /// Returns whether a chunk that only a reader has asked for is stored too.
+    pub fn stores_reads(&self) -> bool {
+        !self.is_full && self.unstored_piece_count <= MAX_UNSTORED_PIECE_COUNT
     }
 }
 
@@ -64,15 +77,17 @@ impl BackedObject {
     /// Starts to copy the chunk `range`, unless that is under way.
     pub(super) fn start_chunk(self: &Arc<Self>, range: Range<u64>, priority: CopyPriority) -> Arc<Chunk> {
         let mut table = self.chunks.lock();
-        if let Some(chunk) = table.running.get(&range.start) {
-            if priority == CopyPriority::Blocking {
-                _ = chunk.is_awaited.set(());
-            }
-            return chunk.clone();
-        }
+        let is_running = table.running.contains_key(&range.start);
         let chunk = table.running.entry(range.start).or_default().clone();
-        let skips_store = table.is_full && priority == CopyPriority::Blocking;
         drop(table);
+        if priority != CopyPriority::Blocking {
+            _ = chunk.is_required.set(());
+        } else if is_running {
+            _ = chunk.is_awaited.set(());
+        }
+        if is_running {
+            return chunk;
+        }
         let running_fetch =
             self.get_source().get_window().map(|window| window.start_fetch(range.end - range.start));
         let (object, shared_chunk) = (self.clone(), chunk.clone());
@@ -84,8 +99,10 @@ impl BackedObject {
                 fetch.record_latency();
             }
             _ = shared_chunk.fetched.set(fetched.clone());
+            let skips_store =
+                shared_chunk.is_required.get().is_none() && !object.chunks.lock().stores_reads();
             let stored = match fetched {
-                Ok(_) if skips_store => Err(StorageError::NoSpace),
+                Ok(_) if skips_store => Err(StorageError::NotReady),
                 Ok(pieces) => object.store_pieces(pieces).await,
                 Err(error) => Err(error),
             };
@@ -154,10 +171,19 @@ impl BackedObject {
         }
         let runtime = &self.target.node.runtime;
         let start_time = runtime.get_boot_time();
-        let fills =
-            pieces.into_iter().map(|(offset, data)| self.commit_fill(Mutation::Fill { offset, data }));
-        let result = try_join_all(fills).await.map(|_| runtime.get_boot_time() - start_time);
-        self.chunks.lock().is_full = result == Err(StorageError::NoSpace);
+        let piece_count = pieces.len();
+        self.chunks.lock().unstored_piece_count += piece_count;
+        let fills = stream::iter(pieces).map(Ok).try_for_each_concurrent(
+            MAX_RUNNING_FILL_COUNT,
+            |(offset, data)| async move {
+                let _slot = self.fill_slots.acquire().await;
+                self.commit_fill(Mutation::Fill { offset, data }).await
+            },
+        );
+        let result = fills.await.map(|()| runtime.get_boot_time() - start_time);
+        let mut table = self.chunks.lock();
+        table.unstored_piece_count -= piece_count;
+        table.is_full = result == Err(StorageError::NoSpace);
         result
     }
 

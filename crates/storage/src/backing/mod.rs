@@ -36,6 +36,8 @@ pub(crate) struct BackedObject {
     stripe: Stripe,
     source: Mutex<(BackingSource, Arc<dyn Source>)>,
     chunks: Mutex<chunks::ChunkTable>,
+    /// One for each fill that is queued or uncommitted.
+    fill_slots: tokio::sync::Semaphore,
     read_streams: Mutex<read::ReadStreams>,
     /// Locked for the duration of a `FillObject` call.
     fill_cursor: tokio::sync::Mutex<fill::FillCursor>,
@@ -60,6 +62,7 @@ impl Driver {
                     stripe,
                     source: Mutex::new(open()),
                     chunks: Mutex::default(),
+                    fill_slots: tokio::sync::Semaphore::new(chunks::MAX_RUNNING_FILL_COUNT),
                     read_streams: Mutex::default(),
                     fill_cursor: tokio::sync::Mutex::default(),
                 }));

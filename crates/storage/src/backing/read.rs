@@ -73,7 +73,7 @@ impl BackedObject {
         let is_backlogged = self.chunks.lock().is_backlogged();
         let chunks: Vec<_> =
             ranges.iter().map(|range| self.start_chunk(range.clone(), CopyPriority::Blocking)).collect();
-        if !is_backlogged && !self.chunks.lock().is_full {
+        if !is_backlogged && self.chunks.lock().stores_reads() {
             let is_permitted =
                 |_: &Range<u64>| window.as_ref().is_none_or(|window| window.permits_read_ahead());
             for range in self.plan_read_ahead(&ranges).into_iter().take_while(is_permitted) {
