@@ -151,6 +151,17 @@ impl Archive {
         Ok(CopyReader::new(self.clone(), manifest))
     }
 
+    /// Returns the chunks with data. Fails if the manifest describes another file size or chunk size.
+    pub async fn list_chunks(&self, copy: ArchiveCopy) -> Result<Vec<ChunkRun>> {
+        let reader = self.open_copy(copy.id).await?;
+        let Manifest { copy: stored, chunks, .. } = reader.get_manifest();
+        if *stored != copy {
+            let reason = format!("it describes {stored:?}, expected {copy:?}");
+            return Err(create_corruption_error(&self.get_manifest_key(copy.id), reason));
+        }
+        Ok(chunks.clone())
+    }
+
     /// Checks the manifest, and that every chunk exists with its size. It reads no chunk.
     pub async fn check_copy(&self, copy: ArchiveCopyId) -> Result<()> {
         let (reader, directory) = (self.open_copy(copy).await?, self.get_directory(copy));

@@ -142,6 +142,12 @@ pub enum ArchiveError {
     Corrupt { key: String, reason: String },
     #[error("archive object {key} has format version {version}, which this build does not support")]
     UnknownVersion { key: String, version: u32 },
+    /// The object may be intact, but no request succeeds until an administrator acts.
+    #[error(
+        "archive object {key} is in a storage class that cannot be read, such as Glacier \
+         (InvalidObjectState); restore it in the bucket first"
+    )]
+    ColdStorage { key: String },
 }
 
 /// Checks that a storage server can use a tier that is not configured yet.
@@ -190,6 +196,13 @@ pub enum TierAction {
 pub struct AccessTier {
     pub tier_revision: u64,
     pub action: TierAction,
+}
+
+/// Returns the chunks with data that the manifest of `copy` lists.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListChunks {
+    pub tier_revision: u64,
+    pub copy: ArchiveCopy,
 }
 
 /// Returns one page of the tier's copies from `start`, complete or not, in ascending order. An empty page is

@@ -6,7 +6,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{ArchiveCopyId, BootTime, Epoch, Generation, ReplicaId, Sequence, TargetId, Timestamp};
 
-use crate::archive::{AccessTier, ArchiveError, ListCopies, ProbeTier, UploadChunk, UploadOutcome};
+use crate::archive::{
+    AccessTier, ArchiveError, ChunkRun, ListChunks, ListCopies, ProbeTier, UploadChunk, UploadOutcome,
+};
 use crate::backing::{Backing, FillObject, FillStatus, MapReplica};
 use crate::history::{CommittedPrefix, Extent, ObjectAttributes, WriteId};
 use crate::object::{GenerationChange, ObjectConfiguration, ObjectIdentity, ReplicaLocation};
@@ -33,6 +35,7 @@ define_requests! {
         UploadChunk => UploadOutcome,
         AccessTier => (),
         ListCopies => Vec<ArchiveCopyId>,
+        ListChunks => Vec<ChunkRun>,
         // From other storage servers.
         Fetch => FetchResponse,
         Forward => (),

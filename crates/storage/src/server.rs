@@ -282,6 +282,9 @@ impl Service for StorageServer {
             StorageRequest::AccessTier(call) => {
                 archive::spawn_call(&self.node, call, responder, archive::access_tier)
             }
+            StorageRequest::ListChunks(call) => {
+                archive::spawn_call(&self.node, call, responder, archive::list_chunks)
+            }
             StorageRequest::ListCopies(call) => {
                 archive::spawn_call(&self.node, call, responder, archive::list_copies)
             }

@@ -85,6 +85,11 @@ pub fn open_tier(location: &TierLocation) -> Result<Arc<dyn Tier>> {
     }
 }
 
+/// S3 answers with status 403, as for wrong keys. `object_store` exposes the code only in its message.
+fn is_cold_storage_error(error: &object_store::Error) -> bool {
+    error.to_string().contains("<Code>InvalidObjectState</Code>")
+}
+
 impl StoreTier {
     fn run_request<'a, T>(&'a self, request: impl Future<Output = T> + Send + 'a) -> BoxFuture<'a, T> {
         Box::pin(async move {
@@ -126,6 +131,9 @@ impl Tier for StoreTier {
             match async { self.store.get_opts(&path, options).await?.bytes().await }.await {
                 Ok(data) => Ok(Some(data)),
                 Err(object_store::Error::NotFound { .. }) => Ok(None),
+                Err(error) if is_cold_storage_error(&error) => {
+                    Err(ArchiveError::ColdStorage { key: key.into() })
+                }
                 // A range that starts after the end of the object has no error variant of its own.
                 Err(error) => match range {
                     Some(range)

@@ -9,7 +9,7 @@ pub(crate) use cache::ArchiveCache;
 use stripefs_archive::{COPIES_PER_GROUP, Manifest};
 use stripefs_layout::ArchiveCopyId;
 use stripefs_protocol::Call;
-use stripefs_protocol::archive::{AccessTier, ListCopies, ProbeTier, TierAction};
+use stripefs_protocol::archive::{AccessTier, ChunkRun, ListChunks, ListCopies, ProbeTier, TierAction};
 use stripefs_protocol::storage::StorageError;
 use stripefs_rpc::Responder;
 pub(crate) use upload::upload_chunk;
@@ -44,6 +44,10 @@ pub(crate) async fn access_tier(node: Arc<Node>, call: AccessTier) -> Result<(),
         TierAction::CheckCopy(copy) => archive.check_copy(copy).await,
         TierAction::DeleteCopy(copy) => archive.delete_copy(copy).await,
     }?)
+}
+
+pub(crate) async fn list_chunks(node: Arc<Node>, call: ListChunks) -> Result<Vec<ChunkRun>, StorageError> {
+    Ok(node.get_archive(call.tier_revision).await?.list_chunks(call.copy).await?)
 }
 
 pub(crate) async fn list_copies(

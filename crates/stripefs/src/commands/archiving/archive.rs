@@ -16,14 +16,14 @@ use crate::commands::placement::migrate::{BatchArguments, Operation, parse_bandw
   stripefs archive -W 100 --files-from paths.txt"
 )]
 pub struct ArchiveArguments {
-    /// Limit each file's upload, in MiB/s unless it has a suffix
+    /// Limit each file's upload or verification, in MiB/s unless it has a suffix
     #[arg(short = 'W', long, value_name = "RATE", value_parser = parse_bandwidth)]
     bandwidth_limit: Option<u64>,
     #[command(flatten)]
     batch: BatchArguments,
 }
 
-/// Free the space of archived files; a read or write restores them
+/// Verify the archive copies of files and free their space; a read or write restores them
 #[derive(Args)]
 #[command(
     visible_alias = "hsm_release",
@@ -31,6 +31,9 @@ pub struct ArchiveArguments {
   stripefs release /mnt/scratch/run7"
 )]
 pub struct ReleaseArguments {
+    /// Limit the verification of each file's copy, in MiB/s unless it has a suffix
+    #[arg(short = 'W', long, value_name = "RATE", value_parser = parse_bandwidth)]
+    bandwidth_limit: Option<u64>,
     #[command(flatten)]
     batch: BatchArguments,
 }
@@ -45,6 +48,8 @@ impl ArchiveArguments {
 
 impl ReleaseArguments {
     pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
-        self.batch.run_operation(selector, &Operation::Archive(ArchiveAction::Release, None)).await
+        self.batch
+            .run_operation(selector, &Operation::Archive(ArchiveAction::Release, self.bandwidth_limit))
+            .await
     }
 }
