@@ -22,6 +22,8 @@ use crate::{UpdateError, migration};
 
 /// Commands whose first byte is at least this belong to [`apply_command`]. The byte is the format version.
 pub const FIRST_COMMAND_TAG: u8 = 128;
+/// Version 2. It only adds commands, tables and variants, so version 1 decodes unchanged.
+const COMMAND_TAG: u8 = FIRST_COMMAND_TAG + 1;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
@@ -46,15 +48,17 @@ pub enum Command {
 
 impl Command {
     pub fn encode_command(&self) -> Vec<u8> {
-        encode_value(&(FIRST_COMMAND_TAG, self))
+        encode_value(&(COMMAND_TAG, self))
     }
 }
 
 /// Applies one of the controller's commands, and returns an encoded `Result<(), MetadataError>`.
 pub fn apply_command(transaction: &mut dyn Transaction, command: &[u8]) -> Result<Vec<u8>, StoreError> {
-    let Some((&FIRST_COMMAND_TAG, body)) = command.split_first() else {
+    let Some((FIRST_COMMAND_TAG..=COMMAND_TAG, body)) = command.split_first() else {
         let version = command.first();
-        return Err(StoreError(format!("controller command format {version:?} is not {FIRST_COMMAND_TAG}")));
+        return Err(StoreError(format!(
+            "controller command format {version:?} is not in {FIRST_COMMAND_TAG}..={COMMAND_TAG}"
+        )));
     };
     let result = match decode_value(body)? {
         Command::UpdateFile(update) => file::update_file(transaction, update),

@@ -61,7 +61,7 @@ pub enum OpenError {
     #[error("the directory is neither empty nor a stripefs target: it contains {name:?}")]
     ForeignDirectory { name: String },
     #[error(
-        "the target has format version {version}, but this program supports only version {FORMAT_VERSION}"
+        "the target has format version {version}, but this program supports versions 1 to {FORMAT_VERSION}"
     )]
     UnsupportedVersion { version: u32 },
     #[error("the target is corrupt: {0}")]

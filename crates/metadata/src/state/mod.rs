@@ -115,16 +115,17 @@ impl Change {
     }
 }
 
+/// Later versions only add commands, tables and variants, so earlier commands and rows decode unchanged.
 fn check_schema_version(version: u8) -> Result<(), StoreError> {
-    if version != SCHEMA_VERSION {
+    if !(1..=SCHEMA_VERSION).contains(&version) {
         return Err(StoreError(format!(
-            "schema version {version} is not supported; this build supports version {SCHEMA_VERSION}"
+            "schema version {version} is not supported; this build supports versions 1 to {SCHEMA_VERSION}"
         )));
     }
     Ok(())
 }
 
-/// Fails if another version of the schema initialized the store.
+/// Fails if a later version of the schema initialized the store.
 pub(crate) fn check_schema(view: &dyn View) -> Result<(), StoreError> {
     SCHEMA.get_row(view, &())?.map_or(Ok(()), check_schema_version)
 }
@@ -136,10 +137,10 @@ pub(crate) fn begin_term(
     now: Timestamp,
 ) -> Result<CapabilityKey> {
     check_schema(transaction)?;
+    SCHEMA.put_row(transaction, &(), &SCHEMA_VERSION);
     if let Some(key) = CAPABILITY_KEY.get_row(transaction, &())? {
         return Ok(key);
     }
-    SCHEMA.put_row(transaction, &(), &SCHEMA_VERSION);
     CAPABILITY_KEY.put_row(transaction, &(), &new_key);
     namespace::create_root(transaction, root, now)?;
     Ok(new_key)

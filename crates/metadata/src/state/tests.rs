@@ -41,6 +41,18 @@ fn a_new_term_keeps_the_key_and_refuses_commands_of_earlier_terms() {
 }
 
 #[test]
+fn a_new_term_raises_an_earlier_schema_version_and_refuses_a_later_one() {
+    let mut view = MemoryView::default();
+    let encode_with_version = |version, term| {
+        encode_value(&(version, Command { term, time: Timestamp::default(), change: build_begin_term(1) }))
+    };
+    view.apply_command(&MetadataStateMachine, &encode_with_version(1, 1)).unwrap();
+    assert_eq!(SCHEMA.get_row(&view, &()), Ok(Some(SCHEMA_VERSION)));
+    let error = view.apply_command(&MetadataStateMachine, &encode_with_version(SCHEMA_VERSION + 1, 2));
+    assert!(error.unwrap_err().0.contains("is not supported"));
+}
+
+#[test]
 fn an_idle_client_loses_its_replies_and_later_its_watermark() {
     let mut view = MemoryView::default();
     apply_in_term(&mut view, 1, build_begin_term(1)).unwrap();
