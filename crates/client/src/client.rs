@@ -152,8 +152,8 @@ impl Client {
         Ok((file, Attributes { is_exact: true, ..created.attributes }))
     }
 
-    /// Ends the session, which releases its locks at once: wait for writes in flight first. Later calls
-    /// fail with [`Error::Closed`].
+    /// Ends the session, which releases its locks, once no write of this client can take effect any more. Calls
+    /// in flight may fail with [`Error::Closed`], and later ones do.
     pub async fn close(&self) -> Result<()> {
         self.context.close_session().await
     }

@@ -12,7 +12,7 @@ use stripefs_protocol::Call;
 use stripefs_protocol::metadata::{
     AttributeChanges, Attributes, GetAttributes, MetadataError, RequestId, SetAttributes, User,
 };
-use stripefs_protocol::timing::{SILENCE_TIMEOUT, UNREACHABLE_TIMEOUT};
+use stripefs_protocol::timing::{SESSION_POLL_INTERVAL, SILENCE_TIMEOUT, UNREACHABLE_TIMEOUT};
 use stripefs_rpc::{Lane, MetadataClient, Transport};
 use stripefs_runtime::Runtime;
 use tokio::sync::oneshot;
@@ -20,6 +20,7 @@ use tokio::sync::oneshot;
 use crate::activity::{Account, Meter};
 use crate::cache::Cache;
 use crate::numbers::{InFlightNumber, InFlightNumbers};
+use crate::pending_changes::PendingChanges;
 use crate::retry::Retry;
 use crate::server::ServerView;
 use crate::session::{Session, Sessions, detect_expiry};
@@ -53,6 +54,7 @@ pub(crate) struct Context {
     /// Counts the requests to the metadata service.
     account: Option<Account>,
     pub(crate) write_counter: AtomicU64,
+    pub(crate) pending_changes: PendingChanges,
     pub(crate) is_closed: AtomicBool,
     requests: Mutex<RequestSeries>,
     servers: Mutex<FxHashMap<SocketAddr, Arc<ServerView>>>,
@@ -80,6 +82,7 @@ impl Context {
             sessions: Sessions::default(),
             cache: Cache::default(),
             write_counter: AtomicU64::new(0),
+            pending_changes: PendingChanges::default(),
             is_closed: AtomicBool::new(false),
             requests: Mutex::new(RequestSeries::new(id)),
             servers: Mutex::default(),
@@ -187,32 +190,57 @@ impl Context {
         self.call_metadata(build_call(id)).await
     }
 
-    /// Like [`Self::change_metadata`], but a change of size waits for its outcome under any wait policy.
+    /// Like [`Self::change_metadata`], but a change of size that was sent runs to its end, under any wait policy
+    /// and even if it is dropped.
     ///
     /// Writes continue through a metadata outage. A truncate that failed and was committed afterwards would
     /// erase them, and no deadline can withdraw an entry from a deposed leader's log. The wait can outlast
     /// the caller's file locks, so the change fails once their `lock_session` has ended.
     pub(crate) async fn change_attributes(
-        &self,
+        self: &Arc<Self>,
         user: &User,
         file: FileId,
         changes: AttributeChanges,
         has_write_handle: bool,
         lock_session: Option<Arc<Session>>,
     ) -> Result<Attributes> {
-        let (id, _in_flight) = self.allocate_request_id();
-        let session = lock_session.filter(|_| changes.size.is_some());
+        let (user, changes_size) = (user.clone(), changes.size.is_some());
+        let session = lock_session.filter(|_| changes_size);
         let lock_session = session.as_ref().map(|session| session.id);
-        let call = SetAttributes { id, user: user.clone(), file, changes, has_write_handle, lock_session };
+        let build_call = move |id| SetAttributes { id, user, file, changes, has_write_handle, lock_session };
+        if !changes_size {
+            return self.change_metadata(build_call).await;
+        }
+        // Nothing is sent into an outage that has already begun, so that such a call can still be cancelled.
+        if self.runtime.get_boot_time() - self.get_last_reply_time() > 2 * SESSION_POLL_INTERVAL {
+            self.retry_without_timeout(|| self.call_metadata(GetAttributes { file: FileId::ROOT })).await?;
+        }
+        let context = self.clone();
+        let truncate = async move {
+            let (id, _in_flight) = context.allocate_request_id();
+            let call = build_call(id);
+            let result = context.retry_without_timeout(|| context.call_metadata(call.clone())).await;
+            let has_expired = session.is_some_and(|session| detect_expiry(&session, &result));
+            if has_expired { Err(Error::LockLost(file)) } else { result }
+        };
+        self.run_to_completion(file, truncate).await
+    }
+
+    /// Repeats `call` until it succeeds or fails permanently, whatever the wait policy.
+    pub(crate) async fn retry_without_timeout<T, F: Future<Output = Result<T>>>(
+        &self,
+        call: impl Fn() -> F,
+    ) -> Result<T> {
         loop {
-            match self.call_metadata(call.clone()).await {
-                Err(error) if error.is_retryable() && call.changes.size.is_some() => self.log_wait(|| error),
-                result if session.as_ref().is_some_and(|session| detect_expiry(session, &result)) => {
-                    return Err(Error::LockLost(file));
-                }
+            match call().await {
+                Err(error) if error.is_retryable() => self.log_wait(|| error),
                 result => return result,
             }
         }
+    }
+
+    fn get_last_reply_time(&self) -> BootTime {
+        BootTime(self.last_reply_time.load(Ordering::Relaxed))
     }
 
     /// Repeats `call` until the leader answers it, or the wait policy gives up.
@@ -261,7 +289,7 @@ impl Context {
         loop {
             let probe_time = self.runtime.get_boot_time();
             // Otherwise each slow call would add a probe to the load of a busy service.
-            if probe_time - BootTime(self.last_reply_time.load(Ordering::Relaxed)) < SILENCE_TIMEOUT / 2 {
+            if probe_time - self.get_last_reply_time() < SILENCE_TIMEOUT / 2 {
                 retry.reset(probe_time);
                 self.runtime.sleep(SILENCE_TIMEOUT / 2).await;
                 continue;
@@ -270,10 +298,7 @@ impl Context {
                 .call_metadata_once(GetAttributes { file: FileId::ROOT }, Some(SILENCE_TIMEOUT / 2))
                 .await;
             match result {
-                Err(error)
-                    if error.is_retryable()
-                        && self.last_reply_time.load(Ordering::Relaxed) < probe_time.0 =>
-                {
+                Err(error) if error.is_retryable() && self.get_last_reply_time() < probe_time => {
                     if let Err(error) = self.record_failure(&mut retry, || error) {
                         return error;
                     }

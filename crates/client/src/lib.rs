@@ -27,8 +27,8 @@
 //! - A call is atomic within one stripe unit. Larger calls that overlap in range and in time may
 //!   interleave, unless they hold a file lock.
 //! - A migration or a single failure delays a call, but returns no error. See [`WaitPolicy`] for the rest.
-//! - A write that returns an error was applied earlier or never is. A write whose future is dropped may
-//!   still be applied within a few seconds.
+//! - A write that returns an error was applied earlier or never is. A call whose future is dropped may still
+//!   take effect, but not after an unlock of its file, [`Client::close`] or [`Client::run_until_cancelled`].
 
 #![warn(missing_docs)]
 
@@ -48,6 +48,7 @@ mod numbers;
 mod open_file;
 mod options;
 mod path;
+mod pending_changes;
 mod retry;
 mod rounds;
 mod server;

@@ -28,7 +28,14 @@ pub(crate) struct Dispatcher {
 
 impl Dispatcher {
     pub(crate) fn new(file_system: Arc<FileSystem>, thread_count: usize) -> Self {
-        Self { runner: RequestRunner::new(file_system.accounting.clone(), thread_count), file_system }
+        Self {
+            runner: RequestRunner::new(
+                file_system.client.clone(),
+                file_system.accounting.clone(),
+                thread_count,
+            ),
+            file_system,
+        }
     }
 }
 

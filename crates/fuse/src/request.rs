@@ -6,8 +6,7 @@ use std::time::Duration;
 use fuser::{Errno, Request, RequestId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use stripefs_client::User;
-use stripefs_protocol::timing::{MAX_CLOCK_RATE_ERROR, WRITE_ATTEMPT_LIFETIME};
+use stripefs_client::{Client, User};
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
 use tokio::time::sleep;
@@ -59,6 +58,7 @@ impl Caller {
 }
 
 pub(crate) struct RequestRunner {
+    client: Client,
     accounting: Arc<Accounting>,
     runtime: Handle,
     threads: SessionThreads,
@@ -66,8 +66,9 @@ pub(crate) struct RequestRunner {
 }
 
 impl RequestRunner {
-    pub(crate) fn new(accounting: Arc<Accounting>, thread_count: usize) -> Self {
+    pub(crate) fn new(client: Client, accounting: Arc<Accounting>, thread_count: usize) -> Self {
         Self {
+            client,
             accounting,
             threads: SessionThreads::new(thread_count),
             runtime: Handle::current(),
@@ -102,21 +103,14 @@ impl RequestRunner {
             thread_id: request.pid(),
             interrupt: Arc::default(),
         };
-        let accounting = self.accounting.clone();
+        let (client, accounting) = (self.client.clone(), self.accounting.clone());
         let start_time = accounting.begin_request(class, caller.thread_id, caller.uid);
         let (id, interrupts) = (request.request_id(), self.interrupts.clone());
         interrupts.lock().insert(id, caller.interrupt.clone());
         let operation = operation(caller.clone());
         let task = Box::pin(async move {
-            let result = tokio::select! {
-                biased;
-                result = operation => Some(result),
-                () = caller.wait_for_kill() => None,
-            };
-            if result.is_none() && class == RequestClass::Write {
-                // Once the process is gone, its write must not land on its successor's data.
-                sleep(WRITE_ATTEMPT_LIFETIME.mul_f64(1.0 + 2.0 * MAX_CLOCK_RATE_ERROR)).await;
-            }
+            // Once the process is gone, its change must not land on its successor's data.
+            let result = client.run_until_cancelled(operation, caller.wait_for_kill()).await;
             reply.respond(result.unwrap_or(Err(Errno::EINTR)));
             accounting.end_request(class, start_time);
             interrupts.lock().remove(&id);

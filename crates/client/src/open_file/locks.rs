@@ -135,6 +135,10 @@ impl OpenFile {
             return Err(FileError::InvalidArgument.into());
         }
         while request.kind != LockKind::Unlock || self.has_holder(request.owner, request.family) {
+            // Any request can release a lock: a refused `flock` conversion does.
+            if self.has_holder(request.owner, request.family) {
+                self.context.wait_for_dropped_changes(.., Some(self.id)).await;
+            }
             let session = self.context.get_session().await?;
             match self.locks.lock().get_holder(&session, request) {
                 Some(holder) => {

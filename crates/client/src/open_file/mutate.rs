@@ -7,17 +7,16 @@ use stripefs_layout::{BootTime, ObjectId};
 use stripefs_protocol::Capability;
 use stripefs_protocol::history::WriteId;
 use stripefs_protocol::storage::{Mutate, Operation, StorageError};
-use stripefs_protocol::timing::WRITE_ATTEMPT_LIFETIME;
 use stripefs_rpc::{CallError, Lane, RpcError};
 
 use super::attempt::AttemptError;
 use super::{LockEpoch, OpenFile};
 use crate::Result;
 use crate::numbers::InFlightNumber;
+use crate::pending_changes::Attempts;
 use crate::retry::{MIN_ATTEMPT_LIFETIME, create_unreachable_error};
 
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(50);
-const MAX_LIFETIME_EXTENSION: Duration = Duration::from_secs(60);
 
 pub(super) enum Outcome {
     Applied {
@@ -54,12 +53,9 @@ fn is_ambiguous(error: &AttemptError) -> bool {
 impl OpenFile {
     /// An error means that the mutation was applied earlier or never is.
     pub(super) async fn apply_mutation(self: &Arc<Self>, mutation: Mutation) -> Result<Outcome> {
-        let mut ambiguous_until = BootTime::default();
-        let result = self.send_attempts(&mutation, &mut ambiguous_until).await;
-        while result.is_err() && self.context.runtime.get_boot_time() <= ambiguous_until {
-            let remaining = ambiguous_until - self.context.runtime.get_boot_time();
-            self.context.runtime.sleep(remaining + Duration::from_millis(1)).await;
-        }
+        let mut attempts = Attempts::new(&self.context, Some(self.id));
+        let result = self.send_attempts(&mutation, &mut attempts).await;
+        attempts.finish(result.is_ok()).await;
         result
     }
 
@@ -70,18 +66,16 @@ impl OpenFile {
         Some(target.write_numbers.allocate_number(&self.context.write_counter))
     }
 
-    /// Raises `ambiguous_until` to the local time at which every attempt without a definite answer expires.
     async fn send_attempts(
         self: &Arc<Self>,
         mutation: &Mutation,
-        ambiguous_until: &mut BootTime,
+        attempts: &mut Attempts<'_>,
     ) -> Result<Outcome> {
         let (context, object) = (&*self.context, mutation.object);
         // While this is held, so is the layout lock that keeps the object after a restripe.
         let Some(in_flight) = self.allocate_write_number(object) else { return Ok(Outcome::Refused) };
         let id = WriteId { client: context.id, number: in_flight.number, watermark: in_flight.watermark };
         let mut retry = context.start_retry();
-        let mut lifetime_extension = Duration::ZERO;
         // The capability of the last attempt that may have a version.
         let mut unresolved_capability = None;
         loop {
@@ -105,9 +99,7 @@ impl OpenFile {
                     continue;
                 }
             };
-            let Some(expiry) =
-                self.get_expiry(mutation.lock_epoch, retry.get_attempt_lifetime() + lifetime_extension)?
-            else {
+            let Some(expiry) = self.get_expiry(mutation.lock_epoch, attempts.get_lifetime(&retry))? else {
                 self.wait_for_lease().await;
                 retry.reset(context.runtime.get_boot_time());
                 continue;
@@ -117,10 +109,11 @@ impl OpenFile {
                 access: target.create_access(capability),
                 id,
                 deadline: sample.get_deadline(expiry),
-                is_overdue: !lifetime_extension.is_zero(),
+                is_overdue: attempts.is_overdue(),
                 modification_time: context.runtime.get_wall_time(),
                 operation: mutation.operation.clone(),
             };
+            attempts.begin_attempt(expiry)?;
             let error = match self.send_attempt(target, Lane::Data(object.0), call).await {
                 Ok(response) => {
                     target.server.clock.record_sample(response.clock, context.runtime.get_boot_time());
@@ -128,8 +121,8 @@ impl OpenFile {
                 }
                 Err(error) => error,
             };
+            attempts.end_attempt(is_ambiguous(&error));
             if is_ambiguous(&error) {
-                *ambiguous_until = expiry.max(*ambiguous_until);
                 unresolved_capability = Some(capability);
             } else if let CallError::Service(StorageError::StaleGeneration { .. }) = error {
                 unresolved_capability = None;
@@ -145,11 +138,7 @@ impl OpenFile {
                 CallError::Service(StorageError::DeadlineExpired(clock)) => {
                     let now = context.runtime.get_boot_time();
                     target.server.clock.record_sample(clock, now);
-                    // The attempt queued for its whole lifetime, so an equal one might never arrive in time.
-                    if expiry - now < WRITE_ATTEMPT_LIFETIME / 4 {
-                        lifetime_extension =
-                            (2 * lifetime_extension).clamp(MIN_ATTEMPT_LIFETIME, MAX_LIFETIME_EXTENSION);
-                    }
+                    attempts.extend_lifetime(expiry);
                     retry.reset(now);
                     context.runtime.sleep(retry.get_backoff()).await;
                 }

@@ -127,8 +127,10 @@ impl Context {
     pub(crate) async fn close_session(&self) -> Result<()> {
         self.is_closed.store(true, Ordering::SeqCst);
         self.cache.release_retained_opens(BootTime(u64::MAX));
-        let Some(session) = self.sessions.get_current() else { return Ok(()) };
-        session.mark_ended();
+        let session = self.sessions.get_current().inspect(|session| session.mark_ended());
+        // The next holder of the session's locks must not be overwritten.
+        self.wait_for_all_changes().await;
+        let Some(session) = session else { return Ok(()) };
         let result =
             self.call_metadata_once(CloseSession { session: session.id }, Some(UNREACHABLE_TIMEOUT)).await;
         if detect_expiry(&session, &result) { Ok(()) } else { result }

@@ -4,6 +4,7 @@
 mod append;
 mod archive;
 mod cache;
+mod cancellation;
 mod capabilities;
 mod failures;
 mod files;

@@ -1,0 +1,225 @@
+//! Tracks the changes that can still take effect after their call was dropped, so that whatever releases the
+//! caller or its locks can wait for them.
+
+use std::collections::BTreeMap;
+use std::ops::RangeBounds;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use stripefs_layout::{BootTime, FileId};
+use stripefs_protocol::timing::WRITE_ATTEMPT_LIFETIME;
+use tokio::sync::SetOnce;
+
+use crate::context::Context;
+use crate::retry::{MIN_ATTEMPT_LIFETIME, Retry};
+use crate::{Client, Result};
+
+const MAX_LIFETIME_EXTENSION: Duration = Duration::from_secs(60);
+const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// When a dropped change can no longer take effect.
+#[derive(Clone)]
+enum End {
+    /// All of its attempts have expired at this local time.
+    Expiry(BootTime),
+    /// It cannot be withdrawn, so a task finishes it and then sets this.
+    Completion(Arc<SetOnce<()>>),
+}
+
+#[derive(Default)]
+pub(crate) struct PendingChanges {
+    dropped: Mutex<DroppedChanges>,
+    /// The number of [`Attempts`] values.
+    running_count: AtomicUsize,
+    /// The latest expiry of any attempt, as a [`BootTime`].
+    latest_expiry: AtomicU64,
+}
+
+#[derive(Default)]
+struct DroppedChanges {
+    next_number: u64,
+    /// Each change and its file, in the order of the drops.
+    changes: BTreeMap<u64, (Option<FileId>, End)>,
+}
+
+/// The attempts of one change. Each carries a deadline, after which its server refuses it.
+pub(crate) struct Attempts<'a> {
+    context: &'a Context,
+    file: Option<FileId>,
+    /// The latest expiry of the attempts that ended without a definite answer.
+    ambiguous_until: BootTime,
+    /// The expiry of the attempt in flight.
+    current_expiry: BootTime,
+    lifetime_extension: Duration,
+}
+
+impl<'a> Attempts<'a> {
+    pub(crate) fn new(context: &'a Context, file: Option<FileId>) -> Self {
+        context.pending_changes.running_count.fetch_add(1, Ordering::SeqCst);
+        let (ambiguous_until, current_expiry, lifetime_extension) = Default::default();
+        Self { context, file, ambiguous_until, current_expiry, lifetime_extension }
+    }
+
+    pub(crate) fn get_lifetime(&self, retry: &Retry) -> Duration {
+        retry.get_attempt_lifetime() + self.lifetime_extension
+    }
+
+    /// Returns whether an earlier attempt has queued past its deadline.
+    pub(crate) fn is_overdue(&self) -> bool {
+        !self.lifetime_extension.is_zero()
+    }
+
+    /// Must precede the sending of an attempt that is refused after the local time `expiry`.
+    pub(crate) fn begin_attempt(&mut self, expiry: BootTime) -> Result<()> {
+        // In this order, a concurrent close either refuses the attempt or waits for it.
+        self.context.pending_changes.latest_expiry.fetch_max(expiry.0, Ordering::SeqCst);
+        self.context.check_open()?;
+        self.current_expiry = expiry;
+        Ok(())
+    }
+
+    /// `is_ambiguous` means that the attempt may have taken effect, or still may until its expiry.
+    pub(crate) fn end_attempt(&mut self, is_ambiguous: bool) {
+        let expiry = std::mem::take(&mut self.current_expiry);
+        if is_ambiguous {
+            self.ambiguous_until = self.ambiguous_until.max(expiry);
+        }
+    }
+
+    /// Follows the refusal of an attempt with this `expiry` for its deadline. If it has queued for its whole
+    /// lifetime, an equal one might never arrive in time.
+    pub(crate) fn extend_lifetime(&mut self, expiry: BootTime) {
+        if expiry - self.context.runtime.get_boot_time() < WRITE_ATTEMPT_LIFETIME / 4 {
+            self.lifetime_extension =
+                (2 * self.lifetime_extension).clamp(MIN_ATTEMPT_LIFETIME, MAX_LIFETIME_EXTENSION);
+        }
+    }
+
+    /// Returns once no attempt can take effect. With `is_decided`, the server has given its final answer.
+    pub(crate) async fn finish(mut self, is_decided: bool) {
+        self.end_attempt(true);
+        if !is_decided {
+            self.context.sleep_past(self.ambiguous_until).await;
+        }
+        self.ambiguous_until = BootTime::default();
+    }
+}
+
+impl Drop for Attempts<'_> {
+    fn drop(&mut self) {
+        self.end_attempt(true);
+        if self.ambiguous_until != BootTime::default() {
+            self.context.record_dropped_change(self.file, End::Expiry(self.ambiguous_until));
+        }
+        self.context.pending_changes.running_count.fetch_sub(1, Ordering::SeqCst);
+    }
+}
+
+/// Moves `change` to a task if it is dropped before its end.
+struct IrrevocableChange<'a, T: Send + 'static> {
+    context: &'a Context,
+    file: FileId,
+    change: Option<BoxFuture<'static, T>>,
+}
+
+impl<T: Send + 'static> Drop for IrrevocableChange<'_, T> {
+    fn drop(&mut self) {
+        // A future that has panicked must not be polled again.
+        let Some(change) = self.change.take().filter(|_| !std::thread::panicking()) else { return };
+        let completion = Arc::new(SetOnce::new());
+        self.context.record_dropped_change(Some(self.file), End::Completion(completion.clone()));
+        self.context.runtime.spawn(async move {
+            change.await;
+            _ = completion.set(());
+        });
+    }
+}
+
+impl Context {
+    async fn sleep_past(&self, time: BootTime) {
+        while time != BootTime::default() && self.runtime.get_boot_time() <= time {
+            self.runtime.sleep(time - self.runtime.get_boot_time() + Duration::from_millis(1)).await;
+        }
+    }
+
+    fn record_dropped_change(&self, file: Option<FileId>, end: End) {
+        let mut dropped = self.pending_changes.dropped.lock();
+        let now = self.runtime.get_boot_time();
+        dropped.changes.retain(|_, (_, end)| match end {
+            End::Expiry(expiry) => now <= *expiry,
+            End::Completion(completion) => !completion.initialized(),
+        });
+        let number = dropped.next_number;
+        dropped.next_number += 1;
+        dropped.changes.insert(number, (file, end));
+    }
+
+    /// Runs `change` of `file` to its end, even if the result is dropped.
+    pub(crate) async fn run_to_completion<T: Send + 'static>(
+        &self,
+        file: FileId,
+        change: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        let mut guard = IrrevocableChange { context: self, file, change: None };
+        let result = guard.change.insert(Box::pin(change)).await;
+        guard.change = None;
+        result
+    }
+
+    /// Waits until no change of this closed client can take effect.
+    pub(crate) async fn wait_for_all_changes(&self) {
+        let PendingChanges { running_count, latest_expiry, .. } = &self.pending_changes;
+        while running_count.load(Ordering::SeqCst) > 0
+            && self.runtime.get_boot_time().0 <= latest_expiry.load(Ordering::SeqCst)
+        {
+            self.runtime.sleep(CLOSE_POLL_INTERVAL).await;
+        }
+        self.wait_for_dropped_changes(.., None).await;
+    }
+
+    /// Waits for the dropped changes with these `numbers`: those of `file`, or with `None` all of them.
+    pub(crate) async fn wait_for_dropped_changes(
+        &self,
+        numbers: impl RangeBounds<u64>,
+        file: Option<FileId>,
+    ) {
+        let ends: Vec<_> = (self.pending_changes.dropped.lock().changes.range(numbers))
+            .filter(|(_, (changed_file, _))| file.is_none() || *changed_file == file)
+            .map(|(_, (_, end))| end.clone())
+            .collect();
+        for end in ends {
+            match end {
+                End::Expiry(expiry) => self.sleep_past(expiry).await,
+                End::Completion(completion) => _ = completion.wait().await,
+            }
+        }
+    }
+}
+
+impl Client {
+    /// Runs `call`, which uses this client, until it ends or `cancellation` completes.
+    ///
+    /// After a cancellation it returns `None`, as soon as nothing that `call` has sent can take effect any more.
+    /// That usually takes up to 4 s, and up to 64 s on a link that is too slow for shorter deadlines. A change
+    /// of size, and an append across a stripe unit's end, cannot be withdrawn, so it waits for their outcome.
+    pub async fn run_until_cancelled<T>(
+        &self,
+        call: impl Future<Output = T>,
+        cancellation: impl Future<Output = ()>,
+    ) -> Option<T> {
+        let get_next_number = || self.context.pending_changes.dropped.lock().next_number;
+        let first_number = tokio::select! {
+            biased;
+            result = call => return Some(result),
+            number = async {
+                cancellation.await;
+                get_next_number()
+            } => number,
+        };
+        self.context.wait_for_dropped_changes(first_number..get_next_number(), None).await;
+        None
+    }
+}

@@ -1,0 +1,126 @@
+//! No change takes effect after its caller, or its caller's lock, was released.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stripefs_client::*;
+use stripefs_protocol::metadata::{MetadataRequest, NamespaceRequest};
+use stripefs_protocol::storage::StorageRequest;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::fixture::*;
+
+/// Longer than the lifetime of a first attempt.
+const SLOW_LINK_DELAY: Duration = Duration::from_secs(10);
+
+fn create_lock_request(kind: LockKind) -> LockRequest {
+    LockRequest { owner: 1, pid: 1, family: LockFamily::Fcntl, kind, range: 0..u64::MAX }
+}
+
+/// Delays every mutation. The result is notified when one is sent whose deadline allows for that.
+fn slow_down_mutations(link: &Link) -> Arc<Notify> {
+    let (signal, mut attempt_count) = (Arc::new(Notify::new()), 0);
+    let sender = signal.clone();
+    link.set_interceptor(move |request| {
+        let Request::Storage(StorageRequest::Mutate(_)) = request else { return Fault::None };
+        // The lifetimes are 4, 4.5, 5, 6, 8 and 12 s.
+        attempt_count += 1;
+        if attempt_count == 6 {
+            sender.notify_one();
+        }
+        Fault::Delay(SLOW_LINK_DELAY)
+    });
+    signal
+}
+
+/// Returns a client, its handle of a file with ten bytes of 1, its link, and another client's handle.
+async fn open_twice(cluster: &Cluster) -> (Client, Arc<File>, Arc<Link>, Arc<File>) {
+    let (client, link) = cluster.start_client(WaitPolicy::Forever);
+    let file = open_striped(&client, 3).await;
+    file.write_at(0, create_data(1, 10)).await.unwrap();
+    (client, file, link, cluster.open_file().await.0)
+}
+
+async fn assert_next_write_survives(file: &File) {
+    file.write_at(0, create_data(3, 10)).await.unwrap();
+    sleep(3 * SLOW_LINK_DELAY).await;
+    assert_eq!(read_runs(file).await, [(3, 10)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancellation_waits_for_an_attempt_with_an_extended_lifetime() {
+    let cluster = Cluster::start().await;
+    let (client, file, link, other) = open_twice(&cluster).await;
+    let last_attempt = slow_down_mutations(&link);
+    let write = file.write_at(0, create_data(2, 10));
+    assert_eq!(client.run_until_cancelled(write, last_attempt.notified()).await, None);
+    assert_eq!(read_runs(&other).await, [(2, 10)], "the last attempt was expected to meet its deadline");
+    assert_next_write_survives(&other).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancelled_read_does_not_wait_for_another_calls_write() {
+    let cluster = Cluster::start().await;
+    let (client, file, link, _) = open_twice(&cluster).await;
+    link.set_interceptor(|request| match request {
+        Request::Storage(_) => Fault::Delay(SLOW_LINK_DELAY),
+        Request::Metadata(_) => Fault::None,
+    });
+    assert!(timeout(Duration::from_millis(100), file.write_at(0, create_data(2, 10))).await.is_err());
+    let start = Instant::now();
+    assert_eq!(client.run_until_cancelled(file.read_at(0, 10), sleep_seconds(1)).await, None);
+    assert_eq!(start.elapsed().as_secs(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn releasing_a_lock_waits_for_a_write_that_was_dropped_or_is_in_flight() {
+    for (closes_client, drops_write) in [(false, true), (true, true), (true, false)] {
+        let cluster = Cluster::start().await;
+        let (client, file, link, other) = open_twice(&cluster).await;
+        file.set_lock(create_lock_request(LockKind::Exclusive)).await.unwrap();
+        let last_attempt = slow_down_mutations(&link);
+        let writer = file.clone();
+        let write = tokio::spawn(async move { writer.write_at(0, create_data(2, 10)).await });
+        last_attempt.notified().await;
+        if drops_write {
+            write.abort();
+            assert!(write.await.is_err());
+        }
+        if closes_client {
+            client.close().await.unwrap();
+        } else {
+            file.set_lock(create_lock_request(LockKind::Unlock)).await.unwrap();
+        }
+        other.set_lock(create_lock_request(LockKind::Exclusive)).await.unwrap();
+        assert_next_write_survives(&other).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancelled_truncate_erases_no_later_write() {
+    let cluster = Cluster::start().await;
+    let (client, file, link, other) = open_twice(&cluster).await;
+    let mut faults = vec![Fault::Delay(SLOW_LINK_DELAY)];
+    link.set_interceptor(move |request| {
+        let is_truncate = matches!(
+            request,
+            Request::Metadata(MetadataRequest::Namespace(NamespaceRequest::SetAttributes(_)))
+        );
+        faults.pop_if(|_| is_truncate).unwrap_or(Fault::None)
+    });
+    assert_eq!(client.run_until_cancelled(file.set_size(0), sleep_seconds(1)).await, None);
+    assert_next_write_survives(&other).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_truncate_that_starts_during_an_outage_can_be_cancelled() {
+    let cluster = Cluster::start().await;
+    let (client, file, link, other) = open_twice(&cluster).await;
+    link.set_interceptor(|_| Fault::Refuse);
+    sleep_seconds(4).await;
+    assert_eq!(client.run_until_cancelled(file.set_size(0), sleep_seconds(10)).await, None);
+    link.clear_interceptor();
+    sleep_seconds(10).await;
+    assert_eq!(read_runs(&other).await, [(1, 10)]);
+}
