@@ -113,7 +113,7 @@ fn read_run<D: Data + Clone>(
     assemble_payload(run.range.clone(), [Ok(run.clone())].into_iter(), append_data)
 }
 
-/// Replaces the references in the tail of `state` with verified data.
+/// Replaces the references in the tail of `state` with verified data, or with a damaged payload.
 pub(crate) fn load_tail<D: Data + Clone>(
     state: ReplicaState<D>,
     mut append_data: impl FnMut(&Run<D>, &D, &mut Vec<u8>) -> Result<(), StoreError>,
@@ -121,7 +121,11 @@ pub(crate) fn load_tail<D: Data + Clone>(
     let extents = state.tail.iter().filter_map(|entry| entry.get_extent());
     let payloads = extents
         .filter(|extent| extent.data.is_some())
-        .map(|extent| read_run(&Run::from_extent(extent), &mut append_data))
+        .map(Run::from_extent)
+        .map(|run| match read_run(&run, &mut append_data) {
+            Err(StoreError::Corrupt { .. }) => Ok(Payload::new_damaged(run.get_data_length() as usize)),
+            result => result,
+        })
         .collect::<Result<Vec<_>, _>>()?;
     let mut payloads = payloads.into_iter();
     state.map_data(|_| Ok(payloads.next().expect("each entry with data has one payload")))

@@ -57,7 +57,7 @@ struct Replica {
 impl Replica {
     fn apply_record(&mut self, record: Record) {
         let Ok(record) = record.map_data(|payload: Payload| {
-            Ok::<_, Infallible>(StoredBytes { bytes: payload.data, is_corrupt: false })
+            Ok::<_, Infallible>(StoredBytes { bytes: payload.data, is_corrupt: payload.is_damaged })
         });
         let stripe = self.state.identity.stripe;
         self.state.apply_record(record, |extent| {

@@ -1,5 +1,6 @@
 //! The interface between a storage server and one target.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -69,6 +70,17 @@ pub struct MappedRange {
     pub is_tombstone: bool,
 }
 
+/// For each replica, one range that covers all bytes that are known to be damaged.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct DamagedRanges(pub BTreeMap<ReplicaId, Range<u64>>);
+
+impl DamagedRanges {
+    pub fn add_range(&mut self, replica: ReplicaId, range: Range<u64>) {
+        let known = self.0.entry(replica).or_insert(range.clone());
+        *known = known.start.min(range.start)..known.end.max(range.end);
+    }
+}
+
 /// The replicas on one target. Methods that can read the disk say so; the others return at once.
 pub trait Store: Send + Sync + 'static {
     /// Queues `change`. A replica's changes become durable, then visible, then complete, in the order of
@@ -80,7 +92,8 @@ pub trait Store: Send + Sync + 'static {
     /// The entries up to `last` must be durable.
     fn commit_entries(&self, replica: ReplicaId, last: Sequence);
 
-    /// Returns the visible state with the data of its tail. Reads the disk.
+    /// Returns the visible state with the data of its tail, in which a corrupt entry has a damaged
+    /// [`Payload`]. Reads the disk.
     fn load_replica(&self, replica: ReplicaId) -> Result<ReplicaState, StoreError>;
 
     /// Reads the disk, unless the replica was used recently.
@@ -111,6 +124,12 @@ pub trait Store: Send + Sync + 'static {
     /// Returns the first `limit` replicas with an ID above `after`. Reads the disk.
     fn list_replicas(&self, after: Option<ReplicaId>, limit: usize)
     -> Result<Vec<StoredReplica>, StoreError>;
+
+    /// Returns the damage that the store has noticed since the last call, beyond what reads have returned: the rest
+    /// of an unreadable file, for example. `checks_files` first tries to open every file. Reads the disk.
+    fn find_damaged_ranges(&self, _checks_files: bool) -> Result<DamagedRanges, StoreError> {
+        Ok(DamagedRanges::default())
+    }
 
     fn get_identity(&self) -> DiskIdentity;
     fn get_usage(&self) -> TargetUsage;

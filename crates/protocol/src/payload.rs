@@ -18,15 +18,26 @@ pub struct Payload {
     #[serde(serialize_with = "serialize_attachment", deserialize_with = "deserialize_attachment")]
     pub data: Bytes,
     pub checksum: u32,
+    /// A disk has lost the data of this entry of a tail, and `data` has only its length. A replica stores it as
+    /// corrupt, so that it is repaired like any other range once it has committed.
+    pub is_damaged: bool,
 }
 
 impl Payload {
     pub fn new(data: Bytes) -> Self {
-        Self { checksum: compute_checksum(&data), data }
+        Self { checksum: compute_checksum(&data), data, is_damaged: false }
+    }
+
+    pub fn new_damaged(length: usize) -> Self {
+        Self { is_damaged: true, ..Self::new(vec![0; length].into()) }
+    }
+
+    pub fn matches_checksum(&self) -> bool {
+        compute_checksum(&self.data) == self.checksum
     }
 
     pub fn is_intact(&self) -> bool {
-        compute_checksum(&self.data) == self.checksum
+        !self.is_damaged && self.matches_checksum()
     }
 }
 

@@ -1,7 +1,7 @@
 //! The first step of a new primary: fence the earlier epochs and select the newest history.
 
-use stripefs_layout::Epoch;
-use stripefs_protocol::history::CommittedPrefix;
+use stripefs_layout::{Epoch, Sequence};
+use stripefs_protocol::history::{CommittedPrefix, Entry};
 use stripefs_protocol::object::{Member, ObjectConfiguration, PriorWriteSet, ReplicaLocation};
 use stripefs_protocol::peer::{Activation, HistoryPosition, PrimaryMessage, Refusal, ReplicaSummary};
 
@@ -20,6 +20,10 @@ impl Participant {
     fn get_summary(&self) -> Option<&ReplicaSummary> {
         self.answer.as_ref()?.as_ref().ok()
     }
+}
+
+fn is_damaged(entry: &Entry) -> bool {
+    entry.mutation.get_data().is_some_and(|data| data.is_damaged)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -74,7 +78,10 @@ impl Fencing {
     }
 
     fn send_fences<T>(&self, local: &mut LocalReplica<T>) {
-        let primary_position = local.state.get_position();
+        // The lowest position asks for every tail, since another may have the data that this one has lost.
+        let has_damage = local.state.tail.iter().any(is_damaged);
+        let primary_position =
+            if has_damage { HistoryPosition::default() } else { local.state.get_position() };
         for Participant { member, .. } in self.participants.iter().filter(|known| known.answer.is_none()) {
             let create = member.is_new.then_some(self.configuration.identity);
             local.send_to_member(
@@ -125,6 +132,33 @@ impl Fencing {
         })
     }
 
+    fn list_summaries(&self) -> impl DoubleEndedIterator<Item = &ReplicaSummary> {
+        self.participants.iter().filter_map(Participant::get_summary)
+    }
+
+    /// Returns `entry`, or if it is damaged, an intact copy from any tail.
+    fn find_best_copy<'a>(&'a self, entry: &'a Entry) -> &'a Entry {
+        let mut copies = self.list_summaries().flat_map(|summary| &summary.tail);
+        let find_intact_copy = || copies.find(|copy| copy.version == entry.version && !is_damaged(copy));
+        is_damaged(entry).then(find_intact_copy).flatten().unwrap_or(entry)
+    }
+
+    /// Returns a member of the same epoch as `newest` whose history ends before an entry that no tail has intact.
+    /// That entry was never acknowledged, and committing it would destroy the older bytes of its range.
+    fn find_undamaged_history(
+        &self,
+        newest: &ReplicaSummary,
+        committed: Sequence,
+    ) -> Option<&ReplicaSummary> {
+        let mut uncommitted = newest.tail.iter().filter(|entry| entry.version.sequence > committed);
+        let lost = uncommitted.find(|entry| is_damaged(self.find_best_copy(entry)))?;
+        self.list_summaries().find(|summary| {
+            summary.position.activated_epoch == newest.position.activated_epoch
+                && summary.unreliable_before <= summary.position.activated_epoch
+                && (committed..lost.version.sequence).contains(&summary.position.last)
+        })
+    }
+
     pub fn select_history(&self) -> Selection {
         let ObjectConfiguration { epoch, write_set, prior_write_sets, .. } = &self.configuration;
         let members: Option<Vec<_>> =
@@ -134,13 +168,14 @@ impl Fencing {
             return Selection::Waiting;
         };
         // In reverse, so that the primary wins a tie: an equal member has not sent its tail.
-        let summaries = || self.participants.iter().rev().filter_map(Participant::get_summary);
+        let summaries = || self.list_summaries().rev();
         let newest = summaries().max_by_key(|summary| summary.position);
         let committed =
             summaries().map(|summary| &summary.committed).max_by_key(|committed| committed.sequence);
         let Some((newest, committed)) = newest.zip(committed) else { return Selection::Waiting };
+        let selected = self.find_undamaged_history(newest, committed.sequence).unwrap_or(newest);
         let history =
-            CommittedPrefix { last: newest.position.last, epoch_starts: newest.epoch_starts.clone() };
+            CommittedPrefix { last: selected.position.last, epoch_starts: selected.epoch_starts.clone() };
         if !summaries().all(|summary| includes_commits(&history, &summary.committed, &summary.epoch_starts)) {
             return Selection::Superseded;
         }
@@ -148,13 +183,17 @@ impl Fencing {
             let matching = member.tail_versions.iter().rfind(|version| history.contains(**version));
             let retained = matching.map(|version| version.sequence).unwrap_or_default();
             let known = retained.max(committed.sequence);
+            let entries = newest
+                .tail
+                .iter()
+                .filter(|entry| (known.get_next()..=history.last).contains(&entry.version.sequence));
             Activation {
                 epoch: *epoch,
                 write_set: write_set.clone(),
                 epoch_starts: history.epoch_starts.clone(),
                 committed: committed.clone(),
                 retained,
-                entries: newest.tail.iter().filter(|entry| entry.version.sequence > known).cloned().collect(),
+                entries: entries.map(|entry| self.find_best_copy(entry).clone()).collect(),
             }
         };
         Selection::Selected(members.into_iter().map(create_activation).collect())

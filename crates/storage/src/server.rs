@@ -389,7 +389,7 @@ fn has_intact_data(message: &PeerMessage) -> bool {
         PeerBody::ToPrimary(MemberMessage::Fenced(summary)) => &summary.tail,
         _ => &[],
     };
-    entries.iter().filter_map(|entry| entry.mutation.get_data()).all(Payload::is_intact)
+    entries.iter().filter_map(|entry| entry.mutation.get_data()).all(Payload::matches_checksum)
 }
 
 fn refuse_message(node: &Node, message: &PeerMessage, error: &StorageError) {

@@ -9,10 +9,11 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use stripefs_layout::{ReplicaId, Sequence};
 
+use super::damage::DamageLog;
 use super::files::{Directory, File};
+use super::index::Index;
 use super::index::cache::ReplicaCache;
 use super::index::ledger::{IndexChanges, Ledger};
-use super::index::{INDEX_NAME, Index};
 use super::log::batch::WATERMARK_NAME;
 use super::log::pipeline::Pipeline;
 use super::log::recovery::{remove_unused_segments, replay_log};
@@ -80,6 +81,7 @@ pub(super) struct Engine {
     pub space: Mutex<SpaceAccount>,
     pub reclamation: Mutex<Reclamation>,
     pub read_epoch: ReadEpoch,
+    pub damage: DamageLog,
     /// An application has read since the reclamation thread last cleared this.
     pub has_read: AtomicBool,
     pub checkpoint_signal: Signal,
@@ -92,10 +94,7 @@ pub(super) struct Engine {
 impl Engine {
     pub fn recover_state(directory: Arc<dyn Directory>, options: &DiskOptions) -> Result<Self, OpenError> {
         let disk = load_disk_id(&*directory)?;
-        let index_file = directory.open_file(INDEX_NAME)?;
-        let index = Index::open_file(
-            index_file.ok_or_else(|| OpenError::Corrupt(format!("{INDEX_NAME} is missing")))?,
-        )?;
+        let index = Index::open_in_directory(&*directory)?;
         let checkpoint = index.get_snapshot().checkpoint;
         let capacity_bytes =
             options.capacity_bytes.unwrap_or(u64::MAX).min(directory.get_usage()?.total_bytes);
@@ -134,13 +133,16 @@ impl Engine {
             space: Mutex::new(space),
             reclamation: Mutex::new(Reclamation::new(checkpoint.copy_position.segment)),
             read_epoch: ReadEpoch::default(),
+            damage: DamageLog::default(),
             has_read: AtomicBool::new(false),
             checkpoint_signal: Signal::default(),
             reclamation_signal: Signal::default(),
             failure: OnceLock::new(),
             directory,
         };
-        replay_log(&*engine.directory, &checkpoint, |batch| engine.apply_batch(batch).map(drop))?;
+        replay_log(&*engine.directory, &engine.damage, &checkpoint, |batch| {
+            engine.apply_batch(batch).map(drop)
+        })?;
         engine.restart_log()?;
         Ok(engine)
     }

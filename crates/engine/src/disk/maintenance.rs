@@ -51,6 +51,31 @@ impl Signal {
     }
 }
 
+/// Later batches prove that earlier ones were flushed. Once the log pauses, the watermark must prove it for the last
+/// ones, or their corruption would look like a torn write after a power loss.
+pub(super) struct WatermarkFlusher {
+    flushed_counter: u64,
+    observed_counter: u64,
+    observation_time: Instant,
+}
+
+impl WatermarkFlusher {
+    pub fn new(counter: u64) -> Self {
+        Self { flushed_counter: counter, observed_counter: counter, observation_time: Instant::now() }
+    }
+
+    pub fn flush_if_paused(&mut self, engine: &Engine) -> io::Result<()> {
+        let counter = engine.get_durable_counter();
+        if counter != self.observed_counter {
+            (self.observed_counter, self.observation_time) = (counter, Instant::now());
+        } else if counter != self.flushed_counter && self.observation_time.elapsed() >= TICK_INTERVAL {
+            engine.watermark.flush_data()?;
+            self.flushed_counter = counter;
+        }
+        Ok(())
+    }
+}
+
 impl Engine {
     pub fn refresh_file_system_usage(&self) -> io::Result<()> {
         let usage = self.directory.get_usage()?;
@@ -60,7 +85,9 @@ impl Engine {
 
     pub fn run_checkpoints(&self) {
         let mut first_cached_segment = self.ledger.lock().totals.position.segment;
+        let mut watermark = WatermarkFlusher::new(self.get_durable_counter());
         let mut run_tick = || {
+            watermark.flush_if_paused(self)?;
             self.evict_old_segments(&mut first_cached_segment)?;
             self.run_checkpoint_tick()
         };
@@ -71,8 +98,10 @@ impl Engine {
     fn evict_old_segments(&self, first_cached_segment: &mut u64) -> io::Result<()> {
         let head = self.ledger.lock().totals.position.segment;
         while *first_cached_segment < head.saturating_sub(self.limits.cached_segment_count) {
-            let file = self.directory.open_file(&get_segment_name(*first_cached_segment))?;
-            file.map_or(Ok(()), |file| file.evict_cache())?;
+            // A file that does not open is damage, which its readers report.
+            if let Ok(Some(file)) = self.directory.open_file(&get_segment_name(*first_cached_segment)) {
+                file.evict_cache()?;
+            }
             *first_cached_segment += 1;
         }
         Ok(())

@@ -1,5 +1,6 @@
 //! A [`Store`] on a directory. docs/storage-format.md describes the files.
 
+mod damage;
 mod direct_reader;
 mod engine;
 mod files;
@@ -40,7 +41,7 @@ use crate::assembly::{
     load_tail,
 };
 use crate::extent_map::Run;
-use crate::{Change, Completion, MappedRange, ReadOutput, ReplicaInfo, Store, StoreError};
+use crate::{Change, Completion, DamagedRanges, MappedRange, ReadOutput, ReplicaInfo, Store, StoreError};
 
 const STALL_TIMEOUT: Duration = Duration::from_millis(2500);
 
@@ -119,7 +120,7 @@ impl DiskStore {
     }
 
     fn create_blob_reader(&self) -> BlobReader<'_> {
-        BlobReader::new(&*self.engine.directory)
+        BlobReader(self.engine.create_segment_reader())
     }
 }
 
@@ -158,7 +159,7 @@ impl Store for DiskStore {
         let mut data_bytes = 0;
         let operation = operation.map_data(|payload| {
             data_bytes += payload.data.len() as u64;
-            BlobData { bytes: payload.data, corrupt_blocks: Vec::new() }
+            BlobData::from_payload(payload)
         });
         self.engine.pipeline.submit_change(QueuedOperation { replica, operation, data_bytes, completion });
     }
@@ -235,6 +236,10 @@ impl Store for DiskStore {
             self.engine.apply_pending_commits()?;
             self.engine.cache.list_replicas(&self.engine.index, after, limit)
         })
+    }
+
+    fn find_damaged_ranges(&self, checks_files: bool) -> Result<DamagedRanges, StoreError> {
+        self.engine.run_critical_io(|| self.engine.find_damaged_ranges(checks_files))
     }
 
     fn get_identity(&self) -> DiskIdentity {

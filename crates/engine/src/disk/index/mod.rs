@@ -3,8 +3,9 @@
 pub(super) mod cache;
 pub(super) mod checkpoint;
 pub(super) mod ledger;
-mod pages;
+pub(super) mod pages;
 pub(super) mod replica;
+mod upgrade;
 
 use std::io;
 use std::ops::Bound::{self, Excluded, Included};
@@ -19,7 +20,9 @@ use stripefs_layout::ReplicaId;
 
 use self::pages::ChecksummedPages;
 use self::replica::ReplicaRow;
-use super::files::File;
+use self::upgrade::convert_old_index;
+use super::OpenError;
+use super::files::{Directory, File};
 use super::log::blob::Blob;
 use super::log::segments::{FIRST_COPY_SEGMENT, LogPosition};
 use super::space::usage::{BlobOwner, OccupancyKey, SegmentUsage};
@@ -154,6 +157,15 @@ impl IndexSnapshot {
         Ok(get_row(&self.segments, segment)?.unwrap_or_default())
     }
 
+    pub fn list_segments(&self, first: u64, limit: usize) -> io::Result<Vec<(u64, SegmentUsage)>> {
+        let rows = self.segments.range(first..).into_io_result()?.take(limit);
+        rows.map(|row| {
+            let (key, value) = row.into_io_result()?;
+            Ok((key.value(), decode_row(value.value())?))
+        })
+        .collect()
+    }
+
     /// Returns the keys of the sealed segments within `occupancies`, in ascending order.
     fn iterate_sealed_segments(
         &self,
@@ -207,7 +219,7 @@ pub struct Index {
 fn open_database(file: Arc<dyn File>) -> io::Result<Database> {
     Database::builder()
         .set_cache_size(CACHE_BYTES)
-        .create_with_backend(ChecksummedPages(file))
+        .create_with_backend(ChecksummedPages::new(file))
         .into_io_result()
 }
 
@@ -228,10 +240,21 @@ impl Index {
         commit_checkpoint(transaction, &Checkpoint { copy_position, ..Checkpoint::default() })
     }
 
-    pub fn open_file(file: Arc<dyn File>) -> io::Result<Self> {
+    pub fn open_in_directory(directory: &dyn Directory) -> Result<Self, OpenError> {
+        let open_file = || {
+            directory
+                .open_file(INDEX_NAME)?
+                .ok_or_else(|| OpenError::Corrupt(format!("{INDEX_NAME} is missing")))
+        };
+        let mut file = open_file()?;
         // After a failed flush, the page cache can hold pages that never reached the disk.
         file.flush_data()?;
         file.evict_cache()?;
+        if convert_old_index(directory, &*file)? {
+            file = open_file()?;
+        }
+        // Also covers the conversion by a process that was killed.
+        directory.flush_names()?;
         let database = open_database(file.clone())?;
         Ok(Self { snapshot: Mutex::new(IndexSnapshot::load_latest(&database)?), database, file })
     }

@@ -1,27 +1,87 @@
-//! Stores each page of the index with a checksum, because redb does not verify pages when it reads them.
+//! Stores a checksum for each page of the index, because redb does not verify pages when it reads them.
+//!
+//! The file is a series of groups: two copies of a checksum table, then the pages that it covers. Everything is
+//! aligned to 4 KiB. A flush overwrites the older copy, so no write touches a sector that the last checkpoint needs,
+//! except that of redb's header.
 
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::fmt;
-use std::io::{self, ErrorKind, IoSlice};
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use stripefs_protocol::compute_checksum;
 
+use crate::disk::damage::is_transient_error;
 use crate::disk::files::File;
 
-const PAGE_BYTES: usize = 4096;
-const STORED_PAGE_BYTES: usize = PAGE_BYTES + 4;
+pub const PAGE_BYTES: usize = 4096;
+/// A table also holds its generation and its own checksum.
+const GROUP_PAGE_COUNT: u64 = (PAGE_BYTES as u64 - 8 - 4) / 4;
+const TABLE_COPY_COUNT: u64 = 2;
+const STORED_GROUP_PAGE_COUNT: u64 = TABLE_COPY_COUNT + GROUP_PAGE_COUNT;
 
-/// Page 0 is stored unchanged: it holds the header, which redb writes in part and verifies itself.
-pub struct ChecksummedPages(pub Arc<dyn File>);
+pub fn compute_page_checksum(page_index: u64, page: &[u8]) -> [u8; 4] {
+    (compute_checksum(page) ^ page_index as u32).to_le_bytes()
+}
+
+fn locate_table(group: u64, generation: u64) -> u64 {
+    (group * STORED_GROUP_PAGE_COUNT + generation % TABLE_COPY_COUNT) * PAGE_BYTES as u64
+}
+
+fn locate_page(page_index: u64) -> u64 {
+    (page_index + (page_index / GROUP_PAGE_COUNT + 1) * TABLE_COPY_COUNT) * PAGE_BYTES as u64
+}
+
+struct ChecksumTable {
+    /// That of the newest stored copy.
+    generation: u64,
+    checksums: Vec<[u8; 4]>,
+    is_dirty: bool,
+}
+
+impl ChecksumTable {
+    /// Reads the newest intact copy. Without one, no page of the group verifies until it is written.
+    fn load_newest(file: &dyn File, group: u64) -> io::Result<Self> {
+        let mut table =
+            Self { generation: 0, checksums: vec![[0; 4]; GROUP_PAGE_COUNT as usize], is_dirty: false };
+        for copy_index in 0..TABLE_COPY_COUNT {
+            let bytes = match file.read_bytes(locate_table(group, copy_index), PAGE_BYTES) {
+                Ok(bytes) => bytes,
+                Err(error) if is_transient_error(&error) => return Err(error),
+                Err(error) => {
+                    tracing::warn!(group, copy_index, %error, "cannot read a checksum table of the index");
+                    continue;
+                }
+            };
+            let (body, checksum) = bytes.split_at(PAGE_BYTES - 4);
+            let generation = u64::from_le_bytes(body.as_chunks().0[0]);
+            if checksum == compute_page_checksum(group, body) && generation > table.generation {
+                (table.generation, table.checksums) = (generation, body[8..].as_chunks().0.to_vec());
+            }
+        }
+        Ok(table)
+    }
+
+    fn write_copy(&mut self, file: &dyn File, group: u64) -> io::Result<()> {
+        (self.generation, self.is_dirty) = (self.generation + 1, false);
+        let mut bytes = [&self.generation.to_le_bytes(), self.checksums.as_flattened()].concat();
+        bytes.extend(compute_page_checksum(group, &bytes));
+        file.write_bytes(locate_table(group, self.generation), &bytes)
+    }
+}
+
+/// Page 0 has no checksum: it holds the header, which redb writes in part and verifies itself.
+pub struct ChecksummedPages {
+    file: Arc<dyn File>,
+    /// By group. All of them take a thousandth of the file's size.
+    tables: Mutex<BTreeMap<u64, ChecksumTable>>,
+}
 
 impl fmt::Debug for ChecksummedPages {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("ChecksummedPages")
     }
-}
-
-fn compute_page_checksum(page_index: u64, page: &[u8]) -> [u8; 4] {
-    (compute_checksum(page) ^ page_index as u32).to_le_bytes()
 }
 
 /// Returns the index of the first page, or `None` for an access to the header.
@@ -37,46 +97,85 @@ fn get_page_index(offset: u64, length: usize) -> io::Result<Option<u64>> {
     }
 }
 
+impl ChecksummedPages {
+    pub fn new(file: Arc<dyn File>) -> Self {
+        Self { file, tables: Mutex::default() }
+    }
+
+    /// Calls `access` with the table of `page_index`, and the page's index in it.
+    fn access_table<T>(
+        &self,
+        page_index: u64,
+        access: impl FnOnce(&mut ChecksumTable, usize) -> T,
+    ) -> io::Result<T> {
+        let (mut tables, group) = (self.tables.lock(), page_index / GROUP_PAGE_COUNT);
+        let table = match tables.entry(group) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(ChecksumTable::load_newest(&*self.file, group)?),
+        };
+        Ok(access(table, (page_index % GROUP_PAGE_COUNT) as usize))
+    }
+
+    pub fn write_page(&self, page_index: u64, page: &[u8], checksum: [u8; 4]) -> io::Result<()> {
+        self.access_table(page_index, |table, index| {
+            (table.checksums[index], table.is_dirty) = (checksum, true)
+        })?;
+        self.file.write_bytes(locate_page(page_index), page)
+    }
+
+    pub fn set_page_count(&self, page_count: u64) -> io::Result<()> {
+        self.tables.lock().split_off(&page_count.div_ceil(GROUP_PAGE_COUNT));
+        self.file
+            .set_length(page_count.checked_sub(1).map_or(0, |last| locate_page(last) + PAGE_BYTES as u64))
+    }
+
+    pub fn flush_pages(&self) -> io::Result<()> {
+        for (group, table) in self.tables.lock().iter_mut().filter(|(_, table)| table.is_dirty) {
+            table.write_copy(&*self.file, *group)?;
+        }
+        self.file.flush_data()
+    }
+}
+
 impl redb::StorageBackend for ChecksummedPages {
     fn len(&self) -> Result<u64, redb::BackendError> {
-        Ok(self.0.get_length()? / STORED_PAGE_BYTES as u64 * PAGE_BYTES as u64)
+        let stored_count = self.file.get_length()? / PAGE_BYTES as u64;
+        let page_count = stored_count / STORED_GROUP_PAGE_COUNT * GROUP_PAGE_COUNT
+            + (stored_count % STORED_GROUP_PAGE_COUNT).saturating_sub(TABLE_COPY_COUNT);
+        Ok(page_count * PAGE_BYTES as u64)
     }
 
     fn read(&self, offset: u64, output: &mut [u8]) -> Result<(), redb::BackendError> {
         let Some(first) = get_page_index(offset, output.len())? else {
-            output.copy_from_slice(&self.0.read_bytes(offset, output.len())?);
+            output.copy_from_slice(&self.file.read_bytes(locate_page(0) + offset, output.len())?);
             return Ok(());
         };
-        let stored_length = output.len() / PAGE_BYTES * STORED_PAGE_BYTES;
-        let stored = self.0.read_bytes(first * STORED_PAGE_BYTES as u64, stored_length)?;
-        let pages = stored.chunks(STORED_PAGE_BYTES).zip(output.chunks_mut(PAGE_BYTES));
-        for ((stored, output), page_index) in pages.zip(first..) {
-            let (page, checksum) = stored.split_at(PAGE_BYTES);
-            if checksum != compute_page_checksum(page_index, page) {
+        for (page, page_index) in output.chunks_mut(PAGE_BYTES).zip(first..) {
+            page.copy_from_slice(&self.file.read_bytes(locate_page(page_index), PAGE_BYTES)?);
+            let expected = self.access_table(page_index, |table, index| table.checksums[index])?;
+            if expected != compute_page_checksum(page_index, page) {
                 let message = format!("page {page_index} of the index does not match its checksum");
                 return Err(io::Error::new(ErrorKind::InvalidData, message).into());
             }
-            output.copy_from_slice(page);
         }
         Ok(())
     }
 
     fn set_len(&self, length: u64) -> Result<(), redb::BackendError> {
-        Ok(self.0.set_length(length.div_ceil(PAGE_BYTES as u64) * STORED_PAGE_BYTES as u64)?)
+        Ok(self.set_page_count(length.div_ceil(PAGE_BYTES as u64))?)
     }
 
     fn sync_data(&self) -> Result<(), redb::BackendError> {
-        Ok(self.0.flush_data()?)
+        Ok(self.flush_pages()?)
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), redb::BackendError> {
         let Some(first) = get_page_index(offset, data.len())? else {
-            return Ok(self.0.write_bytes(offset, data)?);
+            return Ok(self.file.write_bytes(locate_page(0) + offset, data)?);
         };
-        let pages = data.chunks(PAGE_BYTES).zip(first..);
-        let pages: Vec<_> = pages.map(|(page, index)| (page, compute_page_checksum(index, page))).collect();
-        let mut slices: Vec<_> =
-            pages.iter().flat_map(|(page, checksum)| [IoSlice::new(page), IoSlice::new(checksum)]).collect();
-        Ok(self.0.write_slices(first * STORED_PAGE_BYTES as u64, &mut slices)?)
+        for (page, page_index) in data.chunks(PAGE_BYTES).zip(first..) {
+            self.write_page(page_index, page, compute_page_checksum(page_index, page))?;
+        }
+        Ok(())
     }
 }

@@ -2,26 +2,24 @@
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::intersect_ranges;
-use stripefs_protocol::compute_checksum;
 use stripefs_protocol::history::Data;
+use stripefs_protocol::{Payload, compute_checksum};
 
 use super::batch::compute_tag;
-use super::segments::{LogPosition, get_segment_name};
+use super::checksums::append_block_checksum;
+use super::segment_reader::{MIN_DIRECT_READ_BYTES, SegmentReader};
+use super::segments::LogPosition;
 use crate::StoreError;
-use crate::disk::files::{Directory, File};
 use crate::extent_map::Run;
 
 pub const BLOCK_BYTES: u64 = 4096;
 const CHECKSUM_BYTES: u64 = 4;
 /// Reading a gap of this size costs less than another request to the disk.
 const MAX_PREFETCH_GAP_BYTES: u64 = 16 << 10;
-/// From this size on, one request keeps the disk busy by itself, and the page cache only slows it.
-const MIN_DIRECT_READ_BYTES: u64 = 256 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Blob {
@@ -49,18 +47,39 @@ fn find_covering_blocks(bytes: &Range<u64>) -> Range<u64> {
 /// The data of a blob that is not written yet.
 pub struct BlobData {
     pub bytes: Bytes,
+    /// That of `bytes` when they were last verified.
+    checksum: u32,
     /// The blocks that get a wrong checksum, so that a copy of corrupt data stays corrupt.
     pub corrupt_blocks: Vec<u64>,
 }
 
 impl BlobData {
-    pub fn encode_checksums(&self, tag: u32) -> Vec<u8> {
-        let checksums = self.bytes.chunks(BLOCK_BYTES as usize).map(|block| compute_checksum(block) ^ tag);
-        let mut table: Vec<_> = checksums.map(u32::to_le_bytes).collect();
+    pub fn from_payload(Payload { data, checksum, is_damaged }: Payload) -> Self {
+        let corrupt_count = if is_damaged { (data.len() as u64).div_ceil(BLOCK_BYTES) } else { 0 };
+        Self { bytes: data, checksum, corrupt_blocks: (0..corrupt_count).collect() }
+    }
+
+    /// Fails if the bytes have changed in memory, because their new checksums would hide that for good.
+    pub fn encode_checksums(&self, tag: u32) -> io::Result<Vec<u8>> {
+        let mut checksum = 0;
+        let encode_checksum = |block| {
+            let block_checksum = compute_checksum(block);
+            checksum = append_block_checksum(checksum, block, block_checksum);
+            (block_checksum ^ tag).to_le_bytes()
+        };
+        let mut table: Vec<_> = self.bytes.chunks(BLOCK_BYTES as usize).map(encode_checksum).collect();
+        if checksum != self.checksum {
+            let message = format!(
+                "{} bytes have changed in this server's memory: their checksum is {checksum:08x}, expected {:08x}",
+                self.bytes.len(),
+                self.checksum
+            );
+            return Err(io::Error::new(ErrorKind::InvalidData, message));
+        }
         for &block in &self.corrupt_blocks {
             table[block as usize][0] ^= 1;
         }
-        table.into_flattened()
+        Ok(table.into_flattened())
     }
 }
 
@@ -82,32 +101,21 @@ impl Blob {
             data_offset + bytes.start..data_offset + bytes.end,
         ]
     }
-}
 
-fn is_media_error(error: &io::Error) -> bool {
-    use rustix::io::Errno;
-    error.kind() == ErrorKind::UnexpectedEof
-        || matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::NODATA | Errno::BADMSG))
-}
-
-/// Reads blobs, and keeps the last segment open.
-pub struct BlobReader<'a> {
-    directory: &'a dyn Directory,
-    segment: Option<(u64, Arc<dyn File>)>,
-}
-
-impl<'a> BlobReader<'a> {
-    pub fn new(directory: &'a dyn Directory) -> Self {
-        Self { directory, segment: None }
+    /// Returns those of `blocks` whose `data` does not match `table`.
+    fn find_corrupt_blocks(&self, blocks: Range<u64>, table: &[u8], data: &[u8]) -> Vec<u64> {
+        data.chunks(BLOCK_BYTES as usize)
+            .zip(table.as_chunks().0)
+            .zip(blocks)
+            .filter(|((data, stored), _)| compute_checksum(data) ^ self.tag != u32::from_le_bytes(**stored))
+            .map(|(_, block)| block)
+            .collect()
     }
+}
 
-    fn open_segment(&mut self, segment: u64) -> io::Result<&dyn File> {
-        if self.segment.as_ref().is_none_or(|(open, _)| *open != segment) {
-            self.segment = self.directory.open_file(&get_segment_name(segment))?.map(|file| (segment, file));
-        }
-        self.segment.as_ref().map(|(_, file)| &**file).ok_or_else(|| ErrorKind::UnexpectedEof.into())
-    }
+pub struct BlobReader<'a>(pub SegmentReader<'a>);
 
+impl BlobReader<'_> {
     /// Starts to read the given bytes of each blob from the disk, all at once. This also keeps the kernel from
     /// reading ahead, into the data of the other replicas that share the segment.
     pub fn prefetch_parts(&mut self, parts: impl Iterator<Item = (Blob, Range<u64>)>) {
@@ -124,32 +132,22 @@ impl<'a> BlobReader<'a> {
         for group in ranges.chunk_by(is_adjacent) {
             let (segment, start) = (group[0].0, group[0].1.start);
             let end = group.iter().map(|(_, range)| range.end).fold(start, u64::max);
-            if let Ok(file) = self.open_segment(segment) {
-                file.prefetch_range(start, end - start);
-            }
+            self.0.prefetch_range(segment, start..end);
         }
     }
 
-    /// Returns the checksums in `table`, and appends `data` to `buffer`. A large read bypasses the page cache
-    /// unless its checksums are there. It loads them, so data is cached if it is read twice.
+    /// Appends `blocks` of `blob` to `buffer`, and returns their stored checksums.
     fn read_raw_blocks(
         &mut self,
-        segment: u64,
-        [table, data]: [Range<u64>; 2],
+        blob: &Blob,
+        blocks: &Range<u64>,
         buffer: &mut Vec<u8>,
     ) -> io::Result<Vec<u8>> {
-        let (directory, length) = (self.directory, data.end - data.start);
-        let is_large = length >= MIN_DIRECT_READ_BYTES;
-        let file = self.open_segment(segment)?;
-        if is_large && file.probe_cache_miss(table.start) {
-            directory.read_direct(&get_segment_name(segment), data.start, length as usize, buffer)?;
-        } else {
-            if is_large {
-                file.prefetch_range(data.start, length);
-            }
-            file.read_into(data.start, length as usize, buffer)?;
-        }
-        file.read_bytes(table.start, (table.end - table.start) as usize)
+        let [table_offsets, data_offsets] = blob.locate_blocks(blocks);
+        let (segment, probe_offset, mut table) = (blob.position.segment, table_offsets.start, Vec::new());
+        self.0.read_into(segment, data_offsets, probe_offset, buffer)?;
+        self.0.read_into(segment, table_offsets, probe_offset, &mut table)?;
+        Ok(table)
     }
 
     /// Appends `blocks` of `blob` to `buffer`, and returns those that are corrupt or unreadable.
@@ -160,30 +158,8 @@ impl<'a> BlobReader<'a> {
         buffer: &mut Vec<u8>,
     ) -> io::Result<Vec<u64>> {
         let buffer_start = buffer.len();
-        let [table, data] = blob.locate_blocks(&blocks);
-        let length = (data.end - data.start) as usize;
-        match self.read_raw_blocks(blob.position.segment, [table, data], buffer) {
-            Ok(table) => Ok(buffer[buffer_start..]
-                .chunks(BLOCK_BYTES as usize)
-                .zip(table.as_chunks().0)
-                .zip(blocks)
-                .filter(|((data, stored), _)| {
-                    compute_checksum(data) ^ blob.tag != u32::from_le_bytes(**stored)
-                })
-                .map(|(_, block)| block)
-                .collect()),
-            Err(error) if !is_media_error(&error) => Err(error),
-            Err(_) if blocks.end - blocks.start <= 1 => {
-                buffer.resize(buffer_start + length, 0);
-                Ok(blocks.collect())
-            }
-            // An unreadable sector must cost only its own block.
-            Err(_) => {
-                buffer.truncate(buffer_start);
-                let results = blocks.map(|block| self.read_blocks(blob, block..block + 1, buffer));
-                Ok(results.collect::<io::Result<Vec<_>>>()?.concat())
-            }
-        }
+        let table = self.read_raw_blocks(blob, &blocks, buffer)?;
+        Ok(blob.find_corrupt_blocks(blocks, &table, &buffer[buffer_start..]))
     }
 
     /// Appends the verified bytes of `run` to `buffer`.
@@ -222,16 +198,19 @@ impl<'a> BlobReader<'a> {
         let blocks = find_covering_blocks(&range);
         let start = blocks.start * BLOCK_BYTES;
         let mut buffer = Vec::new();
-        let mut corrupt_blocks = self.read_blocks(blob, blocks.clone(), &mut buffer)?;
+        let table = self.read_raw_blocks(blob, &blocks, &mut buffer)?;
+        let buffer = Bytes::from(buffer);
+        let bytes = buffer.slice((range.start - start) as usize..(range.end - start) as usize);
+        // Computed before the verification, so that the bytes are never without a checksum.
+        let checksum = compute_checksum(&bytes);
+        let mut corrupt_blocks = blob.find_corrupt_blocks(blocks.clone(), &table, &buffer);
         corrupt_blocks.iter_mut().for_each(|block| *block -= blocks.start);
-        let bytes = Bytes::from(buffer);
         if corrupt_blocks.is_empty() {
-            let bytes = bytes.slice((range.start - start) as usize..(range.end - start) as usize);
             // A small slice would keep its whole blocks in memory.
             let bytes =
                 if bytes.len() < BLOCK_BYTES as usize { Bytes::copy_from_slice(&bytes) } else { bytes };
-            return Ok((range.start, BlobData { bytes, corrupt_blocks }));
+            return Ok((range.start, BlobData { bytes, checksum, corrupt_blocks }));
         }
-        Ok((start, BlobData { bytes, corrupt_blocks }))
+        Ok((start, BlobData { checksum: compute_checksum(&buffer), bytes: buffer, corrupt_blocks }))
     }
 }

@@ -3,8 +3,10 @@
 pub(super) mod batch;
 pub(super) mod blob;
 pub(super) mod change_queue;
+mod checksums;
 pub(super) mod pipeline;
 pub(super) mod recovery;
 pub(super) mod segment_file;
+pub(super) mod segment_reader;
 pub(super) mod segments;
 pub(super) mod writer;

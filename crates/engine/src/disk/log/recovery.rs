@@ -12,8 +12,10 @@ use stripefs_protocol::compute_checksum;
 use super::batch::{BATCH_ALIGNMENT, Batch, BatchHeader, HEADER_BYTES, read_watermark};
 use super::blob::{BLOCK_BYTES, Blob, BlobReader};
 use super::pipeline::MAX_WRITTEN_BATCH_COUNT;
+use super::segment_reader::SegmentReader;
 use super::segments::{LogPosition, MAX_POOL_SIZE, get_segment_name};
 use crate::disk::OpenError;
+use crate::disk::damage::DamageLog;
 use crate::disk::files::{Directory, File};
 use crate::disk::index::Checkpoint;
 use crate::disk::space::compaction::MAX_PENDING_GROUP_COUNT;
@@ -25,6 +27,7 @@ const SCAN_CHUNK_BYTES: u64 = 1 << 20;
 
 struct LogReader<'a> {
     directory: &'a dyn Directory,
+    damage: &'a DamageLog,
     nonce: u64,
 }
 
@@ -75,11 +78,14 @@ impl LogReader<'_> {
     /// Returns the highest `durable_counter` of any header after `position`, also beyond invalid ones.
     fn scan_durable_counter(&self, mut position: LogPosition) -> io::Result<u64> {
         let (first_segment, mut counter) = (position.segment, 0);
+        let mut reader = SegmentReader::new(self.directory, self.damage);
         while let Some(file) = self.open_segment(position.segment)? {
             let (length, previous_counter) = (file.get_length()?, counter);
             while position.offset < length {
-                let chunk = file
-                    .read_bytes(position.offset, SCAN_CHUNK_BYTES.min(length - position.offset) as usize)?;
+                // A bad sector in file data, or in the unused rest of a segment, must not cost the target.
+                let (offsets, mut chunk) =
+                    (position.offset..length.min(position.offset + SCAN_CHUNK_BYTES), Vec::new());
+                reader.read_into(position.segment, offsets, position.offset, &mut chunk)?;
                 for block in chunk.chunks(BATCH_ALIGNMENT as usize) {
                     let header = BatchHeader::decode(block, self.nonce, position);
                     counter = counter.max(header.map_or(0, |header| header.durable_counter));
@@ -111,7 +117,8 @@ impl LogReader<'_> {
     }
 
     fn verify_blobs(&self, blobs: &[Blob]) -> io::Result<bool> {
-        let (mut reader, mut buffer) = (BlobReader::new(self.directory), Vec::new());
+        let (mut reader, mut buffer) =
+            (BlobReader(SegmentReader::new(self.directory, self.damage)), Vec::new());
         for blob in blobs {
             buffer.clear();
             if !reader.read_blocks(blob, 0..blob.length.div_ceil(BLOCK_BYTES), &mut buffer)?.is_empty() {
@@ -125,16 +132,18 @@ impl LogReader<'_> {
 /// Passes each whole batch after `checkpoint` to `apply_batch`.
 pub fn replay_log(
     directory: &dyn Directory,
+    damage: &DamageLog,
     checkpoint: &Checkpoint,
     mut apply_batch: impl FnMut(Batch) -> io::Result<()>,
 ) -> Result<(), OpenError> {
-    let reader = LogReader { directory, nonce: checkpoint.nonce };
+    let reader = LogReader { directory, damage, nonce: checkpoint.nonce };
     let headers = reader.read_headers(checkpoint)?;
     let scan_start = headers.last().map_or(checkpoint.position, |(position, _)| *position);
     let durable_counter =
         read_watermark(directory, checkpoint.nonce)?.max(reader.scan_durable_counter(scan_start)?);
 
     let (mut counter, mut end) = (checkpoint.counter, checkpoint.position);
+    let last_counter = counter + headers.len() as u64;
     for (position, header) in headers {
         let Some((batch, blobs)) = reader.read_batch(position, header)? else { break };
         if header.counter > durable_counter && !reader.verify_blobs(&blobs)? {
@@ -150,6 +159,13 @@ pub fn replay_log(
             end.offset,
             get_segment_name(end.segment),
         )));
+    }
+    if counter < last_counter {
+        tracing::warn!(
+            first = counter + 1,
+            last = last_counter,
+            "dropped torn batches at the end of the log"
+        );
     }
     Ok(())
 }

@@ -154,8 +154,8 @@ impl LogWriter {
         };
         let (batch, blobs) = Batch::locate_blobs(header, self.nonce, head.end, operations);
         let encoded_header = header.encode(self.nonce, head.end);
-        let tables: Vec<_> =
-            contents.iter().zip(blobs).map(|(data, blob)| data.encode_checksums(blob.tag)).collect();
+        let tables = contents.iter().zip(blobs).map(|(data, blob)| data.encode_checksums(blob.tag));
+        let tables = tables.collect::<io::Result<Vec<_>>>()?;
         let mut slices = vec![IoSlice::new(&encoded_header), IoSlice::new(&encoded_operations)];
         for (table, data) in tables.iter().zip(&contents) {
             slices.extend([IoSlice::new(table), IoSlice::new(&data.bytes)]);

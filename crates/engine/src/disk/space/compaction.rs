@@ -33,11 +33,17 @@ pub fn create_completion() -> (Completion, Receiver<Result<(), StoreError>>) {
 }
 
 /// The bytes `range` of `blob` are live. The blob starts at the file offset `origin`.
-struct LivePart {
-    replica: ReplicaId,
+pub struct LivePart {
+    pub replica: ReplicaId,
     origin: u64,
     blob: Blob,
     range: Range<u64>,
+}
+
+impl LivePart {
+    pub fn get_file_range(&self) -> Range<u64> {
+        self.origin + self.range.start..self.origin + self.range.end
+    }
 }
 
 /// Appends to the copy segments.
@@ -83,7 +89,7 @@ impl CopyWriter {
             next = next.add_bytes(compute_blob_size(copy.length));
             let (source, origin) = (part.blob.position, part.origin + start);
             operations.push((part.replica, Operation::Relocate { source, origin, copy }));
-            contents.push((data.encode_checksums(copy.tag), data.bytes));
+            contents.push((data.encode_checksums(copy.tag)?, data.bytes));
         }
         let slices = contents.iter().flat_map(|(table, bytes)| [IoSlice::new(table), IoSlice::new(bytes)]);
         let allocated_bytes = head.append_slices(engine, slices.collect())?;
@@ -124,7 +130,12 @@ impl Engine {
         self.check_health().map_err(io::Error::other)
     }
 
-    fn find_live_parts(&self, segment: u64, owner: &BlobOwner, parts: &mut Vec<LivePart>) -> io::Result<()> {
+    pub fn find_live_parts(
+        &self,
+        segment: u64,
+        owner: &BlobOwner,
+        parts: &mut Vec<LivePart>,
+    ) -> io::Result<()> {
         let position = LogPosition { segment, offset: owner.blob_offset };
         let create_part =
             |(blob, range)| LivePart { replica: owner.replica, origin: owner.origin, blob, range };
@@ -157,7 +168,7 @@ impl Engine {
             self.find_live_parts(segment, &owner, &mut parts)?;
         }
         let groups = split_into_groups(&parts, MAX_GROUP_BYTES.min(self.limits.segment_bytes));
-        let (mut reader, mut receivers) = (BlobReader::new(&*self.directory), VecDeque::new());
+        let (mut reader, mut receivers) = (BlobReader(self.create_segment_reader()), VecDeque::new());
         for (index, group) in groups.iter().enumerate() {
             // The disk reads the small parts of the next group while this one is written.
             for group in groups.iter().take(index + 2).skip(if index == 0 { 0 } else { index + 1 }) {
@@ -166,6 +177,10 @@ impl Engine {
             let mut copies = VecDeque::with_capacity(group.len());
             for part in *group {
                 let (start, data) = reader.copy_range(&part.blob, part.range.clone())?;
+                if !data.corrupt_blocks.is_empty() {
+                    tracing::warn!(segment, replica = %part.replica, "compaction has found corrupt blocks");
+                    self.damage.record_damaged_range(part.replica, part.get_file_range());
+                }
                 copies.push_back((part, start, data));
             }
             while !copies.is_empty() {

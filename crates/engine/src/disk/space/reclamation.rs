@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use super::compaction::CopyWriter;
 use super::usage::{FULL_OCCUPANCY, MAX_RECLAIMABLE_OCCUPANCY};
 use crate::disk::Engine;
+use crate::disk::damage::is_transient_error;
 use crate::disk::index::IndexSnapshot;
 use crate::disk::log::segments::{FIRST_COPY_SEGMENT, get_segment_name};
 
@@ -148,14 +149,22 @@ impl Engine {
         for &segment in &segments {
             state.compacted.remove(&segment);
             let name = get_segment_name(segment);
-            let length = self.directory.open_file(&name)?.map_or(Ok(0), |file| file.get_length())?;
+            let file = self.directory.open_file(&name);
+            let is_damaged = file.as_ref().is_err_and(|error| !is_transient_error(error));
+            let length = if is_damaged { 0 } else { file?.map_or(Ok(0), |file| file.get_length())? };
             // Moving the segment from the log to the pool takes no space.
             let is_recycled = !is_idle
                 && recycled_lengths.contains(&length)
                 && self.space.lock().has_room_for_pool()
                 && self.pool.add_file(&name)?;
             if !is_recycled {
-                self.directory.remove_file(&name)?;
+                match self.directory.remove_file(&name) {
+                    // A corrupt inode cannot be unlinked. Its name is never used again.
+                    Err(error) if is_damaged => {
+                        tracing::error!(file = name, %error, "cannot delete a segment")
+                    }
+                    result => result?,
+                }
                 self.refresh_file_system_usage()?;
             }
             let usage = index.get_segment_usage(segment)?;
@@ -187,7 +196,8 @@ impl Engine {
             return Ok(false);
         }
         let candidates = index.list_oldest_segments(self.select_max_occupancy(is_idle), |segment| {
-            !state.compacted.contains_key(&segment)
+            // The data of a file that does not open may return, but not once it was copied as corrupt.
+            !state.compacted.contains_key(&segment) && self.create_segment_reader().can_open_segment(segment)
         })?;
         let max_copy_bytes =
             self.space.lock().get_file_system_free_bytes() - self.limits.segment_bytes as i64 / 2;

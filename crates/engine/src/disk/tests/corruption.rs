@@ -1,5 +1,7 @@
 //! Flipped bits and unreadable sectors.
 
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use stripefs_protocol::history::Extent;
 use stripefs_protocol::{VersionSet, compute_checksum};
 
@@ -8,12 +10,13 @@ use super::*;
 use crate::disk::direct_reader::DirectReader;
 use crate::disk::log::batch::{BatchHeader, HEADER_BYTES, WATERMARK_NAME};
 use crate::disk::log::segments::{LogPosition, get_segment_name};
+use crate::disk::maintenance::WatermarkFlusher;
 
-const RECORD_BYTES: u64 = 20_000;
+pub const RECORD_BYTES: u64 = 20_000;
 const SECOND_BLOCK: Range<u64> = 4096..8192;
 
 /// Returns a store with the committed records `1..=record_count`, one after the other in the file.
-fn create_store(record_count: u64) -> (Arc<SimulatedDisk>, DiskStore) {
+pub fn create_store(record_count: u64) -> (Arc<SimulatedDisk>, DiskStore) {
     let disk = Arc::<SimulatedDisk>::default();
     let store = open_without_maintenance(&disk).unwrap();
     create_replica(&store, REPLICA);
@@ -23,7 +26,7 @@ fn create_store(record_count: u64) -> (Arc<SimulatedDisk>, DiskStore) {
     (disk, store)
 }
 
-fn find_record(disk: &SimulatedDisk, sequence: u64) -> (String, usize) {
+pub fn find_record(disk: &SimulatedDisk, sequence: u64) -> (String, usize) {
     disk.lock_state().image.find_bytes(&create_payload(sequence, 64).data)
 }
 
@@ -71,12 +74,64 @@ fn a_flipped_bit_costs_one_block_across_restarts_and_compaction_until_it_is_repa
 }
 
 #[test]
-fn a_corrupt_tail_entry_in_the_last_batch_fails_load_replica() {
+fn a_corrupt_tail_entry_is_loaded_as_damaged_and_commits_as_one_corrupt_block() {
     let (disk, _store) = create_store(2);
     corrupt_second_block(&disk, 2);
     // The crash loses the commit of the second record.
     let store = open_without_maintenance(&disk.copy_disk()).unwrap();
-    assert!(matches!(store.load_replica(REPLICA), Err(StoreError::Corrupt { sequence: Sequence(2), .. })));
+    let tail = store.load_replica(REPLICA).unwrap().tail;
+    assert_eq!(tail.len(), 1);
+    assert_eq!(tail[0].mutation.get_data(), Some(&Payload::new_damaged(RECORD_BYTES as usize)));
+    store.commit_entries(REPLICA, Sequence(2));
+    let expected = RECORD_BYTES + SECOND_BLOCK.start..RECORD_BYTES + SECOND_BLOCK.end;
+    let result = store.read_range(REPLICA, 0..2 * RECORD_BYTES);
+    assert!(matches!(result, Err(StoreError::Corrupt { range, .. }) if range == expected));
+}
+
+#[test]
+fn a_damaged_payload_is_stored_as_corrupt() {
+    let (_disk, store) = create_store(0);
+    let mutation = Mutation::Write { offset: 0, data: Payload::new_damaged(9000) };
+    apply_change(&store, REPLICA, create_append(1, mutation)).unwrap();
+    store.commit_entries(REPLICA, Sequence(1));
+    let result = store.read_range(REPLICA, 0..9000);
+    assert!(matches!(result, Err(StoreError::Corrupt { range, .. }) if range == (0..9000)));
+}
+
+#[test]
+fn data_that_changes_in_memory_before_its_write_is_never_acknowledged() {
+    for (length, offset) in
+        [(1, 0), (4096, 4095), (4097, 4096), (8192, 0), (47_008, 20_000), (1 << 20, 500_000)]
+    {
+        let (disk, store) = create_store(0);
+        write_range(&store, REPLICA, 1, 0..length as u64);
+        let payload = create_payload(2, length);
+        let mut bytes = payload.data.to_vec();
+        bytes[offset] ^= 1;
+        let mutation = Mutation::Write { offset: 0, data: Payload { data: bytes.into(), ..payload } };
+        let error = apply_change(&store, REPLICA, create_append(2, mutation)).unwrap_err();
+        assert!(error.to_string().contains("changed in this server's memory"), "{error}");
+        let store = open_without_maintenance(&disk.copy_disk()).unwrap();
+        assert_eq!(store.load_replica(REPLICA).unwrap().get_last_sequence(), Sequence(1));
+    }
+}
+
+#[test]
+fn corruption_of_the_last_batch_before_a_pause_is_not_taken_for_a_torn_write() {
+    let (disk, store) = create_store(1);
+    let mut flusher = WatermarkFlusher::new(0);
+    let counter = store.get_identity().durable_counter;
+    let recover_counter = || {
+        let image = disk.lock_state().image.lose_power(&mut StdRng::seed_from_u64(0), 0.0);
+        let disk = SimulatedDisk::from_image(image);
+        corrupt_second_block(&disk, 1);
+        open_without_maintenance(&disk).unwrap().get_identity().durable_counter
+    };
+    assert!(recover_counter() < counter, "until the watermark is flushed, the loss must show as a rollback");
+    wait_until("the batch survives", || {
+        flusher.flush_if_paused(&store.engine).unwrap();
+        recover_counter() == counter
+    });
 }
 
 #[test]
@@ -125,21 +180,14 @@ fn a_missing_segment_is_never_read_as_zeros() {
 }
 
 #[test]
-fn an_unreadable_sector_costs_one_block() {
-    let (disk, store) = create_store(1);
-    let (name, offset) = find_record(&disk, 1);
-    disk.lock_state().unreadable_range = Some((name, offset + 5000..offset + 5512));
-    assert_only_second_block_is_corrupt(&store);
-}
-
-#[test]
 fn a_flipped_bit_in_the_index_gives_an_error_or_the_right_contents() {
     let (disk, store) = create_store(20);
     let expected = read_contents(&store).unwrap();
     drop(store);
     let (name, content) = disk.lock_state().image.list_files("index").remove(0);
     let mut error_count = 0;
-    for offset in (0..320).step_by(3).chain((4100..content.len()).step_by(4100).map(|page| page + 40)) {
+    for offset in (8192..8192 + 320).step_by(3).chain((0..content.len()).step_by(4096).map(|page| page + 40))
+    {
         let disk = disk.copy_disk();
         disk.lock_state().image.flip_bit(&name, offset);
         match open_without_maintenance(&disk).ok().and_then(|store| read_contents(&store).ok()) {
@@ -173,14 +221,4 @@ fn a_direct_read_returns_any_range_and_detects_a_short_file() {
     }
     let error = reader.read_into(&file, 4_000_000, 1_000_002, &mut Vec::new()).unwrap_err();
     assert_eq!(error.kind(), std::io::ErrorKind::UnexpectedEof);
-}
-
-#[test]
-fn an_unreadable_sector_in_a_direct_read_costs_one_block() {
-    let (disk, store) = create_store(0);
-    write_range(&store, REPLICA, 1, 0..1 << 20);
-    let (name, offset) = find_record(&disk, 1);
-    disk.lock_state().unreadable_range = Some((name, offset + 5000..offset + 5512));
-    let result = store.read_range(REPLICA, 0..1 << 20);
-    assert!(matches!(result, Err(StoreError::Corrupt { range, .. }) if range == SECOND_BLOCK));
 }

@@ -6,9 +6,11 @@ mod direct_writes;
 mod directory;
 mod failures;
 mod formats;
+mod index_pages;
 mod model;
 mod simulated_disk;
 mod space;
+mod unreadable;
 mod workload;
 
 use std::ops::Range;

@@ -157,11 +157,18 @@ pub struct DiskState {
     /// Makes flushes of the files with this prefix do nothing, like an engine that omits them.
     pub unflushed_prefix: Option<&'static str>,
     pub unreadable_range: Option<(String, Range<usize>)>,
+    pub failed_read_count: usize,
+    /// Opening or removing the file fails with this error.
+    pub broken_file: Option<(String, Errno)>,
     pub read_bytes: usize,
     pub direct_file_count: usize,
 }
 
 impl DiskState {
+    fn check_inode(&self, name: &str) -> io::Result<()> {
+        self.broken_file.iter().find(|file| file.0 == name).map_or(Ok(()), |file| Err(file.1.into()))
+    }
+
     fn apply_event(&mut self, event: Event) {
         self.image.apply_event(&event);
         if let Some(events) = &mut self.events {
@@ -204,6 +211,7 @@ struct SimulatedFile {
 
 impl Directory for Arc<SimulatedDisk> {
     fn open_file(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
+        self.lock_state().check_inode(name)?;
         let inode = self.lock_state().image.names.get(name).copied();
         Ok(inode
             .map(|inode| Arc::new(SimulatedFile { disk: self.clone(), name: name.to_owned(), inode }) as _))
@@ -236,6 +244,7 @@ impl Directory for Arc<SimulatedDisk> {
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
         let mut state = self.lock_state();
+        state.check_inode(name)?;
         if state.image.names.contains_key(name) {
             state.apply_event(Event::ChangeName(NameChange::Remove(name.to_owned())));
         }
@@ -265,6 +274,7 @@ impl File for SimulatedFile {
             && unreadable.start < range.end
             && range.start < unreadable.end
         {
+            state.failed_read_count += 1;
             return Err(Errno::IO.into());
         }
         state.read_bytes += length;

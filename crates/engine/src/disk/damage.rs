@@ -1,0 +1,108 @@
+//! What the engine knows of unreadable parts of its disk, and the replicas that they affect.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+use std::{io, mem};
+
+use parking_lot::{Mutex, RwLock};
+use rustix::io::Errno;
+use stripefs_layout::ReplicaId;
+
+use super::Engine;
+use super::log::blob::compute_blob_size;
+use super::log::segment_reader::{PAGE_BYTES, SegmentReader};
+use crate::DamagedRanges;
+
+/// A failing read can occupy a disk for seconds. A page is read again after this, because the cause may have
+/// been a cable or a controller.
+const PAGE_RETRY_INTERVAL: Duration = Duration::from_secs(60);
+const MAX_UNREADABLE_PAGE_COUNT: usize = 65_536;
+const SEGMENTS_PER_SNAPSHOT: usize = 1024;
+
+/// Returns whether `error` comes from a shortage in this process or machine. Every other error of a read is damage.
+pub(super) fn is_transient_error(error: &io::Error) -> bool {
+    matches!(
+        Errno::from_io_error(error),
+        Some(Errno::NOMEM | Errno::MFILE | Errno::NFILE | Errno::NOBUFS | Errno::AGAIN | Errno::INTR)
+    )
+}
+
+#[derive(Default)]
+pub(super) struct DamageLog {
+    /// The time of the last failed read of each (segment, page index).
+    unreadable_pages: RwLock<BTreeMap<(u64, u64), Instant>>,
+    /// For each segment, the offsets that cover what has failed since the last `find_damaged_ranges`.
+    unreported_segments: Mutex<BTreeMap<u64, Range<u64>>>,
+    unreported_ranges: Mutex<DamagedRanges>,
+}
+
+impl DamageLog {
+    pub fn has_unreadable_page(&self, segment: u64) -> bool {
+        self.unreadable_pages.read().range((segment, 0)..=(segment, u64::MAX)).next().is_some()
+    }
+
+    pub fn has_recent_failure(&self, segment: u64, offsets: &Range<u64>) -> bool {
+        let pages = (segment, offsets.start / PAGE_BYTES)..(segment, offsets.end.div_ceil(PAGE_BYTES));
+        self.unreadable_pages.read().range(pages).any(|(_, time)| time.elapsed() < PAGE_RETRY_INTERVAL)
+    }
+
+    pub fn record_unreadable_page(&self, segment: u64, page_index: u64) {
+        let mut pages = self.unreadable_pages.write();
+        if pages.len() >= MAX_UNREADABLE_PAGE_COUNT {
+            pages.pop_first();
+        }
+        pages.insert((segment, page_index), Instant::now());
+        self.record_unreadable_offsets(segment, page_index * PAGE_BYTES..(page_index + 1) * PAGE_BYTES);
+    }
+
+    pub fn record_unreadable_offsets(&self, segment: u64, offsets: Range<u64>) {
+        let mut segments = self.unreported_segments.lock();
+        let known = segments.entry(segment).or_insert(offsets.clone());
+        *known = known.start.min(offsets.start)..known.end.max(offsets.end);
+    }
+
+    pub fn record_damaged_range(&self, replica: ReplicaId, range: Range<u64>) {
+        self.unreported_ranges.lock().add_range(replica, range);
+    }
+}
+
+impl Engine {
+    pub fn create_segment_reader(&self) -> SegmentReader<'_> {
+        SegmentReader::new(&*self.directory, &self.damage)
+    }
+
+    /// Records the live segments whose file does not open.
+    fn check_segment_files(&self) -> io::Result<()> {
+        let mut first_segment = 0;
+        loop {
+            let _pin = self.read_epoch.pin_segments();
+            let segments = self.index.get_snapshot().list_segments(first_segment, SEGMENTS_PER_SNAPSHOT)?;
+            let Some((last_segment, _)) = segments.last() else { return Ok(()) };
+            first_segment = last_segment + 1;
+            for (segment, _) in segments.iter().filter(|(_, usage)| usage.live_bytes > 0) {
+                self.create_segment_reader().can_open_segment(*segment);
+            }
+        }
+    }
+
+    /// See [`crate::Store::find_damaged_ranges`].
+    pub fn find_damaged_ranges(&self, checks_files: bool) -> io::Result<DamagedRanges> {
+        if checks_files {
+            self.check_segment_files()?;
+        }
+        let mut ranges = mem::take(&mut *self.damage.unreported_ranges.lock());
+        let segments = mem::take(&mut *self.damage.unreported_segments.lock());
+        for (segment, offsets) in segments {
+            let mut parts = Vec::new();
+            for owner in self.index.get_snapshot().list_blob_owners(segment)? {
+                let blob_end = owner.blob_offset + compute_blob_size(owner.length);
+                if owner.blob_offset < offsets.end && offsets.start < blob_end {
+                    self.find_live_parts(segment, &owner, &mut parts)?;
+                }
+            }
+            parts.iter().for_each(|part| ranges.add_range(part.replica, part.get_file_range()));
+        }
+        Ok(ranges)
+    }
+}

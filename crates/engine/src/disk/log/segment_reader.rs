@@ -1,0 +1,130 @@
+//! Reads the bytes of segments. What the disk cannot read becomes zeros, which then fail their checksum.
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+
+use rustix::io::Errno;
+
+use super::segments::get_segment_name;
+use crate::disk::damage::{DamageLog, is_transient_error};
+use crate::disk::files::{Directory, File};
+
+/// The unit in which the kernel, and most disks, fail to read.
+pub const PAGE_BYTES: u64 = 4096;
+/// From this size on, one request keeps the disk busy by itself, and the page cache only slows it.
+pub const MIN_DIRECT_READ_BYTES: u64 = 256 << 10;
+
+/// Keeps the last segment open.
+pub struct SegmentReader<'a> {
+    directory: &'a dyn Directory,
+    damage: &'a DamageLog,
+    segment: Option<(u64, Arc<dyn File>)>,
+}
+
+/// Returns whether `read` has appended to `buffer`. If it finds damage instead, `buffer` is unchanged.
+fn try_read(
+    segment: u64,
+    offsets: &Range<u64>,
+    buffer: &mut Vec<u8>,
+    read: impl FnOnce(u64, usize, &mut Vec<u8>) -> io::Result<()>,
+) -> io::Result<bool> {
+    let buffer_length = buffer.len();
+    let Err(error) = read(offsets.start, (offsets.end - offsets.start) as usize, buffer) else {
+        return Ok(true);
+    };
+    tracing::warn!(file = get_segment_name(segment), ?offsets, %error, "cannot read from a segment");
+    buffer.truncate(buffer_length);
+    if is_transient_error(&error) { Err(error) } else { Ok(false) }
+}
+
+impl<'a> SegmentReader<'a> {
+    pub(in crate::disk) fn new(directory: &'a dyn Directory, damage: &'a DamageLog) -> Self {
+        Self { directory, damage, segment: None }
+    }
+
+    /// Returns `None`, and records the damage, if the file does not open.
+    fn open_segment(&mut self, segment: u64) -> io::Result<Option<Arc<dyn File>>> {
+        if self.segment.as_ref().is_none_or(|(open, _)| *open != segment) {
+            let name = get_segment_name(segment);
+            match self.directory.open_file(&name).and_then(|file| Ok(file.ok_or(ErrorKind::NotFound)?)) {
+                Ok(file) => self.segment = Some((segment, file)),
+                Err(error) => {
+                    tracing::error!(file = name, %error, "cannot open a segment");
+                    if is_transient_error(&error) {
+                        return Err(error);
+                    }
+                    self.damage.record_unreadable_offsets(segment, 0..u64::MAX);
+                    return Ok(None);
+                }
+            }
+        }
+        Ok(self.segment.as_ref().map(|(_, file)| file.clone()))
+    }
+
+    pub fn can_open_segment(&mut self, segment: u64) -> bool {
+        matches!(self.open_segment(segment), Ok(Some(_)))
+    }
+
+    /// Starts to read `offsets` into the page cache.
+    pub fn prefetch_range(&mut self, segment: u64, offsets: Range<u64>) {
+        if !self.damage.has_unreadable_page(segment)
+            && let Ok(Some(file)) = self.open_segment(segment)
+        {
+            file.prefetch_range(offsets.start, offsets.end - offsets.start);
+        }
+    }
+
+    /// Appends the bytes at `offsets` to `buffer`, and fails only with a transient error. A large read bypasses
+    /// the page cache unless the byte at `probe_offset` is there. It loads that byte, so data is cached if it is
+    /// read twice.
+    pub fn read_into(
+        &mut self,
+        segment: u64,
+        offsets: Range<u64>,
+        probe_offset: u64,
+        buffer: &mut Vec<u8>,
+    ) -> io::Result<()> {
+        let buffer_end = buffer.len() + (offsets.end - offsets.start) as usize;
+        let Some(file) = self.open_segment(segment)? else {
+            buffer.resize(buffer_end, 0);
+            return Ok(());
+        };
+        let read_uncached = |offset, length, buffer: &mut Vec<u8>| {
+            match self.directory.read_direct(&get_segment_name(segment), offset, length, buffer) {
+                // The file system has no direct I/O.
+                Err(error) if Errno::from_io_error(&error) == Some(Errno::INVAL) => {
+                    file.read_into(offset, length, buffer)
+                }
+                result => result,
+            }
+        };
+        let read_range = |offset, length, buffer: &mut Vec<u8>| {
+            let is_large = length as u64 >= MIN_DIRECT_READ_BYTES;
+            // Read-ahead and large folios would reach a bad sector from intact pages.
+            if self.damage.has_unreadable_page(segment) || (is_large && file.probe_cache_miss(probe_offset)) {
+                return read_uncached(offset, length, buffer);
+            }
+            if is_large {
+                file.prefetch_range(offset, length as u64);
+            }
+            file.read_into(offset, length, buffer)
+        };
+        if !self.damage.has_recent_failure(segment, &offsets)
+            && try_read(segment, &offsets, buffer, read_range)?
+        {
+            return Ok(());
+        }
+        for page_index in offsets.start / PAGE_BYTES..offsets.end.div_ceil(PAGE_BYTES) {
+            let part =
+                offsets.start.max(page_index * PAGE_BYTES)..offsets.end.min((page_index + 1) * PAGE_BYTES);
+            if !self.damage.has_recent_failure(segment, &part)
+                && !try_read(segment, &part, buffer, read_uncached)?
+            {
+                self.damage.record_unreadable_page(segment, page_index);
+            }
+            buffer.resize(buffer_end - (offsets.end - part.end) as usize, 0);
+        }
+        Ok(())
+    }
+}

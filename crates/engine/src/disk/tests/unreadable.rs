@@ -1,0 +1,122 @@
+//! Sectors and files whose reads fail.
+
+use rustix::io::Errno;
+use stripefs_protocol::VersionSet;
+use stripefs_protocol::history::Extent;
+use stripefs_protocol::metadata::DiskHealth;
+
+use super::corruption::{RECORD_BYTES, create_store, find_record};
+use super::*;
+use crate::DamagedRanges;
+
+/// Returns the corrupt ranges of the first record, which has `length` bytes, and verifies all its other bytes.
+fn list_corrupt_ranges(store: &DiskStore, length: u64) -> Vec<Range<u64>> {
+    let (expected, mut ranges, mut start) = (create_payload(1, length as usize).data, Vec::new(), 0);
+    while start < length {
+        let corrupt = match store.read_range(REPLICA, start..length) {
+            Err(StoreError::Corrupt { range, sequence: Sequence(1) }) => range,
+            result => result.map(|_| length..length).unwrap(),
+        };
+        let intact = store.read_range(REPLICA, start..corrupt.start).unwrap().data.data;
+        assert_eq!(intact, expected[start as usize..corrupt.start as usize]);
+        start = corrupt.end;
+        ranges.extend(Some(corrupt).filter(|range| !range.is_empty()));
+    }
+    ranges
+}
+
+#[test]
+fn an_unreadable_sector_costs_the_blocks_in_its_page_and_two_failing_reads() {
+    // The larger record is read directly.
+    for length in [RECORD_BYTES, 1 << 20] {
+        let (disk, store) = create_store(0);
+        write_range(&store, REPLICA, 1, 0..length);
+        let (name, offset) = find_record(&disk, 1);
+        let page = (offset + 1).next_multiple_of(4096);
+        disk.lock_state().unreadable_range = Some((name, page + 512..page + 1024));
+        for _ in 0..3 {
+            assert_eq!(list_corrupt_ranges(&store, length), vec![0..8192; 1]);
+        }
+        assert_eq!(disk.lock_state().failed_read_count, 2);
+    }
+}
+
+#[test]
+fn an_unreadable_sector_of_checksums_costs_two_failing_reads() {
+    let (disk, store) = create_store(0);
+    write_range(&store, REPLICA, 1, 0..1 << 20);
+    let (name, offset) = find_record(&disk, 1);
+    disk.lock_state().unreadable_range = Some((name, offset - 1024..offset - 512));
+    for block in 0..256 {
+        let result = store.read_range(REPLICA, block * 4096..1 << 20);
+        assert!(matches!(result, Err(StoreError::Corrupt { .. })));
+    }
+    assert_eq!(disk.lock_state().failed_read_count, 2);
+}
+
+#[test]
+fn an_unreadable_sector_in_the_last_batch_does_not_keep_the_target_from_opening() {
+    let (disk, _store) = create_store(1);
+    let (disk, (name, offset)) = (disk.copy_disk(), find_record(&disk, 1));
+    let page = (offset + 1).next_multiple_of(4096);
+    disk.lock_state().unreadable_range = Some((name, page..page + 512));
+    let store = open_without_maintenance(&disk).unwrap();
+    store.commit_entries(REPLICA, Sequence(1));
+    assert_eq!(list_corrupt_ranges(&store, RECORD_BYTES), vec![0..8192; 1]);
+}
+
+/// Returns a store whose first record is in a sealed segment that gives `error`.
+fn create_store_with_broken_file(error: Errno) -> (Arc<SimulatedDisk>, DiskStore) {
+    let (disk, store) = create_store(1);
+    drop(store);
+    let store = open_without_maintenance(&disk).unwrap();
+    let (name, _) = find_record(&disk, 1);
+    disk.lock_state().broken_file = Some((name, error));
+    (disk, store)
+}
+
+#[test]
+fn every_lasting_error_of_a_file_is_damage_that_can_be_repaired() {
+    for error in [Errno::UCLEAN, Errno::IO, Errno::ACCESS, Errno::NXIO, Errno::STALE, Errno::REMOTEIO] {
+        let (_disk, store) = create_store_with_broken_file(error);
+        let expected = DamagedRanges([(REPLICA, 0..RECORD_BYTES)].into());
+        assert_eq!(store.find_damaged_ranges(false).unwrap(), DamagedRanges::default());
+        assert_eq!(store.find_damaged_ranges(true).unwrap(), expected);
+        assert!(matches!(store.read_range(REPLICA, 0..100), Err(StoreError::Corrupt { .. })));
+        assert_eq!(store.find_damaged_ranges(false).unwrap(), expected, "one read reports the whole file");
+
+        let data = Some(create_payload(1, RECORD_BYTES as usize));
+        let extents = vec![Extent { sequence: Sequence(1), is_fill: false, range: 0..RECORD_BYTES, data }];
+        let import = Record::Import { extents, versions: VersionSet::default() };
+        apply_change(&store, REPLICA, Change::Apply(import)).unwrap();
+        reclaim_all_space(&store);
+        assert_eq!(list_corrupt_ranges(&store, RECORD_BYTES), []);
+        assert_eq!(store.find_damaged_ranges(true).unwrap(), DamagedRanges::default());
+        assert_eq!(store.get_health(), DiskHealth::Healthy);
+    }
+}
+
+#[test]
+fn a_transient_error_is_not_damage() {
+    let (disk, store) = create_store_with_broken_file(Errno::MFILE);
+    assert!(matches!(store.read_range(REPLICA, 0..100), Err(StoreError::Failed(_))));
+    assert_eq!(store.find_damaged_ranges(true).unwrap(), DamagedRanges::default());
+    disk.lock_state().broken_file = None;
+    assert_eq!(list_corrupt_ranges(&store, RECORD_BYTES), []);
+}
+
+#[test]
+fn compaction_keeps_a_file_that_does_not_open_and_reports_corrupt_blocks() {
+    let (disk, store) = create_store_with_broken_file(Errno::UCLEAN);
+    apply_change(&store, REPLICA, create_append(2, Mutation::Punch { range: 100..u64::MAX })).unwrap();
+    store.commit_entries(REPLICA, Sequence(2));
+    reclaim_all_space(&store);
+    disk.lock_state().broken_file = None;
+    assert_eq!(list_corrupt_ranges(&store, 100), []);
+
+    store.find_damaged_ranges(false).unwrap();
+    let (name, offset) = find_record(&disk, 1);
+    disk.lock_state().image.flip_bit(&name, offset);
+    reclaim_all_space(&store);
+    assert_eq!(store.find_damaged_ranges(false).unwrap(), DamagedRanges([(REPLICA, 0..100)].into()));
+}
