@@ -9,6 +9,7 @@ mod capabilities;
 mod failures;
 mod files;
 mod fixture;
+mod fragmented_restore;
 mod hot_files;
 mod paths;
 mod restripe;

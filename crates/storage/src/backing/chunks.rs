@@ -15,7 +15,7 @@ use stripefs_rpc::Responder;
 use tokio::sync::{SetOnce, oneshot};
 
 use super::source::Pieces;
-use super::{BackedObject, read_replica};
+use super::{BackedObject, list_overlaps, read_replica};
 use crate::client_requests::{Continuation, Token, respond_with_error};
 
 /// With more chunks in memory, the source is faster than the object's disks.
@@ -146,11 +146,16 @@ impl BackedObject {
             self.target.node.runtime.sleep(ESCALATION_DELAY).await;
             read_with(CopyPriority::Blocking).await
         };
-        tokio::select! {
+        let mut pieces = tokio::select! {
             biased;
-            result = read_with(priority) => result,
-            result = escalate, if can_escalate => result,
-        }
+            result = read_with(priority) => result?,
+            result = escalate, if can_escalate => result?,
+        };
+        // A hole never counts as filled, so the request also returns the filled extents between two holes.
+        pieces.retain(|(offset, payload)| {
+            list_overlaps(&unfilled_ranges, *offset..offset + payload.data.len() as u64).next().is_some()
+        });
+        Ok(pieces)
     }
 
     pub(super) async fn fetch_ranges(

@@ -25,7 +25,7 @@ const TARGET_COMMIT_LATENCY: Duration = Duration::from_millis(200);
 /// The position of the fill. Every byte before the first of `chunks`, or else before `mapped_end`, is done.
 #[derive(Default)]
 pub(super) struct FillCursor {
-    /// Each with the amount of its data in the backing.
+    /// Each with an upper bound of its data in the backing.
     chunks: VecDeque<(Range<u64>, u64)>,
     mapped_end: u64,
     /// The bytes that the bandwidth limit permitted at `credit_time`.
@@ -165,8 +165,13 @@ impl BackedObject {
                 }
             }
         }
-        cursor.chunks.extend(chunks);
         cursor.mapped_end = page.end;
+        // A chunk is copied whole, so the pages of its remaining extents are not needed.
+        if let Some((chunk, size)) = chunks.last_mut() {
+            cursor.mapped_end = chunk.end.min(end).max(page.end);
+            *size += cursor.mapped_end - page.end;
+        }
+        cursor.chunks.extend(chunks);
         Ok(())
     }
 }

@@ -12,6 +12,7 @@ mod read;
 mod source;
 mod window;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 pub(crate) use fill::run_fill;
@@ -19,7 +20,7 @@ pub(crate) use frozen::serve_replica_map;
 use parking_lot::Mutex;
 pub(crate) use read::{FetchedData, complete_map, read_unfilled};
 use stripefs_engine::{Store, StoreError};
-use stripefs_layout::{ReplicaId, Stripe};
+use stripefs_layout::{ReplicaId, Stripe, intersect_ranges};
 use stripefs_protocol::backing::{Backing, BackingSource};
 use stripefs_protocol::metadata::Problem;
 use stripefs_protocol::storage::StorageError;
@@ -96,6 +97,12 @@ impl BackedObject {
     fn get_source(&self) -> Arc<dyn Source> {
         self.source.lock().1.clone()
     }
+}
+
+/// Returns the parts of `range` within `ranges`, which are disjoint and ascending.
+fn list_overlaps(ranges: &[Range<u64>], range: Range<u64>) -> impl Iterator<Item = Range<u64>> + '_ {
+    let later = &ranges[ranges.partition_point(|other| other.end <= range.start)..];
+    later.iter().map(move |other| intersect_ranges(other, &range)).take_while(|part| !part.is_empty())
 }
 
 async fn read_replica<T: Send + 'static>(

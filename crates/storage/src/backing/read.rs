@@ -11,7 +11,7 @@ use stripefs_protocol::Payload;
 use stripefs_protocol::storage::{CopyPriority, MapResponse, ReadResponse, StorageError};
 
 use super::source::Pieces;
-use super::{BackedObject, access_backing};
+use super::{BackedObject, access_backing, list_overlaps};
 use crate::target::Target;
 
 const MAX_STREAM_COUNT: usize = 64;
@@ -21,12 +21,6 @@ const MAX_READ_AHEAD_BYTES: u64 = 8 * MIB;
 /// has then consumed.
 #[derive(Default)]
 pub(super) struct ReadStreams(VecDeque<(Range<u64>, u64)>);
-
-/// Returns the parts of `range` within `ranges`, which are disjoint and ascending.
-fn list_overlaps(ranges: &[Range<u64>], range: Range<u64>) -> impl Iterator<Item = Range<u64>> + '_ {
-    let later = &ranges[ranges.partition_point(|other| other.end <= range.start)..];
-    later.iter().map(move |other| intersect_ranges(other, &range)).take_while(|part| !part.is_empty())
-}
 
 /// The backing's data for one read.
 pub(crate) struct FetchedData(Pieces);
