@@ -36,6 +36,15 @@ pub struct ControllerOptions {
     /// acknowledged writes.
     #[cfg(feature = "fault-injection")]
     pub skips_swap_epoch_check: bool,
+    /// Releases a file without reading the chunks of its archive copy. This loses data if one is damaged.
+    #[cfg(feature = "fault-injection")]
+    pub skips_chunk_verification: bool,
+    /// Counts an object once for each member that is offline, and no file as unavailable.
+    #[cfg(feature = "fault-injection")]
+    pub skips_outage_survey: bool,
+    /// Reports a server as up before this leader has heard from it.
+    #[cfg(feature = "fault-injection")]
+    pub skips_server_discovery: bool,
     /// Backs off without cause, about once in this many steps of a mirroring migration.
     #[cfg(feature = "fault-injection")]
     pub random_back_off_interval: Option<u64>,
@@ -58,6 +67,12 @@ impl Default for ControllerOptions {
             archive_chunk_size: 16 << 20,
             #[cfg(feature = "fault-injection")]
             skips_swap_epoch_check: false,
+            #[cfg(feature = "fault-injection")]
+            skips_chunk_verification: false,
+            #[cfg(feature = "fault-injection")]
+            skips_outage_survey: false,
+            #[cfg(feature = "fault-injection")]
+            skips_server_discovery: false,
             #[cfg(feature = "fault-injection")]
             random_back_off_interval: None,
         }

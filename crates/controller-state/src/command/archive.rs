@@ -46,6 +46,10 @@ pub enum JobChange {
     DiscardCopy(ArchiveCopyId),
     Release(ArchiveCopyId),
     End(MigrationPhase),
+    /// The progress of reading a stored copy. Only the migration's report shows it.
+    RecordVerification {
+        verified_bytes: u64,
+    },
 }
 
 fn get_upload<'a>(update: &'a mut FileUpdate, copy: ArchiveCopyId) -> Result<&'a mut Upload, UpdateError> {
@@ -57,7 +61,8 @@ pub fn advance_job(transaction: &mut dyn Transaction, command: AdvanceJob) -> Re
     let AdvanceJob { file, migration, now, change } = command;
     let mut update = FileUpdate::load(transaction, file)?;
     check_condition(update.record.queued_migrations.first() == Some(&migration), "the job has ended")?;
-    update.record.revision += u64::from(!matches!(change, JobChange::RecordChunks { .. }));
+    update.record.revision +=
+        u64::from(!matches!(change, JobChange::RecordChunks { .. } | JobChange::RecordVerification { .. }));
     match change {
         JobChange::Seal if update.record.seal_state == SealState::Unsealed => {
             update.record.seal_state = SealState::Sealing;
@@ -81,7 +86,18 @@ pub fn advance_job(transaction: &mut dyn Transaction, command: AdvanceJob) -> Re
             _ = update.record.archive.stored.take_if(|stored| stored.copy.id == copy)
         }
         JobChange::Release(copy) => release_file(&mut update, migration, copy, now)?,
-        JobChange::End(phase) => end_migration(&mut update, migration, phase, now)?,
+        JobChange::End(phase) => {
+            if phase == MigrationPhase::Finished {
+                // The job had nothing to move, and has at most verified a copy.
+                update_report(&mut update, migration, |report| report.moved_bytes = 0)?;
+            }
+            end_migration(&mut update, migration, phase, now)?
+        }
+        JobChange::RecordVerification { verified_bytes } => {
+            update_report(&mut update, migration, |report| {
+                (report.phase, report.moved_bytes) = (MigrationPhase::Copying, verified_bytes)
+            })?;
+        }
     }
     Ok(update.store_record()?)
 }

@@ -8,9 +8,9 @@ use stripefs_controller_state::command::Command;
 use stripefs_controller_state::command::archive::{AdvanceJob, JobChange};
 use stripefs_controller_state::record::archive::ArchiveJob;
 use stripefs_controller_state::record::{FileRecord, SealState};
-use stripefs_layout::{ArchiveCopyId, FileId, MigrationId, ObjectId};
+use stripefs_layout::{BootTime, FileId, MigrationId, ObjectId};
 use stripefs_protocol::AccessMode;
-use stripefs_protocol::archive::{AccessTier, ArchiveError, FileDescription, TierAction};
+use stripefs_protocol::archive::{ArchiveCopy, ArchiveError, ChunkRun, FileDescription};
 use stripefs_protocol::metadata::{
     GetLayout, LayoutGrant, MetadataError, MigrationPhase, Route, RouteFailure,
 };
@@ -22,6 +22,10 @@ use crate::Controller;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// The delays add up to 2.5 s.
 const MAX_ATTEMPT_COUNT: u32 = 9;
+const MIN_RUNNING_CHUNK_COUNT: usize = 4;
+const MAX_RUNNING_CHUNK_COUNT: usize = 32;
+/// A job records its progress at this interval. An interruption repeats about this much of an upload.
+pub(super) const RECORD_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) const CHANGED_DURING_UPLOAD: &str =
     "the file was written or truncated while it was being archived";
 
@@ -53,18 +57,23 @@ pub struct Job {
     pub bandwidth_limit: Option<u64>,
 }
 
-/// Returns the error if it says that the copy is missing or corrupt.
-pub(super) fn separate_damage(
-    result: Result<(), CallError<StorageError>>,
-) -> JobResult<Option<ArchiveError>> {
+/// Returns an inner error if repeating the call cannot help: the copy is missing, corrupt or in cold storage.
+pub(super) fn separate_damage<T>(
+    result: Result<T, CallError<StorageError>>,
+) -> JobResult<Result<T, ArchiveError>> {
     match result {
         Err(CallError::Service(StorageError::Archive(error)))
             if !matches!(error, ArchiveError::Unavailable(_)) =>
         {
-            Ok(Some(error))
+            Ok(Err(error))
         }
-        result => Ok(result.map(|()| None)?),
+        result => Ok(Ok(result?)),
     }
+}
+
+pub(super) fn get_data_length(copy: ArchiveCopy, chunk: ChunkRun) -> u64 {
+    let chunk_size = u64::from(copy.chunk_size);
+    chunk.table.map_or(chunk_size.min(copy.size - chunk.first * chunk_size), |table| table.data_length.into())
 }
 
 impl Job {
@@ -72,7 +81,7 @@ impl Job {
     pub async fn run_job(self, job: ArchiveJob) -> Result<(), String> {
         let result = match job {
             ArchiveJob::Archive(description) => self.archive_file(*description).await,
-            ArchiveJob::Release => self.retry_step(|| self.release_file()).await,
+            ArchiveJob::Release => self.release_file().await,
         };
         let result = match result {
             Err(JobError::Aborted(reason)) => {
@@ -101,6 +110,24 @@ impl Job {
 
     pub(super) fn load_record(&self) -> JobResult<FileRecord> {
         Ok(self.controller.load_file(self.file)?)
+    }
+
+    /// Returns how many chunks may be transferred at once.
+    pub(super) fn get_chunk_window(&self) -> JobResult<usize> {
+        let window = 2 * self.load_record()?.objects.len();
+        Ok(match self.bandwidth_limit {
+            Some(_) => 1,
+            None => window.clamp(MIN_RUNNING_CHUNK_COUNT, MAX_RUNNING_CHUNK_COUNT),
+        })
+    }
+
+    /// Waits until the bandwidth limit permits the `length` bytes whose transfer began at `start_time`.
+    pub(super) async fn wait_for_bandwidth(&self, start_time: BootTime, length: u64) {
+        if let Some(limit) = self.bandwidth_limit {
+            let (runtime, duration) =
+                (&self.controller.runtime, Duration::from_secs_f64(length as f64 / limit as f64));
+            runtime.sleep(start_time + duration - runtime.get_boot_time()).await;
+        }
     }
 
     pub(super) async fn apply_change(&self, change: JobChange) -> JobResult {
@@ -151,22 +178,12 @@ impl Job {
         JobError::Transient(reason)
     }
 
-    /// Returns what is wrong with the copy's manifest, or with the presence or size of a chunk.
-    async fn find_damage(&self, copy: ArchiveCopyId) -> JobResult<Option<ArchiveError>> {
-        let build_call = |tier_revision| AccessTier { tier_revision, action: TierAction::CheckCopy(copy) };
-        separate_damage(self.controller.call_tier(self.controller.choose_server(None), build_call).await)
-    }
-
     async fn archive_file(&self, description: FileDescription) -> JobResult {
         let record = self.load_record()?;
-        if let Some(copy) = record.get_clean_copy() {
-            match self.retry_step(|| self.find_damage(copy.id)).await? {
-                None => return self.apply_change(JobChange::End(MigrationPhase::Finished)).await,
-                Some(error) if record.get_backing_copy().is_some() => {
-                    return Err(JobError::Aborted(error.to_string()));
-                }
-                Some(_) => self.apply_change(JobChange::DiscardCopy(copy.id)).await?,
-            }
+        if let Some(copy) = record.get_clean_copy()
+            && self.verify_copy(copy).await?.is_none()
+        {
+            return self.apply_change(JobChange::End(MigrationPhase::Finished)).await;
         }
         if record.is_released() {
             // It was truncated. The upload reads through the restore.
@@ -191,9 +208,25 @@ impl Job {
     }
 
     async fn release_file(&self) -> JobResult {
+        let Some(copy) = self.find_releasable_copy()? else {
+            return self.apply_change(JobChange::End(MigrationPhase::Finished)).await;
+        };
+        if let Some(error) = self.verify_copy(copy).await? {
+            return Err(JobError::Aborted(format!("{error}; archive the file again")));
+        }
+        self.retry_step(|| async {
+            self.find_releasable_copy()?;
+            self.check_appends(copy.size).await?;
+            self.apply_change(JobChange::Release(copy.id)).await
+        })
+        .await
+    }
+
+    /// Returns `None` if the file has no objects to free.
+    fn find_releasable_copy(&self) -> JobResult<Option<ArchiveCopy>> {
         let record = self.load_record()?;
         if record.is_released() {
-            return self.apply_change(JobChange::End(MigrationPhase::Finished)).await;
+            return Ok(None);
         }
         let copy = record.get_clean_copy().ok_or_else(|| {
             JobError::Aborted(match record.archive.stored {
@@ -201,15 +234,7 @@ impl Job {
                 None => "the file has no archive copy; archive it first".into(),
             })
         })?;
-        if record.objects.is_empty() {
-            return self.apply_change(JobChange::End(MigrationPhase::Finished)).await;
-        }
-        if let Some(error) = self.find_damage(copy.id).await? {
-            self.apply_change(JobChange::DiscardCopy(copy.id)).await?;
-            return Err(JobError::Aborted(format!("{error}; archive the file again")));
-        }
-        self.check_appends(copy.size).await?;
-        self.apply_change(JobChange::Release(copy.id)).await
+        Ok(Some(copy).filter(|_| !record.objects.is_empty()))
     }
 
     /// An append's uncopied overflow is not in the copy, but its client may yet report success.

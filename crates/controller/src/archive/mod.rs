@@ -1,13 +1,14 @@
 //! The archive tier. `docs/archive.md` describes it.
 //!
-//! An archive or release job is a queued migration that runs as one task (`job`, `upload`). A restore is the
-//! fill of backed objects, which the file's reconciler starts.
+//! An archive or release job is a queued migration that runs as one task (`job`, `upload`, `verification`). A
+//! restore is the fill of backed objects, which the file's reconciler starts.
 
 pub mod collection;
 pub mod job;
 pub mod requests;
 pub mod tier;
 mod upload;
+mod verification;
 
 use std::net::SocketAddr;
 use std::time::Duration;

@@ -1,7 +1,6 @@
 //! Has the storage servers upload and verify a file's chunks, and records the progress.
 
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
@@ -12,12 +11,10 @@ use stripefs_protocol::archive::{
     AccessTier, ArchiveCopy, ChunkRun, FileDescription, TierAction, UploadChunk, UploadOutcome,
 };
 
-use super::job::{CHANGED_DURING_UPLOAD, Job, JobError, JobResult, separate_damage};
+use super::job::{
+    CHANGED_DURING_UPLOAD, Job, JobError, JobResult, RECORD_INTERVAL, get_data_length, separate_damage,
+};
 
-const MIN_RUNNING_CHUNK_COUNT: usize = 4;
-const MAX_RUNNING_CHUNK_COUNT: usize = 32;
-/// An interruption repeats about this much of the upload.
-const RECORD_INTERVAL: Duration = Duration::from_secs(1);
 /// How often one object may fail its verification.
 const MAX_REWRITE_COUNT: u32 = 4;
 /// Keeps a manifest within one message. It takes at least 4 TiB of file with holes in every chunk.
@@ -25,11 +22,6 @@ const MAX_RUN_COUNT: usize = 1 << 18;
 
 /// A chunk if it has data, and the index of the next one that may have.
 type ChunkResult = (Option<ChunkRun>, u64);
-
-fn get_data_length(copy: ArchiveCopy, chunk: ChunkRun) -> u64 {
-    let chunk_size = u64::from(copy.chunk_size);
-    chunk.table.map_or(chunk_size.min(copy.size - chunk.first * chunk_size), |table| table.data_length.into())
-}
 
 impl Job {
     fn load_upload(&self) -> JobResult<Upload> {
@@ -76,9 +68,7 @@ impl Job {
     async fn upload_chunks(&self, copy: ArchiveCopy, mut first_index: u64) -> JobResult {
         let runtime = &self.controller.runtime;
         let chunk_count = copy.size.div_ceil(copy.chunk_size.into());
-        let window =
-            (2 * self.load_record()?.objects.len()).clamp(MIN_RUNNING_CHUNK_COUNT, MAX_RUNNING_CHUNK_COUNT);
-        let window = if self.bandwidth_limit.is_some() { 1 } else { window };
+        let window = self.get_chunk_window()?;
         let (mut running, mut unstarted_index, mut next_index) =
             (FuturesOrdered::new(), first_index, first_index);
         let (mut chunks, mut data_bytes) = (Vec::new(), 0);
@@ -123,9 +113,8 @@ impl Job {
             self.try_chunk(copy, index, attempt_count.fetch_add(1, Ordering::Relaxed) == 0, &rewrite_count)
         };
         let result = self.retry_step(attempt).await?;
-        if let Some((limit, chunk)) = self.bandwidth_limit.zip(result.0) {
-            let duration = Duration::from_secs_f64(get_data_length(copy, chunk) as f64 / limit as f64);
-            runtime.sleep(start_time + duration - runtime.get_boot_time()).await;
+        if let Some(chunk) = result.0 {
+            self.wait_for_bandwidth(start_time, get_data_length(copy, chunk)).await;
         }
         Ok(result)
     }
@@ -173,12 +162,12 @@ impl Job {
         let result =
             self.controller.call_tier(server, |tier_revision| AccessTier { tier_revision, action }).await;
         match separate_damage(result)? {
-            None => Ok(()),
-            Some(error) if rewrite_count.fetch_add(1, Ordering::Relaxed) < MAX_REWRITE_COUNT => {
+            Ok(()) => Ok(()),
+            Err(error) if rewrite_count.fetch_add(1, Ordering::Relaxed) < MAX_REWRITE_COUNT => {
                 tracing::warn!(file = %self.file, %error, "writing an archive object again");
                 Err(JobError::Transient(error.to_string()))
             }
-            Some(error) => {
+            Err(error) => {
                 Err(JobError::Aborted(format!("the tier does not return what was written: {error}")))
             }
         }

@@ -107,20 +107,23 @@ impl Reconciler {
         } else if state.task.is_some() {
             return None;
         }
-        if job == ArchiveJob::Release {
-            let restripe = record.get_fill().filter(|_| record.get_backing_copy().is_none());
-            if let Some(earlier) = record.migration.as_ref().or(restripe) {
-                return Some(WaitReason::EarlierMigration(earlier.id));
+        let restripe = record.get_fill().filter(|_| record.get_backing_copy().is_none());
+        if let Some(earlier) = record.migration.as_ref().or(restripe).filter(|_| job == ArchiveJob::Release) {
+            state.admission = Admission::Unrequested;
+            return Some(WaitReason::EarlierMigration(earlier.id));
+        }
+        if state.admission.needs_request(intent.priority) {
+            let targets = record.list_current_objects().map(|object| object.get_primary().target);
+            let mut request = build_request(record, intent.priority, targets);
+            // A released file has no target, but the verifications of such files need a bound too.
+            let ring = &step.cluster.ring;
+            if request.targets.is_empty() && !ring.is_empty() {
+                request.targets.extend([ring[(step.file.0 % ring.len() as u64) as usize]]);
             }
-        } else {
-            if state.admission.needs_request(intent.priority) {
-                let targets = record.list_current_objects().map(|object| object.get_primary().target);
-                let request = build_request(record, intent.priority, targets);
-                state.admission.request_slots(step, request, self.scan_permit.as_ref(), Event::JobSlots);
-            }
-            if let Some(reason) = state.admission.get_wait_reason() {
-                return Some(reason);
-            }
+            state.admission.request_slots(step, request, self.scan_permit.as_ref(), Event::JobSlots);
+        }
+        if let Some(reason) = state.admission.get_wait_reason() {
+            return Some(reason);
         }
         let (controller, bandwidth_limit) = (step.controller.clone(), intent.bandwidth_limit);
         let (task, abort_handle) =

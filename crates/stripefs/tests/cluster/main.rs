@@ -1,6 +1,7 @@
 //! Tests on real processes and mounts. They are one binary, because each binary takes long to link.
 
 mod archive;
+mod archive_verification;
 mod bench;
 mod cli;
 mod disk_faults;

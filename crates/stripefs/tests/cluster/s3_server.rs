@@ -35,6 +35,8 @@ pub struct S3Faults {
 #[derive(Default)]
 struct State {
     faults: Mutex<S3Faults>,
+    /// The objects whose keys end with this are in Glacier.
+    cold_suffix: Mutex<Option<&'static str>>,
     request_count: AtomicU64,
     chunk_read_count: AtomicU64,
     read_bytes: AtomicU64,
@@ -62,6 +64,12 @@ async fn answer_request(
         return Ok(Response::builder().status(StatusCode::SERVICE_UNAVAILABLE).body(Body::empty()).unwrap());
     }
     let is_read = request.method() == Method::GET;
+    if is_read
+        && state.cold_suffix.lock().unwrap().is_some_and(|suffix| request.uri().path().ends_with(suffix))
+    {
+        let response = s3s::s3_error!(InvalidObjectState).to_http_response();
+        return response.map_err(|_| "the error has no encoding");
+    }
     let response = service.call(request.map(Body::from)).await.map_err(|_| "the service failed")?;
     if !is_read || response.status() != StatusCode::PARTIAL_CONTENT {
         return Ok(response);
@@ -120,6 +128,11 @@ impl S3Server {
 
     pub fn set_faults(&self, faults: S3Faults) {
         *self.state.faults.lock().unwrap() = faults;
+    }
+
+    /// Makes GET fail with `InvalidObjectState` for the keys that end with `suffix`. HEAD and listings succeed.
+    pub fn set_cold_suffix(&self, suffix: Option<&'static str>) {
+        *self.state.cold_suffix.lock().unwrap() = suffix;
     }
 
     /// Returns the bytes of chunks that were read since the last call.
