@@ -95,3 +95,17 @@ fn an_object_in_glacier_refuses_a_release_and_fails_a_read_with_its_cause() {
     assert_content(&file, &expected);
     wait_until("the cluster is healthy", || cluster.list_health_codes().is_empty());
 }
+
+#[test]
+fn extraction_omits_no_file_that_was_archived_under_a_reused_path() {
+    let (cluster, output) = (TestCluster::start(3, 1), tempfile::tempdir().unwrap());
+    for name in ["first", "second"] {
+        fs::write(cluster.get_path(0, "checkpoint"), name).unwrap();
+        cluster.run_command("archive mnt/0/checkpoint");
+        fs::rename(cluster.get_path(0, "checkpoint"), cluster.get_path(0, name)).unwrap();
+    }
+    let (tier, output) = (cluster.get_tier_directory(), output.path());
+    cluster.run_command(&format!("tier extract {} / -o {}", tier.display(), output.display()));
+    assert_eq!(fs::read(output.join("checkpoint.copy-1")).unwrap(), b"first");
+    assert_eq!(fs::read(output.join("checkpoint")).unwrap(), b"second");
+}

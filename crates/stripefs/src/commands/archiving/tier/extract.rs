@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
-use stripefs_archive::{Archive, CopyReader, open_tier};
+use stripefs_archive::{Archive, CopyReader, Manifest, open_tier};
 use stripefs_layout::ArchiveCopyId;
 use stripefs_protocol::archive::ArchiveError;
 
@@ -52,7 +52,9 @@ pub struct ListArguments {
     json: bool,
 }
 
-/// Copy files out of a tier, each from the newest copy of its path; needs no cluster
+/// Copy files out of a tier, each from its newest copy; needs no cluster
+///
+/// If several files were archived under one path, the last one gets that name, and the others NAME.copy-ID.
 #[derive(Args)]
 #[command(mut_arg("path", |argument| argument.default_value(None).required(true)), after_help = "Examples:
   stripefs tier extract /mnt/cold /run7/checkpoint --output checkpoint
@@ -104,8 +106,10 @@ impl Selection {
                     visit(reader)?
                 }
                 Ok(_) => {}
-                // Its upload has not finished.
-                Err(ArchiveError::Missing { .. }) if self.copy.is_none() => {}
+                // Only the cluster knows whether its upload had finished.
+                Err(error @ ArchiveError::Missing { .. }) if self.copy.is_none() => {
+                    print_diagnostic(format_args!("stripefs: skipping an incomplete copy: {error}"))
+                }
                 Err(error @ ArchiveError::Unavailable(_)) => return Err(error.into()),
                 Err(error) => {
                     print_diagnostic(format_args!("stripefs: {error}"));
@@ -186,9 +190,18 @@ impl ExtractArguments {
         Ok(output_path)
     }
 
-    async fn extract_file(&self, archive: &Archive, id: ArchiveCopyId, path: &Path) -> Result<()> {
-        let output_path =
+    async fn extract_file(
+        &self,
+        archive: &Archive,
+        id: ArchiveCopyId,
+        path: &Path,
+        is_last: bool,
+    ) -> Result<()> {
+        let mut output_path =
             if self.selection.copy.is_some() { self.output.clone() } else { self.get_output_path(path)? };
+        if !is_last {
+            output_path.as_mut_os_string().push(format!(".copy-{id}"));
+        }
         let name = escape_path(&output_path);
         extract_copy(&archive.open_copy(id).await?, &output_path)
             .await
@@ -199,11 +212,16 @@ impl ExtractArguments {
     pub async fn run(self) -> Result<()> {
         let (mut matches, mut failure_count) = (Vec::new(), 0);
         for archive in self.selection.list_archives().await? {
-            let mut newest_copies = BTreeMap::new();
+            // Files that were renamed after their upload can share a path.
+            let mut newest_copies = BTreeMap::<_, BTreeMap<_, _>>::new();
             let record_copy = |reader: CopyReader| {
                 // A file that was unlinked has no path.
                 if self.selection.copy.is_some() || get_path(&reader).has_root() {
-                    newest_copies.insert(get_path(&reader).to_owned(), reader.get_manifest().copy.id);
+                    let Manifest { copy, description, .. } = reader.get_manifest();
+                    newest_copies
+                        .entry(get_path(&reader).to_owned())
+                        .or_default()
+                        .insert(description.file, copy.id);
                 }
                 Ok(())
             };
@@ -217,10 +235,13 @@ impl ExtractArguments {
             matches.len()
         );
         let (archive, copies) = matches.pop().with_context(|| format!("the tier has no copy at {path}"))?;
-        for (path, id) in copies {
-            if let Err(error) = self.extract_file(&archive, id, &path).await {
-                print_diagnostic(format_args!("stripefs: {}: {error:#}", escape_path(&path)));
-                failure_count += 1;
+        for (path, files) in copies {
+            let last_id = files.values().max();
+            for id in files.values() {
+                if let Err(error) = self.extract_file(&archive, *id, &path, Some(id) == last_id).await {
+                    print_diagnostic(format_args!("stripefs: {}: {error:#}", escape_path(&path)));
+                    failure_count += 1;
+                }
             }
         }
         ensure!(failure_count == 0, AlreadyReported);
