@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rustix::fs::{Advice, fadvise};
 use stripefs_protocol::compute_checksum;
 
 use crate::raft::directory::{create_directory, sync_directory};
@@ -87,8 +88,13 @@ impl Segments {
                 return Err(io::Error::other(format!("log file {path:?} is missing")));
             }
             let (file, mut last_index, mut offset) = (log.open_file(number)?, None, 0);
-            let bytes = fs::read(&path)?;
-            while let Some((record, _)) = parse_record(&bytes[offset..]) {
+            // A killed process leaves dirty pages in the cache, and a failed flush leaves clean ones that
+            // never reached the disk.
+            file.sync_data()?;
+            fadvise(&*file, 0, None, Advice::DontNeed)?;
+            let (bytes, mut last_batch_offset) = (fs::read(&path)?, 0);
+            while let Some((record, batch_offset)) = parse_record(&bytes[offset..]) {
+                last_batch_offset = batch_offset.min(offset);
                 let location = Location { file: file.clone(), offset, length: record.len() };
                 last_index = last_index.max(replay_record(record, location)?);
                 offset += HEADER_SIZE + record.len();
@@ -104,10 +110,16 @@ impl Segments {
             if is_corrupt {
                 return Err(io::Error::other(format!("log file {path:?} is corrupt at offset {offset}")));
             }
+            if number == last_number {
+                if bytes[offset..].iter().any(|byte| *byte != 0) {
+                    tracing::warn!(?path, offset, "dropped a torn batch at the end of the log");
+                }
+                // The kernel keeps the pages that another process uses, so only a write proves them durable.
+                file.write_all_at(&bytes[last_batch_offset..offset], last_batch_offset as u64)?;
+            }
             log.segments.push_back(Segment { number, file, last_index });
             (log.flushed_size, log.file_size) = (offset, offset);
         }
-        // The flush also covers records that a killed process left in the page cache.
         let file = log.get_last_segment().file.clone();
         file.set_len(log.file_size as u64)?;
         file.sync_all()?;
@@ -187,6 +199,8 @@ impl Segments {
 
 #[cfg(test)]
 mod tests {
+    use std::process::Command;
+
     use super::*;
 
     const SECTOR_SIZE: usize = 512;
@@ -238,6 +252,46 @@ mod tests {
             let error = open_segments(directory.path()).err().unwrap();
             assert!(error.to_string().contains("corrupt at offset 0"), "{error}");
         }
+    }
+
+    /// An ext4 file system in the file `image`, which is mounted at `path`.
+    struct LoopMount {
+        path: PathBuf,
+    }
+
+    impl LoopMount {
+        fn mount_image(image: &Path, path: &Path) -> Option<Self> {
+            let status = Command::new("mount").args(["-o", "loop"]).args([image, path]).status();
+            status.is_ok_and(|status| status.success()).then(|| Self { path: path.to_owned() })
+        }
+    }
+
+    impl Drop for LoopMount {
+        fn drop(&mut self) {
+            Command::new("umount").arg(&self.path).status().unwrap();
+        }
+    }
+
+    #[test]
+    fn a_restart_replays_no_cached_record_that_the_disk_lacks() {
+        let directory = tempfile::tempdir().unwrap();
+        let [image, path] = ["image", "mount"].map(|name| directory.path().join(name));
+        fs::create_dir(&path).unwrap();
+        File::create(&image).unwrap().set_len(8 << 20).unwrap();
+        drop(Command::new("mkfs.ext4").args(["-q", "-b", "4096"]).arg(&image).output());
+        let Some(mount) = LoopMount::mount_image(&image, &path) else {
+            return eprintln!("skipped: mounting a loop device needs root and mkfs.ext4");
+        };
+        write_two_batches(&path);
+        // As after a failed flush, the second batch is in clean pages of the cache but not on the disk.
+        let sectors = fs::read(&image).unwrap();
+        let index = sectors.chunks(SECTOR_SIZE).position(|sector| sector == [2; SECTOR_SIZE]).unwrap();
+        (index - 1..index + 3).for_each(|sector| erase_sector(&image, sector));
+        assert_eq!(open_segments(&path).unwrap().1, [1]);
+
+        drop(mount);
+        let _mount = LoopMount::mount_image(&image, &path).unwrap();
+        assert_eq!(open_segments(&path).unwrap().1, [1]);
     }
 
     #[test]
