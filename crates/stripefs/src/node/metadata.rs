@@ -123,7 +123,7 @@ pub fn run_metadata_replica(configuration: &Configuration, override_startup_prob
     builder.worker_threads(thread_count).max_blocking_threads(READ_THREAD_COUNT).enable_all();
     let service_tokio = ManuallyDrop::new(builder.build()?);
     // Thousands of clients' connections must delay neither Raft, nor wait for the service with their keepalives.
-    let client_tokio = ManuallyDrop::new(build_tokio_runtime(&configuration.process)?);
+    let client_tokio = ManuallyDrop::new(build_tokio_runtime(NodeKind::Metadata, &configuration.process)?);
     let service_runtime = Runtime::from_tokio(service_tokio.handle().clone());
     run_node(NodeKind::Metadata, &configuration.process, async |context| {
         record_directories(configuration.get_directory(), [directory].into_iter());

@@ -69,9 +69,13 @@ fn get_thread_count(settings: &ProcessSettings) -> usize {
     settings.thread_count.map_or_else(get_default_thread_count, NonZeroUsize::get)
 }
 
-fn build_tokio_runtime(settings: &ProcessSettings) -> io::Result<tokio::runtime::Runtime> {
-    let thread_count = get_thread_count(settings);
-    tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()
+fn build_tokio_runtime(kind: NodeKind, settings: &ProcessSettings) -> io::Result<tokio::runtime::Runtime> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if kind == NodeKind::Storage {
+        // Each target limits its own threads. With a common limit, backlogged disks would starve the others.
+        builder.max_blocking_threads(u32::MAX as usize);
+    }
+    builder.worker_threads(get_thread_count(settings)).enable_all().build()
 }
 
 /// The allocator returns free pages to the kernel only during later calls, which an idle node does not make.
@@ -95,7 +99,7 @@ fn run_node(
     }));
     let pid_file = settings.pid_file.as_deref().map(PidFile::lock).transpose()?;
     let log_counters = start_logging(settings)?;
-    let tokio = build_tokio_runtime(settings)?;
+    let tokio = build_tokio_runtime(kind, settings)?;
     let runtime = Runtime::from_tokio(tokio.handle().clone());
     tokio.spawn(log_counters.clone().run_refills());
     let metrics = tokio.block_on(MetricsEndpoint::start(settings.metrics_address, kind, log_counters))?;
@@ -143,4 +147,26 @@ fn restrict_new_files() {
 fn restrict_directory(directory: &std::path::Path) -> Result<()> {
     rustix::fs::chmod(directory, 0o700.into())
         .with_context(|| format!("cannot set the mode of {directory:?} to 0700"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{RwLock, mpsc};
+
+    use super::*;
+
+    #[test]
+    fn backlogged_disks_leave_a_storage_server_threads_for_its_other_disks() {
+        // Twelve disks with all their 48 threads exceed tokio's default of 512.
+        const BLOCKED_READ_COUNT: usize = 12 * 48;
+        let tokio = build_tokio_runtime(NodeKind::Storage, &ProcessSettings::default()).unwrap();
+        let (disks, (sender, receiver)) = (Arc::new(RwLock::new(())), mpsc::channel());
+        let _backlog = disks.write().unwrap();
+        for _ in 0..BLOCKED_READ_COUNT {
+            let disks = disks.clone();
+            tokio.spawn_blocking(move || drop(disks.read()));
+        }
+        tokio.spawn_blocking(move || sender.send(()));
+        receiver.recv_timeout(Duration::from_secs(60)).unwrap();
+    }
 }

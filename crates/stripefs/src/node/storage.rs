@@ -66,8 +66,9 @@ fn partition_targets(configuration: &Configuration) -> Result<(Vec<PathBuf>, Vec
             continue;
         }
         // Creating it would put the data on the parent's disk when the intended disk is not mounted.
-        let has_failed =
-            std::fs::metadata(target).is_err_and(|error| error.raw_os_error() == Some(libc::EIO));
+        let has_failed = std::fs::metadata(target).is_err_and(|error| {
+            !matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ENOTDIR | libc::EACCES))
+        });
         ensure!(target.is_dir() || has_failed, "target {target:?} is not an existing directory");
         mounted.push(target.clone());
     }
