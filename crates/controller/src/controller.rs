@@ -14,6 +14,7 @@ use stripefs_controller_state::record::archive::TierRecord;
 use stripefs_controller_state::record::tables::{Counters, FILES, SERVERS, TARGETS, TIER};
 use stripefs_layout::{BootTime, FileId, Generation, ServerId};
 use stripefs_planning::cluster::ClusterMap;
+use stripefs_planning::space::Reservations;
 use stripefs_protocol::metadata::{FileError, MetadataError};
 use stripefs_protocol::storage::StorageError;
 use stripefs_protocol::{Call, CapabilityKey};
@@ -49,6 +50,8 @@ pub struct Controller {
     pub(crate) cluster: RwLock<ClusterMap>,
     /// One for each file that has a reconciler.
     pub(crate) mailboxes: Mutex<BTreeMap<FileId, Arc<Mailbox>>>,
+    /// Each file's part of `ClusterMap::reservations`. Lock it after the cluster map.
+    pub(crate) file_reservations: Mutex<BTreeMap<FileId, Reservations>>,
     pub(crate) slots: TargetSlots,
     pub(crate) pacer: Pacer,
     /// Why each server's drain last failed to move a replica, and when.
@@ -95,6 +98,7 @@ impl Controller {
             capability_key,
             cluster: RwLock::new(ClusterMap::new(options.repair_grace_period)),
             mailboxes: Mutex::default(),
+            file_reservations: Mutex::default(),
             slots: TargetSlots::new(options.target_slot_count),
             pacer: Pacer::new(options.busy_migration_rate),
             options,

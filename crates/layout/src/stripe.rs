@@ -48,6 +48,11 @@ impl Stripe {
         Self { start, end, stripe_size: component.stripe_size, index, count }
     }
 
+    /// Returns the mean share of the component's stripes in the first `size` bytes of the file.
+    pub fn estimate_owned_bytes(&self, size: u64) -> u64 {
+        size.min(self.end).saturating_sub(self.start) / u64::from(self.count.max(1))
+    }
+
     pub fn count_owned_bytes(&self, range: Range<u64>) -> u64 {
         self.list_owned_ranges(range).map(|part| part.end - part.start).sum()
     }

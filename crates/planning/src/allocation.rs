@@ -7,6 +7,7 @@ use stripefs_protocol::metadata::{FileError, MetadataError};
 use super::placement::{Candidates, Load};
 use crate::cluster::ClusterMap;
 use crate::hash::hash_pair;
+use crate::space::Reservations;
 
 /// A greedy choice of backups can leave the last object without an unused server, so several are tried.
 const BACKUP_ATTEMPT_COUNT: u64 = 4;
@@ -20,10 +21,48 @@ pub fn plan_component(
     min_copies: u8,
     seed: u64,
 ) -> Result<Vec<Vec<TargetId>>, MetadataError> {
+    plan_write_sets(cluster, record, component_index, None, min_copies, seed)
+}
+
+/// Like [`plan_component`], for a component that a fill gives `data_bytes`. Adds their space to `planned`. The
+/// targets have room for it if enough targets do, and the caller decides what happens otherwise.
+pub fn plan_filled_component(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    (component_index, data_bytes): (u16, u64),
+    min_copies: u8,
+    seed: u64,
+    planned: &mut Reservations,
+) -> Result<Vec<Vec<TargetId>>, MetadataError> {
+    let plan = |object_bytes| {
+        plan_write_sets(cluster, record, component_index, Some(object_bytes), min_copies, seed)
+    };
+    let widest = plan(0)?;
+    let object_bytes = data_bytes / widest.len() as u64;
+    let has_same_shape =
+        |write_sets: &Vec<Vec<_>>| write_sets.iter().map(Vec::len).eq(widest.iter().map(Vec::len));
+    let write_sets = plan(object_bytes).ok().filter(|sets| {
+        has_same_shape(sets) && !sets.iter().flatten().any(|&target| cluster.is_draining(target))
+    });
+    let write_sets = write_sets.unwrap_or(widest);
+    write_sets.iter().flatten().for_each(|&target| planned.add_unwritten_bytes(target, object_bytes));
+    Ok(write_sets)
+}
+
+/// `object_bytes` is `None` for a component that clients fill.
+fn plan_write_sets(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    component_index: u16,
+    object_bytes: Option<u64>,
+    min_copies: u8,
+    seed: u64,
+) -> Result<Vec<Vec<TargetId>>, MetadataError> {
     let placement = record.get_placement();
     let plan = |includes_draining, includes_slow| {
-        let candidates =
-            Candidates::new(cluster, &placement, 0, includes_draining).include_slow_targets(includes_slow);
+        let candidates = Candidates::new(cluster, &placement, object_bytes.unwrap_or(0), includes_draining)
+            .include_slow_targets(includes_slow)
+            .include_full_pools(object_bytes.is_some());
         choose_write_sets(&candidates, record, component_index, min_copies, seed)
     };
     plan(false, false).or_else(|_| plan(true, false)).or_else(|_| plan(true, true))
@@ -89,13 +128,16 @@ fn add_backups(
 ) -> (Vec<Vec<TargetId>>, Load) {
     let cluster = candidates.cluster;
     let mut load = Load::new(cluster, primaries.iter().copied());
+    let required_bytes = candidates.get_required_bytes();
+    primaries.iter().for_each(|&primary| load.reserve_space(primary, required_bytes));
     let mut write_sets: Vec<_> = primaries.iter().map(|&primary| vec![primary]).collect();
     for _ in 1..copy_count {
         for write_set in &mut write_sets {
-            if let Some(backup) =
-                candidates.choose_target(write_set, seed, |target| Some(load.get_counts(cluster, target)))
-            {
+            if let Some(backup) = candidates.choose_target(write_set, seed, |target| {
+                load.has_room(cluster, target, required_bytes).then(|| load.get_counts(cluster, target))
+            }) {
                 load.add_target(cluster, backup);
+                load.reserve_space(backup, required_bytes);
                 write_set.push(backup);
             }
         }

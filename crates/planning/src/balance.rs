@@ -10,9 +10,8 @@ use stripefs_protocol::metadata::{PlanRebalance, ServerState, TargetPlan, Target
 use crate::cluster::ClusterMap;
 use crate::placement::{Candidates, Load};
 
-/// A target with less than this percentage of its capacity available is filling up.
-const LOW_SPACE_PERCENT: u64 = 10;
-/// Data leaves such a target until this much is available, and no target is filled beyond it.
+/// The available part of a target's capacity that relief aims at, unless the pool's mean is lower. A target with less
+/// than half of it is filling up, and no target is filled beyond it.
 const SAFE_SPACE_PERCENT: u64 = 20;
 /// A smaller deviation is not worth a migration.
 const MIN_DEVIATION_BYTES: u64 = MIB;
@@ -76,17 +75,27 @@ pub fn plan_balance(cluster: &ClusterMap, request: &PlanRebalance) -> Vec<Target
 
 /// Plans to move data off the targets that are filling up, as far as the others of their pool have room.
 pub fn plan_low_space_rebalance(cluster: &ClusterMap) -> Vec<TargetPlan> {
-    let get_space = |usage: &TargetUsage, percent| scale_bytes(usage.capacity_bytes, percent, 100);
-    let get_room =
-        |usage: &TargetUsage| usage.available_bytes.saturating_sub(get_space(usage, SAFE_SPACE_PERCENT));
-    let get_excess = |usage: &TargetUsage| {
-        if usage.available_bytes >= get_space(usage, LOW_SPACE_PERCENT) {
-            return 0;
-        }
-        (get_space(usage, SAFE_SPACE_PERCENT) - usage.available_bytes).min(usage.stored_bytes)
-    };
     let mut plans = Vec::new();
     for targets in list_pools(cluster).into_values() {
+        let sum_usage = |get_bytes: fn(&TargetUsage) -> u64| {
+            targets.iter().fold(0, |sum: u64, (_, usage)| sum.saturating_add(get_bytes(usage)))
+        };
+        let (available_bytes, capacity_bytes) =
+            (sum_usage(|usage| usage.available_bytes), sum_usage(|usage| usage.capacity_bytes));
+        let get_safe_bytes = |usage: &TargetUsage| {
+            scale_bytes(usage.capacity_bytes, SAFE_SPACE_PERCENT, 100).min(scale_bytes(
+                usage.capacity_bytes,
+                available_bytes,
+                capacity_bytes,
+            ))
+        };
+        let get_room = |usage: &TargetUsage| usage.available_bytes.saturating_sub(get_safe_bytes(usage));
+        let get_excess = |usage: &TargetUsage| {
+            if usage.available_bytes >= get_safe_bytes(usage) / 2 {
+                return 0;
+            }
+            (get_safe_bytes(usage) - usage.available_bytes).min(usage.stored_bytes)
+        };
         let room = targets.iter().fold(0, |sum: u64, (_, usage)| sum.saturating_add(get_room(usage)));
         let excess = targets.iter().fold(0, |sum: u64, (_, usage)| sum.saturating_add(get_excess(usage)));
         if room.min(excess) >= MIN_DEVIATION_BYTES {

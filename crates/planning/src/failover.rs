@@ -5,7 +5,7 @@ use stripefs_controller_state::record::{FileRecord, ObjectRecord, Replica, Write
 use stripefs_layout::{ReplicaId, TargetId};
 
 use super::placement::{Candidates, Load};
-use crate::cluster::{ClusterMap, LINK_FAILURE_TTL_TICKS};
+use crate::cluster::{ClusterMap, LINK_FAILURE_TTL_TICKS, SpaceDefect};
 
 /// When writes would otherwise wait, a failed link is tried again after this many ticks.
 const LINK_RETRY_TICKS: u64 = 20;
@@ -19,6 +19,8 @@ pub struct ObjectFailures {
     pub missing: Vec<ReplicaId>,
     /// Full or corrupt: leave for good if another target can take them.
     pub unfit: Vec<ReplicaId>,
+    /// The primary's pool is at its limit: members there leave for good if another pool can take them.
+    pub needs_other_pool: bool,
     /// Somebody cannot reach the primary, although its server is alive.
     pub needs_other_primary: bool,
     pub needs_epoch: bool,
@@ -215,7 +217,7 @@ impl FailoverPlanner<'_> {
             if let Some(standby) = standbys.min_by_key(|standby| standby.is_replacement) {
                 draft.kept.push(standby);
             } else if let Some(target) =
-                self.choose_replacement(draft, &peers, required_bytes, is_last_resort)
+                self.choose_replacement(draft, &peers, required_bytes, is_last_resort, |_| true)
             {
                 draft.replacements.push(target);
             } else {
@@ -230,6 +232,7 @@ impl FailoverPlanner<'_> {
         peers: &[TargetId],
         required_bytes: u64,
         is_last_resort: bool,
+        is_allowed: impl Fn(TargetId) -> bool,
     ) -> Option<TargetId> {
         let Draft { object, failures, .. } = draft;
         let cluster = self.cluster;
@@ -243,6 +246,8 @@ impl FailoverPlanner<'_> {
             let is_excluded = list_residents().any(|replica| {
                 failures.unreachable.contains(&replica.id) || failures.unfit.contains(&replica.id)
             });
+            let is_excluded =
+                is_excluded || !is_allowed(target) || !load.has_room(cluster, target, required_bytes);
             let displaces_destination = object
                 .list_destinations()
                 .any(|destination| cluster.get_domain(destination.target) == cluster.get_domain(target));
@@ -250,24 +255,48 @@ impl FailoverPlanner<'_> {
             (!is_excluded && !peers.is_empty() && self.is_compatible(target, peers, link_memory_ticks))
                 .then_some(penalty)
         });
-        target.into_iter().for_each(|target| load.add_target(cluster, target));
+        if let Some(target) = target {
+            load.add_target(cluster, target);
+            load.reserve_space(target, failures.stored_bytes);
+        }
         self.load = Some(load);
         target
     }
 
-    /// Replaces one member at a time, so that the write set keeps a survivor.
+    /// Replaces one member at a time, so that the write set keeps a survivor. The last complete member stays however
+    /// full its target is, because only it can serve reads.
     fn replace_unfit_member(&mut self, draft: &mut Draft) {
-        let Some(index) = draft.kept.iter().rposition(|replica| draft.failures.unfit.contains(&replica.id))
-        else {
+        let (cluster, object, failures) = (self.cluster, draft.object, draft.failures);
+        let complete_count = draft.kept.iter().filter(|replica| cluster.is_complete(object, replica)).count();
+        let is_over_limit = |replica: &Replica| {
+            failures.needs_other_pool && cluster.get_pool(replica.target).space.is_at_limit()
+        };
+        let Some(index) = draft.kept.iter().rposition(|replica| {
+            (failures.unfit.contains(&replica.id) || is_over_limit(replica))
+                && (complete_count > 1
+                    || !cluster.is_complete(object, replica)
+                    || cluster.has_defect(SpaceDefect::ReplaceLastCompleteMember))
+        }) else {
             return;
         };
         let unfit = draft.kept.remove(index);
-        let has_survivor = draft.kept.iter().any(|replica| draft.object.is_member(replica.id));
-        let (peers, required_bytes) = (draft.list_targets(), draft.failures.stored_bytes);
-        // Writes wait for a full member, so a draining server or a link that failed earlier is a last resort.
-        let mut choose_target =
-            |is_last_resort| self.choose_replacement(draft, &peers, required_bytes, is_last_resort);
-        match has_survivor.then(|| choose_target(false).or_else(|| choose_target(true))).flatten() {
+        let has_survivor = draft.kept.iter().any(|replica| object.is_member(replica.id));
+        let peers = draft.list_targets();
+        let is_allowed = |target| {
+            !cluster.get_pool(target).space.is_at_limit()
+                || (cluster.is_same_pool(target, unfit.target) && !is_over_limit(unfit))
+        };
+        // Writes wait for a full member, so a draining server or a link that failed earlier is a last resort. A full
+        // replacement takes only new writes until its repair, so any free space is better than its own.
+        let is_full_replacement = unfit.is_replacement && !cluster.get_space(unfit.target).has_room(0);
+        let attempts = [(failures.stored_bytes, false), (failures.stored_bytes, true)].into_iter();
+        let target = attempts
+            .chain(is_full_replacement.then_some((0, false)))
+            .filter(|_| has_survivor)
+            .find_map(|(required_bytes, is_last_resort)| {
+                self.choose_replacement(draft, &peers, required_bytes, is_last_resort, is_allowed)
+            });
+        match target {
             Some(target) => {
                 draft.replacements.push(target);
                 draft.abandoned.push(unfit.id);

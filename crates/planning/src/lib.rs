@@ -9,7 +9,9 @@ pub mod failover;
 pub mod hash;
 pub mod hot_file;
 pub mod moves;
+pub mod object_sizes;
 pub mod placement;
 pub mod restripe;
+pub mod space;
 #[cfg(test)]
 mod tests;

@@ -1,5 +1,7 @@
 //! Chooses the replicas that a migration moves, their destinations, and the primaries after its swap.
 
+use std::cell::Cell;
+
 use stripefs_controller_state::migration::begin::Move;
 use stripefs_controller_state::migration::swap::{ObjectSwap, is_moving, list_final_members};
 use stripefs_controller_state::record::{FileRecord, MigrationIntent, ObjectRecord, Replica};
@@ -7,6 +9,7 @@ use stripefs_layout::{MIB, Placement, TargetId};
 use stripefs_protocol::storage::CopyPriority;
 
 use crate::cluster::{ClusterMap, LINK_FAILURE_TTL_TICKS};
+use crate::object_sizes::ObjectSizes;
 use crate::placement::{Candidates, Load};
 
 const SMALL_FILE_BYTES: u64 = 4 * MIB;
@@ -16,6 +19,8 @@ pub struct MovePlan {
     pub moves: Vec<Move>,
     /// The targets of the replicas that must move and have no destination.
     pub blocked_targets: Vec<TargetId>,
+    /// A replica without a destination may get one once the running copies and deletions have ended.
+    pub awaits_space: bool,
 }
 
 /// Returns whether the file is sealed, and copying it costs round trips rather than bandwidth.
@@ -23,21 +28,13 @@ pub fn is_small_file(record: &FileRecord) -> bool {
     record.is_immutable() && record.stored_bytes <= SMALL_FILE_BYTES
 }
 
-/// Plans the moves of a new migration, or the missing destinations of the running one.
+/// Plans the moves of a new migration, or the missing destinations of the running one. Takes one of `slow_targets`
+/// only if no other target is suitable.
 pub fn plan_moves(
     cluster: &ClusterMap,
     record: &FileRecord,
     intent: &MigrationIntent,
-    seed: u64,
-) -> MovePlan {
-    plan_moves_avoiding(cluster, record, intent, seed, &[])
-}
-
-/// Like [`plan_moves`], but takes one of `slow_targets` only if no other target is suitable.
-pub fn plan_moves_avoiding(
-    cluster: &ClusterMap,
-    record: &FileRecord,
-    intent: &MigrationIntent,
+    sizes: &ObjectSizes,
     seed: u64,
     slow_targets: &[TargetId],
 ) -> MovePlan {
@@ -69,11 +66,13 @@ pub fn plan_moves_avoiding(
         cluster,
         record.objects.iter().flat_map(|object| object.list_copies().map(|replica| replica.target)),
     );
-    let required_bytes = record.stored_bytes / record.objects.len().max(1) as u64;
-    let candidates = Candidates::new(cluster, &placement, required_bytes, false);
+    let candidates = Candidates::new(cluster, &placement, 0, false);
+    // What the plan moves into pools that get no space back from it.
+    let mut incoming_bytes = 0_u64;
 
     let mut plan = MovePlan::default();
     for (object_index, object) in record.objects.iter().enumerate() {
+        let required_bytes = sizes.get_required_bytes(record, object);
         let get_final_target = |copy: &Replica| object.find_destination(copy.id).unwrap_or(copy).target;
         let mut final_targets: Vec<_> = object.list_copies().map(get_final_target).collect();
         let mut sources: Vec<_> = object
@@ -86,6 +85,7 @@ pub fn plan_moves_avoiding(
             let mut peers = final_targets.clone();
             peers.remove(index);
             let planned = find_planned(source.id).map(|planned| planned.destination);
+            let awaits_space = Cell::new(false);
             let destination = candidates.choose_target(&peers, seed, |target| {
                 if !must_move && planned.is_some_and(|planned| planned != target) {
                     return None;
@@ -101,18 +101,32 @@ pub fn plan_moves_avoiding(
                 let is_first = (object_index, index) == (0, 0) && placement.first_server == Some(server);
                 let (server_count, target_count) = load.get_counts(cluster, target);
                 let is_used_by_file = old_load.get_counts(cluster, target).0 > 0;
-                (!is_in_use && !object.write_set.is_read_only && (is_drain || candidates.is_listed(target)))
-                    .then_some((
-                        slow_targets.contains(&target),
-                        !is_first,
-                        server_count,
-                        is_used_by_file,
-                        target_count,
-                    ))
+                let is_suitable = !is_in_use
+                    && !object.write_set.is_read_only
+                    && (is_drain || candidates.is_listed(target));
+                let has_room = load.has_room(cluster, target, required_bytes)
+                    && (cluster.is_same_pool(source.target, target)
+                        || incoming_bytes.saturating_add(required_bytes)
+                            <= cluster.get_pool(target).space.spare_bytes);
+                if is_suitable && !has_room && cluster.expects_release(&cluster.get_pool(target)) {
+                    awaits_space.set(true);
+                }
+                (is_suitable && has_room).then_some((
+                    slow_targets.contains(&target),
+                    !is_first,
+                    server_count,
+                    is_used_by_file,
+                    target_count,
+                ))
             });
             load.add_target(cluster, destination.unwrap_or(source.target));
+            plan.awaits_space |= destination.is_none() && awaits_space.get();
             match destination {
                 Some(destination) => {
+                    load.reserve_space(destination, required_bytes);
+                    if !cluster.is_same_pool(source.target, destination) {
+                        incoming_bytes = incoming_bytes.saturating_add(required_bytes);
+                    }
                     final_targets[index] = destination;
                     plan.moves.push(Move { object: object.id, source: source.id, destination });
                 }

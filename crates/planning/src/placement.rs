@@ -7,24 +7,25 @@
 use std::collections::BTreeMap;
 
 use stripefs_controller_state::record::ObjectRecord;
-use stripefs_layout::{MIB, Placement, ServerId, TargetId};
+use stripefs_layout::{Placement, ServerId, TargetId};
 use stripefs_protocol::metadata::ServerState;
 
 use crate::cluster::ClusterMap;
 use crate::hash::{get_ring_position, hash_pair};
+use crate::space::Reservations;
 
 /// How many targets may hold the second replica of one target's objects.
 pub const SCATTER_WIDTH: usize = 8;
 /// A choice ends after this many suitable targets of the ring, so its cost does not grow with the cluster.
 pub const SEARCH_WIDTH: usize = 8 * SCATTER_WIDTH;
-/// A target with less space gets no new replicas.
-const MIN_AVAILABLE_BYTES: u64 = MIB;
 
 /// How many of one file's replicas, or primaries, each server and target holds.
 #[derive(Clone, Debug, Default)]
 pub struct Load {
     servers: BTreeMap<ServerId, u32>,
     targets: BTreeMap<TargetId, u32>,
+    /// What the current plan adds, which the cluster's account does not have yet.
+    planned: Reservations,
 }
 
 impl Load {
@@ -47,6 +48,17 @@ impl Load {
         *self.targets.entry(target).or_default() += 1;
     }
 
+    pub fn reserve_space(&mut self, target: TargetId, required_bytes: u64) {
+        self.planned.add_unwritten_bytes(target, required_bytes);
+    }
+
+    /// Returns whether a replica of `required_bytes` fits beside those that the plan has chosen so far.
+    pub fn has_room(&self, cluster: &ClusterMap, target: TargetId, required_bytes: u64) -> bool {
+        let planned_bytes =
+            if required_bytes > 0 { self.planned.get_reservation(target).unwritten_bytes } else { 0 };
+        cluster.get_space(target).has_room(required_bytes.saturating_add(planned_bytes))
+    }
+
     /// Returns the count of the target's server, and of the target.
     pub fn get_counts(&self, cluster: &ClusterMap, target: TargetId) -> (u32, u32) {
         let server_count = self.servers.get(&cluster.get_server_id(target));
@@ -66,6 +78,7 @@ pub struct Candidates<'a> {
     required_bytes: u64,
     includes_draining: bool,
     includes_slow: bool,
+    includes_full_pools: bool,
 }
 
 impl<'a> Candidates<'a> {
@@ -76,23 +89,40 @@ impl<'a> Candidates<'a> {
         required_bytes: u64,
         includes_draining: bool,
     ) -> Self {
-        Self { cluster, placement, required_bytes, includes_draining, includes_slow: false }
+        Self {
+            cluster,
+            placement,
+            required_bytes,
+            includes_draining,
+            includes_slow: false,
+            includes_full_pools: true,
+        }
     }
 
     pub fn include_slow_targets(self, includes_slow: bool) -> Self {
         Self { includes_slow, ..self }
     }
 
+    /// A copy of existing data may use a pool's headroom, and new data may not.
+    pub fn include_full_pools(self, includes_full_pools: bool) -> Self {
+        Self { includes_full_pools, ..self }
+    }
+
+    pub fn get_required_bytes(&self) -> u64 {
+        self.required_bytes
+    }
+
     fn is_eligible(&self, target: TargetId) -> bool {
         let server = &self.cluster.get_server(target).record;
         (self.cluster.is_available(target) || (self.includes_slow && self.cluster.is_working(target)))
-            && (self.includes_draining || server.state == ServerState::Active)
+            && (server.state == ServerState::Active
+                || (self.includes_draining && !self.cluster.is_drained(target)))
             && (self.placement.pool.is_none() || self.placement.pool == server.pool)
     }
 
     fn has_space(&self, target: TargetId) -> bool {
-        self.cluster.get_target(target).usage.available_bytes
-            >= self.required_bytes.saturating_add(MIN_AVAILABLE_BYTES)
+        self.cluster.get_space(target).has_room(self.required_bytes)
+            && (self.includes_full_pools || !self.cluster.is_pool_full(target))
     }
 
     /// Lists the candidates in ring order, from index `start` of the ring.
@@ -119,7 +149,7 @@ impl<'a> Candidates<'a> {
     /// Returns a target outside the failure domains of `peers`, the object's other replicas.
     ///
     /// `get_penalty` excludes a target with `None`. Among the rest, the order of preference is: a disk
-    /// that is not slow, an active server, a listed one, regular heartbeats, a low penalty, the copyset of the first peer, and a random
+    /// that is not slow, an active server, a listed one, regular heartbeats, unreserved space, a low penalty, the copyset of the first peer, and a random
     /// draw weighted by free space. Draws depend on the distance from that peer, so with one `seed` all of a
     /// file's objects prefer the same distance, and their backups land on distinct targets.
     pub fn choose_target<P: Ord>(
@@ -139,17 +169,16 @@ impl<'a> Candidates<'a> {
         let ring = self.list_targets(start).filter(|&target| !domains.contains(&cluster.get_domain(target)));
         let ranked = ring.enumerate().filter_map(|(distance, target)| {
             let penalty = get_penalty(target)?;
+            let unreserved_bytes = cluster.get_space(target).get_unreserved_bytes();
             let objections = [
                 cluster.get_target(target).speed.is_slow,
                 cluster.is_draining(target),
                 !self.is_listed(target),
                 cluster.is_suspect(cluster.get_server(target)),
+                unreserved_bytes == 0,
             ];
             let copyset_index = if peers.is_empty() { 0 } else { distance / SCATTER_WIDTH };
-            let draw = draw_weighted(
-                hash_pair(seed, distance as u64),
-                cluster.get_target(target).usage.available_bytes,
-            );
+            let draw = draw_weighted(hash_pair(seed, distance as u64), unreserved_bytes.max(1));
             Some(((objections, penalty, copyset_index, draw), target))
         });
         let mut remaining_count =

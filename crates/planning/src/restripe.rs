@@ -1,55 +1,93 @@
 //! Places the new objects of a restripe.
 
-use std::collections::BTreeMap;
-
 use stripefs_controller_state::migration::restripe::RestripePlan;
+use stripefs_controller_state::record::rebalance::scale_bytes;
 use stripefs_controller_state::record::{FileRecord, MigrationIntent};
 use stripefs_layout::{Layout, Placement, TargetId, intersect_ranges};
+use stripefs_protocol::metadata::MetadataError;
 
-use crate::allocation::plan_component;
+use crate::allocation::{has_draining_target, plan_filled_component};
 use crate::cluster::ClusterMap;
 use crate::hash::hash_pair;
+use crate::space::Reservations;
 
-/// Places the components of the first `size` bytes, of which `stored_bytes` are data. The error is the reason
-/// to abort. A restripe cannot be undone after its swap, so it must fit on the chosen targets.
+/// A component's index, and the write set of each of its objects.
+pub type ComponentPlan = (u16, Vec<Vec<TargetId>>);
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum RestripeBlocker {
+    /// The new objects may fit once the running copies and deletions have ended.
+    AwaitsSpace,
+    Abort(String),
+}
+
+/// Places the components of the first `size` bytes of `record`, of which `stored_bytes` are data, and returns the
+/// space that their fill needs.
+pub fn plan_fill(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    (size, stored_bytes): (u64, u64),
+    min_copies: u8,
+    seed: u64,
+) -> Result<(Vec<ComponentPlan>, Reservations), MetadataError> {
+    let (mut components, mut planned) = (Vec::new(), Reservations::default());
+    for (index, component) in (0..).zip(Layout::new(&record.get_striping()).components) {
+        let range = intersect_ranges(&component.range, &(0..size));
+        if range.is_empty() {
+            break;
+        }
+        let data_bytes = scale_bytes(stored_bytes, range.end - range.start, size);
+        let seed = hash_pair(seed, index.into());
+        components.push((
+            index,
+            plan_filled_component(cluster, record, (index, data_bytes), min_copies, seed, &mut planned)?,
+        ));
+    }
+    Ok((components, planned))
+}
+
+/// A restripe cannot be undone after its swap, so it must fit on the chosen targets beside all other reservations.
 pub fn plan_restripe(
     cluster: &ClusterMap,
     record: &FileRecord,
     intent: &MigrationIntent,
-    (size, stored_bytes): (u64, u64),
+    sizes: (u64, u64),
     min_copies: u8,
     seed: u64,
-) -> Result<RestripePlan, String> {
+) -> Result<(RestripePlan, Reservations), RestripeBlocker> {
+    use RestripeBlocker::{Abort, AwaitsSpace};
     let changes = intent.restriping.as_deref().unwrap_or_default();
-    let mut striping = record.get_striping().change_components(changes).map_err(|error| error.to_string())?;
+    let mut striping =
+        record.get_striping().change_components(changes).map_err(|error| Abort(error.to_string()))?;
     if intent.placement != Placement::default() {
         striping.placement = intent.placement.clone();
     }
     let new_record = FileRecord::new(&striping, record.change_time);
-    let (mut components, mut required_bytes) = (Vec::new(), BTreeMap::<TargetId, u64>::new());
-    for (index, component) in (0..).zip(Layout::new(&striping).components) {
-        let range = intersect_ranges(&component.range, &(0..size));
-        if range.is_empty() || record.objects.is_empty() {
-            break;
-        }
-        let write_sets =
-            plan_component(cluster, &new_record, index, min_copies, hash_pair(seed, index.into()))
-                .map_err(|error| format!("the new objects cannot be placed: {error}"))?;
-        let data_bytes = u128::from(stored_bytes) * u128::from(range.end - range.start) / u128::from(size);
-        for &target in write_sets.iter().flatten() {
-            *required_bytes.entry(target).or_default() += data_bytes as u64 / write_sets.len() as u64;
-        }
-        components.push((index, write_sets));
+    let sizes = if record.objects.is_empty() { (0, 0) } else { sizes };
+    let (components, planned) = plan_fill(cluster, &new_record, sizes, min_copies, seed)
+        .map_err(|error| Abort(format!("the new objects cannot be placed: {error}")))?;
+    if has_draining_target(cluster, &components) {
+        return Err(Abort("the new objects cannot be placed: too few storage servers are active".into()));
     }
-    for (target, required) in required_bytes {
-        let available = cluster.get_target(target).usage.available_bytes;
-        if cluster.is_draining(target) {
-            return Err("the new objects cannot be placed: too few storage servers are active".into());
-        } else if available < required {
-            return Err(format!(
-                "the new objects need {required} bytes on target {target}, which has {available}"
-            ));
+    for (target, required_bytes) in planned.list_unwritten_bytes() {
+        let (space, pool) = (cluster.get_space(target), cluster.get_pool(target));
+        if !space.has_room(required_bytes) {
+            let limit_bytes = space.get_copy_limit();
+            let reason = format!(
+                "the new objects need {required_bytes} bytes on target {target}, which has {limit_bytes}"
+            );
+            return Err(if cluster.expects_release(&pool) { AwaitsSpace } else { Abort(reason) });
         }
     }
-    Ok(RestripePlan { striping, components })
+    // Only the pool that the file leaves gets its space back, so another one must not give its headroom.
+    let mut incoming = Reservations::default();
+    for (target, required_bytes) in planned.list_unwritten_bytes() {
+        if !record.objects.iter().any(|object| cluster.is_same_pool(object.get_primary().target, target)) {
+            incoming.add_unwritten_bytes(target, required_bytes);
+        }
+    }
+    if !cluster.has_spare_bytes(&incoming) {
+        return Err(Abort("the new objects do not fit in their pool".into()));
+    }
+    Ok((RestripePlan { striping, components }, planned))
 }

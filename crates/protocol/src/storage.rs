@@ -251,6 +251,8 @@ pub struct CatchUp {
     pub sources: Vec<ReplicaLocation>,
     /// Asks the first source to forward new writes too. For a destination outside the write set.
     pub subscribes: bool,
+    /// The object lacks a copy until this one ends, so its target reserves the space against clients' writes.
+    pub is_repair: bool,
     pub priority: CopyPriority,
     /// Bytes per second. Forwarded writes do not count.
     pub bandwidth_limit: Option<u64>,

@@ -261,6 +261,10 @@ impl Primary {
         if request.deadline.registration != clock.registration || request.deadline.time < clock.time {
             return Err(StorageError::DeadlineExpired(clock));
         }
+        if request.exceeds_budget {
+            local.report_problem(Problem::BudgetExhausted);
+            return Err(StorageError::NoSpace);
+        }
         let mutation = self.create_mutation(local, request.operation)?;
         let offset = mutation.get_offset();
         let origin = Some((request.id, request.modification_time));

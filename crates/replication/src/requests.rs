@@ -7,7 +7,7 @@ use stripefs_protocol::object::GenerationChange;
 use stripefs_protocol::storage::StorageError;
 
 use crate::local::LocalReplica;
-use crate::{BLOCKED_TICKS, Reply, Request, RequestKind};
+use crate::{BLOCKED_TICKS, REPORT_TICKS, Reply, Request, RequestKind};
 
 /// What a deferred request waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -112,7 +112,12 @@ impl<T> Requests<T> {
     /// Ages the deferred requests, and refuses those that have waited too long.
     pub fn expire_deferred(&mut self, local: &mut LocalReplica<T>, is_serving: bool) {
         self.deferred.iter_mut().for_each(|deferred| deferred.tick_count += 1);
-        for expired in self.deferred.extract_if(.., |deferred| deferred.tick_count >= BLOCKED_TICKS) {
+        let has_expired = |deferred: &mut Deferred<T>| match deferred.blocker {
+            Blocker::NotReady => deferred.tick_count >= BLOCKED_TICKS,
+            // The client asks the controller whether a retry can succeed.
+            Blocker::NoSpace => deferred.tick_count >= REPORT_TICKS,
+        };
+        for expired in self.deferred.extract_if(.., has_expired) {
             let token = expired.request.token;
             match expired.blocker {
                 Blocker::NoSpace => local.send_reply(token, Err(StorageError::NoSpace)),

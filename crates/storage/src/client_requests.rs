@@ -9,11 +9,12 @@ use stripefs_protocol::storage::{
     Configure, MapObject, MapResponse, Mutate, MutateResponse, ObjectAccess, ObjectStatus, Operation,
     StatObject, StatResponse, StorageError,
 };
-use stripefs_replication::{Reply, Request, RequestKind};
+use stripefs_replication::{MutationRequest, Reply, Request, RequestKind};
 use stripefs_rpc::Responder;
 
 use crate::backing::complete_map;
 use crate::client_read::ClientRead;
+use crate::space::is_overwrite;
 use crate::target::Target;
 
 const MAX_MAPPED_RANGE_COUNT: usize = 1024;
@@ -65,6 +66,33 @@ pub(crate) fn check_operation(operation: &Operation) -> Result<(), StorageError>
 impl Target {
     /// The capability's signature and mode must have been checked.
     pub(crate) fn submit_request(self: &Arc<Self>, access: ObjectAccess, kind: RequestKind, token: Token) {
+        match kind {
+            RequestKind::Mutate(mutation) if !self.growth_budget.charge_operation(&mutation.operation) => {
+                self.node.runtime.spawn(self.clone().submit_unbudgeted_write(access, mutation, token));
+            }
+            kind => self.pass_to_replica(access, kind, token),
+        }
+    }
+
+    /// An overwrite needs no budget. The index is read only here, so it costs nothing while the pool has space.
+    async fn submit_unbudgeted_write(
+        self: Arc<Self>,
+        access: ObjectAccess,
+        mut mutation: MutationRequest,
+        token: Token,
+    ) {
+        mutation.exceeds_budget = match &mutation.operation {
+            Operation::Write { offset, data } => {
+                let range = *offset..offset + data.get_length();
+                let check = self.read_store(move |store| is_overwrite(store, access.replica, range));
+                !check.await.unwrap_or(false)
+            }
+            _ => true,
+        };
+        self.pass_to_replica(access, RequestKind::Mutate(mutation), token);
+    }
+
+    fn pass_to_replica(self: &Arc<Self>, access: ObjectAccess, kind: RequestKind, token: Token) {
         let target = self.clone();
         self.run_action(access.replica, None, move |driver| match driver {
             Ok(driver) if driver.replica.get_state().identity.file == access.capability.file => {

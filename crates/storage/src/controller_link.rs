@@ -67,11 +67,11 @@ pub(crate) async fn send_heartbeats(
             write_speed: target.write_meter.get_speed(),
             read_speed: target.read_meter.get_speed(),
         };
-        let targets = targets.iter().map(create_heartbeat).collect();
+        let reports = targets.iter().map(create_heartbeat).collect();
         let tier_revision = node.archive.get_revision();
         let result = metadata
             .call(
-                Heartbeat { server, registration: node.registration, targets, tier_revision },
+                Heartbeat { server, registration: node.registration, targets: reports, tier_revision },
                 Some(SILENCE_TIMEOUT * 2),
             )
             .await;
@@ -84,6 +84,9 @@ pub(crate) async fn send_heartbeats(
             _ => {}
         }
         is_connected = result.is_ok();
+        // Writes continue during an outage of the metadata service, up to each target's own limit.
+        let budget_bytes = result.as_ref().ok().and_then(|response| response.growth_budget_bytes);
+        targets.iter().for_each(|target| target.growth_budget.set_budget(budget_bytes));
         if let Some(tier) = result.ok().and_then(|response| response.tier) {
             node.archive.update_configuration(tier);
         }

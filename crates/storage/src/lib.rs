@@ -19,6 +19,7 @@ mod repair;
 mod reply_budget;
 mod scrub;
 mod server;
+mod space;
 mod target;
 mod traffic;
 

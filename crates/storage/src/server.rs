@@ -240,6 +240,7 @@ impl Service for StorageServer {
                         id,
                         deadline,
                         is_overdue,
+                        exceeds_budget: false,
                         modification_time,
                         operation,
                     })

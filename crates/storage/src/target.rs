@@ -20,6 +20,7 @@ use crate::driver::Driver;
 use crate::io_class::IoScheduler;
 use crate::node::Node;
 use crate::read_queue::ReadQueue;
+use crate::space::{GrowthBudget, RepairReservations};
 use crate::traffic::TrafficCounters;
 
 /// A deleted ID is remembered this long. After that only its epoch is, which makes the controller renew
@@ -67,6 +68,8 @@ pub(crate) struct Target {
     pub traffic: TrafficCounters,
     pub write_meter: DiskMeter,
     pub read_meter: DiskMeter,
+    pub growth_budget: GrowthBudget,
+    pub repairs: RepairReservations,
     table: RwLock<ReplicaTable>,
     /// The slots whose replica has asked for the next tick.
     pub ticking: Mutex<Vec<Slot>>,
@@ -88,6 +91,8 @@ impl Target {
             traffic: TrafficCounters::default(),
             write_meter: DiskMeter::new(WRITE_DELAY_THRESHOLD),
             read_meter: DiskMeter::new(READ_DELAY_THRESHOLD),
+            growth_budget: GrowthBudget::default(),
+            repairs: RepairReservations::default(),
             table: RwLock::new(table),
             ticking: Mutex::default(),
         }
@@ -97,8 +102,13 @@ impl Target {
         ReplicaLocation { replica, target: self.id, address: self.node.options.address }
     }
 
+    /// Returns the space for everything but the running repairs.
+    pub fn get_unreserved_bytes(&self) -> u64 {
+        self.store.get_usage().available_bytes.saturating_sub(self.repairs.get_total_bytes())
+    }
+
     pub fn is_full(&self) -> bool {
-        self.store.get_usage().available_bytes == 0
+        self.get_unreserved_bytes() == 0
     }
 
     pub fn get_conditions(&self) -> Conditions {
@@ -312,6 +322,7 @@ impl Target {
             let now = runtime.get_boot_time();
             self.write_meter.handle_tick(now);
             self.read_meter.handle_tick(now);
+            self.repairs.expire_reservations(now);
             let mut idle_timeout = self.node.options.idle_timeout;
             if self.table.read().slots.len() > CROWDED_REPLICA_COUNT {
                 idle_timeout = idle_timeout.min(CROWDED_IDLE_TIMEOUT);

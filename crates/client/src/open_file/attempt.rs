@@ -17,8 +17,8 @@ use super::view::{LayoutView, ObjectView};
 use crate::retry::{Retry, create_unreachable_error};
 use crate::{Error, Result, WaitPolicy};
 
-/// How long the controller gets to move an object off a full target before a write fails.
-const NO_SPACE_TIMEOUT: Duration = Duration::from_millis(2500);
+/// How long a write waits while the controller still expects to make room for it.
+const NO_SPACE_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long a server that has just been silent gets to answer, before it is reported again.
 const SUSPECT_REPLY_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -169,7 +169,12 @@ impl OpenFile {
                 {
                     None
                 }
-                StorageError::NoSpace if retry.get_unreachable_duration() < NO_SPACE_TIMEOUT => None,
+                StorageError::NoSpace
+                    if retry.get_unreachable_duration() < NO_SPACE_TIMEOUT
+                        && !self.fetch_view(None).await?.get_object(object)?.route.is_full =>
+                {
+                    None
+                }
                 StorageError::NoSpace
                 | StorageError::ObsoleteWrite
                 | StorageError::UnitFull { .. }

@@ -150,6 +150,7 @@ mod tests {
                 primary,
                 is_damaged: false,
                 is_lost: false,
+                is_full: false,
             }],
             is_sealed: false,
             is_released: false,

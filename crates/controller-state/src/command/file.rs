@@ -1,7 +1,7 @@
 //! The command with which a file's reconciler changes its record.
 
 use serde::{Deserialize, Serialize};
-use stripefs_consensus::Transaction;
+use stripefs_consensus::{Transaction, View};
 use stripefs_layout::{Epoch, FileId, Generation, ObjectId, Stripe, TargetId, Timestamp};
 
 use super::object::{self, ObjectChange};
@@ -9,6 +9,7 @@ use crate::UpdateError;
 use crate::error::check_condition;
 use crate::migration::backing::BackingChange;
 use crate::migration::{self, MigrationChange};
+use crate::record::tables::TargetCounts;
 use crate::record::{FileUpdate, ObjectRecord, Replica, SealState, TargetMembership, WriteSet};
 
 /// Applies all of `changes` or none.
@@ -51,6 +52,9 @@ pub enum FileChange {
     },
     Migration(MigrationChange),
     Backing(BackingChange),
+    /// Refuses the command if one of these targets is out of service and has no referenced replica. Its server may have
+    /// been reported as safe to destroy.
+    RequireUndrainedTargets(Vec<TargetId>),
 }
 
 pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Result<(), UpdateError> {
@@ -61,6 +65,9 @@ pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Re
         match change {
             FileChange::PrepareWrite { components, uses_draining_servers } => {
                 prepare_write(&mut update, components, uses_draining_servers)?
+            }
+            FileChange::RequireUndrainedTargets(targets) => {
+                targets.into_iter().try_for_each(|target| check_undrained(update.transaction, target))?
             }
             FileChange::BeginSeal => {
                 update.record.seal_state = SealState::Sealing;
@@ -81,6 +88,12 @@ pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Re
     object::retire_standbys(&mut update)?;
     migration::activate::update_phase(&mut update, command.now)?;
     Ok(update.store_record()?)
+}
+
+fn check_undrained(view: &dyn View, target: TargetId) -> Result<(), UpdateError> {
+    let is_undrained = TargetMembership::load(view, target)?.accepts_replicas(false)
+        || TargetCounts::load(view, target)?.referenced_replica_count > 0;
+    check_condition(is_undrained, "a target is drained")
 }
 
 /// Returns a replica on a target that may get new data. Since this is checked here, a plan from before a drain

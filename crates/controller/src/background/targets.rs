@@ -64,10 +64,14 @@ async fn list_jobs(
         .read_state_in_background(move |view, counters| {
             // Copies, because a scan over deleted rows can take too long to hold a lock.
             let (cluster, schedule) = (reader.cluster.read().clone(), schedule.lock().clone());
-            let mut jobs = Vec::new();
+            let (mut jobs, mut evacuation_counts) = (Vec::new(), Vec::new());
             for (&id, target) in &cluster.targets {
-                let needs_evacuation = needs_evacuation(&cluster, &counters, id)
-                    && TargetCounts::load(view, id)?.referenced_replica_count > 0;
+                let counts = (cluster.is_draining(id) || cluster.needs_repair(id))
+                    .then(|| TargetCounts::load(view, id));
+                let evacuation_count = counts.transpose()?.map(|counts| counts.referenced_replica_count);
+                evacuation_counts.push((id, evacuation_count));
+                let needs_evacuation =
+                    needs_evacuation(&cluster, &counters, id) && evacuation_count > Some(0);
                 let needs_deletion = counters.retired_replica_count > 0
                     && !schedule.running_jobs.contains(&(id, Job::DeleteRetired))
                     && (cluster.is_available(id) || cluster.is_lost(id))
@@ -85,6 +89,8 @@ async fn list_jobs(
                 ];
                 jobs.extend(needs.into_iter().filter(|(_, is_needed)| *is_needed).map(|(job, _)| (id, job)));
             }
+            let mut cluster = reader.cluster.write();
+            evacuation_counts.into_iter().for_each(|(id, count)| cluster.record_evacuation_count(id, count));
             Ok(jobs)
         })
         .await
@@ -181,10 +187,12 @@ async fn delete_retired_replicas(
         // If a lost disk returns, its replicas are collected as orphans.
         if !controller.cluster.read().is_lost(target) {
             let call = DeleteReplicas { target, replicas: replicas.clone(), epoch };
+            controller.cluster.write().record_deletion(target);
             controller
                 .call_storage(get_address(controller, target), Lane::Control, call)
                 .await
                 .map_err(convert_call_error)?;
+            controller.cluster.write().record_deletion(target);
         }
         controller.propose_command(&Command::ForgetRetiredReplicas { target, replicas }).await?;
     }

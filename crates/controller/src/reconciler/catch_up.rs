@@ -37,6 +37,7 @@ pub struct CopyState {
     sealed_generation: Option<Generation>,
     is_within_pass: bool,
     pub progress: CopyProgress,
+    pub stored_bytes: u64,
     has_all_sources: bool,
 }
 
@@ -173,6 +174,7 @@ impl Reconciler {
                     create: replica.is_new.then(|| (object.get_identity(step.file), step.last_epoch)),
                     sources,
                     subscribes: subscribes && copy.sealed_generation != Some(record.generation),
+                    is_repair: !replica.is_destination(),
                     priority: copy_mode.priority.filter(|_| replica.is_destination()).unwrap_or(priority),
                     bandwidth_limit: bandwidth_share
                         .filter(|_| subscribes || (copy_mode.keeps_limit && replica.is_destination())),
@@ -207,7 +209,7 @@ impl Reconciler {
                 tracing::debug!(file = %self.file, object = %object.id, replica = %id, %error, "cannot catch up");
                 copy.backoff.record_failure(now);
                 let kind = match error {
-                    CallError::Service(StorageError::NoSpace) => FailureKind::Unfit,
+                    CallError::Service(StorageError::NoSpace) => FailureKind::Full,
                     CallError::Service(StorageError::MissingReplica(missing)) if missing == id => {
                         FailureKind::Missing
                     }
@@ -225,7 +227,10 @@ impl Reconciler {
             }
         };
         (copy.complete_epoch, copy.unreachable_count) = (status.complete_epoch, 0);
-        copy.is_within_pass = !status.has_finished_pass;
+        (copy.is_within_pass, copy.stored_bytes) = (!status.has_finished_pass, status.stored_bytes);
+        if status.source_stored_bytes > 0 {
+            self.space.sizes.measured_bytes.insert(object.id, status.source_stored_bytes);
+        }
         if replica.is_destination() {
             tracing::debug!(file = %self.file, replica = %id, ?status, "a destination has copied");
             copy.progress.record_status(&status, copy.has_bandwidth_limit);

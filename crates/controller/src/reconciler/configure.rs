@@ -107,7 +107,7 @@ impl Reconciler {
         now: BootTime,
     ) {
         let file = self.file;
-        let tracker = self.get_tracker(object);
+        let tracker = self.objects.entry(object.id).or_default();
         let state = &mut tracker.configure;
         state.call.take_if(|(sent_generation, _)| *sent_generation == generation);
         match result {
@@ -118,6 +118,9 @@ impl Reconciler {
                     let primary = object.get_primary();
                     state.is_primary_complete = status.complete_replicas.contains(&primary.id)
                         || (object.is_activated && primary.is_complete);
+                    if state.is_primary_complete {
+                        self.space.sizes.measured_bytes.insert(object.id, status.stored_bytes);
+                    }
                     state.status = Some((generation, status));
                 }
                 tracker.reports.record_activation();

@@ -1,5 +1,6 @@
 //! Turns the failure reports of clients and servers into reconfigurations.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use stripefs_controller_state::command::object::ObjectChange;
@@ -44,7 +45,11 @@ pub enum FailureKind {
     /// A client or the controller cannot reach the primary.
     PrimaryUnreachable,
     Missing,
-    Unfit,
+    Corrupt,
+    /// The replica's target has no space for its writes, or for the rest of its copy.
+    Full,
+    /// The primary refuses new data for lack of a growth budget.
+    BudgetExhausted,
 }
 
 struct Entry {
@@ -94,10 +99,16 @@ impl Reconciler {
             }
             cluster.get_server(replica.target).heartbeat_count
         };
-        let entries = &mut self.get_tracker(object).reports.entries;
+        let tracker = self.get_tracker(object);
+        let entries = &mut tracker.reports.entries;
         match entries.iter_mut().find(|entry| entry.replica == id && entry.kind == kind) {
             Some(entry) => entry.time = time,
-            None => entries.push(Entry { replica: id, kind, time, heartbeat_count }),
+            None => {
+                entries.push(Entry { replica: id, kind, time, heartbeat_count });
+                // The answer tells how much space a replacement needs.
+                tracker.configure.is_requested |=
+                    matches!(kind, FailureKind::Full | FailureKind::BudgetExhausted);
+            }
         }
     }
 
@@ -145,7 +156,7 @@ impl Reconciler {
             }
             Problem::DataLost { .. } => {}
             Problem::ReplicaCorrupt(replica) => {
-                self.add_failure_report(object, replica, FailureKind::Unfit, now)
+                self.add_failure_report(object, replica, FailureKind::Corrupt, now)
             }
             _ if report.epoch != object.get_epoch() => {}
             Problem::NotReady => tracker.configure.is_requested = true,
@@ -157,9 +168,10 @@ impl Reconciler {
                 self.add_failure_report(object, member.replica, FailureKind::Missing, now)
             }
             Problem::MemberFull(member) => {
-                // The answer tells how much space a replacement needs.
-                tracker.configure.is_requested = true;
-                self.add_failure_report(object, member.replica, FailureKind::Unfit, now);
+                self.add_failure_report(object, member.replica, FailureKind::Full, now)
+            }
+            Problem::BudgetExhausted => {
+                self.add_failure_report(object, object.get_primary().id, FailureKind::BudgetExhausted, now)
             }
         }
     }
@@ -191,11 +203,19 @@ impl Reconciler {
         let seed = hash_pair(self.seed, record.revision);
         let min_copies = step.controller.options.min_copies.max(1);
         let mut planner = FailoverPlanner { cluster, record, min_copies, seed, load: None };
+        let mut full_objects = BTreeSet::new();
         for object in &record.objects {
             let tracker = self.objects.entry(object.id).or_default();
-            let failures = collect_failures(step, object, tracker, self.avoided_server);
+            let failures = ObjectFailures {
+                stored_bytes: self.space.sizes.get_required_bytes(record, object),
+                ..collect_failures(step, object, tracker, self.avoided_server)
+            };
+            let plan = planner.plan_reconfiguration(object, &failures);
+            if plan.is_none() && is_out_of_space(step, object, tracker) {
+                full_objects.insert(object.id);
+            }
             let reports = &mut tracker.reports;
-            if let Some(plan) = planner.plan_reconfiguration(object, &failures)
+            if let Some(plan) = plan
                 && step.is_due(reports.backoff.next_attempt)
             {
                 tracing::debug!(file = %step.file, object = %object.id, ?failures, ?plan, "reconfiguring");
@@ -208,7 +228,31 @@ impl Reconciler {
                 step.change_object(object, ObjectChange::Reconfigure(plan));
             }
         }
+        *self.mailbox.full_objects.lock() = full_objects;
     }
+}
+
+/// Returns whether writes to `object`, for which no better write set exists now, would wait for space in vain.
+fn is_out_of_space(step: &Step, object: &ObjectRecord, tracker: &ObjectTracker) -> bool {
+    let cluster = step.cluster;
+    let is_final = |entry: &Entry| {
+        let Some(member) = object.list_copies().find(|copy| copy.id == entry.replica) else { return false };
+        match entry.kind {
+            FailureKind::Full => {
+                cluster.get_space(member.target).get_copy_limit() == 0
+                    && !cluster.expects_release(&cluster.get_pool(member.target))
+            }
+            // The primary leaves a full pool only after the backup's replacement is complete.
+            FailureKind::BudgetExhausted => {
+                cluster.is_pool_full(member.target)
+                    && !object
+                        .list_copies()
+                        .any(|copy| copy.is_replacement && !cluster.is_pool_full(copy.target))
+            }
+            _ => false,
+        }
+    };
+    !tracker.configure.is_requested && tracker.reports.entries.iter().any(is_final)
 }
 
 fn collect_failures(
@@ -219,16 +263,7 @@ fn collect_failures(
 ) -> ObjectFailures {
     let (cluster, now) = (step.cluster, step.now);
     let reports = &mut tracker.reports;
-    let average_bytes = step.record.stored_bytes / step.record.objects.len() as u64;
-    let mut failures = ObjectFailures {
-        needs_epoch: reports.needs_epoch,
-        stored_bytes: tracker
-            .configure
-            .status
-            .as_ref()
-            .map_or(average_bytes, |(_, status)| status.stored_bytes),
-        ..ObjectFailures::default()
-    };
+    let mut failures = ObjectFailures { needs_epoch: reports.needs_epoch, ..ObjectFailures::default() };
     // The timer also keeps the reconciler, and with it the rate limit, alive.
     let primary = object.get_primary();
     // Only a migration returns the primary to the server that it just left, so that is no oscillation.
@@ -268,8 +303,13 @@ fn collect_failures(
             }
             FailureKind::PrimaryUnreachable => failures.needs_other_primary = may_swap_roles,
             FailureKind::Missing => failures.missing.push(replica.id),
-            FailureKind::Unfit if tracker.configure.is_requested => {}
-            FailureKind::Unfit => failures.unfit.push(replica.id),
+            FailureKind::Corrupt | FailureKind::Full | FailureKind::BudgetExhausted
+                if tracker.configure.is_requested => {}
+            FailureKind::Corrupt | FailureKind::Full => failures.unfit.push(replica.id),
+            FailureKind::BudgetExhausted => {
+                failures.needs_other_pool =
+                    cluster.is_pool_full(replica.target) && cluster.has_pool_below_limit()
+            }
         }
     }
     failures

@@ -108,6 +108,7 @@ impl Reconciler {
 
     pub(super) fn start_fill_calls(&mut self, step: &mut Step) {
         let (record, is_admitted) = (step.record, self.admit_restore(step));
+        let is_admitted = is_admitted && (record.get_restore().is_none() || self.has_restore_space());
         let Some((fill, generation)) = record.get_fill().and_then(|fill| Some((fill, fill.swap_generation?)))
         else {
             return *self.mailbox.fill_progress.lock() = Default::default();
@@ -118,6 +119,13 @@ impl Reconciler {
             record.get_backed_bytes(),
         );
         self.mailbox.fill_progress.lock().record_bytes(step.now, filled_bytes.min(total_bytes), total_bytes);
+        // A new leader must learn how much of a paused fill's reservation is written.
+        for object in record.list_current_objects() {
+            let state = &mut self.get_tracker(object).configure;
+            if state.status.is_none() && !std::mem::replace(&mut state.is_requested, true) {
+                step.is_due(step.now + TICK_INTERVAL);
+            }
+        }
         if self.progress.committed_generation < generation
             || find_pause(&fill.intent, step.are_migrations_paused).is_some()
         {
@@ -158,6 +166,9 @@ impl Reconciler {
         now: BootTime,
     ) {
         let file = self.file;
+        if let Ok(status) = &result {
+            self.space.sizes.measured_bytes.insert(object.id, status.stored_bytes);
+        }
         let tracker = self.get_tracker(object);
         tracker.fill.is_in_flight = false;
         if std::mem::take(&mut tracker.fill.is_outdated) && result.is_err() {

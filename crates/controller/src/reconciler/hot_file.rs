@@ -12,7 +12,8 @@ use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::record::{FileRecord, ObjectRecord, Replica, RunningMigration};
 use stripefs_layout::{BootTime, ReplicaId, TargetId};
 use stripefs_planning::hot_file::{BackOff, HotFilePolicy, Round, Verdict};
-use stripefs_planning::moves::plan_moves_avoiding;
+use stripefs_planning::moves::plan_moves;
+use stripefs_planning::object_sizes::ObjectSizes;
 use stripefs_protocol::metadata::{SlowdownBudget, WaitReason};
 use stripefs_protocol::storage::{CopyPriority, LoadCounters, MeasureLoad};
 use stripefs_rpc::Lane;
@@ -135,6 +136,7 @@ fn start_measurement(step: &mut Step) {
 fn plan_abandonment(
     step: &Step,
     migration: &RunningMigration,
+    sizes: &ObjectSizes,
     target: TargetId,
     slow_targets: &[TargetId],
 ) -> Option<Vec<FileChange>> {
@@ -155,7 +157,7 @@ fn plan_abandonment(
             ObjectChange::Reconfigure(Reconfiguration { members, abandoned, ..Reconfiguration::default() });
         changes.push(FileChange::Object { object: object.id, epoch: object.get_epoch(), change });
     }
-    let plan = plan_moves_avoiding(step.cluster, &record, &migration.intent, 0, slow_targets);
+    let plan = plan_moves(step.cluster, &record, &migration.intent, sizes, 0, slow_targets);
     let is_improvement = plan.blocked_targets.is_empty()
         && !plan.moves.iter().any(|planned| slow_targets.contains(&planned.destination));
     is_improvement.then_some(changes)
@@ -268,7 +270,8 @@ impl Reconciler {
         let policy = &mut self.migration.hot_file.policy;
         if migration.retry_count < MAX_REPLACEMENT_COUNT
             && policy.slow_targets.contains(&back_off.target)
-            && let Some(changes) = plan_abandonment(step, migration, back_off.target, &policy.slow_targets)
+            && let Some(changes) =
+                plan_abandonment(step, migration, &self.space.sizes, back_off.target, &policy.slow_targets)
         {
             tracing::info!(file = %step.file, migration = %migration.id, %server, "replacing a slow destination");
             policy.restart_copy();

@@ -1,10 +1,11 @@
 //! How requests and scans reach a file's reconciler, and learn of its progress.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use stripefs_layout::{FileId, Generation};
+use stripefs_layout::{FileId, Generation, ObjectId};
 use stripefs_protocol::metadata::{MetadataError, ProblemReport, RouteFailure, WaitReason};
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 
@@ -58,6 +59,8 @@ pub struct Mailbox {
     pub migration_progress: Mutex<ProgressMeter>,
     /// Of the running fill.
     pub fill_progress: Mutex<ProgressMeter>,
+    /// The objects whose writes fail for lack of space, and that no other target can take.
+    pub full_objects: Mutex<BTreeSet<ObjectId>>,
     pub wait_reason: Mutex<Option<WaitReason>>,
     pub job_wait_reason: Mutex<Option<WaitReason>>,
     pub restore_wait_reason: Mutex<Option<WaitReason>>,

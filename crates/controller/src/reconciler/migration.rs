@@ -11,7 +11,7 @@ use stripefs_controller_state::migration::swap::is_ready_to_swap;
 use stripefs_controller_state::record::{FileRecord, RunningMigration};
 use stripefs_layout::{BootTime, MigrationId, TargetId};
 use stripefs_planning::hash::hash_pair;
-use stripefs_planning::moves::{is_small_file, plan_moves, plan_moves_avoiding, plan_swap};
+use stripefs_planning::moves::{is_small_file, plan_moves, plan_swap};
 use stripefs_protocol::metadata::{ServerState, WaitReason};
 use stripefs_protocol::storage::CopyPriority;
 
@@ -87,8 +87,12 @@ impl Reconciler {
             && copies.any(|copy| cluster.is_draining(copy.target))
             && step.is_due(self.migration.next_drain_time)
         {
+            if !self.measure_objects(step) {
+                return None;
+            }
             let intent = create_drain_intent();
-            let plan = plan_moves(cluster, record, &intent, self.get_placement_seed());
+            let plan =
+                plan_moves(cluster, record, &intent, &self.space.sizes, self.get_placement_seed(), &[]);
             report_drain_blocker(step, &plan.blocked_targets, NO_DESTINATION);
             if !plan.moves.is_empty() {
                 return self.admit_migration(step, None, &intent, plan.moves);
@@ -101,7 +105,16 @@ impl Reconciler {
             self.migration.admission = Admission::Unrequested;
             return None;
         };
-        let plan = plan_moves(cluster, record, &intent, self.get_placement_seed());
+        if !self.measure_objects(step) {
+            return None;
+        }
+        let plan = plan_moves(cluster, record, &intent, &self.space.sizes, self.get_placement_seed(), &[]);
+        if plan.awaits_space {
+            self.migration.admission = Admission::Unrequested;
+            self.set_wait_reason(WaitReason::NoSpace);
+            step.is_due(step.now + DRAIN_RETRY_DELAY);
+            return None;
+        }
         // Any other migration without a move has arrived, as far as the cluster has servers for it.
         if (plan.moves.is_empty() && !intent.moves.is_empty()) || !plan.blocked_targets.is_empty() {
             // A restart must not abort the whole queue.
@@ -137,20 +150,24 @@ impl Reconciler {
         });
         if lacks_destination {
             let seed = hash_pair(self.get_placement_seed(), migration.retry_count.into());
-            let plan = plan_moves_avoiding(
+            let plan = plan_moves(
                 cluster,
                 record,
                 &migration.intent,
+                &self.space.sizes,
                 seed,
                 self.migration.hot_file.get_slow_targets(),
             );
             if migration.retry_count >= MAX_RETRY_COUNT {
-                return abort("its destinations failed repeatedly");
+                let reason = "its destinations failed repeatedly";
+                report_drain_blocker(step, &list_source_targets(record), reason);
+                return abort(reason);
             } else if plan.blocked_targets.is_empty() {
                 self.migration.blocked_since = None;
                 return Some(MigrationChange::ReplaceDestinations(plan.moves));
             }
             step.is_due(step.now + DRAIN_RETRY_DELAY);
+            report_drain_blocker(step, &plan.blocked_targets, NO_DESTINATION);
             self.set_wait_reason(WaitReason::NoDestination);
             let blocked_since = *self.migration.blocked_since.get_or_insert(step.now);
             return abort(NO_DESTINATION).filter(|_| step.is_due(blocked_since + DESTINATION_TIMEOUT));
@@ -182,9 +199,7 @@ impl Reconciler {
             return None;
         }
         let reason = format!("nothing could be copied for {STALL_TIMEOUT:?}");
-        let sources =
-            record.objects.iter().flat_map(|object| object.list_copies()).filter(|copy| copy.is_leaving);
-        report_drain_blocker(step, &sources.map(|source| source.target).collect::<Vec<_>>(), &reason);
+        report_drain_blocker(step, &list_source_targets(record), &reason);
         abort(&reason)
     }
 
@@ -210,6 +225,11 @@ impl Reconciler {
         self.mailbox.migration_progress.lock().record_bytes(now, bytes.0, bytes.1);
         bytes.1
     }
+}
+
+fn list_source_targets(record: &FileRecord) -> Vec<TargetId> {
+    let copies = record.objects.iter().flat_map(|object| object.list_copies());
+    copies.filter(|copy| copy.is_leaving).map(|source| source.target).collect()
 }
 
 /// Returns whether `migration` belongs to a drain, and all of its sources are back in service.

@@ -16,6 +16,7 @@ mod hot_file;
 mod mailbox;
 mod migration;
 mod restripe;
+mod space;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -34,7 +35,7 @@ use stripefs_controller_state::command::pause::find_pause;
 use stripefs_controller_state::record::tables::{FILES, MIGRATIONS};
 use stripefs_controller_state::record::{FileRecord, MigrationIntent, ObjectRecord};
 use stripefs_layout::{BootTime, Epoch, FileId, Generation, MigrationId, ObjectId, ReplicaId};
-use stripefs_planning::cluster::ClusterMap;
+use stripefs_planning::cluster::{ClusterMap, TICK_INTERVAL};
 use stripefs_protocol::backing::FillStatus;
 use stripefs_protocol::metadata::{FileError, MetadataError};
 use stripefs_protocol::storage::{CatchUpStatus, ObjectStatus, StorageError};
@@ -144,6 +145,7 @@ pub struct Reconciler {
     restripe: restripe::RestripeState,
     job: archive::JobState,
     restore: archive::RestoreState,
+    space: space::SpaceState,
     progress: Progress,
     /// The number of the last submission that was taken from the inbox.
     received_number: u64,
@@ -172,6 +174,7 @@ impl Reconciler {
             restripe: Default::default(),
             job: Default::default(),
             restore: Default::default(),
+            space: Default::default(),
             progress: Progress::default(),
             received_number: 0,
             last_activity: controller.runtime.get_boot_time(),
@@ -187,6 +190,7 @@ impl Reconciler {
                     tracing::error!(file = %self.file, %error, "cannot reconcile the file");
                 }
                 self.in_flight.clear();
+                self.controller.release_reservations(self.file);
                 self.controller.migration_end.notify_waiters();
                 None
             });
@@ -274,8 +278,15 @@ impl Reconciler {
         self.start_fill_calls(&mut step);
         self.start_damage_probes(&mut step);
         self.start_archive_job(&mut step);
-        let Step { changes, calls, wake_time, is_unsettled, .. } = step;
+        step.guard_drained_targets();
+        let Step { mut changes, calls, wake_time, is_unsettled, .. } = step;
         drop(cluster);
+
+        let wake_time = if self.update_reservations(&record, &mut changes) {
+            wake_time
+        } else {
+            Some(now + TICK_INTERVAL)
+        };
 
         self.in_flight.extend(calls);
         if !changes.is_empty() {

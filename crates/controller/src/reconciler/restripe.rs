@@ -10,7 +10,9 @@ use stripefs_controller_state::migration::restripe::Restripe;
 use stripefs_controller_state::record::{MigrationIntent, SealState};
 use stripefs_layout::{BootTime, MigrationId};
 use stripefs_planning::hash::hash_pair;
-use stripefs_planning::restripe::plan_restripe;
+use stripefs_planning::restripe::{RestripeBlocker, plan_restripe};
+use stripefs_planning::space::Reservations;
+use stripefs_protocol::metadata::WaitReason;
 use stripefs_protocol::storage::ObjectStatus;
 
 use super::admission::{Admission, build_request};
@@ -18,6 +20,7 @@ use super::{Event, Reconciler, Step};
 
 /// Writers wait at most this long for the seal, and then run for as long before the next try.
 const SEAL_TIMEOUT: Duration = Duration::from_secs(1);
+const SPACE_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_REFUSAL_COUNT: u32 = 2;
 
 #[derive(Default)]
@@ -27,6 +30,9 @@ pub struct RestripeState {
     /// When the current try began to seal the file, and whether the file had writers.
     seal: Option<(BootTime, bool)>,
     next_try: BootTime,
+    awaits_space: bool,
+    /// What the fill of the last plan needs.
+    pub reservations: Reservations,
 }
 
 impl Reconciler {
@@ -54,7 +60,17 @@ impl Reconciler {
             }
             return false;
         };
-        self.continue_restripe(step, id, &intent).unwrap_or_else(|reason| {
+        self.continue_restripe(step, id, &intent).unwrap_or_else(|blocker| {
+            let RestripeBlocker::Abort(reason) = blocker else {
+                self.restripe = RestripeState {
+                    next_try: step.now + SPACE_RETRY_DELAY,
+                    awaits_space: true,
+                    ..Default::default()
+                };
+                step.is_due(self.restripe.next_try);
+                self.set_wait_reason(WaitReason::NoSpace);
+                return false;
+            };
             tracing::warn!(file = %step.file, migration = %id, reason, "aborting a restripe");
             step.changes.push(FileChange::Migration(MigrationChange::Abort { id, reason }));
             (self.restripe.seal, self.restripe.admission) = (None, Admission::Unrequested);
@@ -67,15 +83,31 @@ impl Reconciler {
         step: &mut Step,
         id: MigrationId,
         intent: &MigrationIntent,
-    ) -> Result<bool, String> {
+    ) -> Result<bool, RestripeBlocker> {
         let (cluster, record, min_copies) = (step.cluster, step.record, step.controller.options.min_copies);
         let seed = hash_pair(self.seed, id.0);
         let create_plan = |sizes| plan_restripe(cluster, record, intent, sizes, min_copies, seed);
+        if step.awaits_space_account() {
+            return Ok(false);
+        } else if self.restripe.awaits_space {
+            // The last known sizes spare the file's writers a seal for each try.
+            let statuses = self.objects.values().filter_map(|tracker| tracker.configure.status.as_ref());
+            let size = statuses.map(|(_, status)| status.attributes.size).fold(record.size, u64::max);
+            let sizes =
+                record.objects.iter().map(|object| self.space.sizes.get_required_bytes(record, object));
+            if !step.is_due(self.restripe.next_try) {
+                self.set_wait_reason(WaitReason::NoSpace);
+                return Ok(false);
+            } else if let Err(blocker @ RestripeBlocker::AwaitsSpace) = create_plan((size, sizes.sum())) {
+                return Err(blocker);
+            }
+        }
         let state = &mut self.restripe;
+        state.awaits_space = false;
         if state.admission.needs_request(intent.priority) {
             // The size of an unsealed file is not known yet.
             let size = if record.is_immutable() { record.size } else { u64::MAX };
-            let plan = create_plan((size, 0))?;
+            let (plan, _) = create_plan((size, 0))?;
             let sources = record.objects.iter().map(|object| object.get_primary().target);
             let request = build_request(record, intent.priority, sources.chain(plan.list_targets()));
             state.admission.request_slots(step, request, self.scan_permit.as_ref(), Event::RestripeSlots);
@@ -102,7 +134,8 @@ impl Reconciler {
             let overflow =
                 overflows.filter(|(_, range)| !range.is_empty()).max_by_key(|(_, range)| range.end);
             let size = overflow.as_ref().map_or(size, |(_, range)| range.end);
-            let plan = create_plan((size, statuses.iter().map(|status| status.stored_bytes).sum()))?;
+            let (plan, reservations) =
+                create_plan((size, statuses.iter().map(|status| status.stored_bytes).sum()))?;
             let sequences = ids().zip(statuses.iter().map(|status| status.committed)).collect();
             let restripe = Restripe {
                 id,
@@ -113,6 +146,7 @@ impl Reconciler {
                 unseals: had_writers,
             };
             step.changes.push(FileChange::Backing(BackingChange::Restripe(Box::new(restripe))));
+            self.restripe.reservations = reservations;
         } else if is_refused
             || (step.is_due(start_time + SEAL_TIMEOUT) && self.generation.has_write_demands())
         {

@@ -11,9 +11,11 @@ use stripefs_controller_state::record::tables::{
     Counters, DAMAGED_FILES, FILES, MIGRATIONS, QUEUED_MIGRATIONS, RUNNING_MIGRATIONS, TargetCounts,
 };
 use stripefs_layout::{DEFAULT_COPY_COUNT, MigrationId};
+use stripefs_planning::cluster::Pool;
 use stripefs_protocol::metadata::{
     Capacity, DataStatus, DiskHealth, GetMigrations, ListMigrations, MetadataError, MigrationPhase,
-    MigrationReport, ServerState, ServerStatus, SetRevocation, SetServerState, TargetStatus, WaitReason,
+    MigrationReport, PoolCapacity, ServerState, ServerStatus, SetRevocation, SetServerState, TargetStatus,
+    WaitReason,
 };
 
 use crate::Controller;
@@ -29,15 +31,14 @@ impl Controller {
     /// Leaves `file_count` zero.
     pub fn get_capacity(&self) -> Result<Capacity, MetadataError> {
         let cluster = self.cluster.read();
-        let mut capacity = Capacity::default();
-        for (&id, target) in cluster.targets.iter().filter(|(id, _)| !cluster.is_lost(**id)) {
-            let copy_count = u64::from(DEFAULT_COPY_COUNT);
-            capacity.total_bytes =
-                capacity.total_bytes.saturating_add(target.usage.capacity_bytes / copy_count);
-            if cluster.is_reachable(id) && !cluster.is_draining(id) {
-                capacity.available_bytes =
-                    capacity.available_bytes.saturating_add(target.usage.available_bytes / copy_count);
-            }
+        let (mut capacity, copy_count) = (Capacity::default(), u64::from(DEFAULT_COPY_COUNT));
+        for (name, Pool { space, .. }) in &cluster.pools {
+            let (available_bytes, headroom_bytes) =
+                (space.get_available_bytes() / copy_count, space.headroom_bytes);
+            let total_bytes = space.capacity_bytes.saturating_sub(headroom_bytes) / copy_count;
+            capacity.total_bytes = capacity.total_bytes.saturating_add(total_bytes);
+            capacity.available_bytes = capacity.available_bytes.saturating_add(available_bytes);
+            capacity.pools.push(PoolCapacity { pool: name.clone(), available_bytes, headroom_bytes });
         }
         Ok(capacity)
     }

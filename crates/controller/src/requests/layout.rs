@@ -126,6 +126,8 @@ impl Controller {
     }
 
     fn build_grant(&self, request: &GetLayout, record: &FileRecord) -> LayoutGrant {
+        let mailbox = self.mailboxes.lock().get(&request.file).cloned();
+        let full_objects = mailbox.map(|mailbox| mailbox.full_objects.lock().clone()).unwrap_or_default();
         let cluster = self.cluster.read();
         let is_sealed = record.seal_state == SealState::Sealed;
         let mode = if is_sealed { AccessMode::Read } else { request.mode };
@@ -135,6 +137,7 @@ impl Controller {
             primary: cluster.get_location(object.get_primary()),
             is_damaged: !object.damaged_ranges.is_empty(),
             is_lost: is_object_lost(&cluster, object),
+            is_full: full_objects.contains(&object.id),
         };
         LayoutGrant {
             capability: self.capability_key.sign_capability(request.file, record.generation, mode),
@@ -178,7 +181,10 @@ impl Controller {
 
     /// Call after a command of the namespace has changed or deleted the file, or queued a migration of it.
     pub fn notify_file_changed(self: &Arc<Self>, file: FileId) {
-        let Ok(record) = self.load_file(file) else { return self.wake_reconciler(file) };
+        let Ok(record) = self.load_file(file) else {
+            self.release_reservations(file);
+            return self.wake_reconciler(file);
+        };
         self.locks.revoke_locks(file, record.generation);
         if !record.queued_migrations.is_empty() {
             self.queue_change.notify_waiters();

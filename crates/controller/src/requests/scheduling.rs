@@ -14,6 +14,7 @@ use stripefs_layout::{MigrationId, Placement, ReplicaId, TargetId};
 use stripefs_planning::balance::plan_balance;
 use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::failover::list_unfenced_write_sets;
+use stripefs_planning::object_sizes::ObjectSizes;
 use stripefs_planning::placement::Candidates;
 use stripefs_protocol::metadata::*;
 use stripefs_protocol::storage::{CompareReplicas, CopyPriority};
@@ -193,6 +194,44 @@ pub(crate) fn find_stop_blocker(
     let placement = Placement { pool: record.get_placement().pool, ..Placement::default() };
     let candidates = Candidates::new(cluster, &placement, 0, true);
     let spare = candidates.list_targets(0).filter(|target| !stopped.contains(target));
-    let domains: BTreeSet<_> = spare.map(|target| cluster.get_domain(target)).collect();
-    (domains.len() < min_copies.into()).then_some(StopBlocker::TooFewDomains)
+    let spare: Vec<_> = spare.collect();
+    let domains: BTreeSet<_> = spare.iter().map(|&target| cluster.get_domain(target)).collect();
+    if domains.len() < min_copies.into() {
+        return Some(StopBlocker::TooFewDomains);
+    }
+    (!can_replace_members(cluster, record, stopped, &spare, min_copies)).then_some(StopBlocker::NoSpace)
+}
+
+/// Returns whether `spare` has room for all data of the `stopped` targets, and for each replacement that the writes of
+/// `record` need.
+fn can_replace_members(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    stopped: &BTreeSet<TargetId>,
+    spare: &[TargetId],
+    min_copies: u8,
+) -> bool {
+    let pool = record.get_placement().pool;
+    let in_pool =
+        stopped.iter().filter(|&&target| pool.is_none() || pool == cluster.get_server(target).record.pool);
+    let stopped_bytes =
+        in_pool.map(|&target| cluster.get_space(target).usage.stored_bytes).fold(0, u64::saturating_add);
+    let spare_bytes = spare.iter().map(|&target| cluster.get_space(target).get_unreserved_bytes());
+    let has_total_room = stopped_bytes <= spare_bytes.fold(0, u64::saturating_add);
+    record.objects.iter().all(|object| {
+        let (leaving, staying): (Vec<&Replica>, _) =
+            object.list_copies().partition(|copy| stopped.contains(&copy.target));
+        let Some(source) = leaving.first().filter(|_| staying.len() < min_copies.into()) else { return true };
+        let mut required_bytes = ObjectSizes::default().get_required_bytes(record, object);
+        if !record.is_immutable() {
+            // The record has no current size, so the mean of the target's replicas stands in for it.
+            let usage = cluster.get_space(source.target).usage;
+            required_bytes = required_bytes.max(usage.stored_bytes / usage.replica_count.max(1));
+        }
+        has_total_room
+            && spare.iter().any(|&target| {
+                staying.iter().all(|copy| cluster.get_domain(copy.target) != cluster.get_domain(target))
+                    && cluster.get_space(target).has_room(required_bytes)
+            })
+    })
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use stripefs_controller_state::command::Command;
 use stripefs_controller_state::command::membership::Register;
+use stripefs_layout::DEFAULT_COPY_COUNT;
 use stripefs_protocol::metadata::{
     DiskIdentity, Heartbeat, HeartbeatResponse, MetadataError, RegisterServer, Registration, ReportProblems,
     ReportStop, TargetRegistration,
@@ -85,7 +86,14 @@ impl Controller {
         {
             return Err(MetadataError::NotLeader { leader: None });
         }
-        Ok(HeartbeatResponse { is_registered: cluster.record_heartbeat(&heartbeat), tier })
+        let pool = cluster.pools.get(&cluster.servers[&heartbeat.server].record.pool);
+        let budget_bytes = pool.and_then(|pool| pool.space.get_growth_budget());
+        let growth_budget_bytes = budget_bytes.map(|bytes| bytes / u64::from(DEFAULT_COPY_COUNT));
+        Ok(HeartbeatResponse {
+            is_registered: cluster.record_heartbeat(&heartbeat),
+            tier,
+            growth_budget_bytes,
+        })
     }
 
     pub fn record_relayed_heartbeat(&self, heartbeat: &Heartbeat) {

@@ -31,7 +31,8 @@ impl Replica {
                     // The leader cannot send to this server either, so it does not count as up.
                     MetadataRequest::Server(ServerRequest::Heartbeat(heartbeat)) => {
                         leader.controller.record_relayed_heartbeat(&heartbeat);
-                        let response = HeartbeatResponse { is_registered: true, tier: None };
+                        let response =
+                            HeartbeatResponse { is_registered: true, tier: None, growth_budget_bytes: None };
                         Ok(Frame::encode(&Ok::<_, MetadataError>(response)))
                     }
                     request => leader.answer_request(&sender_name, request).await,

@@ -3,6 +3,7 @@
 //! Time is counted in ticks of the monitor task. A leader that is paused or overloaded counts fewer ticks,
 //! so it does not mistake its own delay for the silence of others.
 
+mod pools;
 mod slow_disks;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,8 +18,10 @@ use stripefs_protocol::metadata::{DiskHealth, Heartbeat, ServerState, TargetUsag
 use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
 
+pub use self::pools::{Pool, SpaceDefect, USAGE_DELAY_TICKS};
 use self::slow_disks::SpeedState;
 use crate::hash::get_ring_position;
+use crate::space::Reservations;
 
 pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -74,6 +77,8 @@ pub struct Target {
     is_stalled_alone: bool,
     /// The tick since which the target has been unavailable.
     outage_tick: Option<u64>,
+    /// The referenced replicas that remain, while the target is drained or repaired.
+    evacuation_count: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -91,6 +96,11 @@ pub struct ClusterMap {
     pub targets: IndexMap<TargetId, Target, FxBuildHasher>,
     /// All targets, in the order in which placement visits them.
     pub ring: Vec<TargetId>,
+    /// The sum of all files' reservations.
+    pub reservations: Reservations,
+    /// As of the last tick.
+    pub pools: BTreeMap<Option<String>, Pool>,
+    pub defect: Option<SpaceDefect>,
     /// The tick of the last report about each pair of servers, lower ID first.
     failed_links: BTreeMap<(ServerId, ServerId), u64>,
 }
@@ -144,6 +154,7 @@ impl ClusterMap {
         }
         self.ring = self.targets.keys().copied().collect();
         self.ring.sort_by_key(|&target| get_ring_position(target));
+        self.update_pools();
         self.membership_revision = revision;
         self.has_unannounced_change = true;
     }
@@ -235,6 +246,7 @@ impl ClusterMap {
             let has_become_stable = tick - server.regular_since_tick == STABLE_TICKS;
             self.has_unannounced_change |= has_expired || has_become_stable;
         }
+        self.update_pools();
     }
 
     fn detect_silent_servers(&mut self) -> bool {
@@ -439,6 +451,7 @@ impl Target {
             last_stall_tick: None,
             is_stalled_alone: false,
             outage_tick: None,
+            evacuation_count: None,
         }
     }
 

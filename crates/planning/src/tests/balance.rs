@@ -37,7 +37,8 @@ fn relief_needs_a_full_target_and_another_with_room() {
     let plan_sizes =
         |targets: &[_]| list_planned_sizes(plan_low_space_rebalance(&create_fixture(targets).cluster));
     assert_eq!(plan_sizes(&[[100, 95, 5], [100, 85, 15], [100, 0, 100]]), [80, 85, 80]);
-    assert_eq!(plan_sizes(&[[100, 95, 5], [100, 76, 24]]), [91, 80]);
+    assert_eq!(plan_sizes(&[[100, 95, 5], [100, 77, 23]]), [86, 86], "the mean is below 20%");
+    assert_eq!(plan_sizes(&[[100, 95, 5], [100, 91, 9]]), [], "all are nearly full");
     assert_eq!(plan_sizes(&[[100, 89, 11], [100, 0, 100]]), []);
     assert_eq!(plan_sizes(&[[100, 95, 5], [100, 0, 5]]), [], "one file system");
 }

@@ -30,7 +30,7 @@ impl Fixture {
 
     fn plan_moves(&self, id: Option<MigrationId>) -> MovePlan {
         let intent = id.map_or_else(create_drain_intent, |id| self.get_report(id).intent);
-        plan_moves(&self.cluster, &self.get_record(), &intent, 1)
+        plan_moves(&self.cluster, &self.get_record(), &intent, &Default::default(), 1, &[])
     }
 
     fn change_migration(&mut self, change: MigrationChange) -> Result<(), MetadataError> {

@@ -314,4 +314,14 @@ pub struct Capacity {
     pub total_bytes: u64,
     pub available_bytes: u64,
     pub file_count: u64,
+    pub pools: Vec<PoolCapacity>,
+}
+
+/// One pool's part of a [`Capacity`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PoolCapacity {
+    pub pool: Option<String>,
+    pub available_bytes: u64,
+    /// Kept free for the loss of a failure domain, with every copy counted.
+    pub headroom_bytes: u64,
 }

@@ -32,6 +32,8 @@ pub enum WaitReason {
          and the slowdown budget is {budget}"
     )]
     HotFile { server: ServerId, slowdown_percent: u8, budget: SlowdownBudget },
+    #[error("its new replicas do not fit until other copies end or files are deleted")]
+    NoSpace,
 }
 
 /// Pauses or resumes migrations. One that has started to mirror finishes regardless.
@@ -143,6 +145,8 @@ pub enum StopBlocker {
     LastCopy,
     #[error("too few other failure domains are available for its writes")]
     TooFewDomains,
+    #[error("the other servers have too little space to take over its writes")]
+    NoSpace,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

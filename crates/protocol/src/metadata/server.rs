@@ -119,6 +119,8 @@ pub struct HeartbeatResponse {
     pub is_registered: bool,
     /// The archive tier's configuration, if it is newer than the server's.
     pub tier: Option<TierConfiguration>,
+    /// The file data that the primaries of each target may add until the next reply. `None` is no limit.
+    pub growth_budget_bytes: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -139,6 +141,8 @@ pub enum Problem {
     },
     /// A checksum failed on a replica that cannot repair itself.
     ReplicaCorrupt(ReplicaId),
+    /// The primary refuses writes that add data, because its target's growth budget is exhausted.
+    BudgetExhausted,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -104,6 +104,8 @@ struct Copier<'a> {
     call: &'a CatchUp,
     pass: Pass,
     status: CatchUpStatus,
+    /// What the destination stored when the call began.
+    initial_stored_bytes: u64,
     /// The size and the completion of each import.
     unflushed: VecDeque<(u64, BoxFuture<'static, Result<(), StorageError>>)>,
 }
@@ -123,7 +125,10 @@ pub(crate) async fn run_catch_up(target: Arc<Target>, call: CatchUp) -> Result<C
             Pass { required, ..Pass::default() }
         }
     };
+    // A replica that this call has created is not in the store yet.
+    let initial_info = target.read_store(move |store| store.get_replica_info(replica)).await;
     let mut copier = Copier {
+        initial_stored_bytes: initial_info.map_or(0, |info| info.stored_bytes),
         target: &target,
         call: &call,
         pass,
@@ -131,6 +136,9 @@ pub(crate) async fn run_catch_up(target: Arc<Target>, call: CatchUp) -> Result<C
         unflushed: VecDeque::new(),
     };
     let outcome = copier.continue_pass().await;
+    if !matches!(outcome, Ok(false)) {
+        target.repairs.release_space(replica);
+    }
     // The cursor is worth keeping only if everything before it is stored.
     copier.wait_for_imports(0, 0).await?;
     let Copier { mut pass, status, .. } = copier;
@@ -162,9 +170,6 @@ impl Copier<'_> {
         let runtime = &self.target.node.runtime;
         let deadline = runtime.get_boot_time() + self.call.duration;
         while let Some(source) = self.find_next_source() {
-            if self.target.is_full() {
-                return Err(StorageError::NoSpace);
-            }
             let delay = self.pass.next_fetch.min(deadline) - runtime.get_boot_time();
             if !delay.is_zero() {
                 runtime.sleep(delay).await;
@@ -264,6 +269,7 @@ impl Copier<'_> {
             if priority == CopyPriority::Drain {
                 self.target.scheduler.record_drain_fetch(file, source.replica, response.stored_bytes);
             }
+            self.check_space(&response)?;
             if is_new_source {
                 let cursor = self.create_cursor(source.replica, &response).await?;
                 if is_inquiry && !cursor.versions.is_empty() {
@@ -282,6 +288,26 @@ impl Copier<'_> {
         let window = self.target.scheduler.get_import_window(IoClass::Copy(priority));
         self.wait_for_imports(MAX_UNFLUSHED_CHUNK_COUNT.max(2 * fetch_count), window).await?;
         Ok(error.map_or(Ok(self.pass.cursor.is_none()), Err))
+    }
+
+    /// Fails unless the rest of the source fits, so that a copy that cannot end does not fill the target. A repair
+    /// also reserves that space, whereas a migration yields it to clients.
+    fn check_space(&self, response: &FetchResponse) -> Result<(), StorageError> {
+        let (target, chunk_bytes) = (self.target, count_data_bytes(&response.extents));
+        let stored_bytes = self.initial_stored_bytes + self.status.copied_bytes;
+        let required_bytes = response.stored_bytes.saturating_sub(stored_bytes).max(chunk_bytes);
+        let has_room = if self.call.is_repair {
+            let (replica, now) = (self.call.destination.replica, target.node.runtime.get_boot_time());
+            target.repairs.reserve_space(
+                replica,
+                required_bytes,
+                target.store.get_usage().available_bytes,
+                now,
+            )
+        } else {
+            required_bytes <= target.get_unreserved_bytes()
+        };
+        if has_room { Ok(()) } else { Err(StorageError::NoSpace) }
     }
 
     async fn create_cursor(

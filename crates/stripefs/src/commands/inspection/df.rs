@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use clap::{ArgAction, Args};
 use serde_json::json;
 use stripefs_layout::{DEFAULT_COPY_COUNT, KIB};
-use stripefs_protocol::metadata::{DiskHealth, ServerState, ServerStatus, TargetStatus};
+use stripefs_protocol::metadata::{DiskHealth, GetCapacity, ServerState, ServerStatus, TargetStatus};
 
 use crate::commands::common::connection::ClusterSelector;
 use crate::monitoring::servers::{Space, get_state_name, list_targets};
@@ -47,13 +47,17 @@ impl DfArguments {
     }
 
     pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
-        let mut status = selector.connect_administration().await?.get_status().await?;
+        let administration = selector.connect_administration().await?;
+        let mut status = administration.get_status().await?;
+        let mut pools = administration.call(GetCapacity).await?.pools;
         if let Some(pool) = &self.pool {
             status.servers.retain(|server| server.pool == self.pool && server.state != ServerState::Removed);
+            pools.retain(|capacity| capacity.pool == self.pool);
             ensure!(!status.servers.is_empty(), "no storage server is in pool {pool:?}");
         }
         let total = Space::sum_servers(&status.servers);
-        let usable_bytes = total.available_bytes / u64::from(DEFAULT_COPY_COUNT);
+        let usable_bytes = pools.iter().map(|pool| pool.available_bytes).fold(0, u64::saturating_add);
+        let headroom_bytes = pools.iter().map(|pool| pool.headroom_bytes).fold(0, u64::saturating_add);
         let targets = list_targets(&status.servers)
             .map(|(server, target)| (server, target, Space::default().add_target(server, target)));
         if self.json {
@@ -68,6 +72,7 @@ impl DfArguments {
                 "targets": targets.collect::<Vec<_>>(),
                 "total": total,
                 "usable_bytes": usable_bytes,
+                "headroom_bytes": headroom_bytes,
                 "file_count": status.file_count,
             }));
         }
@@ -101,6 +106,12 @@ impl DfArguments {
             ["TARGET", "SERVER", "POOL", "STATE", size_header, "STORED", "AVAILABLE", "USE%"],
             rows,
         ))?;
+        if headroom_bytes > 0 {
+            print_line(format_args!(
+                "{} are headroom for the loss of a failure domain",
+                format_size(headroom_bytes)
+            ))?;
+        }
         print_line(format_args!(
             "{} of new files fit, with {DEFAULT_COPY_COUNT} copies",
             format_size(usable_bytes)

@@ -1,0 +1,265 @@
+//! Measures a file's objects, and keeps its reservations in the cluster's space account current.
+//!
+//! Reservations follow from the record, so a new leader rebuilds them when it scans the unfinished work.
+
+use std::time::Duration;
+
+use stripefs_controller_state::command::file::FileChange;
+use stripefs_controller_state::command::object::{MemberChoice, ObjectChange};
+use stripefs_controller_state::migration::MigrationChange;
+use stripefs_controller_state::migration::backing::BackingChange;
+use stripefs_controller_state::record::{FileRecord, ObjectRecord, Replica};
+use stripefs_layout::{BootTime, FileId, TargetId};
+use stripefs_planning::cluster::{ClusterMap, SpaceDefect, TICK_INTERVAL, USAGE_DELAY_TICKS};
+use stripefs_planning::object_sizes::ObjectSizes;
+use stripefs_planning::space::Reservations;
+
+use super::failure_reports::FailureKind;
+use super::{Reconciler, Step};
+use crate::Controller;
+
+const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(2);
+/// After this long a plan uses the earlier size of an object whose primary does not answer.
+const MEASUREMENT_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct SpaceState {
+    pub sizes: ObjectSizes,
+    measurement_time: Option<BootTime>,
+    /// What the proposal in flight reserves, and the revision of the record that it was planned from.
+    proposal: Option<(u64, Reservations)>,
+    /// The running restore has its reservation.
+    is_restore_reserved: bool,
+    /// What the account has of this file, unless an earlier reconciler has left that.
+    published: Option<Reservations>,
+}
+
+/// Returns the targets on which `change` creates replicas.
+fn list_new_targets(change: &FileChange) -> Vec<TargetId> {
+    match change {
+        FileChange::PrepareWrite { components, .. }
+        | FileChange::Backing(BackingChange::Restore { components, .. }) => {
+            components.iter().flat_map(|(_, write_sets)| write_sets.concat()).collect()
+        }
+        FileChange::Object { change: ObjectChange::Reconfigure(plan), .. } => {
+            let get_new_target = |member: &MemberChoice| match *member {
+                MemberChoice::Replacement(target) => Some(target),
+                MemberChoice::Existing(_) => None,
+            };
+            plan.members.iter().filter_map(get_new_target).collect()
+        }
+        // Migrations and restripes are refused on any draining server.
+        _ => Vec::new(),
+    }
+}
+
+impl Step<'_> {
+    /// Makes the command fail if a target's drain finishes before it is applied.
+    pub(super) fn guard_drained_targets(&mut self) {
+        let targets: Vec<_> = self.changes.iter().flat_map(list_new_targets).collect();
+        if !targets.is_empty() && !self.cluster.has_defect(SpaceDefect::UseDrainedTargets) {
+            self.changes.insert(0, FileChange::RequireUndrainedTargets(targets));
+        }
+    }
+
+    /// Returns whether the account lacks the copies of earlier leaders or current usage, and schedules a step if so.
+    pub(super) fn awaits_space_account(&mut self) -> bool {
+        self.cluster.tick < USAGE_DELAY_TICKS && !self.is_due(self.now + TICK_INTERVAL)
+    }
+}
+
+impl Controller {
+    /// Replaces the reservations of `file`, and returns the previous ones.
+    pub(crate) fn replace_reservations(
+        &self,
+        cluster: &mut ClusterMap,
+        file: FileId,
+        reservations: &Reservations,
+    ) -> Reservations {
+        let mut files = self.file_reservations.lock();
+        let previous = if reservations.is_empty() {
+            files.remove(&file)
+        } else {
+            files.insert(file, reservations.clone())
+        };
+        let previous = previous.unwrap_or_default();
+        cluster.reservations.remove_reservations(&previous);
+        cluster.reservations.add_reservations(reservations);
+        previous
+    }
+
+    pub(crate) fn release_reservations(&self, file: FileId) {
+        if self.has_reservations(file) {
+            self.replace_reservations(&mut self.cluster.write(), file, &Reservations::default());
+        }
+    }
+
+    fn has_reservations(&self, file: FileId) -> bool {
+        self.file_reservations.lock().contains_key(&file)
+    }
+}
+
+impl Reconciler {
+    /// Returns whether the objects' sizes are recent enough for a plan, and otherwise asks the primaries.
+    pub(super) fn measure_objects(&mut self, step: &mut Step) -> bool {
+        if step.record.is_immutable() {
+            return true;
+        }
+        let time = self.space.measurement_time.filter(|&time| step.now - time < MEASUREMENT_LIFETIME);
+        if time.is_none() {
+            self.objects.values_mut().for_each(|tracker| tracker.configure.is_requested = true);
+        }
+        let time = *self.space.measurement_time.insert(time.unwrap_or(step.now));
+        self.objects.values().all(|tracker| !tracker.configure.is_requested)
+            || step.is_due(time + MEASUREMENT_TIMEOUT)
+    }
+
+    /// Returns what `replica` is known to store.
+    fn get_written_bytes(&self, record: &FileRecord, object: &ObjectRecord, replica: &Replica) -> u64 {
+        let tracker = &self.objects[&object.id];
+        if !replica.is_complete {
+            tracker.copies.get(&replica.id).map_or(0, |copy| copy.stored_bytes)
+        } else if record.backing.is_some() && object.freeze.is_none() && !tracker.fill.is_finished() {
+            self.space.sizes.measured_bytes.get(&object.id).copied().unwrap_or(0)
+        } else {
+            u64::MAX
+        }
+    }
+
+    /// Returns how the targets' usage changes once the file has only its final replicas.
+    fn compute_reservations(&self, record: &FileRecord) -> Reservations {
+        let mut reservations = Reservations::default();
+        for object in &record.objects {
+            let required_bytes = self.space.sizes.get_required_bytes(record, object);
+            for replica in &object.replicas {
+                let is_in_use = object.is_member(replica.id) || replica.is_destination();
+                let written_bytes = self.get_written_bytes(record, object, replica);
+                if is_in_use {
+                    reservations
+                        .add_unwritten_bytes(replica.target, required_bytes.saturating_sub(written_bytes));
+                }
+                // A replacement that has left the write set has never held the whole object.
+                let is_whole_standby = !is_in_use && !replica.is_replacement && !replica.is_new;
+                if is_whole_standby || (is_in_use && (replica.is_leaving || object.freeze.is_some())) {
+                    reservations.add_releasable_bytes(replica.target, required_bytes);
+                }
+            }
+        }
+        reservations
+    }
+
+    /// Returns the reservations for the replicas that `changes` create, and whether the changes must wait if those do
+    /// not fit. A failover must not.
+    fn compute_proposal(&self, record: &FileRecord, changes: &[FileChange]) -> (Reservations, bool) {
+        let (mut reservations, mut is_optional) = (Reservations::default(), false);
+        let get_required_bytes = |id| {
+            record.find_object(id).map_or(0, |object| self.space.sizes.get_required_bytes(record, object))
+        };
+        for change in changes {
+            match change {
+                FileChange::Object { object, .. } => {
+                    for target in list_new_targets(change) {
+                        reservations.add_unwritten_bytes(target, get_required_bytes(*object));
+                    }
+                }
+                FileChange::Migration(
+                    MigrationChange::Begin { moves, .. } | MigrationChange::ReplaceDestinations(moves),
+                ) => {
+                    for planned in moves {
+                        reservations
+                            .add_unwritten_bytes(planned.destination, get_required_bytes(planned.object));
+                    }
+                    is_optional = true;
+                }
+                FileChange::Backing(BackingChange::Restripe(_)) => {
+                    reservations.add_reservations(&self.restripe.reservations);
+                    is_optional = true;
+                }
+                _ => {}
+            }
+        }
+        (reservations, is_optional)
+    }
+
+    /// Returns whether the fill of a restore may run. A read needs no space, so it is served either way.
+    pub(super) fn has_restore_space(&self) -> bool {
+        self.space.is_restore_reserved
+    }
+
+    /// Publishes the file's reservations. Discards `changes` and returns false if another file has taken their space
+    /// since they were planned. The caller must not hold the lock of the cluster map.
+    pub(super) fn update_reservations(&mut self, record: &FileRecord, changes: &mut Vec<FileChange>) -> bool {
+        let (controller, is_proposing) = (self.controller.clone(), self.is_proposing);
+        self.space.sizes.measured_bytes.retain(|&id, _| record.find_object(id).is_some());
+        self.space.proposal.take_if(|(revision, _)| !is_proposing || *revision != record.revision);
+        let mut reservations = self.compute_reservations(record);
+        self.space.is_restore_reserved &= record.get_restore().is_some();
+        if record.get_restore().is_some() && !self.space.is_restore_reserved {
+            let mut cluster = controller.cluster.write();
+            let mut added = reservations.clone();
+            added.remove_reservations(
+                &controller.file_reservations.lock().get(&self.file).cloned().unwrap_or_default(),
+            );
+            self.space.is_restore_reserved = cluster.has_spare_bytes(&added);
+            if self.space.is_restore_reserved {
+                cluster.charge_spare_bytes(&added);
+                self.mailbox.wake_signal.notify_one();
+            } else {
+                reservations = Reservations::default();
+            }
+        }
+        let (planned, is_optional) = self.compute_proposal(record, changes);
+        self.space.proposal.iter().for_each(|(_, proposed)| reservations.add_reservations(proposed));
+        let is_unchanged = match &self.space.published {
+            Some(published) => *published == reservations,
+            None => reservations.is_empty() && !controller.has_reservations(self.file),
+        };
+        if is_unchanged && planned.is_empty() {
+            return true;
+        }
+
+        let mut cluster = controller.cluster.write();
+        let previous = controller.replace_reservations(&mut cluster, self.file, &reservations);
+        let overcommitted: Vec<_> = reservations
+            .list_unwritten_bytes()
+            .filter(|&(target, bytes)| {
+                bytes > previous.get_reservation(target).unwritten_bytes
+                    && cluster.get_space(target).get_unreserved_bytes() == 0
+            })
+            .map(|(target, _)| target)
+            .collect();
+        let has_room = !is_optional
+            || planned
+                .list_unwritten_bytes()
+                .all(|(target, bytes)| cluster.get_space(target).has_room(bytes));
+        if !has_room {
+            changes.clear();
+        } else if !planned.is_empty() {
+            reservations.add_reservations(&planned);
+            controller.replace_reservations(&mut cluster, self.file, &reservations);
+            self.space.proposal = Some((record.revision, planned));
+        }
+        drop(cluster);
+        self.space.published = Some(reservations);
+        self.report_misplaced_replacements(record, &overcommitted);
+        has_room
+    }
+
+    /// A failover cannot ask a dead primary for its size, so a replacement may turn out not to fit. It is nearly
+    /// empty then, and cheap to move.
+    fn report_misplaced_replacements(&mut self, record: &FileRecord, overcommitted: &[TargetId]) {
+        for object in record.objects.iter().filter(|_| !overcommitted.is_empty()) {
+            for member in object.list_members().filter(|member| member.is_replacement) {
+                if overcommitted.contains(&member.target) {
+                    self.add_failure_report(
+                        object,
+                        member.id,
+                        FailureKind::Full,
+                        self.controller.runtime.get_boot_time(),
+                    );
+                    self.mailbox.wake_signal.notify_one();
+                }
+            }
+        }
+    }
+}

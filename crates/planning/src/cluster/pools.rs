@@ -1,0 +1,144 @@
+//! Applies the [space account](crate::space) to the cluster's targets and pools.
+
+use std::collections::BTreeMap;
+
+use stripefs_controller_state::record::rebalance::scale_bytes;
+use stripefs_layout::TargetId;
+use stripefs_protocol::metadata::ServerState;
+
+use super::ClusterMap;
+use crate::space::{PoolMember, PoolSpace, Reservations, TargetSpace};
+
+/// Two heartbeats, after which the reported usage reflects a swap or a deletion.
+pub const USAGE_DELAY_TICKS: u64 = 6;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Pool {
+    pub space: PoolSpace,
+    /// The tick since which the pool has been at its limit.
+    limit_tick: Option<u64>,
+    last_deletion_tick: Option<u64>,
+}
+
+/// A rule to break on purpose. It has no effect without the `fault-injection` feature.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SpaceDefect {
+    ReplaceLastCompleteMember,
+    UseDrainedTargets,
+    KeepPoolFull,
+}
+
+impl ClusterMap {
+    pub fn has_defect(&self, defect: SpaceDefect) -> bool {
+        cfg!(feature = "fault-injection") && self.defect == Some(defect)
+    }
+
+    pub(super) fn update_pools(&mut self) {
+        let mut members = BTreeMap::<_, Vec<_>>::new();
+        for (&id, target) in &self.targets {
+            let server = &self.get_server(id).record;
+            let is_in_service = server.state == ServerState::Active && !self.is_lost(id);
+            if !is_in_service && target.evacuation_count == Some(0) {
+                continue;
+            }
+            let usage = target.usage;
+            // The last report of a target that is down still includes the replicas that were rebuilt since.
+            let needed_bytes = match target.evacuation_count.filter(|_| !self.is_reachable(id)) {
+                Some(count) => {
+                    scale_bytes(usage.stored_bytes, count.min(usage.replica_count), usage.replica_count)
+                }
+                None => usage.stored_bytes,
+            };
+            members.entry(&server.pool).or_default().push(PoolMember {
+                domain: &server.failure_domain,
+                space: self.get_space(id),
+                takes_data: is_in_service && self.is_reachable(id),
+                needed_bytes,
+            });
+        }
+        let update_pool = |(name, members): (&Option<String>, _)| {
+            let (previous, space) =
+                (self.pools.get(name).copied().unwrap_or_default(), PoolSpace::new(members));
+            if self.has_defect(SpaceDefect::KeepPoolFull) && previous.limit_tick.is_some() {
+                return (name.clone(), previous);
+            }
+            let limit_tick = space.is_at_limit().then(|| previous.limit_tick.unwrap_or(self.tick));
+            (name.clone(), Pool { space, limit_tick, ..previous })
+        };
+        self.pools = members.into_iter().map(update_pool).collect();
+    }
+
+    /// Records how many referenced replicas remain on a target that is drained or repaired. Others have `None`.
+    pub fn record_evacuation_count(&mut self, target: TargetId, count: Option<u64>) {
+        self.targets[&target].evacuation_count = count;
+    }
+
+    pub fn record_deletion(&mut self, target: TargetId) {
+        let server = &self.servers[&self.targets[&target].record.server];
+        if let Some(pool) = self.pools.get_mut(&server.record.pool) {
+            pool.last_deletion_tick = Some(self.tick);
+        }
+    }
+
+    /// Returns whether the target's drain has finished, so that its disk may be destroyed at any time.
+    pub fn is_drained(&self, target: TargetId) -> bool {
+        self.is_draining(target)
+            && self.get_target(target).evacuation_count == Some(0)
+            && !self.has_defect(SpaceDefect::UseDrainedTargets)
+    }
+
+    pub fn get_space(&self, target: TargetId) -> TargetSpace {
+        TargetSpace {
+            usage: self.get_target(target).usage,
+            reservation: self.reservations.get_reservation(target),
+        }
+    }
+
+    pub fn get_pool(&self, target: TargetId) -> Pool {
+        self.pools.get(&self.get_server(target).record.pool).copied().unwrap_or_default()
+    }
+
+    pub fn is_same_pool(&self, first: TargetId, second: TargetId) -> bool {
+        self.get_server(first).record.pool == self.get_server(second).record.pool
+    }
+
+    fn has_recent_deletion(&self, pool: &Pool) -> bool {
+        pool.last_deletion_tick.is_some_and(|tick| self.tick - tick < USAGE_DELAY_TICKS)
+    }
+
+    /// Returns whether the target's pool is at its limit, and outdated usage cannot be the cause.
+    pub fn is_pool_full(&self, target: TargetId) -> bool {
+        let pool = self.get_pool(target);
+        pool.limit_tick.is_some_and(|tick| self.tick - tick >= USAGE_DELAY_TICKS)
+            && !self.has_recent_deletion(&pool)
+    }
+
+    pub fn has_pool_below_limit(&self) -> bool {
+        self.pools.values().any(|pool| pool.space.get_available_bytes() > 0)
+    }
+
+    /// Returns whether running copies or deletions are about to release space in `pool`.
+    pub fn expects_release(&self, pool: &Pool) -> bool {
+        pool.space.releasable_bytes > 0 || self.has_recent_deletion(pool)
+    }
+
+    /// Returns whether `planned` fits in the spare bytes of its pools, beside the existing reservations.
+    pub fn has_spare_bytes(&self, planned: &Reservations) -> bool {
+        let mut required = BTreeMap::<_, u64>::new();
+        planned.list_unwritten_bytes().all(|(target, bytes)| {
+            let sum = required.entry(&self.get_server(target).record.pool).or_default();
+            *sum = sum.saturating_add(bytes);
+            *sum <= self.get_pool(target).space.get_available_bytes()
+        })
+    }
+
+    /// Takes new data out of the spare bytes at once, so that a second plan in the same tick cannot use them too.
+    pub fn charge_spare_bytes(&mut self, planned: &Reservations) {
+        for (target, bytes) in planned.list_unwritten_bytes() {
+            let server = &self.servers[&self.targets[&target].record.server];
+            if let Some(pool) = self.pools.get_mut(&server.record.pool) {
+                pool.space.spare_bytes = pool.space.spare_bytes.saturating_sub(bytes);
+            }
+        }
+    }
+}

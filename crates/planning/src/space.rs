@@ -1,0 +1,261 @@
+//! The account of used and reserved space, which placement, failover, migration, restripe and restore share.
+//!
+//! Heartbeats report what targets store. Reservations add what running copies are about to store and to release. The
+//! account counts bytes on targets, so it is independent of how an object's redundancy is formed.
+
+use std::collections::BTreeMap;
+
+use stripefs_layout::{GIB, MIB, TargetId};
+use stripefs_protocol::metadata::TargetUsage;
+
+/// A target with less space gets no new replicas.
+const MIN_AVAILABLE_BYTES: u64 = MIB;
+const MAX_COPY_MARGIN_BYTES: u64 = GIB;
+/// With fewer failure domains, none can take over from a lost one.
+const MIN_HEADROOM_DOMAIN_COUNT: usize = 3;
+
+/// How one target's stored bytes change once the running copies have ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Reservation {
+    pub unwritten_bytes: u64,
+    /// Stored in replicas that those copies replace.
+    pub releasable_bytes: u64,
+}
+
+/// The reservations of one plan, one file or the whole cluster.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Reservations(BTreeMap<TargetId, Reservation>);
+
+impl Reservations {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn get_reservation(&self, target: TargetId) -> Reservation {
+        self.0.get(&target).copied().unwrap_or_default()
+    }
+
+    /// Returns each target that has unwritten bytes, with their count.
+    pub fn list_unwritten_bytes(&self) -> impl Iterator<Item = (TargetId, u64)> {
+        let unwritten = self.0.iter().map(|(&target, reservation)| (target, reservation.unwritten_bytes));
+        unwritten.filter(|&(_, bytes)| bytes > 0)
+    }
+
+    pub fn add_unwritten_bytes(&mut self, target: TargetId, unwritten_bytes: u64) {
+        self.combine_reservation(
+            target,
+            Reservation { unwritten_bytes, releasable_bytes: 0 },
+            u64::saturating_add,
+        );
+    }
+
+    pub fn add_releasable_bytes(&mut self, target: TargetId, releasable_bytes: u64) {
+        self.combine_reservation(
+            target,
+            Reservation { unwritten_bytes: 0, releasable_bytes },
+            u64::saturating_add,
+        );
+    }
+
+    pub fn add_reservations(&mut self, other: &Self) {
+        other
+            .0
+            .iter()
+            .for_each(|(&target, &part)| self.combine_reservation(target, part, u64::saturating_add));
+    }
+
+    pub fn remove_reservations(&mut self, other: &Self) {
+        other
+            .0
+            .iter()
+            .for_each(|(&target, &part)| self.combine_reservation(target, part, u64::saturating_sub));
+    }
+
+    fn combine_reservation(&mut self, target: TargetId, part: Reservation, combine: fn(u64, u64) -> u64) {
+        let current = self.0.remove(&target).unwrap_or_default();
+        let result = Reservation {
+            unwritten_bytes: combine(current.unwritten_bytes, part.unwritten_bytes),
+            releasable_bytes: combine(current.releasable_bytes, part.releasable_bytes),
+        };
+        if result != Reservation::default() {
+            self.0.insert(target, result);
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct TargetSpace {
+    pub usage: TargetUsage,
+    pub reservation: Reservation,
+}
+
+impl TargetSpace {
+    pub fn get_unreserved_bytes(&self) -> u64 {
+        self.usage.available_bytes.saturating_sub(self.reservation.unwritten_bytes)
+    }
+
+    /// Returns the most that a new copy may take. It leaves a margin, because even overwrites need free space.
+    pub fn get_copy_limit(&self) -> u64 {
+        let margin_bytes = (self.usage.capacity_bytes / 64).clamp(MIN_AVAILABLE_BYTES, MAX_COPY_MARGIN_BYTES);
+        self.get_unreserved_bytes().saturating_sub(margin_bytes)
+    }
+
+    /// Returns whether a replica of `required_bytes` fits. An empty one may use reserved space.
+    pub fn has_room(&self, required_bytes: u64) -> bool {
+        self.usage.available_bytes >= MIN_AVAILABLE_BYTES && required_bytes <= self.get_copy_limit()
+    }
+}
+
+/// A target that is active, or still holds referenced replicas.
+pub struct PoolMember<'a> {
+    pub domain: &'a str,
+    pub space: TargetSpace,
+    /// False while it is down or draining, which uses the headroom and leaves the limit as it is.
+    pub takes_data: bool,
+    /// The part of its stored bytes that no other target has taken over.
+    pub needed_bytes: u64,
+}
+
+/// The space of one pool, with every copy counted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PoolSpace {
+    pub capacity_bytes: u64,
+    /// Kept free, so that the other failure domains can take over the data of the largest one.
+    pub headroom_bytes: u64,
+    /// What files may still add before they reach the headroom.
+    pub spare_bytes: u64,
+    /// The unreserved bytes of the targets that take data, with the headroom.
+    pub unreserved_bytes: u64,
+    pub releasable_bytes: u64,
+    limit_bytes: u64,
+    target_count: u64,
+}
+
+impl PoolSpace {
+    pub fn new<'a>(members: impl IntoIterator<Item = PoolMember<'a>>) -> Self {
+        let add_bytes = |sum: &mut u64, bytes: u64| *sum = sum.saturating_add(bytes);
+        let (mut pool, mut domains, mut demand_bytes) = (Self::default(), BTreeMap::<_, u64>::new(), 0);
+        for PoolMember { domain, space, takes_data, needed_bytes } in members {
+            let TargetSpace { usage, reservation } = space;
+            // Unlike the capacity, this excludes the engine's reserve and other users of the file system.
+            let usable_bytes = usage.stored_bytes.saturating_add(usage.available_bytes);
+            add_bytes(domains.entry(domain).or_default(), usable_bytes);
+            add_bytes(&mut pool.limit_bytes, usable_bytes);
+            add_bytes(&mut pool.capacity_bytes, usage.capacity_bytes);
+            let releasable_bytes = reservation.releasable_bytes.min(needed_bytes);
+            add_bytes(&mut pool.releasable_bytes, releasable_bytes);
+            add_bytes(
+                &mut demand_bytes,
+                (needed_bytes - releasable_bytes).saturating_add(reservation.unwritten_bytes),
+            );
+            if takes_data {
+                add_bytes(&mut pool.unreserved_bytes, space.get_unreserved_bytes());
+                pool.target_count += 1;
+            }
+        }
+        let mut sizes: Vec<_> = domains.into_values().collect();
+        sizes.sort_by(|first, second| second.cmp(first));
+        if sizes.len() >= MIN_HEADROOM_DOMAIN_COUNT {
+            // A further domain, however small, must not lower what the two largest offer without it.
+            pool.headroom_bytes = sizes[0].min(pool.limit_bytes.saturating_sub(sizes[1].saturating_mul(2)));
+        }
+        pool.limit_bytes -= pool.headroom_bytes;
+        pool.spare_bytes = pool.limit_bytes.saturating_sub(demand_bytes);
+        pool
+    }
+
+    /// Returns whether only the headroom is left.
+    pub fn is_at_limit(&self) -> bool {
+        self.headroom_bytes > 0 && self.spare_bytes == 0
+    }
+
+    /// Returns what new files can use now.
+    pub fn get_available_bytes(&self) -> u64 {
+        self.spare_bytes.min(self.unreserved_bytes)
+    }
+
+    /// Returns what the primaries of one target may add until its next heartbeat, with every copy counted.
+    ///
+    /// Reported usage is up to one heartbeat old, so each round hands out half of the spare bytes. The lower bound
+    /// keeps the last rounds from throttling writers, and is what the pool can exceed its limit by.
+    pub fn get_growth_budget(&self) -> Option<u64> {
+        let round_bytes =
+            if self.is_at_limit() { 0 } else { (self.spare_bytes / 2).max(self.limit_bytes / 64) };
+        (self.headroom_bytes > 0).then(|| round_bytes / self.target_count.max(1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DOMAINS: [&str; 5] = ["a", "b", "c", "d", "e"];
+
+    /// Each target is a failure domain, with its capacity and its stored GiB.
+    fn create_members(targets: &[[u64; 2]]) -> Vec<PoolMember<'static>> {
+        let create_member = |(domain, sizes): (_, &[u64; 2])| {
+            let [capacity_bytes, stored_bytes] = sizes.map(|size| size * GIB);
+            let available_bytes = capacity_bytes - stored_bytes;
+            let usage = TargetUsage { capacity_bytes, available_bytes, stored_bytes, replica_count: 1 };
+            let space = TargetSpace { usage, reservation: Reservation::default() };
+            PoolMember { domain, space, takes_data: true, needed_bytes: stored_bytes }
+        };
+        DOMAINS.into_iter().zip(targets).map(create_member).collect()
+    }
+
+    fn get_headroom_and_spare(members: Vec<PoolMember>) -> [u64; 2] {
+        let pool = PoolSpace::new(members);
+        [pool.headroom_bytes / GIB, pool.spare_bytes / GIB]
+    }
+
+    #[test]
+    fn the_headroom_is_the_largest_domain_unless_that_lowers_what_two_domains_offer() {
+        let compute = |targets: &[_]| get_headroom_and_spare(create_members(targets));
+        assert_eq!(compute(&[[100, 10]; 2]), [0, 180]);
+        assert_eq!(compute(&[[100, 10]; 4]), [100, 260]);
+        assert_eq!(compute(&[[100, 0], [100, 0], [400, 0], [400, 0], [400, 0]]), [400, 1000]);
+        assert_eq!(compute(&[[100, 0], [100, 0], [5, 0]]), [5, 200]);
+        let mut members = create_members(&[[100, 0]; 5]);
+        members[1].domain = members[0].domain;
+        assert_eq!(get_headroom_and_spare(members), [200, 300]);
+    }
+
+    #[test]
+    fn a_failure_and_its_repair_leave_the_spare_bytes_unchanged() {
+        let expected = get_headroom_and_spare(create_members(&[[100, 60]; 4]));
+        let mut members = create_members(&[[100, 60], [100, 70], [100, 60], [100, 60]]);
+        (members[0].takes_data, members[0].space.reservation.releasable_bytes) = (false, 30 * GIB);
+        members[1].space.reservation.unwritten_bytes = 20 * GIB;
+        assert_eq!(get_headroom_and_spare(members), expected, "one replica is being rebuilt");
+        let mut members = create_members(&[[100, 60], [100, 80], [100, 80], [100, 80]]);
+        (members[0].takes_data, members[0].needed_bytes) = (false, 0);
+        assert_eq!(get_headroom_and_spare(members), expected, "all replicas are rebuilt");
+    }
+
+    #[test]
+    fn the_growth_budget_ends_at_the_headroom() {
+        let get_budget = |targets: &[_]| PoolSpace::new(create_members(targets)).get_growth_budget();
+        assert_eq!(get_budget(&[[100, 100]; 2]), None);
+        assert_eq!(get_budget(&[[100, 25]; 4]), Some(25 * GIB));
+        assert_eq!(get_budget(&[[100, 75]; 4]), Some(0));
+    }
+
+    #[test]
+    fn a_copy_needs_unreserved_space_and_a_margin() {
+        let mut space = create_members(&[[128, 100]])[0].space;
+        assert!(space.has_room(27 * GIB) && !space.has_room(28 * GIB));
+        space.reservation.unwritten_bytes = 30 * GIB;
+        assert!(space.has_room(0) && !space.has_room(1));
+    }
+
+    #[test]
+    fn removed_reservations_leave_no_entry() {
+        let (mut total, mut part) = (Reservations::default(), Reservations::default());
+        part.add_unwritten_bytes(TargetId(1), 5);
+        part.add_releasable_bytes(TargetId(2), 7);
+        (0..2).for_each(|_| total.add_reservations(&part));
+        assert_eq!(Vec::from_iter(total.list_unwritten_bytes()), [(TargetId(1), 10)]);
+        (0..2).for_each(|_| total.remove_reservations(&part));
+        assert!(total.is_empty());
+    }
+}
