@@ -1,10 +1,11 @@
-//! Converts local times to write deadlines on a storage server's clock.
+//! Converts local times to deadlines on the clock of a storage server or of the metadata leader.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefs_layout::BootTime;
+use stripefs_protocol::metadata::ReadLeaderClock;
 use stripefs_protocol::storage::{ReadClock, ServerClock, StorageError};
 use stripefs_protocol::timing::MAX_CLOCK_RATE_ERROR;
 use stripefs_rpc::{CallError, Lane};
@@ -14,6 +15,8 @@ use crate::rounds::Rounds;
 
 /// Extrapolation shortens an attempt's lifetime in proportion to the sample's age.
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(4);
+/// The leader's ordinary replies carry no sample, so each one costs a round trip.
+const MAX_LEADER_SAMPLE_AGE: Duration = Duration::from_secs(20);
 
 /// Returns the least that any other clock advances while one clock advances by `duration`.
 pub(crate) fn shorten_by_rate_error(duration: Duration) -> Duration {
@@ -51,6 +54,17 @@ impl ClockEstimate {
 
     fn get_recent_sample(&self, now: BootTime) -> Option<ClockSample> {
         self.sample.lock().filter(|sample| now - sample.receive_time < MAX_SAMPLE_AGE)
+    }
+
+    /// Returns a sample of the metadata leader's clock, and asks for it if there is no recent one.
+    pub(crate) async fn fetch_leader_sample(&self, context: &Context) -> crate::Result<ClockSample> {
+        let now = context.runtime.get_boot_time();
+        let sample = self.sample.lock().filter(|sample| now - sample.receive_time < MAX_LEADER_SAMPLE_AGE);
+        if let Some(sample) = sample {
+            return Ok(sample);
+        }
+        let clock = context.call_metadata_once(ReadLeaderClock, None).await?;
+        Ok(self.record_sample(clock, context.runtime.get_boot_time()))
     }
 
     /// Returns a recent sample, and asks the server at `address` if there is none. `lane` is the write's,

@@ -10,7 +10,8 @@ use rustc_hash::FxHashMap;
 use stripefs_layout::{BootTime, ClientId, FileId};
 use stripefs_protocol::Call;
 use stripefs_protocol::metadata::{
-    AttributeChanges, Attributes, GetAttributes, MetadataError, RequestId, SetAttributes, User,
+    Attempt, AttributeChanges, Attributes, GetAttributes, MetadataError, RequestId, SetAttributes,
+    TypedAttempt, User,
 };
 use stripefs_protocol::timing::{SESSION_POLL_INTERVAL, SILENCE_TIMEOUT, UNREACHABLE_TIMEOUT};
 use stripefs_rpc::{Lane, MetadataClient, Transport};
@@ -19,8 +20,9 @@ use tokio::sync::oneshot;
 
 use crate::activity::{Account, Meter};
 use crate::cache::Cache;
+use crate::clock::ClockEstimate;
 use crate::numbers::{InFlightNumber, InFlightNumbers};
-use crate::pending_changes::PendingChanges;
+use crate::pending_changes::{Attempts, PendingChanges};
 use crate::retry::Retry;
 use crate::server::ServerView;
 use crate::session::{Session, Sessions, detect_expiry};
@@ -57,6 +59,7 @@ pub(crate) struct Context {
     pub(crate) pending_changes: PendingChanges,
     pub(crate) is_closed: AtomicBool,
     requests: Mutex<RequestSeries>,
+    leader_clock: ClockEstimate,
     servers: Mutex<FxHashMap<SocketAddr, Arc<ServerView>>>,
     /// The [`BootTime`] of the metadata service's last successful reply.
     last_reply_time: AtomicU64,
@@ -85,6 +88,7 @@ impl Context {
             pending_changes: PendingChanges::default(),
             is_closed: AtomicBool::new(false),
             requests: Mutex::new(RequestSeries::new(id)),
+            leader_clock: ClockEstimate::default(),
             servers: Mutex::default(),
             last_reply_time: AtomicU64::new(0),
             next_warning_time: Mutex::default(),
@@ -187,7 +191,40 @@ impl Context {
         build_call: impl FnOnce(RequestId) -> C,
     ) -> Result<C::Response> {
         let (id, _in_flight) = self.allocate_request_id();
-        self.call_metadata(build_call(id)).await
+        self.send_change(id, build_call(id)).await
+    }
+
+    /// Like [`Self::call_metadata`] for the change `id`. After an error it was applied earlier or never is.
+    pub(crate) async fn send_change<C: Call<Error = MetadataError>>(
+        &self,
+        id: RequestId,
+        call: C,
+    ) -> Result<C::Response> {
+        let mut attempts = Attempts::new(self, None);
+        let result = self.repeat_call(call, Some((id, &mut attempts))).await;
+        attempts.finish(!matches!(result, Err(Error::Unreachable { .. } | Error::Closed))).await;
+        result
+    }
+
+    /// Returns the leader's first answer other than the refusal of a deadline.
+    async fn send_attempts<C: Call<Error = MetadataError>>(
+        &self,
+        call: &mut C,
+        (id, attempts): &mut (RequestId, &mut Attempts<'_>),
+        retry: &Retry,
+    ) -> Result<C::Response> {
+        loop {
+            let sample = self.leader_clock.fetch_leader_sample(self).await?;
+            let expiry = self.runtime.get_boot_time() + attempts.get_lifetime(retry);
+            let attempt = Attempt { id: *id, deadline: sample.get_deadline(expiry), request: call.clone() };
+            attempts.begin_attempt(expiry)?;
+            let result = self.call_metadata_once(TypedAttempt(attempt), None).await;
+            // The attempt may have been sent more than once, so one refusal decides nothing.
+            attempts.end_attempt(true);
+            let Err(Error::Metadata(MetadataError::DeadlineExpired(clock))) = result else { return result };
+            self.leader_clock.record_sample(clock, self.runtime.get_boot_time());
+            attempts.extend_lifetime(expiry);
+        }
     }
 
     /// Like [`Self::change_metadata`], but a change of size that was sent runs to its end, under any wait policy
@@ -245,13 +282,28 @@ impl Context {
 
     /// Repeats `call` until the leader answers it, or the wait policy gives up.
     pub(crate) async fn call_metadata<C: Call<Error = MetadataError>>(&self, call: C) -> Result<C::Response> {
+        self.repeat_call(call, None).await
+    }
+
+    /// With a `change`, each attempt has a deadline.
+    async fn repeat_call<C: Call<Error = MetadataError>>(
+        &self,
+        mut call: C,
+        mut change: Option<(RequestId, &mut Attempts<'_>)>,
+    ) -> Result<C::Response> {
         self.check_open()?;
         self.account.iter().for_each(Account::record_metadata_call);
         let mut retry = self.start_retry();
         loop {
+            let answer = async {
+                match &mut change {
+                    Some(change) => Box::pin(self.send_attempts(&mut call, change, &retry)).await,
+                    None => self.call_metadata_once(call.clone(), None).await,
+                }
+            };
             let result = tokio::select! {
                 biased;
-                result = self.call_metadata_once(call.clone(), None) => result,
+                result = answer => result,
                 error = self.wait_for_metadata_timeout() => return Err(error),
             };
             match result {

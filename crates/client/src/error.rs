@@ -18,8 +18,8 @@ pub enum Error {
     /// A refusal that POSIX defines.
     #[error(transparent)]
     File(#[from] FileError),
-    /// The data or the metadata service stayed unreachable; see [`crate::WaitPolicy`]. A write was applied
-    /// earlier or never is. A metadata change may have taken effect.
+    /// The data or the metadata service stayed unreachable; see [`crate::WaitPolicy`]. A write or a metadata
+    /// change was applied earlier or never is.
     #[error("{subject} is unreachable: {reason}")]
     Unreachable { subject: String, reason: String },
     /// Any other refusal by the metadata service.
@@ -105,7 +105,9 @@ fn get_file_errno(error: FileError) -> i32 {
 fn get_metadata_errno(error: &MetadataError) -> i32 {
     match error {
         MetadataError::File(error) => get_file_errno(*error),
-        MetadataError::NotLeader { .. } | MetadataError::Unavailable(_) => libc::EAGAIN,
+        MetadataError::NotLeader { .. }
+        | MetadataError::Unavailable(_)
+        | MetadataError::DeadlineExpired(_) => libc::EAGAIN,
         MetadataError::SessionExpired(_)
         | MetadataError::ObjectLost { .. }
         | MetadataError::StoreFailed(_) => libc::EIO,

@@ -56,7 +56,15 @@ impl Client {
                 if link_count > MAX_SYMBOLIC_LINK_COUNT {
                     return Err(FileError::SymbolicLinkLoop.into());
                 }
-                let target = self.read_link(attributes.file).await?;
+                let target = match self.read_link(attributes.file).await {
+                    // The entry was removed or replaced after the lookup.
+                    Err(Error::File(FileError::StaleHandle)) => {
+                        link_count -= 1;
+                        names.push(name);
+                        continue;
+                    }
+                    result => result?,
+                };
                 if target.starts_with(b"/") {
                     parent = FileId::ROOT;
                 }
@@ -80,7 +88,14 @@ impl Client {
 
     /// Returns the attributes of the file at `path`, following symbolic links like `stat(2)`.
     pub async fn stat_path(&self, user: &User, path: impl AsRef<Path>) -> Result<Attributes> {
-        self.complete_attributes(self.walk_path(user, path.as_ref(), true).await?.get_attributes()?).await
+        loop {
+            let attributes = self.walk_path(user, path.as_ref(), true).await?.get_attributes()?;
+            match self.complete_attributes(attributes).await {
+                // The entry was removed or replaced after the lookup.
+                Err(Error::File(FileError::StaleHandle)) => {}
+                result => return result,
+            }
+        }
     }
 
     /// Opens the regular file at `path`, following symbolic links.

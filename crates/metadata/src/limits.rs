@@ -81,7 +81,7 @@ fn check_namespace_request(request: &NamespaceRequest) -> Result {
 }
 
 pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
-    use MetadataRequest::{Administration, Layout, Lease, Namespace, Relay, Server, Session};
+    use MetadataRequest::{Administration, Deadline, Layout, Lease, Namespace, Relay, Server, Session};
     match request {
         Namespace(request) => check_namespace_request(request),
         Session(SessionRequest::OpenSession(request)) => {
@@ -162,6 +162,6 @@ pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
             DirectoryChange::Create(request) => check_create(request),
             DirectoryChange::Unlink(request) => check_name(&request.name),
         },
-        Session(_) | Server(_) | Layout(_) | Lease(_) | Administration(_) | Relay(_) => Ok(()),
+        Session(_) | Server(_) | Layout(_) | Lease(_) | Administration(_) | Relay(_) | Deadline(_) => Ok(()),
     }
 }

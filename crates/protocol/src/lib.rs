@@ -53,6 +53,7 @@ mod tests {
             ServerRequest::add_responses,
             AdministrationRequest::add_responses,
             LeaseRequest::add_responses,
+            DeadlineRequest::add_responses,
             StorageRequest::add_responses,
         ] {
             add_responses(&mut schema);

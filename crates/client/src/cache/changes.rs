@@ -69,13 +69,14 @@ impl Context {
 
     /// Returns the new file of a create.
     pub(crate) async fn change_directory(&self, change: DirectoryChange) -> Result<Option<Created>> {
+        let id = change.get_subject().0;
         let Some((request, lease_number)) = self.suspend_leases(&change) else {
             return match change {
-                DirectoryChange::Create(request) => self.call_metadata(request).await.map(Some),
-                DirectoryChange::Unlink(request) => self.call_metadata(request).await.map(|()| None),
+                DirectoryChange::Create(request) => self.send_change(id, request).await.map(Some),
+                DirectoryChange::Unlink(request) => self.send_change(id, request).await.map(|()| None),
             };
         };
-        let ChangedDirectory { created, directory } = self.call_metadata(request).await?;
+        let ChangedDirectory { created, directory } = self.send_change(id, request).await?;
         if let Some((lease_number, directory)) = lease_number.zip(directory) {
             let file = created.as_ref().map(|created| created.attributes.file);
             self.cache.lock_state().resume_lease(lease_number, directory, change.get_subject().2, file);

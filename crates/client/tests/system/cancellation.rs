@@ -124,3 +124,35 @@ async fn a_truncate_that_starts_during_an_outage_can_be_cancelled() {
     sleep_seconds(10).await;
     assert_eq!(read_runs(&other).await, [(1, 10)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_or_cancelled_metadata_change_takes_no_effect_later() {
+    for wait_policy in [WaitPolicy::Timeout, WaitPolicy::Forever] {
+        let cluster = Cluster::start().await;
+        let ((client, link), (other, _)) =
+            (cluster.start_client(wait_policy), cluster.start_client(WaitPolicy::Timeout));
+        client.create_path(ROOT, "/directory", 0o755, NewFile::Directory).await.unwrap();
+        // The outage begins as the change is sent, and the network delivers it later.
+        let mut faults = vec![Fault::LoseReply(2 * SLOW_LINK_DELAY)];
+        link.set_interceptor(move |_| faults.pop().unwrap_or(Fault::Refuse));
+        let removal = client.remove_directory(ROOT, FileId::ROOT, b"directory");
+        match client.run_until_cancelled(removal, sleep_seconds(7)).await {
+            Some(result) => assert!(result.unwrap_err().is_retryable()),
+            None => assert_eq!(wait_policy, WaitPolicy::Forever),
+        }
+        sleep(3 * SLOW_LINK_DELAY).await;
+        other.stat_path(ROOT, "/directory").await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancellation_waits_for_the_deadline_of_a_metadata_change() {
+    let cluster = Cluster::start().await;
+    let ((client, link), (other, _)) =
+        (cluster.start_client(WaitPolicy::Forever), cluster.start_client(WaitPolicy::Timeout));
+    client.create_path(ROOT, "/directory", 0o755, NewFile::Directory).await.unwrap();
+    link.set_interceptor(|_| Fault::Delay(Duration::from_secs(3)));
+    let removal = client.remove_directory(ROOT, FileId::ROOT, b"directory");
+    assert_eq!(client.run_until_cancelled(removal, sleep_seconds(1)).await, None);
+    assert_eq!(other.stat_path(ROOT, "/directory").await, Err(FileError::NotFound.into()));
+}

@@ -14,7 +14,7 @@ use stripefs_layout::KIB;
 use stripefs_metadata::{MetadataOptions, MetadataService, MetadataStateMachine};
 use stripefs_protocol::Frame;
 use stripefs_protocol::archive::TierLocation;
-use stripefs_protocol::metadata::MetadataRequest;
+use stripefs_protocol::metadata::{DeadlineRequest, MetadataRequest};
 use stripefs_protocol::storage::StorageRequest;
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
 use stripefs_rpc::{Lane, MetadataClient, Peer, Responder, Role, RpcError, Service, Transport};
@@ -81,7 +81,12 @@ impl Link {
     fn choose_fault(&self, address: SocketAddr, frame: &Frame) -> Fault {
         self.interceptor.lock().as_mut().map_or(Fault::None, |interceptor| {
             interceptor(&if address == get_address(METADATA_HOST) {
-                Request::Metadata(frame.clone().decode().unwrap())
+                Request::Metadata(match frame.clone().decode().unwrap() {
+                    MetadataRequest::Deadline(DeadlineRequest::EncodedAttempt(attempt)) => {
+                        attempt.get_frame().decode().unwrap()
+                    }
+                    request => request,
+                })
             } else {
                 Request::Storage(frame.clone().decode().unwrap())
             })

@@ -6,6 +6,7 @@ mod archive;
 mod cache;
 mod cancellation;
 mod capabilities;
+mod concurrent_names;
 mod failures;
 mod files;
 mod fixture;

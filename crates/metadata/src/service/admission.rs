@@ -19,6 +19,7 @@ fn is_permitted(role: Role, request: &MetadataRequest) -> bool {
         MetadataRequest::Namespace(_)
         | MetadataRequest::Session(_)
         | MetadataRequest::Layout(_)
+        | MetadataRequest::Deadline(_)
         | MetadataRequest::Lease(_) => {
             matches!(role, Role::Client | Role::Administrator)
         }
@@ -72,6 +73,7 @@ fn get_user(request: &mut MetadataRequest) -> Option<&mut User> {
         | MetadataRequest::Session(_)
         | MetadataRequest::Server(_)
         | MetadataRequest::Relay(_)
+        | MetadataRequest::Deadline(_)
         | MetadataRequest::Administration(_) => None,
     }
 }
@@ -83,12 +85,33 @@ pub(super) fn decode_request(frame: Frame) -> Result<MetadataRequest, MetadataEr
     Ok(request)
 }
 
+/// Returns the request that `attempt` carries.
+pub(super) fn decode_attempt(attempt: &EncodedAttempt) -> Result<MetadataRequest, MetadataError> {
+    match decode_request(attempt.get_frame())? {
+        MetadataRequest::Deadline(_) | MetadataRequest::Relay(_) => {
+            Err(MetadataError::InvalidRequest("an attempt cannot carry an attempt or a relay".into()))
+        }
+        request => Ok(request),
+    }
+}
+
 pub(super) fn admit_request(
     role: Role,
     frame: Frame,
     squashes_root: bool,
 ) -> Result<MetadataRequest, MetadataError> {
-    let mut request = decode_request(frame)?;
+    let mut request = apply_rules(role, decode_request(frame)?, squashes_root)?;
+    if let MetadataRequest::Deadline(DeadlineRequest::EncodedAttempt(attempt)) = &mut request {
+        attempt.request = Frame::encode(&apply_rules(role, decode_attempt(attempt)?, squashes_root)?).header;
+    }
+    Ok(request)
+}
+
+fn apply_rules(
+    role: Role,
+    mut request: MetadataRequest,
+    squashes_root: bool,
+) -> Result<MetadataRequest, MetadataError> {
     if !is_permitted(role, &request) {
         return Err(MetadataError::RoleDenied);
     }

@@ -8,6 +8,7 @@ use stripefs_protocol::metadata::*;
 use stripefs_protocol::{Call, Frame};
 
 use super::Leader;
+use super::removed_files::{ReplacedFile, is_stale};
 use crate::failure::Result;
 use crate::namespace;
 use crate::state::Change;
@@ -17,13 +18,45 @@ pub(super) fn encode_response<C: Call>(response: C::Response) -> Frame {
     Frame::encode(&Ok::<_, MetadataError>(response))
 }
 
+/// Heartbeats and renewals are not among these, so a slow commit does not delay them.
+fn can_observe_changes(request: &MetadataRequest) -> bool {
+    matches!(
+        request,
+        MetadataRequest::Namespace(_)
+            | MetadataRequest::Layout(_)
+            | MetadataRequest::Lease(LeaseRequest::LeaseFiles(_) | LeaseRequest::ChangeDirectory(_))
+            | MetadataRequest::Session(SessionRequest::SetFileLock(_) | SessionRequest::TestFileLock(_))
+    )
+}
+
 impl Leader {
     pub async fn answer_request(
         self: Arc<Self>,
         credential_name: &str,
         request: MetadataRequest,
     ) -> Result<Frame> {
+        let leader = self.clone();
+        let result = match request {
+            MetadataRequest::Deadline(DeadlineRequest::EncodedAttempt(attempt)) => {
+                Box::pin(leader.answer_attempt(credential_name, attempt)).await
+            }
+            request => leader.answer_plain_request(credential_name, request).await,
+        };
+        if is_stale(&result) {
+            self.record_stale_handle();
+        }
+        result
+    }
+
+    pub async fn answer_plain_request(
+        self: Arc<Self>,
+        credential_name: &str,
+        request: MetadataRequest,
+    ) -> Result<Frame> {
         self.check_ownership(credential_name, &request)?;
+        if can_observe_changes(&request) {
+            self.wait_for_expired_proposals().await;
+        }
         if matches!(
             request,
             MetadataRequest::Namespace(_)
@@ -52,6 +85,7 @@ impl Leader {
                 }
                 Ok(encode_response::<RequestSeal>(()))
             }
+            MetadataRequest::Deadline(_) => Ok(encode_response::<ReadLeaderClock>(self.get_clock())),
             MetadataRequest::Relay(_) => {
                 Err(MetadataError::InvalidRequest("a request is relayed at most once".into()).into())
             }
@@ -70,13 +104,16 @@ impl Leader {
         use NamespaceRequest as Request;
         Ok(match request {
             Request::Lookup(request) => self.answer_query(request, namespace::look_up_name).await?,
-            Request::GetAttributes(request) => {
-                self.answer_query(request, |view, request| namespace::get_attributes(view, request.file))
-                    .await?
+            Request::GetAttributes(GetAttributes { file }) => {
+                let result = self.read_state(move |view| namespace::get_attributes(view, file)).await;
+                let answer = |replaced: ReplacedFile| Some(replaced.attributes);
+                encode_response::<GetAttributes>(self.fall_back_to_replaced_file(file, result, answer)?)
             }
             Request::CheckAccess(request) => self.answer_query(request, namespace::check_access).await?,
-            Request::ReadLink(request) => {
-                self.answer_query(request, |view, request| namespace::read_link(view, request.file)).await?
+            Request::ReadLink(ReadLink { file }) => {
+                let result = self.read_state(move |view| namespace::read_link(view, file)).await;
+                let answer = |replaced: ReplacedFile| replaced.link_target;
+                encode_response::<ReadLink>(self.fall_back_to_replaced_file(file, result, answer)?)
             }
             Request::ReadDirectory(request) => {
                 let read = move |view: &dyn View| {
@@ -209,7 +246,7 @@ impl Leader {
 
     pub async fn remove_name(&self, change: Change) -> Result<()> {
         if let Some(orphan) = self.commit_change::<Option<FileId>>(change).await? {
-            self.with_sessions(|table| table.locks.add_orphan(orphan));
+            self.release_orphan(orphan);
         }
         Ok(())
     }

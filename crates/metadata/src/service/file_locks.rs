@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use futures::FutureExt;
 use stripefs_consensus::View;
+use stripefs_controller_state::record::tables::FILES;
 use stripefs_layout::FileId;
 use stripefs_protocol::metadata::{
     FileError, FileLock, LockFamily, LockKind, MetadataError, SetFileLock, TestFileLock,
@@ -50,7 +51,23 @@ impl Leader {
             self.propose_lock(&request, Some(FileError::WouldBlock)).await.map(drop)
         };
         self.wake_lock_waiters(file).await?;
+        if result.is_ok() && request.lock.kind != LockKind::Unlock {
+            self.wait_for_truncates(file).await?;
+        }
         result
+    }
+
+    /// An earlier holder may have lost its lock while its truncate was committed, but not yet in effect. That
+    /// truncate would erase the new holder's writes.
+    async fn wait_for_truncates(&self, file: FileId) -> Result<()> {
+        let has_truncate = move |view: &dyn View| {
+            let changes = FILES.get_row(view, &file)?.map(|record| record.pending_changes);
+            Ok(changes.iter().flatten().any(|change| change.truncate_offset.is_some()))
+        };
+        if self.read_applied_rows(has_truncate).await? {
+            self.controller.wait_until_in_effect(file).await?;
+        }
+        Ok(())
     }
 
     /// Returns whether the lock was granted. With a `refusal`, a conflict is the final result.

@@ -15,8 +15,10 @@ use stripefs_protocol::metadata::MetadataError;
 use stripefs_runtime::Runtime;
 
 use super::Replica;
+use super::deadlines::Deadlines;
 use super::leases::{Conflicts, Leases};
 use super::point_reads::PointReads;
+use super::removed_files::RemovedFiles;
 use crate::failure::{Failure, Result};
 use crate::session::{LockWaiters, ReportTable, SessionTable};
 use crate::state::tables::SESSIONS;
@@ -32,6 +34,8 @@ pub(super) struct Leader {
     sessions: Arc<SharedSessions>,
     pub lock_waiters: Mutex<LockWaiters>,
     pub leases: Leases,
+    pub deadlines: Deadlines,
+    pub removed_files: Mutex<RemovedFiles>,
     point_reads: PointReads,
     pub reports: Mutex<ReportTable>,
     /// The credential names that were revoked when the term began.
@@ -104,6 +108,8 @@ impl Leader {
             point_reads: PointReads::default(),
             reports: Mutex::default(),
             leases,
+            deadlines: Deadlines::default(),
+            removed_files: Mutex::default(),
             initial_revoked_names,
         }))
     }
@@ -139,8 +145,9 @@ impl Leader {
 
     /// Commits `change` without regard to read leases.
     pub async fn propose_change<T: DeserializeOwned>(&self, change: Change) -> Result<T> {
-        commit_command(&*self.store, Command { term: self.term, time: self.runtime.get_wall_time(), change })
-            .await
+        let id = change.get_request_id();
+        let command = Command { term: self.term, time: self.runtime.get_wall_time(), change };
+        self.propose_before_deadline(id, commit_command(&*self.store, command)).await
     }
 
     pub async fn confirm_term(&self) -> Result<()> {

@@ -165,7 +165,10 @@ impl Leader {
         if !is_current {
             self.confirm_term().await?;
         }
-        result
+        match queried_file.filter(|_| directory.is_none()) {
+            Some(file) => self.fall_back_to_replaced_file(file, result, |file| Some(file.into_reply())),
+            None => result,
+        }
     }
 
     pub async fn change_directory(&self, request: ChangeDirectory) -> Result<ChangedDirectory> {
@@ -263,6 +266,9 @@ impl Leader {
         }
         self.leases.table.lock().begin_change(&files);
         self.wait_for_recalls(&files, request).await;
+        if let Change::Rename(Rename { new_parent, new_name, .. }) = &change {
+            self.remember_replaced_file(*new_parent, new_name);
+        }
         let result = self.propose_change(change).await;
         // A command without a result may still commit, so its files get no more leases in this term.
         if !matches!(result, Err(Failure::Store(_) | Failure::Refused(MetadataError::NotLeader { .. }))) {

@@ -76,6 +76,7 @@ impl Leader {
     async fn delete_orphans(&self) {
         self.load_orphans().await;
         loop {
+            self.end_retentions();
             let files: Vec<FileId> = self.with_sessions(|table| {
                 if table.is_recovered() {
                     table.locks.begin_deletion(DELETION_BATCH_SIZE)

@@ -2,6 +2,7 @@
 
 mod administration;
 mod admission;
+mod deadlines;
 mod dispatch;
 mod file_locks;
 mod grants;
@@ -12,6 +13,7 @@ mod monitoring;
 mod ownership;
 mod point_reads;
 mod relay;
+mod removed_files;
 mod sessions;
 
 use std::pin::pin;

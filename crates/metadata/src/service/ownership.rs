@@ -11,7 +11,7 @@ use crate::failure::Result;
 
 /// Returns the session and the lease holder in whose name `request` acts.
 fn get_actors(request: &MetadataRequest) -> (Option<SessionId>, Option<LeaseHolder>) {
-    use MetadataRequest::{Administration, Layout, Lease, Namespace, Relay, Server, Session};
+    use MetadataRequest::{Administration, Deadline, Layout, Lease, Namespace, Relay, Server, Session};
     let get_opening_session = |create: &Create| create.open.map(|(session, _)| session);
     match request {
         Namespace(NamespaceRequest::Open(open)) => (Some(open.session), open.holder),
@@ -30,9 +30,8 @@ fn get_actors(request: &MetadataRequest) -> (Option<SessionId>, Option<LeaseHold
             DirectoryChange::Create(create) => (get_opening_session(create), Some(*holder)),
             DirectoryChange::Unlink(_) => (None, Some(*holder)),
         },
-        Namespace(_) | Layout(_) | Session(_) | Lease(_) | Server(_) | Administration(_) | Relay(_) => {
-            (None, None)
-        }
+        Namespace(_) | Layout(_) | Session(_) | Lease(_) | Server(_) | Administration(_) | Relay(_)
+        | Deadline(_) => (None, None),
     }
 }
 

@@ -90,7 +90,7 @@ impl Command {
 }
 
 impl Change {
-    fn get_request_id(&self) -> Option<RequestId> {
+    pub fn get_request_id(&self) -> Option<RequestId> {
         match self {
             Self::Create(Create { id, .. })
             | Self::Link(Link { id, .. })

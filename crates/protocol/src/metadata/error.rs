@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{Epoch, FileId, MigrationId, ObjectId, ServerId, SessionId, StripingError};
 
+use crate::storage::ServerClock;
+
 /// A refusal that POSIX defines. Each variant has one errno.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error, Serialize, Deserialize)]
 pub enum FileError {
@@ -81,4 +83,7 @@ pub enum MetadataError {
     StaleRegistration { current: Epoch },
     #[error("this credential has been revoked")]
     Revoked,
+    /// Repeat the request with a later deadline. This has the leader's clock.
+    #[error("the change was not proposed before its deadline")]
+    DeadlineExpired(ServerClock),
 }

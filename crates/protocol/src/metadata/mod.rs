@@ -3,6 +3,7 @@
 mod administration;
 mod archive;
 mod consistency;
+mod deadline;
 mod error;
 mod layout;
 mod lease;
@@ -17,6 +18,7 @@ mod slowdown;
 pub use administration::*;
 pub use archive::*;
 pub use consistency::*;
+pub use deadline::*;
 pub use error::*;
 pub use layout::*;
 pub use lease::*;
@@ -38,4 +40,5 @@ pub enum MetadataRequest {
     Administration(AdministrationRequest),
     Lease(LeaseRequest),
     Relay(RelayRequest),
+    Deadline(DeadlineRequest),
 }

@@ -1,0 +1,119 @@
+//! Keeps a file usable between a lookup of its name and the request that follows, although it has lost that name.
+//!
+//! The kernel resolves a path with several requests, and repeats the whole call once after `ESTALE`. So a regular
+//! file is kept only for a while after some request has found its file deleted, and space is otherwise freed at
+//! once. Any other file that a rename replaces is always remembered, which takes no space on a disk.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use stripefs_layout::{BootTime, FileId};
+use stripefs_protocol::metadata::{
+    Attributes, FileError, FileKind, LeasedFile, LeasedFiles, MetadataError, Name,
+};
+use stripefs_protocol::timing::UNREACHABLE_TIMEOUT;
+
+use super::Leader;
+use crate::failure::{Failure, Result};
+use crate::namespace;
+
+/// How long a removed file is kept. A single failure delays the request after a lookup by less.
+const RETENTION_DURATION: Duration = UNREACHABLE_TIMEOUT;
+/// How long after a stale handle its call may still be resolving the path again.
+const RETRY_WINDOW: Duration = Duration::from_secs(30);
+
+/// A directory, symbolic link or special file, as it was before a rename replaced it.
+#[derive(Clone)]
+pub(super) struct ReplacedFile {
+    pub attributes: Attributes,
+    pub link_target: Option<Bytes>,
+}
+
+impl ReplacedFile {
+    /// Returns the reply to a query of the attributes, without a lease.
+    pub fn into_reply(self) -> LeasedFiles {
+        let file = LeasedFile {
+            name: Name::default(),
+            attributes: self.attributes,
+            has_extended_attributes: false,
+            entry_count: None,
+            is_leased: false,
+        };
+        LeasedFiles { is_directory_leased: false, files: vec![file], page: None }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct RemovedFiles {
+    retry_window_end: BootTime,
+    /// The end of each retention, in ascending order, and whether the file is an orphan.
+    retentions: VecDeque<(BootTime, FileId, bool)>,
+    /// Each with the end of its latest retention.
+    replaced_files: BTreeMap<FileId, (BootTime, ReplacedFile)>,
+}
+
+pub(super) fn is_stale<T>(result: &Result<T>) -> bool {
+    matches!(result, Err(Failure::Refused(MetadataError::File(FileError::StaleHandle))))
+}
+
+impl Leader {
+    pub fn record_stale_handle(&self) {
+        self.removed_files.lock().retry_window_end = self.runtime.get_boot_time() + RETRY_WINDOW;
+    }
+
+    /// Queues `orphan` for deletion, after a retention if a call may be resolving its path again.
+    pub fn release_orphan(&self, orphan: FileId) {
+        let mut removed = self.removed_files.lock();
+        let now = self.runtime.get_boot_time();
+        if now < removed.retry_window_end {
+            return removed.retentions.push_back((now + RETENTION_DURATION, orphan, true));
+        }
+        drop(removed);
+        self.with_sessions(|table| table.locks.add_orphan(orphan));
+    }
+
+    /// Must precede the proposal of a rename to `name`, while no other change of that name can run.
+    pub fn remember_replaced_file(&self, parent: FileId, name: &Name) {
+        let view = self.store.get_view();
+        // The command reports any error itself.
+        let Ok(Some(entry)) = namespace::find_entry(&*view, parent, name) else { return };
+        if entry.kind != FileKind::Regular
+            && let Ok(attributes) = namespace::get_attributes(&*view, entry.file)
+        {
+            let attributes = Attributes { link_count: 0, ..attributes };
+            let file =
+                ReplacedFile { attributes, link_target: namespace::read_link(&*view, entry.file).ok() };
+            let mut removed = self.removed_files.lock();
+            let end = self.runtime.get_boot_time() + RETENTION_DURATION;
+            removed.retentions.push_back((end, entry.file, false));
+            removed.replaced_files.insert(entry.file, (end, file));
+        }
+    }
+
+    /// If `result` says that `file` is deleted, but it is remembered, returns the result of `answer` instead.
+    pub fn fall_back_to_replaced_file<T>(
+        &self,
+        file: FileId,
+        result: Result<T>,
+        answer: impl FnOnce(ReplacedFile) -> Option<T>,
+    ) -> Result<T> {
+        let replaced =
+            is_stale(&result).then(|| self.removed_files.lock().replaced_files.get(&file).cloned());
+        replaced.flatten().and_then(|(_, replaced)| answer(replaced)).map_or(result, Ok)
+    }
+
+    pub fn end_retentions(&self) {
+        let (mut removed, mut orphans) = (self.removed_files.lock(), Vec::new());
+        let now = self.runtime.get_boot_time();
+        while let Some((end, file, is_orphan)) = removed.retentions.pop_front_if(|(end, ..)| *end <= now) {
+            if is_orphan {
+                orphans.push(file);
+            } else if removed.replaced_files.get(&file).is_some_and(|(latest_end, _)| *latest_end == end) {
+                removed.replaced_files.remove(&file);
+            }
+        }
+        drop(removed);
+        self.with_sessions(|table| orphans.into_iter().for_each(|orphan| table.locks.add_orphan(orphan)));
+    }
+}
