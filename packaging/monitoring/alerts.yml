@@ -17,6 +17,12 @@ groups:
         annotations:
           summary: Some bytes have no intact copy.
           action: Restart the servers that are down; otherwise restore the files from a backup.
+      - alert: StripefsDataUnavailable
+        expr: max by (job, code) (stripefs_health_check_failing{code="DATA_UNAVAILABLE"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: All copies of some files are offline.
+          action: Bring back the servers that `stripefs status` names.
       - alert: StripefsArchiveCopyDamaged
         expr: max by (job, code) (stripefs_health_check_failing{code="ARCHIVE_COPY_DAMAGED"}) == 1
         labels: {severity: critical}

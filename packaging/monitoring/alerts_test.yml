@@ -6,6 +6,8 @@ tests:
     input_series:
       - {series: 'stripefs_health_check_failing{job="a", instance="m0", code="DATA_DAMAGED"}', values: 0x9 1x1 stale}
       - {series: 'stripefs_health_check_failing{job="a", instance="m1", code="DATA_DAMAGED"}', values: _x12 1x37 0x9}
+      - {series: 'stripefs_health_check_failing{job="a", instance="m0", code="DATA_UNAVAILABLE"}', values: 0x9 1x1 stale}
+      - {series: 'stripefs_health_check_failing{job="a", instance="m1", code="DATA_UNAVAILABLE"}', values: _x12 1x37 0x9}
       - {series: 'stripefs_health_check_failing{job="a", instance="m0", code="ARCHIVE_COPY_DAMAGED"}', values: 0x9 1x1 stale}
       - {series: 'stripefs_health_check_failing{job="a", instance="m1", code="ARCHIVE_COPY_DAMAGED"}', values: _x12 1x37 0x9}
       - {series: 'stripefs_health_check_failing{job="a", instance="m0", code="TOO_FEW_FAILURE_DOMAINS"}', values: 0x9 1x1 stale}
@@ -36,6 +38,7 @@ tests:
         eval_time: 14m
         exp_samples:
           - {labels: '{alertname="StripefsDataDamaged"}', value: 1}
+          - {labels: '{alertname="StripefsDataUnavailable"}', value: 1}
           - {labels: '{alertname="StripefsArchiveCopyDamaged"}', value: 1}
           - {labels: '{alertname="StripefsTooFewFailureDomains"}', value: 1}
           - {labels: '{alertname="StripefsTargetFailed"}', value: 1}
@@ -44,6 +47,7 @@ tests:
         eval_time: 40m
         exp_samples:
           - {labels: '{alertname="StripefsDataDamaged"}', value: 1}
+          - {labels: '{alertname="StripefsDataUnavailable"}', value: 1}
           - {labels: '{alertname="StripefsArchiveCopyDamaged"}', value: 1}
           - {labels: '{alertname="StripefsTooFewFailureDomains"}', value: 1}
           - {labels: '{alertname="StripefsMetadataReplicaDown"}', value: 1}

@@ -65,6 +65,7 @@ pub struct Controller {
     pub(crate) tier: Mutex<Option<TierRecord>>,
     /// The last error of a request to the tier, and the period in which requests have failed.
     pub(crate) tier_outage: Mutex<Option<(String, std::ops::Range<BootTime>)>>,
+    pub(crate) surveys: background::survey::Surveys,
     stop_signal: SetOnce<()>,
 }
 
@@ -109,6 +110,7 @@ impl Controller {
             orphan_check_lock: Default::default(),
             tier: Mutex::new(tier),
             tier_outage: Mutex::default(),
+            surveys: Default::default(),
             stop_signal: SetOnce::new(),
         });
         controller.load_view()?;

@@ -2,6 +2,7 @@
 //! [`cluster::ClusterMap`]. Their results become commands.
 
 pub mod allocation;
+pub mod availability;
 pub mod balance;
 pub mod cluster;
 pub mod copy_progress;

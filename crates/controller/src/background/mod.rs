@@ -4,6 +4,7 @@ mod monitor;
 mod queue;
 mod rebalance;
 mod scan;
+pub(crate) mod survey;
 mod targets;
 
 use std::sync::Arc;
@@ -27,6 +28,7 @@ pub fn start_tasks(controller: &Arc<Controller>) {
     }
     controller.spawn_task(rebalance::run_rebalances);
     controller.spawn_task(scan::expire_migration_records);
+    controller.spawn_task(survey::run_surveys);
     controller.spawn_task(targets::supervise_targets);
     controller.spawn_task(crate::archive::tier::apply_default_tier);
     controller.spawn_task(crate::archive::collection::delete_retired_copies);

@@ -6,21 +6,17 @@ use std::time::Duration;
 
 use stripefs_consensus::{StoreError, View};
 use stripefs_controller_state::command::Command;
-use stripefs_controller_state::record::archive::ArchiveCounters;
 use stripefs_controller_state::record::tables::{
-    Counters, DAMAGED_FILES, FILES, MIGRATIONS, QUEUED_MIGRATIONS, RUNNING_MIGRATIONS, TargetCounts,
+    Counters, FILES, MIGRATIONS, QUEUED_MIGRATIONS, RUNNING_MIGRATIONS, TargetCounts,
 };
 use stripefs_layout::{DEFAULT_COPY_COUNT, MigrationId};
 use stripefs_planning::cluster::Pool;
 use stripefs_protocol::metadata::{
-    Capacity, DataStatus, DiskHealth, GetMigrations, ListMigrations, MetadataError, MigrationPhase,
-    MigrationReport, PoolCapacity, ServerState, ServerStatus, SetRevocation, SetServerState, TargetStatus,
-    WaitReason,
+    Capacity, DiskHealth, GetMigrations, ListMigrations, MetadataError, MigrationPhase, MigrationReport,
+    PoolCapacity, ServerState, ServerStatus, SetRevocation, SetServerState, TargetStatus, WaitReason,
 };
 
 use crate::Controller;
-
-const MAX_DAMAGED_FILE_COUNT: usize = 100;
 
 const MAX_REQUESTED_MIGRATION_COUNT: usize = 100_000;
 const MIGRATION_WAIT: Duration = Duration::from_secs(1);
@@ -46,7 +42,7 @@ impl Controller {
     pub fn list_servers(&self) -> Result<Vec<ServerStatus>, MetadataError> {
         let now = self.runtime.get_boot_time();
         self.read_state(|view, counters| {
-            let cluster = self.cluster.read();
+            let cluster = self.get_confirmed_cluster();
             let mut targets = BTreeMap::<_, Vec<_>>::new();
             for (&id, target) in &cluster.targets {
                 let referenced_replica_count = TargetCounts::load(view, id)?.referenced_replica_count;
@@ -85,31 +81,6 @@ impl Controller {
                 }
             });
             Ok(servers.collect())
-        })
-    }
-
-    /// An object with two members offline may count as two degraded objects.
-    pub fn get_data_status(&self) -> Result<DataStatus, MetadataError> {
-        self.read_state(|view, counters| {
-            let cluster = self.cluster.read();
-            let mut degraded_object_count = counters.degraded_object_count;
-            for (&id, target) in &cluster.targets {
-                if !cluster.is_reachable(id) || target.record.needs_rollback_check {
-                    degraded_object_count += TargetCounts::load(view, id)?.healthy_member_count;
-                }
-            }
-            let damaged_files = DAMAGED_FILES.scan_rows(view, &(), None, MAX_DAMAGED_FILE_COUNT)?;
-            // An upload stays in its file's queue.
-            let upload_count = ArchiveCounters::load(view)?.totals.archiving_file_count;
-            Ok(DataStatus {
-                object_count: counters.object_count,
-                degraded_object_count: degraded_object_count.min(counters.object_count),
-                retired_replica_count: counters.retired_replica_count,
-                queued_migration_count: counters.queued_migration_count - upload_count,
-                running_migration_count: counters.running_migration_count + upload_count,
-                are_migrations_paused: counters.are_migrations_paused,
-                damaged_files: damaged_files.into_iter().map(|(file, ())| file).collect(),
-            })
         })
     }
 

@@ -5,3 +5,4 @@ mod consistency;
 pub(crate) mod layout;
 pub(crate) mod scheduling;
 mod server;
+mod status;

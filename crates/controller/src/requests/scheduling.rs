@@ -143,8 +143,10 @@ impl Controller {
             let targets = cluster.targets.keys().copied();
             targets.filter(|&target| request.servers.contains(&cluster.get_server_id(target))).collect()
         };
+        self.wait_for_discovery().await;
         let controller = self.clone();
         self.read_state_in_background(move |view, _| {
+            let cluster = controller.get_confirmed_cluster();
             let after = request.after.map(|(target, file)| (target, (file, ReplicaId(u64::MAX))));
             let mut check = StopCheck::default();
             for target in stopped.range(after.map_or(TargetId(0), |key| key.0)..) {
@@ -155,8 +157,7 @@ impl Controller {
                     if check.next.replace((*target, file)) != Some((*target, file))
                         && let Some(record) = FILES.get_row(view, &file)?
                     {
-                        let (cluster, min_copies) =
-                            (controller.cluster.read(), controller.options.min_copies);
+                        let min_copies = controller.options.min_copies;
                         let blocker = find_stop_blocker(&cluster, &record, &stopped, min_copies);
                         check.blockers.extend(blocker.map(|blocker| (file, blocker)));
                     }

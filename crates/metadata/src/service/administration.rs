@@ -21,6 +21,9 @@ impl Leader {
         self.confirm_term().await?;
         Ok(match request {
             Request::GetStatus(_) => encode_response::<GetStatus>(self.get_status().await?),
+            Request::ListUnreadableFiles(request) => {
+                encode_response::<ListUnreadableFiles>(controller.list_unreadable_files(request).await?)
+            }
             Request::GetPaths(GetPaths { files }) => {
                 let read = move |view: &dyn View| {
                     files.iter().map(|&file| namespace::get_path(view, file)).collect()
@@ -131,13 +134,15 @@ impl Leader {
     }
 
     pub async fn get_status(&self) -> Result<ClusterStatus> {
+        self.controller.wait_for_discovery().await;
+        let data = self.controller.get_data_status().await?;
         let (controller, metadata_replicas) = (self.controller.clone(), self.store.list_replicas());
         let read = move |view: &dyn View| {
             let counters = get_counters(view)?;
             Ok(ClusterStatus {
                 metadata_replicas,
                 servers: controller.list_servers()?,
-                data: controller.get_data_status()?,
+                data,
                 file_count: counters.file_count,
                 session_count: counters.session_count,
                 tier: controller.get_tier_status(view)?,

@@ -341,6 +341,20 @@ impl ClusterMap {
         ReplicaLocation { replica: replica.id, target: replica.target, address }
     }
 
+    /// Returns whether a server that has not found this leader yet may still be looking for it.
+    pub fn is_discovering(&self) -> bool {
+        self.tick < self.discovery_end_tick
+            && self.servers.values().any(|server| server.is_up && server.last_heartbeat_tick.is_none())
+    }
+
+    /// Counts each server without a recent heartbeat as down. Failover waits longer after an election and while
+    /// most servers are silent, but an administrator must not rely on such a server.
+    pub fn mark_silent_servers(&mut self) {
+        for server in self.servers.values_mut() {
+            server.is_up &= server.last_heartbeat_tick.is_some_and(|tick| self.tick - tick <= DOWN_TICKS);
+        }
+    }
+
     pub fn is_suspect(&self, server: &Server) -> bool {
         server.has_stopped || server.count_silent_ticks(self.tick, self.discovery_end_tick) >= SUSPECT_TICKS
     }

@@ -11,6 +11,7 @@ use stripefs_layout::{
 };
 
 use super::consistency::*;
+use super::data_status::*;
 use super::monitoring::*;
 use super::scheduling::*;
 use super::{DiskHealth, MetadataError, MetadataRequest, RequestId, SetSlowdownBudget, TargetUsage};
@@ -49,6 +50,7 @@ define_requests! {
         ListLocks => LockList,
         EvictSession => (),
         ListMigrations => Vec<MigrationReport>,
+        ListUnreadableFiles => FilePage,
     }
 }
 
@@ -100,20 +102,6 @@ pub struct ServerStatus {
     pub omitted_targets: Vec<String>,
     /// Why a drain makes no progress.
     pub drain_blocker: Option<String>,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct DataStatus {
-    pub object_count: u64,
-    /// Objects with fewer complete replicas in the write set than their copy count.
-    pub degraded_object_count: u64,
-    /// Replicas that await deletion.
-    pub retired_replica_count: u64,
-    pub queued_migration_count: u64,
-    pub running_migration_count: u64,
-    pub are_migrations_paused: bool,
-    /// The first files with bytes of which no intact copy exists.
-    pub damaged_files: Vec<FileId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 mod administration;
 mod archive;
 mod consistency;
+mod data_status;
 mod deadline;
 mod error;
 mod layout;
@@ -18,6 +19,7 @@ mod slowdown;
 pub use administration::*;
 pub use archive::*;
 pub use consistency::*;
+pub use data_status::*;
 pub use deadline::*;
 pub use error::*;
 pub use layout::*;

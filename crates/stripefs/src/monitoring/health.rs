@@ -62,12 +62,19 @@ pub fn describe_metadata_outage(summary: String) -> HealthCheck {
 
 /// Returns `None` if there are no subjects.
 fn summarize_subjects(subjects: impl Iterator<Item = String>) -> Option<String> {
+    summarize_first_subjects(subjects, 0)
+}
+
+/// `subjects` may be only the first of `total_count`.
+fn summarize_first_subjects(subjects: impl Iterator<Item = String>, total_count: u64) -> Option<String> {
     let subjects: Vec<_> = subjects.collect();
     let listed = join_items(subjects.iter().take(MAX_LISTED_SUBJECT_COUNT), ", ");
     match subjects.len() {
         0 => None,
         1..=MAX_LISTED_SUBJECT_COUNT => Some(listed),
-        count => Some(format!("{listed} and {} more", count - MAX_LISTED_SUBJECT_COUNT)),
+        count => {
+            Some(format!("{listed} and {} more", count.max(total_count as usize) - MAX_LISTED_SUBJECT_COUNT))
+        }
     }
 }
 
@@ -121,17 +128,31 @@ pub fn evaluate_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
     add_check(
         Severity::Error,
         "DATA_DAMAGED",
-        (!data.damaged_files.is_empty()).then(|| "some bytes of the listed files have no intact copy".into()),
-        "restart the servers that are down; otherwise restore the files from a backup",
+        (data.damaged_file_count > 0)
+            .then(|| format!("{} files have bytes with no intact copy", data.damaged_file_count)),
+        "restart the servers that are down, or restore the files from a backup; `status --list-files` lists them",
+    );
+    let needed_servers = status.servers.iter().filter(|server| data.needed_servers.contains(&server.id));
+    add_check(
+        Severity::Error,
+        "DATA_UNAVAILABLE",
+        summarize_subjects(needed_servers.map(|server| escape_text(&server.name))).map(|names| {
+            format!(
+                "{} files cannot be read, because their copies are on {names}",
+                data.unavailable_file_count
+            )
+        }),
+        "bring those servers and their disks back; `status --list-files` lists the files",
     );
     let failed_restores = status.tier.iter().flat_map(|tier| &tier.failed_restores);
     add_check(
         Severity::Error,
         "ARCHIVE_COPY_DAMAGED",
-        summarize_subjects(
+        summarize_first_subjects(
             failed_restores.map(|(file, error)| format!("file {file}: {}", escape_text(error))),
+            data.failed_restore_count,
         ),
-        "put the object back in the tier, and the restore continues; otherwise delete the file",
+        "make the object readable in the tier, and the restore continues; otherwise delete the file",
     );
     add_check(
         Severity::Error,
@@ -188,7 +209,11 @@ pub fn evaluate_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
         (data.degraded_object_count > 0).then(|| {
             format!("{} of {} objects lack a complete copy", data.degraded_object_count, data.object_count)
         }),
-        "repair is automatic; stop no other server until it ends",
+        if data.unavailable_file_count + data.damaged_file_count > 0 {
+            "repair needs one readable copy, so resolve the errors first; stop no other server"
+        } else {
+            "repair is automatic; stop no other server until it ends"
+        },
     );
     add_check(
         Severity::Warning,
@@ -201,7 +226,7 @@ pub fn evaluate_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
 
 #[cfg(test)]
 pub mod tests {
-    use stripefs_layout::{FileId, ServerId, TargetId};
+    use stripefs_layout::{ServerId, TargetId};
     use stripefs_protocol::metadata::{DataStatus, TargetUsage};
 
     use super::*;
@@ -245,7 +270,8 @@ pub mod tests {
         assert!(list_codes(|_| {}).is_empty());
         assert_eq!(list_codes(|status| status.servers[0].is_up = false), ["SERVER_DOWN"]);
         assert_eq!(list_codes(|status| status.servers.truncate(1)), ["TOO_FEW_FAILURE_DOMAINS"]);
-        assert_eq!(list_codes(|status| status.data.damaged_files.push(FileId(2))), ["DATA_DAMAGED"]);
+        assert_eq!(list_codes(|status| status.data.damaged_file_count = 1), ["DATA_DAMAGED"]);
+        assert_eq!(list_codes(|status| status.data.needed_servers.push(ServerId(1))), ["DATA_UNAVAILABLE"]);
         assert_eq!(list_codes(|status| status.data.degraded_object_count = 1), ["DATA_DEGRADED"]);
         assert_eq!(
             list_codes(|status| status.servers[0].targets[0].health = DiskHealth::Failed),

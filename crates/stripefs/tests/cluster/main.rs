@@ -18,4 +18,5 @@ mod rolling_restart;
 mod s3_server;
 mod scheduling;
 mod setup;
+mod status;
 mod workload;

@@ -8,11 +8,12 @@ use serde_json::{Value, json};
 use stripefs_client::Administration;
 use stripefs_protocol::metadata::{
     Activity, ActivityGrouping, ActivityOrder, ClusterStatus, DiskHealth, GetActivity, ListNodes,
-    MetadataReplicaStatus, NodeStatus, ServerState, ServerStatus, TierStatus,
+    ListUnreadableFiles, MetadataReplicaStatus, NodeStatus, ServerState, ServerStatus, TierStatus,
+    UnreadableCause,
 };
 
 use super::top::{convert_rate, format_rate};
-use crate::commands::common::connection::ClusterSelector;
+use crate::commands::common::connection::{ClusterSelector, retry_query};
 use crate::commands::common::named_file::NamedFile;
 use crate::commands::common::server_list::{convert_to_json, format_servers};
 use crate::monitoring::health::{
@@ -28,8 +29,13 @@ const MAX_LISTED_FILE_COUNT: usize = 3;
 
 /// Show the cluster's health, servers and data on one screen
 #[derive(Args)]
-#[command(after_help = "Examples:\n  stripefs status\n  stripefs --cluster ./cluster status --json")]
+#[command(
+    after_help = "Examples:\n  stripefs status\n  stripefs status --list-files\n  stripefs --cluster ./cluster status --json"
+)]
 pub struct StatusArguments {
+    /// Instead list every file that is damaged, or whose copies are all offline
+    #[arg(long)]
+    list_files: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -69,6 +75,10 @@ fn convert_status(status: &ClusterStatus, checks: &[HealthCheck], damaged_files:
             "object_count": data.object_count,
             "degraded_object_count": data.degraded_object_count,
             "retired_replica_count": data.retired_replica_count,
+            "unavailable_file_count": data.unavailable_file_count,
+            "needed_servers": data.needed_servers,
+            "are_counts_outdated": data.are_counts_outdated,
+            "damaged_file_count": data.damaged_file_count,
             "damaged_files": damaged_files.iter().map(convert_file).collect::<Vec<_>>(),
         },
         "migrations": {"running_count": data.running_migration_count, "queued_count": data.queued_migration_count, "is_paused": data.are_migrations_paused},
@@ -174,13 +184,17 @@ impl Overview {
     fn format_data(&self) -> Vec<String> {
         let (status, data) = (&self.status, &self.status.data);
         let mut lines = vec![format!(
-            "data: {} files, {} objects, {} degraded, {} replicas awaiting deletion",
-            status.file_count, data.object_count, data.degraded_object_count, data.retired_replica_count
+            "data: {} files, {} objects, {} degraded, {} replicas awaiting deletion{}",
+            status.file_count,
+            data.object_count,
+            data.degraded_object_count,
+            data.retired_replica_count,
+            if data.are_counts_outdated { " (still counting)" } else { "" }
         )];
         let damaged_files = self.damaged_files.iter().take(MAX_LISTED_FILE_COUNT);
         lines.extend(damaged_files.map(|file| format!("  damaged: {}", file.format_path())));
-        if self.damaged_files.len() > MAX_LISTED_FILE_COUNT {
-            lines.push("  and more; see `stripefs status --json`".into());
+        if let Some(count @ 1..) = data.damaged_file_count.checked_sub(MAX_LISTED_FILE_COUNT as u64) {
+            lines.push(format!("  and {count} more; see `stripefs status --list-files`"));
         }
         lines.extend(status.tier.iter().map(|TierStatus { location, totals, .. }| {
             format!(
@@ -218,8 +232,36 @@ impl Overview {
 }
 
 impl StatusArguments {
+    async fn print_unreadable_files(&self, administration: &Administration) -> Result<()> {
+        for (cause, state) in
+            [(UnreadableCause::Damaged, "damaged"), (UnreadableCause::Unavailable, "unavailable")]
+        {
+            let mut after = None;
+            loop {
+                let page =
+                    retry_query(async || administration.call(ListUnreadableFiles { cause, after }).await)
+                        .await?;
+                for file in NamedFile::look_up_all(administration, page.files).await? {
+                    if self.json {
+                        print_json(&json!({"state": state, "file": file.file, "path": file.get_json_path()}))
+                    } else {
+                        print_line(format_args!("{state}: {}", file.format_path()))
+                    }?;
+                }
+                after = page.next;
+                if after.is_none() {
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
     pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
         let administration = selector.connect_administration().await?;
+        if self.list_files {
+            return self.print_unreadable_files(&administration).await;
+        }
         match Overview::fetch(&administration).await {
             Ok(overview) if self.json => print_json(&overview.convert_to_json()),
             Ok(overview) => print_line(overview.format_text()),
@@ -259,7 +301,7 @@ mod tests {
             status.servers.iter_mut().skip(2).step_by(2).for_each(|server| server.is_up = false);
             status.servers[1].targets[0].health = DiskHealth::Stalled;
             status.data.degraded_object_count = 1;
-            status.data.damaged_files = (0..100).map(FileId).collect();
+            status.data.damaged_file_count = 100;
             overview.damaged_files = (0..100).map(|id| NamedFile { file: FileId(id), path: None }).collect();
             let text = overview.format_text();
             assert!(text.lines().count() <= SCREEN_LINE_COUNT && text.contains("down, active"), "{text}");

@@ -14,8 +14,6 @@ use crate::output::{escape_text, print_diagnostic, print_line};
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Exceeds the time after which the leader notices a silent node, which until then still counts as up.
 const SETTLING_TIME: Duration = Duration::from_millis(1500);
-/// A new leader counts every storage server as up for 3 s.
-const NEW_LEADER_SETTLING_TIME: Duration = Duration::from_millis(3500);
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 /// A busy follower always lacks a few log entries.
 const MAX_REPLICA_LAG: u64 = 64;
@@ -48,18 +46,10 @@ impl WaitArguments {
         let administration = selector.connect_administration().await?;
         let start_time = Instant::now();
         let (mut settled_time, mut report_time) = (start_time + SETTLING_TIME, start_time + REPORT_INTERVAL);
-        let mut known_leader = None;
         loop {
             let query_time = Instant::now();
             let (missing_node, degraded_count) = match administration.get_status().await {
-                Ok(status) => {
-                    let leader = status.metadata_replicas.iter().find(|replica| replica.is_leader);
-                    let leader = leader.map(|replica| replica.id);
-                    if known_leader.replace(leader).is_some_and(|known| known != leader) {
-                        settled_time = Instant::now() + NEW_LEADER_SETTLING_TIME;
-                    }
-                    (describe_missing_node(&status), status.data.degraded_object_count)
-                }
+                Ok(status) => (describe_missing_node(&status), status.data.degraded_object_count),
                 Err(error) if error.is_retryable() => (Some(error.to_string()), 0),
                 Err(error) => return Err(error.into()),
             };

@@ -1,0 +1,45 @@
+//! Tells which objects lack a copy, or cannot be read, while targets are offline.
+
+use stripefs_controller_state::record::{FileRecord, ObjectRecord, Replica};
+use stripefs_layout::TargetId;
+
+use crate::cluster::ClusterMap;
+
+/// Returns whether the target's replicas do not count as copies now.
+pub fn is_offline(cluster: &ClusterMap, target: TargetId) -> bool {
+    !cluster.is_reachable(target) || cluster.get_target(target).record.needs_rollback_check
+}
+
+/// Returns by how much the sum of the offline targets' `healthy_member_count` exceeds the number of the file's
+/// objects that those targets degrade.
+pub fn count_repeated_members(cluster: &ClusterMap, record: &FileRecord) -> u64 {
+    let objects = record.objects.iter().filter(|object| !object.is_degraded(record.get_copy_count()));
+    let count_offline_copies = |object: &ObjectRecord| {
+        object.list_copies().filter(|replica| is_offline(cluster, replica.target)).count() as u64
+    };
+    objects.map(|object| count_offline_copies(object).saturating_sub(1)).sum()
+}
+
+/// Returns the unreachable targets that hold the only copies of some of the file's bytes. A lost target cannot
+/// return, so its bytes count as damaged instead.
+pub fn list_needed_targets(cluster: &ClusterMap, record: &FileRecord) -> Vec<TargetId> {
+    let are_frozen_objects_read = record.get_fill().is_some() && record.get_backing_copy().is_none();
+    let objects = record.objects.iter().filter(|object| object.freeze.is_none() || are_frozen_objects_read);
+    objects.flat_map(|object| list_needed_replicas(cluster, object)).map(|replica| replica.target).collect()
+}
+
+fn list_needed_replicas<'a>(cluster: &ClusterMap, object: &'a ObjectRecord) -> Vec<&'a Replica> {
+    let can_return =
+        |replica: &&Replica| !cluster.is_reachable(replica.target) && !cluster.is_lost(replica.target);
+    let complete = || object.list_members().filter(|member| cluster.is_complete(object, member));
+    if complete().any(|member| cluster.is_reachable(member.target)) {
+        return Vec::new();
+    }
+    match complete().filter(can_return).collect::<Vec<_>>() {
+        // No single replica has the whole history, so any that has existed may hold a missing part.
+        replicas if replicas.is_empty() => {
+            object.replicas.iter().filter(can_return).filter(|replica| !replica.is_new).collect()
+        }
+        replicas => replicas,
+    }
+}

@@ -1,0 +1,62 @@
+//! The health of the stored data.
+
+use serde::{Deserialize, Serialize};
+use stripefs_layout::{FileId, ServerId};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DataStatus {
+    pub object_count: u64,
+    /// Objects with fewer complete and reachable replicas in the write set than their copy count.
+    pub degraded_object_count: u64,
+    /// Replicas that await deletion.
+    pub retired_replica_count: u64,
+    pub queued_migration_count: u64,
+    pub running_migration_count: u64,
+    pub are_migrations_paused: bool,
+    /// See [`UnreadableCause::Damaged`].
+    pub damaged_file_count: u64,
+    /// The first of them.
+    pub damaged_files: Vec<FileId>,
+    /// Files whose restore needs an archive object that cannot be read.
+    pub failed_restore_count: u64,
+    /// See [`UnreadableCause::Unavailable`].
+    pub unavailable_file_count: u64,
+    /// The first of them.
+    pub unavailable_files: Vec<FileId>,
+    /// The servers that hold the copies which the unavailable files lack.
+    pub needed_servers: Vec<ServerId>,
+    /// So many replicas are offline that counting takes longer than a request. The counts of degraded objects
+    /// and of files are from the previous pass, or lower bounds during the first.
+    pub are_counts_outdated: bool,
+}
+
+impl DataStatus {
+    pub const MAX_LISTED_FILE_COUNT: usize = 100;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UnreadableCause {
+    /// Some bytes have no intact copy, so reads of them fail.
+    Damaged,
+    /// All copies of some bytes are offline, so reads of them wait.
+    Unavailable,
+}
+
+/// Returns one page of the files, in ascending order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListUnreadableFiles {
+    pub cause: UnreadableCause,
+    pub after: Option<FileId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FilePage {
+    /// May be empty although pages follow.
+    pub files: Vec<FileId>,
+    /// The next request's `after`. `None` in the last page.
+    pub next: Option<FileId>,
+}
+
+impl FilePage {
+    pub const MAX_FILE_COUNT: usize = 1024;
+}
