@@ -1,5 +1,6 @@
 //! Requests to a storage server.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -31,6 +32,7 @@ define_requests! {
         DeleteReplicas => (),
         ListReplicas => Vec<StoredReplica>,
         FindAbsentReplicas => Vec<ReplicaId>,
+        FindDamagedReplicas => BTreeSet<ReplicaId>,
         ProbeTier => (),
         UploadChunk => UploadOutcome,
         AccessTier => (),
@@ -314,6 +316,14 @@ pub struct DeleteReplicas {
 pub struct FindAbsentReplicas {
     pub target: TargetId,
     pub replicas: Vec<ReplicaId>,
+}
+
+/// Returns the replicas in which the target has found damage that is not repaired yet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindDamagedReplicas {
+    pub target: TargetId,
+    /// First tries to open every file of the target.
+    pub checks_files: bool,
 }
 
 /// Returns one page of a target's replicas in ascending order; an empty page is the last.

@@ -64,6 +64,7 @@ pub(crate) async fn send_heartbeats(
             durable_counter: target.store.get_identity().durable_counter,
             usage: target.store.get_usage(),
             health: target.store.get_health(),
+            damage: target.damage.get_state(),
             write_speed: target.write_meter.get_speed(),
             read_speed: target.read_meter.get_speed(),
         };

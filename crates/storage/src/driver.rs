@@ -49,6 +49,7 @@ impl Driver {
             rollback_epoch: target.rollback_epoch,
             defect: target.node.options.defect,
         };
+        target.damage.add_damaged_entries(id, &state.tail);
         Self {
             id,
             replica: Replica::new(options, state),
@@ -140,6 +141,9 @@ impl Driver {
     }
 
     fn submit_record(&mut self, record: Record) {
+        if let Record::Activate(activation) = &record {
+            self.target.damage.add_damaged_entries(self.id, &activation.entries);
+        }
         self.submitted_count += 1;
         let slot = self.slot.clone();
         let load = RecordLoad::new(&record, self.conditions.now);

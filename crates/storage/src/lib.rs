@@ -9,6 +9,7 @@ mod client_requests;
 mod compare;
 mod controller_link;
 mod copy;
+mod damage;
 mod disk_meter;
 mod driver;
 mod io_class;

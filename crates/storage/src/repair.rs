@@ -17,7 +17,18 @@ use crate::target::Target;
 /// Succeeds once no corrupt byte of version `sequence` is left in `range`.
 ///
 /// Fails with `NotReady` if a member that may have the bytes is unreachable, and with `DataLost` if none has.
+/// The repair is then retried in the background.
 pub(crate) async fn repair_range(
+    target: &Arc<Target>,
+    replica: ReplicaId,
+    sequence: Sequence,
+    range: Range<u64>,
+) -> Result<(), StorageError> {
+    let result = copy_from_members(target, replica, sequence, range.clone()).await;
+    result.inspect_err(|_| target.damage.add_range(replica, range))
+}
+
+async fn copy_from_members(
     target: &Arc<Target>,
     replica: ReplicaId,
     sequence: Sequence,

@@ -1,13 +1,17 @@
 //! Reads all stored data slowly, to find corruption while another copy is still intact.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use stripefs_engine::StoreError;
 use stripefs_layout::{MIB, ReplicaId, Sequence};
 use stripefs_protocol::VersionSet;
+use stripefs_protocol::metadata::Problem;
+use stripefs_protocol::storage::{CopyPriority, StorageError};
 
 use crate::copy::count_data_bytes;
+use crate::damage::{run_file_checks, run_repairs};
 use crate::io_class::IoClass;
 use crate::repair::repair_range;
 use crate::target::Target;
@@ -16,7 +20,18 @@ const REPLICAS_PER_PAGE: usize = 256;
 /// Each read counts as at least this, so that many small replicas do not saturate the disk with seeks.
 const MIN_READ_COST_BYTES: u64 = MIB / 16;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pace {
+    Scrub,
+    /// The range is known to be damaged.
+    Repair,
+}
+
 pub(crate) async fn run_scrub(target: Arc<Target>) {
+    futures::future::join3(run_passes(&target), run_file_checks(&target), run_repairs(&target)).await;
+}
+
+async fn run_passes(target: &Arc<Target>) {
     let (runtime, options) = (&target.node.runtime, &target.node.options);
     // The first pass starts at a random replica, so that frequent restarts leave none unchecked.
     let mut skipped_count =
@@ -32,39 +47,54 @@ pub(crate) async fn run_scrub(target: Arc<Target>) {
                 after = Some(stored.replica);
                 match skipped_count.checked_sub(1) {
                     Some(remaining_count) => skipped_count = remaining_count,
-                    None => scrub_replica(&target, stored.replica).await,
+                    None => scrub_range(target, stored.replica, 0..u64::MAX, Pace::Scrub).await,
                 }
             }
         }
     }
 }
 
-async fn scrub_replica(target: &Arc<Target>, replica: ReplicaId) {
-    let mut offset = 0;
-    while offset < u64::MAX {
-        let grant = target.scheduler.admit_chunk(IoClass::Scrub, MIB).await;
-        let max_bytes = grant.get_size();
+/// An entry can be repaired only once it has committed, and an idle object needs a new epoch for that.
+async fn check_tail(target: &Arc<Target>, replica: ReplicaId) {
+    if let Ok(state) = target.read_store(move |store| store.load_replica(replica)).await
+        && target.damage.add_damaged_entries(replica, &state.tail)
+    {
+        target.node.problems.add_report(state.identity, state.fenced_epoch, Problem::EpochTooOld);
+    }
+}
+
+/// Verifies and repairs `range` and the tail. What stays damaged is added to the target's damage list.
+pub(crate) async fn scrub_range(target: &Arc<Target>, replica: ReplicaId, mut range: Range<u64>, pace: Pace) {
+    check_tail(target, replica).await;
+    let class = if pace == Pace::Scrub { IoClass::Scrub } else { IoClass::Copy(CopyPriority::Repair) };
+    while !range.is_empty() {
+        let grant = target.scheduler.admit_chunk(class, MIB).await;
+        let (max_bytes, remaining) = (grant.get_size(), range.clone());
         let result = target.read_store(move |store| {
-            let (extents, end) = store.read_extents(
-                replica,
-                &VersionSet::from_prefix(Sequence(u64::MAX)),
-                offset..u64::MAX,
-                max_bytes,
-            )?;
+            let versions = VersionSet::from_prefix(Sequence(u64::MAX));
+            let (extents, end) = store.read_extents(replica, &versions, remaining, max_bytes)?;
             Ok((count_data_bytes(&extents), end))
         });
         let (size, end) = match result.await {
             Ok(chunk) => chunk,
-            Err(StoreError::Corrupt { range, sequence }) => {
-                // A failure has been reported, or is tried again in the next pass.
-                _ = repair_range(target, replica, sequence, range.clone()).await;
-                (0, range.end)
+            Err(StoreError::Corrupt { range: corrupt, sequence }) => {
+                let result = repair_range(target, replica, sequence, corrupt.clone()).await;
+                if pace == Pace::Repair && result == Err(StorageError::NotReady) {
+                    // Each further range would wait for the same unreachable member.
+                    return target.damage.add_range(replica, range);
+                }
+                (0, corrupt.end)
+            }
+            Err(StoreError::Failed(_)) if pace == Pace::Repair => {
+                return target.damage.add_range(replica, range);
             }
             Err(StoreError::MissingReplica(_) | StoreError::Failed(_)) => return,
         };
         grant.record_usage(size);
-        offset = end.max(offset + 1);
-        let seconds = size.max(MIN_READ_COST_BYTES) as f64 / target.node.options.scrub_rate.max(1) as f64;
-        target.node.runtime.sleep(Duration::from_secs_f64(seconds)).await;
+        range.start = end.max(range.start + 1);
+        if pace == Pace::Scrub {
+            let seconds = size.max(MIN_READ_COST_BYTES) as f64 / target.node.options.scrub_rate.max(1) as f64;
+            target.node.runtime.sleep(Duration::from_secs_f64(seconds)).await;
+        }
     }
 }

@@ -10,8 +10,8 @@ use stripefs_protocol::history::Entry;
 use stripefs_protocol::metadata::{MetadataError, RegisterServer, ReportStop, Traffic};
 use stripefs_protocol::peer::{MemberMessage, PeerBody, PeerMessage, PrimaryMessage, Refusal};
 use stripefs_protocol::storage::{
-    CatchUp, CompareReplicas, Configure, DeleteReplicas, Fetch, FindAbsentReplicas, Forward, ListReplicas,
-    MeasureLoad, Mutate, ObjectAccess, ReadClock, StorageError, StorageRequest,
+    CatchUp, CompareReplicas, Configure, DeleteReplicas, Fetch, FindAbsentReplicas, FindDamagedReplicas,
+    Forward, ListReplicas, MeasureLoad, Mutate, ObjectAccess, ReadClock, StorageError, StorageRequest,
 };
 use stripefs_protocol::{AccessMode, Call, CapabilityKey, Frame, Payload};
 use stripefs_replication::{MutationRequest, RequestKind};
@@ -25,6 +25,7 @@ use crate::client_requests::{Continuation, Token, check_operation, check_range, 
 use crate::compare::compare_replicas;
 use crate::controller_link::{ProblemQueue, send_heartbeats};
 use crate::copy::{run_catch_up, serve_fetch, store_forwarded};
+use crate::damage::find_damaged_replicas;
 use crate::io_class::{Direction, Link, TrafficClass, count_attached_bytes, measure_load};
 use crate::node::{Node, is_ordered};
 use crate::reply_budget::ReplyBudget;
@@ -332,6 +333,11 @@ impl Service for StorageServer {
             StorageRequest::FindAbsentReplicas(call) => {
                 self.spawn_call::<FindAbsentReplicas, _>(call.target, responder, |target| async move {
                     target.find_absent_replicas(call.replicas).await
+                });
+            }
+            StorageRequest::FindDamagedReplicas(call) => {
+                self.spawn_call::<FindDamagedReplicas, _>(call.target, responder, |target| async move {
+                    find_damaged_replicas(&target, call.checks_files).await
                 });
             }
             StorageRequest::ListReplicas(call) => {

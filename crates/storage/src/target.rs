@@ -15,6 +15,7 @@ use stripefs_protocol::storage::StorageError;
 use stripefs_replication::{Conditions, ReplicaState, TICK_INTERVAL};
 use tokio::sync::oneshot;
 
+use crate::damage::DamageList;
 use crate::disk_meter::{DiskMeter, READ_DELAY_THRESHOLD, WRITE_DELAY_THRESHOLD};
 use crate::driver::Driver;
 use crate::io_class::IoScheduler;
@@ -66,6 +67,7 @@ pub(crate) struct Target {
     /// The file data that has become durable since the server started.
     pub written_bytes: AtomicU64,
     pub traffic: TrafficCounters,
+    pub damage: DamageList,
     pub write_meter: DiskMeter,
     pub read_meter: DiskMeter,
     pub growth_budget: GrowthBudget,
@@ -89,6 +91,7 @@ impl Target {
             scheduler,
             written_bytes: AtomicU64::new(0),
             traffic: TrafficCounters::default(),
+            damage: DamageList::default(),
             write_meter: DiskMeter::new(WRITE_DELAY_THRESHOLD),
             read_meter: DiskMeter::new(READ_DELAY_THRESHOLD),
             growth_budget: GrowthBudget::default(),
@@ -210,10 +213,6 @@ impl Target {
         let actions = std::mem::take(actions);
         let state = match result {
             Err(StoreError::MissingReplica(_)) => self.create_replica(replica, &actions),
-            Err(error @ StoreError::Corrupt { .. }) => {
-                tracing::error!(%replica, %error, "the tail of a replica is corrupt; reporting it as missing");
-                Err(StorageError::MissingReplica(replica))
-            }
             result => result.map_err(|error| self.convert_error(error)),
         };
         let mut driver = state.map(|state| Box::new(Driver::new(self.clone(), slot, replica, state)));

@@ -1,11 +1,21 @@
-//! Corruption that no client reads.
+//! Corruption that no client reads, or that cannot be repaired at once.
 
 use std::time::Duration;
 
+use stripefs_client::{Client, File, WaitPolicy};
 use stripefs_engine::Store;
 use stripefs_metadata::MetadataOptions;
+use stripefs_protocol::metadata::{ReplicaReport, StripingReport};
 
-use crate::fixture::{Cluster, UNIT, create_data, sleep_seconds};
+use crate::fixture::{Cluster, UNIT, create_data, open_striped, read_runs, sleep_seconds};
+
+/// Returns the primary and the backup of the only object of `file`.
+async fn get_replicas(client: &Client, file: &File) -> [ReplicaReport; 2] {
+    let StripingReport::File { mut objects, .. } = client.get_striping(file.get_id()).await.unwrap() else {
+        panic!("expected a file");
+    };
+    objects.remove(0).replicas.try_into().unwrap()
+}
 
 #[tokio::test(start_paused = true)]
 async fn the_scrub_repairs_either_copy_without_a_read() {
@@ -28,4 +38,34 @@ async fn the_scrub_repairs_either_copy_without_a_read() {
         }
     }
     assert_eq!(repair_count, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_corrupt_tail_entry_costs_only_its_range_until_the_other_copy_returns() {
+    let cluster = Cluster::start_with(MetadataOptions::default(), |_, options| {
+        options.idle_timeout = Duration::from_millis(200)
+    })
+    .await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let file = open_striped(&client, 1).await;
+    file.write_at(0, create_data(1, UNIT)).await.unwrap();
+    let [primary, backup] = get_replicas(&client, &file).await;
+    file.write_at(UNIT, create_data(2, UNIT)).await.unwrap();
+    // The backup has not learned of the last commit, and is unloaded before the failover.
+    let connect_primary = cluster.disconnect_server(primary.location.address);
+    let (disk, replica) = (&cluster.disks[backup.server.0 as usize], backup.location.replica);
+    disk.corrupt_range(replica, UNIT..UNIT + 1);
+    assert_eq!(disk.load_replica(replica).unwrap().tail.len(), 1);
+    sleep_seconds(5).await;
+
+    assert_eq!(file.read_at(0, UNIT as usize).await, Ok(create_data(1, UNIT)));
+    assert!(file.read_at(UNIT, 1).await.is_err());
+    connect_primary();
+    sleep_seconds(120).await;
+    assert_eq!(read_runs(&file).await, [(1, UNIT), (2, UNIT)]);
+    for report in get_replicas(&client, &file).await {
+        let output =
+            cluster.disks[report.server.0 as usize].read_range(report.location.replica, UNIT..2 * UNIT);
+        assert_eq!(output.unwrap().data.data, create_data(2, UNIT));
+    }
 }

@@ -18,7 +18,7 @@ use stripefs_layout::{FileId, ReplicaId, TargetId};
 use stripefs_protocol::Call;
 use stripefs_protocol::metadata::*;
 use stripefs_protocol::object::ReplicaLocation;
-use stripefs_protocol::storage::{FindAbsentReplicas, ListReplicas, StorageError};
+use stripefs_protocol::storage::{FindAbsentReplicas, FindDamagedReplicas, ListReplicas, StorageError};
 use stripefs_rpc::Lane;
 
 use crate::Controller;
@@ -46,6 +46,17 @@ fn find_member_object(
 }
 
 impl Controller {
+    async fn find_damaged_replicas(
+        &self,
+        target: TargetId,
+        checks_files: bool,
+    ) -> Result<BTreeSet<ReplicaId>, CheckError> {
+        if self.cluster.read().is_lost(target) {
+            return Ok(BTreeSet::new());
+        }
+        self.call_target(target, FindDamagedReplicas { target, checks_files }).await
+    }
+
     pub async fn check_target(
         self: &Arc<Self>,
         request: CheckTarget,
@@ -105,7 +116,8 @@ impl Controller {
             None => Some(CheckCursor::Stored { after: None }),
         };
         let absent = self.find_absent_replicas(target, keys.iter().map(|key| key.1).collect()).await?;
-        keys.retain(|(_, replica)| absent.contains(replica));
+        let damaged = self.find_damaged_replicas(target, after.is_none()).await?;
+        keys.retain(|(_, replica)| absent.contains(replica) || damaged.contains(replica));
         if !keys.is_empty() {
             self.confirm_leadership().await?;
         }
@@ -120,9 +132,11 @@ impl Controller {
         });
         let mut inconsistencies = Vec::new();
         for ((file, replica), object) in missing.await? {
-            let kind = InconsistencyKind::Missing;
+            let is_missing = absent.contains(&replica);
+            let kind = if is_missing { InconsistencyKind::Missing } else { InconsistencyKind::Damaged };
             inconsistencies.push(Inconsistency { kind, file, object: object.id, replica });
-            if repairs {
+            // A target repairs its damaged replicas by itself.
+            if repairs && is_missing {
                 let address = self.cluster.read().get_server(target).record.address;
                 // A report is void if the server has restarted since the object's epoch. The activation
                 // of a new epoch then finds the replica missing.

@@ -172,6 +172,7 @@ impl Fixture {
                         durable_counter: 0,
                         usage,
                         health,
+                        damage: Default::default(),
                         write_speed,
                         read_speed,
                     }],

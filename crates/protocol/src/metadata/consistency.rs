@@ -31,6 +31,8 @@ pub enum InconsistencyKind {
     Missing,
     /// No layout references the replica, and it does not await deletion.
     Orphaned,
+    /// A member of a write set has bytes that its target cannot read, and has not repaired them yet.
+    Damaged,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -85,6 +85,16 @@ pub enum DiskHealth {
     Failed,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DamageState {
+    /// The target has not checked its files since its start.
+    #[default]
+    Unchecked,
+    Clean,
+    /// Some replica has unreadable or corrupt bytes that are not repaired yet.
+    Damaged,
+}
+
 /// How fast a disk has recently served its reads, or its writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskSpeed {
@@ -100,6 +110,7 @@ pub struct TargetHeartbeat {
     pub durable_counter: u64,
     pub usage: TargetUsage,
     pub health: DiskHealth,
+    pub damage: DamageState,
     pub write_speed: DiskSpeed,
     pub read_speed: DiskSpeed,
 }

@@ -116,6 +116,7 @@ pub async fn start_stub_servers(cluster: &LocalCluster, population: &Population)
                     durable_counter,
                     usage: USAGE,
                     health: DiskHealth::Healthy,
+                    damage: stripefs_protocol::metadata::DamageState::Clean,
                     write_speed: Default::default(),
                     read_speed: Default::default(),
                 };

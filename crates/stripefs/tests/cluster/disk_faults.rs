@@ -56,6 +56,46 @@ fn corrupt_block_is_repaired_until_no_copy_is_intact() {
     wait_until("the overwrite clears the damage", || cluster.list_health_codes().is_empty());
 }
 
+/// Makes every segment of a server's first target fail to open, with `EISDIR`. It cannot be unlinked either.
+fn break_segment_files(cluster: &TestCluster, server_index: usize) {
+    let target = cluster.get_data_directory(NodeName::for_storage(server_index)).join("0");
+    for entry in fs::read_dir(target).unwrap().map(Result::unwrap) {
+        if entry.file_name().to_string_lossy().starts_with("segment-") {
+            fs::remove_file(entry.path()).unwrap();
+            fs::create_dir(entry.path()).unwrap();
+        }
+    }
+}
+
+fn is_successful(cluster: &TestCluster, arguments: &str) -> bool {
+    cluster.build_command(arguments).output().unwrap().status.success()
+}
+
+#[test]
+fn segment_that_does_not_open_is_reported_and_repaired_without_a_read() {
+    let cluster = TestCluster::start(2, 1);
+    let expected = cluster.create_striped_file("file", "-c 1 -i 0", MIB);
+    // The restart ends the segment, so that the repair is written to another.
+    for command in ["cluster stop storage-0", "cluster start storage-0", "wait", "cluster kill storage-1"] {
+        cluster.run_command(command);
+    }
+    break_segment_files(&cluster, 0);
+    let output = cluster.build_command("fsck storage-0").output().unwrap();
+    assert_eq!(output.status.code(), Some(3));
+    assert_contains(&String::from_utf8_lossy(&output.stdout), "damaged: replica");
+    assert_contains(
+        &fs::read_to_string(cluster.get_log_path(NodeName::for_storage(0))).unwrap(),
+        "cannot open a segment",
+    );
+
+    cluster.run_command("cluster start storage-1");
+    wait_until("the replica is repaired", || is_successful(&cluster, "fsck"));
+    cluster.run_command("mirror verify mnt/0/file");
+    assert_content(&cluster.open_file(0, "file"), &expected);
+    cluster.run_command("wait");
+    assert_eq!(cluster.list_health_codes(), [""; 0]);
+}
+
 #[test]
 fn server_starts_without_its_damaged_target() {
     let cluster = start_cluster(2, ServerOptions { target_count: 2, ..ServerOptions::default() });

@@ -26,7 +26,7 @@ const EXIT_INCOMPLETE: u8 = 4;
 
 /// Compare the layouts with what the targets hold, while the cluster is in use
 ///
-/// Exits with 0 if they agree, 3 if a replica is missing or orphaned, and otherwise 4 if a target could not
+/// Exits with 0 if they agree, 3 if a replica is missing, damaged or orphaned, and otherwise 4 if a target could not
 /// be checked.
 #[derive(Args)]
 #[command(after_help = "Examples:
@@ -53,6 +53,7 @@ struct Totals {
     referenced_replica_count: u64,
     stored_replica_count: u64,
     missing_count: u64,
+    damaged_count: u64,
     orphaned_count: u64,
 }
 
@@ -80,6 +81,7 @@ impl Check<'_> {
             let totals = &mut *self.totals.borrow_mut();
             let (kind, count) = match kind {
                 InconsistencyKind::Missing => ("missing", &mut totals.missing_count),
+                InconsistencyKind::Damaged => ("damaged", &mut totals.damaged_count),
                 InconsistencyKind::Orphaned => ("orphaned", &mut totals.orphaned_count),
             };
             *count += 1;
@@ -146,6 +148,12 @@ impl FsckArguments {
             totals.missing_count,
             totals.orphaned_count
         ))?;
+        if totals.damaged_count > 0 {
+            print_line(format_args!(
+                "{} damaged: each is repaired automatically while another copy is intact and reachable",
+                totals.damaged_count
+            ))?;
+        }
         match (totals.missing_count + totals.orphaned_count, self.repair) {
             (0, _) => Ok(()),
             (_, false) => print_line("next: stripefs fsck --repair"),
@@ -177,7 +185,7 @@ impl FsckArguments {
         check.progress.finish_and_clear();
         let totals = check.totals.into_inner();
         self.print_totals(&totals)?;
-        if totals.missing_count + totals.orphaned_count > 0 {
+        if totals.missing_count + totals.damaged_count + totals.orphaned_count > 0 {
             Err(ExitStatus(EXIT_INCONSISTENT).into())
         } else if totals.unchecked_target_count > 0 {
             Err(ExitStatus(EXIT_INCOMPLETE).into())

@@ -1,0 +1,115 @@
+//! The replicas of a target that are known to be damaged. Each stays listed until it is repaired or deleted.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stripefs_engine::DamagedRanges;
+use stripefs_layout::ReplicaId;
+use stripefs_protocol::history::Entry;
+use stripefs_protocol::metadata::DamageState;
+use stripefs_protocol::storage::StorageError;
+
+use crate::scrub::{Pace, scrub_range};
+use crate::target::Target;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// While repairs fail, their interval doubles up to this.
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(32);
+
+#[derive(Default)]
+struct State {
+    pending: DamagedRanges,
+    /// Has left `pending`, and returns there if its repair fails.
+    in_repair: Option<ReplicaId>,
+    has_checked_files: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct DamageList(Mutex<State>);
+
+impl DamageList {
+    pub fn add_range(&self, replica: ReplicaId, range: Range<u64>) {
+        self.0.lock().pending.add_range(replica, range);
+    }
+
+    /// Returns whether any of `entries` is damaged.
+    pub fn add_damaged_entries<'a>(
+        &self,
+        replica: ReplicaId,
+        entries: impl IntoIterator<Item = &'a Entry>,
+    ) -> bool {
+        let damaged =
+            entries.into_iter().filter(|entry| entry.mutation.get_data().is_some_and(|data| data.is_damaged));
+        let mut has_damage = false;
+        for extent in damaged.filter_map(Entry::get_extent) {
+            tracing::warn!(%replica, range = ?extent.range, "an uncommitted write does not match its checksum");
+            self.add_range(replica, extent.range);
+            has_damage = true;
+        }
+        has_damage
+    }
+
+    pub fn get_state(&self) -> DamageState {
+        let state = self.0.lock();
+        if !state.pending.0.is_empty() || state.in_repair.is_some() {
+            DamageState::Damaged
+        } else if state.has_checked_files {
+            DamageState::Clean
+        } else {
+            DamageState::Unchecked
+        }
+    }
+
+    fn list_replicas(&self) -> BTreeSet<ReplicaId> {
+        let state = self.0.lock();
+        state.pending.0.keys().copied().chain(state.in_repair).collect()
+    }
+}
+
+/// Adds what the store has noticed, and returns all damaged replicas. The first call checks the files in any case.
+pub(crate) async fn find_damaged_replicas(
+    target: &Arc<Target>,
+    checks_files: bool,
+) -> Result<BTreeSet<ReplicaId>, StorageError> {
+    let owner = target.clone();
+    // The store reports a range only once, so it is added even if this future is dropped.
+    let result = target.read_store(move |store| {
+        let checks_files = checks_files || !owner.damage.0.lock().has_checked_files;
+        let ranges = store.find_damaged_ranges(checks_files)?;
+        ranges.0.into_iter().for_each(|(replica, range)| owner.damage.add_range(replica, range));
+        owner.damage.0.lock().has_checked_files = true;
+        Ok(owner.damage.list_replicas())
+    });
+    result.await.map_err(|error| target.convert_error(error))
+}
+
+/// Finds files that do not open, at the start and then long before the scrub would reach them.
+pub(crate) async fn run_file_checks(target: &Arc<Target>) {
+    while find_damaged_replicas(target, true).await.is_ok() {
+        target.node.runtime.sleep(target.node.options.scrub_interval).await;
+    }
+}
+
+pub(crate) async fn run_repairs(target: &Arc<Target>) {
+    let (runtime, damage, mut interval) = (&target.node.runtime, &target.damage.0, POLL_INTERVAL);
+    loop {
+        runtime.sleep(interval).await;
+        let Ok(replicas) = find_damaged_replicas(target, false).await else { return };
+        let mut has_progress = replicas.is_empty();
+        for replica in replicas {
+            let range = {
+                let mut state = damage.lock();
+                state.in_repair = Some(replica);
+                state.pending.0.remove(&replica)
+            };
+            scrub_range(target, replica, range.unwrap_or_default(), Pace::Repair).await;
+            let mut state = damage.lock();
+            state.in_repair = None;
+            has_progress |= !state.pending.0.contains_key(&replica);
+        }
+        interval = if has_progress { POLL_INTERVAL } else { MAX_RETRY_INTERVAL.min(2 * interval) };
+    }
+}
