@@ -108,7 +108,7 @@ pub fn plan_moves(
                     && (cluster.is_same_pool(source.target, target)
                         || incoming_bytes.saturating_add(required_bytes)
                             <= cluster.get_pool(target).space.spare_bytes);
-                if is_suitable && !has_room && cluster.expects_release(&cluster.get_pool(target)) {
+                if is_suitable && !has_room && cluster.expects_release(target) {
                     awaits_space.set(true);
                 }
                 (is_suitable && has_room).then_some((

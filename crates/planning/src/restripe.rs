@@ -70,13 +70,13 @@ pub fn plan_restripe(
         return Err(Abort("the new objects cannot be placed: too few storage servers are active".into()));
     }
     for (target, required_bytes) in planned.list_unwritten_bytes() {
-        let (space, pool) = (cluster.get_space(target), cluster.get_pool(target));
+        let space = cluster.get_space(target);
         if !space.has_room(required_bytes) {
             let limit_bytes = space.get_copy_limit();
             let reason = format!(
                 "the new objects need {required_bytes} bytes on target {target}, which has {limit_bytes}"
             );
-            return Err(if cluster.expects_release(&pool) { AwaitsSpace } else { Abort(reason) });
+            return Err(if cluster.expects_release(target) { AwaitsSpace } else { Abort(reason) });
         }
     }
     // Only the pool that the file leaves gets its space back, so another one must not give its headroom.

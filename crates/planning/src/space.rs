@@ -41,6 +41,10 @@ impl Reservations {
         unwritten.filter(|&(_, bytes)| bytes > 0)
     }
 
+    pub fn list_releasing_targets(&self) -> impl Iterator<Item = TargetId> {
+        self.0.iter().filter(|(_, reservation)| reservation.releasable_bytes > 0).map(|(&target, _)| target)
+    }
+
     pub fn add_unwritten_bytes(&mut self, target: TargetId, unwritten_bytes: u64) {
         self.combine_reservation(
             target,
@@ -176,11 +180,11 @@ impl PoolSpace {
 
     /// Returns what the primaries of one target may add until its next heartbeat, with every copy counted.
     ///
-    /// Reported usage is up to one heartbeat old, so each round hands out half of the spare bytes. The lower bound
-    /// keeps the last rounds from throttling writers, and is what the pool can exceed its limit by.
+    /// The spare bytes lag one round behind, and a quarter is the largest share that does not overshoot then. The
+    /// lower bound keeps the last rounds from throttling writers, and lets the pool exceed its limit by about 3%.
     pub fn get_growth_budget(&self) -> Option<u64> {
         let round_bytes =
-            if self.is_at_limit() { 0 } else { (self.spare_bytes / 2).max(self.limit_bytes / 64) };
+            if self.is_at_limit() { 0 } else { (self.spare_bytes / 4).max(self.limit_bytes / 64) };
         (self.headroom_bytes > 0).then(|| round_bytes / self.target_count.max(1))
     }
 }
@@ -236,7 +240,7 @@ mod tests {
     fn the_growth_budget_ends_at_the_headroom() {
         let get_budget = |targets: &[_]| PoolSpace::new(create_members(targets)).get_growth_budget();
         assert_eq!(get_budget(&[[100, 100]; 2]), None);
-        assert_eq!(get_budget(&[[100, 25]; 4]), Some(25 * GIB));
+        assert_eq!(get_budget(&[[100, 35]; 4]), Some(10 * GIB));
         assert_eq!(get_budget(&[[100, 75]; 4]), Some(0));
     }
 

@@ -18,3 +18,4 @@ mod scale;
 mod scrub;
 mod sessions;
 mod slow_disks;
+mod space;

@@ -10,9 +10,10 @@ use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::migration::backing::BackingChange;
 use stripefs_controller_state::record::archive::ArchiveJob;
 use stripefs_controller_state::record::{FileRecord, MigrationIntent};
-use stripefs_layout::{BootTime, MIB, MigrationId, TargetId};
-use stripefs_planning::allocation::{has_draining_target, plan_component};
+use stripefs_layout::{BootTime, MIB, MigrationId};
+use stripefs_planning::allocation::has_draining_target;
 use stripefs_planning::hash::hash_pair;
+use stripefs_planning::restripe::{ComponentPlan, plan_fill};
 use stripefs_protocol::archive::ArchiveError;
 use stripefs_protocol::metadata::{MetadataError, WaitReason};
 use stripefs_protocol::storage::StorageError;
@@ -27,9 +28,6 @@ const JOB_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The read that starts a restore has the tier to itself for this long.
 const FILL_DELAY: Duration = Duration::from_millis(250);
 const SMALL_RESTORE_BYTES: u64 = 4 * MIB;
-
-/// A component's index, and the write set of each of its objects.
-type ComponentPlan = (u16, Vec<Vec<TargetId>>);
 
 struct RunningJob(AbortHandle);
 
@@ -212,7 +210,11 @@ impl Reconciler {
             StorageError::Archive(error @ ArchiveError::Unavailable(_)) => Some(error.to_string()),
             _ => None,
         });
-        let pause = find_pause(&fill.intent, step.are_migrations_paused);
+        let mut pause = find_pause(&fill.intent, step.are_migrations_paused);
+        if pause.is_none() && !self.has_restore_space() {
+            pause = Some(WaitReason::NoSpace);
+            step.is_due(step.now + JOB_RETRY_DELAY);
+        }
         let are_all_failing = self.list_fill_errors(record).all(|error| error.is_some());
         let admission = &mut self.restore.admission;
         if pause.is_some() || are_all_failing {
@@ -236,11 +238,6 @@ impl Reconciler {
 fn plan_objects(step: &Step, seed: u64) -> Result<Vec<ComponentPlan>, MetadataError> {
     let (record, min_copies) = (step.record, step.controller.options.min_copies);
     let length = record.backing.as_ref().map_or(0, |backing| backing.length);
-    let plan =
-        |index: u16| plan_component(step.cluster, record, index, min_copies, hash_pair(seed, index.into()));
-    record
-        .list_unallocated_components(&(0..length))
-        .into_iter()
-        .map(|index| Ok((index, plan(index)?)))
-        .collect()
+    let sizes = (length, record.get_backed_bytes());
+    Ok(plan_fill(step.cluster, record, sizes, min_copies, seed)?.0)
 }

@@ -240,7 +240,7 @@ fn is_out_of_space(step: &Step, object: &ObjectRecord, tracker: &ObjectTracker) 
         match entry.kind {
             FailureKind::Full => {
                 cluster.get_space(member.target).get_copy_limit() == 0
-                    && !cluster.expects_release(&cluster.get_pool(member.target))
+                    && !cluster.expects_release(member.target)
             }
             // The primary leaves a full pool only after the backup's replacement is complete.
             FailureKind::BudgetExhausted => {

@@ -108,7 +108,6 @@ impl Reconciler {
 
     pub(super) fn start_fill_calls(&mut self, step: &mut Step) {
         let (record, is_admitted) = (step.record, self.admit_restore(step));
-        let is_admitted = is_admitted && (record.get_restore().is_none() || self.has_restore_space());
         let Some((fill, generation)) = record.get_fill().and_then(|fill| Some((fill, fill.swap_generation?)))
         else {
             return *self.mailbox.fill_progress.lock() = Default::default();

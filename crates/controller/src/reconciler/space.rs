@@ -83,8 +83,7 @@ impl Controller {
             files.insert(file, reservations.clone())
         };
         let previous = previous.unwrap_or_default();
-        cluster.reservations.remove_reservations(&previous);
-        cluster.reservations.add_reservations(reservations);
+        cluster.replace_reservations(&previous, reservations);
         previous
     }
 

@@ -80,6 +80,18 @@ impl ClusterMap {
         }
     }
 
+    /// Replaces one file's part of the reservations.
+    pub fn replace_reservations(&mut self, previous: &Reservations, current: &Reservations) {
+        self.reservations.remove_reservations(previous);
+        self.reservations.add_reservations(current);
+        // A replica stops being releasable when it is retired, and the reported usage still includes it then.
+        for target in previous.list_releasing_targets() {
+            if current.get_reservation(target).releasable_bytes == 0 {
+                self.record_deletion(target);
+            }
+        }
+    }
+
     /// Returns whether the target's drain has finished, so that its disk may be destroyed at any time.
     pub fn is_drained(&self, target: TargetId) -> bool {
         self.is_draining(target)
@@ -117,9 +129,13 @@ impl ClusterMap {
         self.pools.values().any(|pool| pool.space.get_available_bytes() > 0)
     }
 
-    /// Returns whether running copies or deletions are about to release space in `pool`.
-    pub fn expects_release(&self, pool: &Pool) -> bool {
-        pool.space.releasable_bytes > 0 || self.has_recent_deletion(pool)
+    /// Returns whether running copies or deletions are about to release space in the target's pool.
+    pub fn expects_release(&self, target: TargetId) -> bool {
+        let pool = self.get_pool(target);
+        // A reservation can be newer than the pool's sums.
+        pool.space.releasable_bytes > 0
+            || self.has_recent_deletion(&pool)
+            || self.reservations.get_reservation(target).unwritten_bytes > 0
     }
 
     /// Returns whether `planned` fits in the spare bytes of its pools, beside the existing reservations.

@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use serde_json::json;
 use stripefs_client::Administration;
+use stripefs_layout::MIB;
 use stripefs_protocol::metadata::{
     CancelRebalance, GetRebalance, PlanRebalance, RebalanceStatus, StartRebalance, TargetPlan,
 };
@@ -48,9 +49,27 @@ pub struct RebalanceArguments {
     json: bool,
 }
 
+fn sum_excess_bytes(plans: &[TargetPlan]) -> u64 {
+    plans.iter().map(|plan| plan.stored_bytes.saturating_sub(plan.planned_bytes)).sum()
+}
+
+/// Reports what a finished rebalance has left unbalanced, and fails if it moved less than that.
+fn check_outcome(status: &RebalanceStatus, remaining_bytes: u64) -> Result<()> {
+    if remaining_bytes < MIB {
+        return Ok(());
+    }
+    let message = format!(
+        "{} remain above their targets' shares: their replicas are too large for the other targets' shares, are \
+         bound to their servers or failure domains, or their migrations were aborted",
+        format_size(remaining_bytes)
+    );
+    ensure!(status.moved_bytes >= remaining_bytes, "rebalance {} is incomplete; {message}", status.number);
+    print_diagnostic(format_args!("stripefs: {message}"));
+    Ok(())
+}
+
 fn print_plan(plans: &[TargetPlan], is_json: bool) -> Result<()> {
-    let moving_bytes: u64 =
-        plans.iter().map(|plan| plan.stored_bytes.saturating_sub(plan.planned_bytes)).sum();
+    let moving_bytes = sum_excess_bytes(plans);
     if is_json {
         return print_json(&json!({"moving_bytes": moving_bytes, "targets": plans}));
     }
@@ -142,7 +161,7 @@ impl RebalanceArguments {
                 ));
                 wait_for_rebalance(&administration, status).await?;
             }
-            status = administration.call(StartRebalance(request)).await?;
+            status = administration.call(StartRebalance(request.clone())).await?;
         }
         if self.wait {
             status = wait_for_rebalance(&administration, status).await?;
@@ -153,6 +172,14 @@ impl RebalanceArguments {
             "rebalance {} was cancelled",
             status.number
         );
-        Ok(())
+        if !self.wait || self.cancel {
+            return Ok(());
+        }
+        // Data that was deleted meanwhile needed no move, so a new plan limits the remainder if the request is known.
+        let mut remaining_bytes = status.planned_bytes.saturating_sub(status.moved_bytes);
+        if !self.status && remaining_bytes > 0 {
+            remaining_bytes = remaining_bytes.min(sum_excess_bytes(&administration.call(request).await?));
+        }
+        check_outcome(&status, remaining_bytes)
     }
 }
