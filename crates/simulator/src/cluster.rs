@@ -86,6 +86,9 @@ impl Cluster {
                 hot_file_timeout: random.draw_duration(500.0..60_000.0),
                 random_back_off_interval: random.draw_bool(0.4).then(|| random.draw_number(1..=8)),
                 skips_swap_epoch_check: defect == Some(Defect::SkipSwapEpochCheck),
+                skips_chunk_verification: defect == Some(Defect::SkipChunkVerification),
+                skips_outage_survey: defect == Some(Defect::SkipOutageSurvey),
+                skips_server_discovery: defect == Some(Defect::SkipServerDiscovery),
                 ..ControllerOptions::default()
             },
             processes: Mutex::default(),

@@ -45,6 +45,9 @@ pub enum Defect {
     SkipLeaseRecallWait,
     SkipLeaseGracePeriod,
     SkipEvictionWait,
+    SkipChunkVerification,
+    SkipOutageSurvey,
+    SkipServerDiscovery,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

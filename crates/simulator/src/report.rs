@@ -26,6 +26,10 @@ pub enum Violation {
     NotDurable(String),
     #[error("a migration changed the attributes: {0}")]
     AttributesChanged(String),
+    #[error("a release left a damaged copy as the only one: {0}")]
+    DamagedRelease(String),
+    #[error("wrong status: {0}")]
+    WrongStatus(String),
     #[error("unexpected error: {0}")]
     UnexpectedError(String),
     #[error("a single fault stalled a call for over 5 s: {0}")]

@@ -10,7 +10,7 @@ use stripefs_client::{Client, Error, FileId, WaitPolicy};
 use stripefs_protocol::metadata::{ArchiveAction, Attributes, ServerState};
 
 use crate::administration::Administrator;
-use crate::checks::{check_convergence, check_history};
+use crate::checks::{check_convergence, check_damaged_release, check_history, check_outage_status};
 use crate::cluster::Cluster;
 use crate::faults::FaultInjector;
 use crate::platform::{Executor, Host};
@@ -73,6 +73,19 @@ impl Scenario {
 
         self.check_idle_migration(&mut administrator).await?;
         self.check_idle_release(&mut administrator).await?;
+        if random.draw_bool(0.5) {
+            let check = check_damaged_release(&mut administrator, self.workload.choose_file().id);
+            self.cluster
+                .require_progress("the release of a damaged copy", MIGRATION_TIMEOUT, check)
+                .await??;
+            self.require_success("reads and writes", self.access_files()).await?;
+        }
+        if random.draw_bool(0.3) {
+            self.wait_for_convergence().await?;
+            let check = check_outage_status(&self.workload, &self.client);
+            self.cluster.require_progress("the status of an outage", PROGRESS_TIMEOUT, check).await??;
+            self.require_success("reads and writes", self.access_files()).await?;
+        }
         self.check_histories()?;
         for file in self.workload.list_linked_files() {
             file.is_unlinked.store(true, Relaxed);

@@ -91,3 +91,17 @@ fn an_eviction_that_releases_locks_at_once_lets_two_holders_write() {
         matches!(violation, Violation::LockNotExclusive(_))
     });
 }
+
+#[test]
+fn a_release_that_reads_no_chunk_leaves_a_damaged_copy_as_the_only_one() {
+    assert_defect_is_found(Defect::SkipChunkVerification, None, |violation| {
+        matches!(violation, Violation::DamagedRelease(_))
+    });
+}
+
+#[test]
+fn a_status_without_the_survey_or_the_discovery_is_wrong() {
+    for defect in [Defect::SkipOutageSurvey, Defect::SkipServerDiscovery] {
+        assert_defect_is_found(defect, None, |violation| matches!(violation, Violation::WrongStatus(_)));
+    }
+}

@@ -2,11 +2,15 @@
 
 mod convergence;
 mod linearizability;
+mod release;
 mod size;
+mod status;
 #[cfg(test)]
 mod tests;
 
 pub(crate) use convergence::check_convergence;
+pub(crate) use release::check_damaged_release;
+pub(crate) use status::check_outage_status;
 
 use stripefs_layout::FileId;
 
