@@ -19,3 +19,4 @@ mod scrub;
 mod sessions;
 mod slow_disks;
 mod space;
+mod status;

@@ -1,0 +1,51 @@
+//! The status of an outage that affects more files than one page of an index holds.
+
+use std::collections::BTreeSet;
+
+use stripefs_client::*;
+use stripefs_protocol::metadata::{FilePage, ListUnreadableFiles, UnreadableCause};
+
+use crate::fixture::*;
+
+const FILE_COUNT: usize = 3 * FilePage::MAX_FILE_COUNT;
+
+#[tokio::test(start_paused = true)]
+async fn the_counts_and_the_list_span_all_pages() {
+    let cluster = Cluster::start().await;
+    let client = cluster.start_client(WaitPolicy::Timeout).0;
+    let administration = client.get_administration();
+    let servers = administration.get_status().await.unwrap().servers;
+    let (stopped, running) = (&servers[..3], servers[3].id);
+    let mut expected = BTreeSet::new();
+    for index in 0..FILE_COUNT {
+        let file =
+            client.open_path(ROOT, format!("/{index}"), &OpenOptions::for_creating(0o644)).await.unwrap();
+        file.write_at(0, create_data(1, 1)).await.unwrap();
+        let Ok(StripingReport::File { objects, .. }) = client.get_striping(file.get_id()).await else {
+            panic!("file {index} has no layout");
+        };
+        if objects[0].replicas.iter().all(|replica| replica.server != running) {
+            expected.insert(file.get_id());
+        }
+        file.close().await.unwrap();
+    }
+    assert!(expected.len() > FilePage::MAX_FILE_COUNT && expected.len() < FILE_COUNT);
+    sleep_seconds(30).await;
+    stopped.iter().for_each(|server| cluster.stop_server(server.address));
+    sleep_seconds(10).await;
+
+    let data = administration.get_status().await.unwrap().data;
+    assert_eq!(data.unavailable_file_count, expected.len() as u64);
+    assert!(data.needed_servers.iter().eq(stopped.iter().map(|server| &server.id)));
+    let mut request = ListUnreadableFiles { cause: UnreadableCause::Unavailable, after: None };
+    let mut listed = Vec::new();
+    loop {
+        let page = administration.call(request.clone()).await.unwrap();
+        listed.extend(page.files);
+        request.after = page.next;
+        if request.after.is_none() {
+            break;
+        }
+    }
+    assert_eq!(listed, Vec::from_iter(expected));
+}
