@@ -266,10 +266,20 @@ impl Leader {
         }
         self.leases.table.lock().begin_change(&files);
         self.wait_for_recalls(&files, request).await;
-        if let Change::Rename(Rename { new_parent, new_name, .. }) = &change {
-            self.remember_replaced_file(*new_parent, new_name);
-        }
+        let remembered_file = match &change {
+            Change::Rename(Rename { new_parent, new_name, .. }) => {
+                self.remember_replaced_file(*new_parent, new_name)
+            }
+            _ => None,
+        };
+        let changed_file =
+            if let Change::SetAttributes(request) = &change { Some(request.file) } else { None };
         let result = self.propose_change(change).await;
+        // The rename may have failed or left the file another name, and a change may have overtaken it.
+        let is_linked = |file: &FileId| namespace::get_inode(&*self.store.get_view(), *file).is_ok();
+        if let Some(file) = remembered_file.filter(is_linked).or(changed_file.filter(|_| result.is_ok())) {
+            self.forget_replaced_file(file);
+        }
         // A command without a result may still commit, so its files get no more leases in this term.
         if !matches!(result, Err(Failure::Store(_) | Failure::Refused(MetadataError::NotLeader { .. }))) {
             self.leases.table.lock().end_change(&files, self.runtime.get_boot_time());

@@ -74,21 +74,23 @@ impl Leader {
     }
 
     /// Must precede the proposal of a rename to `name`, while no other change of that name can run.
-    pub fn remember_replaced_file(&self, parent: FileId, name: &Name) {
+    /// Returns the file that it has remembered.
+    pub fn remember_replaced_file(&self, parent: FileId, name: &Name) -> Option<FileId> {
         let view = self.store.get_view();
         // The command reports any error itself.
-        let Ok(Some(entry)) = namespace::find_entry(&*view, parent, name) else { return };
-        if entry.kind != FileKind::Regular
-            && let Ok(attributes) = namespace::get_attributes(&*view, entry.file)
-        {
-            let attributes = Attributes { link_count: 0, ..attributes };
-            let file =
-                ReplacedFile { attributes, link_target: namespace::read_link(&*view, entry.file).ok() };
-            let mut removed = self.removed_files.lock();
-            let end = self.runtime.get_boot_time() + RETENTION_DURATION;
-            removed.retentions.push_back((end, entry.file, false));
-            removed.replaced_files.insert(entry.file, (end, file));
-        }
+        let entry = namespace::find_entry(&*view, parent, name).ok()?;
+        let file = entry.filter(|entry| entry.kind != FileKind::Regular)?.file;
+        let attributes = Attributes { link_count: 0, ..namespace::get_attributes(&*view, file).ok()? };
+        let link_target = namespace::read_link(&*view, file).ok();
+        let mut removed = self.removed_files.lock();
+        let end = self.runtime.get_boot_time() + RETENTION_DURATION;
+        removed.retentions.push_back((end, file, false));
+        removed.replaced_files.insert(file, (end, ReplacedFile { attributes, link_target }));
+        Some(file)
+    }
+
+    pub fn forget_replaced_file(&self, file: FileId) {
+        self.removed_files.lock().replaced_files.remove(&file);
     }
 
     /// If `result` says that `file` is deleted, but it is remembered, returns the result of `answer` instead.

@@ -31,6 +31,8 @@ struct State {
     entries: BTreeMap<&'static [u8], Group>,
     owners: BTreeMap<Group, u32>,
     labelled_files: Vec<Group>,
+    /// The files from which a rename has taken a name.
+    replaced_files: Vec<Group>,
     is_private: bool,
 }
 
@@ -65,6 +67,14 @@ impl State {
             0 => Answer::Refusal(FileError::StaleHandle),
             link_count => Answer::File { group, owner: self.owners[&group], link_count },
         }
+    }
+
+    fn permits_answer(&self, query: Query, answer: Answer) -> bool {
+        let expected = self.answer_query(query);
+        // The leader briefly remembers the last attributes of a replaced file, for a call that has looked it up.
+        let is_remembered = matches!(query, Query::Attributes(group) if self.replaced_files.contains(&group)
+            && answer == Answer::File { group, owner: self.owners[&group], link_count: 0 });
+        answer == expected || is_remembered && expected == Answer::Refusal(FileError::StaleHandle)
     }
 
     fn answer_query(&self, query: Query) -> Answer {
@@ -175,7 +185,7 @@ impl TestDirectory {
             1 if other_group != Some(group) => {
                 self.begin_change(|state, _| {
                     state.entries.remove(name);
-                    state.entries.insert(other_name, group);
+                    state.replaced_files.extend(state.entries.insert(other_name, group));
                 });
                 client.rename_entry(user, self.id, name, self.id, other_name, RenameMode::Replace).await
             }
@@ -262,7 +272,7 @@ impl TestDirectory {
     fn check_answer(&self, query: Query, answer: Answer, first_index: usize) -> Result<(), Violation> {
         let mut history = self.history.lock();
         let index = (first_index..history.states.len())
-            .find(|&index| history.states[index].answer_query(query) == answer);
+            .find(|&index| history.states[index].permits_answer(query, answer));
         let index = index.ok_or_else(|| {
             Violation::StaleMetadata(format!(
                 "{query:?} returned {answer:?}, which fits no state from {first_index} on"
