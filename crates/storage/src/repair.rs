@@ -14,6 +14,9 @@ use stripefs_protocol::storage::{CopyPriority, Fetch, StorageError};
 use crate::copy::{fetch_extents, import_extents};
 use crate::target::Target;
 
+/// The first copy can be written to a part of the disk whose damage only its verification reveals.
+const COPY_ATTEMPT_COUNT: usize = 2;
+
 /// Succeeds once no corrupt byte of version `sequence` is left in `range`.
 ///
 /// Fails with `NotReady` if a member that may have the bytes is unreachable, and with `DataLost` if none has.
@@ -45,21 +48,22 @@ async fn copy_from_members(
     for source in
         write_set.iter().map(|member| member.location).filter(|location| location.replica != replica)
     {
-        match copy_range(target, replica, source, &committed, &versions, range.clone()).await {
-            Ok(is_covered) => (has_answer, is_conclusive) = (true, is_conclusive || is_covered),
-            Err(StorageError::MemberUnreachable(_)) => is_any_unreachable = true,
-            Err(_) => {}
-        }
-        let (versions, checked_range) = (versions.clone(), range.clone());
-        match target
-            .read_store(move |store| store.read_extents(replica, &versions, checked_range, u64::MAX))
-            .await
-        {
-            Err(StoreError::Corrupt { .. }) => {}
-            result => {
-                tracing::info!(%replica, ?range, source = %source.replica, "repaired corrupt bytes");
-                return result.map(drop).map_err(|error| target.convert_error(error));
+        for _ in 0..COPY_ATTEMPT_COUNT {
+            let result = copy_range(target, replica, source, &committed, &versions, range.clone()).await;
+            let (versions, checked_range) = (versions.clone(), range.clone());
+            match target
+                .read_store(move |store| store.read_extents(replica, &versions, checked_range, u64::MAX))
+                .await
+            {
+                Err(StoreError::Corrupt { .. }) => {}
+                result => {
+                    tracing::info!(%replica, ?range, source = %source.replica, "repaired corrupt bytes");
+                    return result.map(drop).map_err(|error| target.convert_error(error));
+                }
             }
+            is_any_unreachable |= matches!(result, Err(StorageError::MemberUnreachable(_)));
+            let Ok(is_covered) = result else { break };
+            (has_answer, is_conclusive) = (true, is_conclusive || is_covered);
         }
     }
     if is_any_unreachable {

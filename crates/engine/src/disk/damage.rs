@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
@@ -12,6 +13,7 @@ use stripefs_layout::ReplicaId;
 use super::Engine;
 use super::log::blob::compute_blob_size;
 use super::log::segment_reader::{PAGE_BYTES, SegmentReader};
+use super::log::segments::FIRST_COPY_SEGMENT;
 use crate::DamagedRanges;
 
 /// A failing read can occupy a disk for seconds. A page is read again after this, because the cause may have
@@ -35,6 +37,8 @@ pub(super) struct DamageLog {
     /// For each segment, the offsets that cover what has failed since the last `find_damaged_ranges`.
     unreported_segments: Mutex<BTreeMap<u64, Range<u64>>>,
     unreported_ranges: Mutex<DamagedRanges>,
+    /// Follows the last segment of the log that did not open.
+    first_writable_segment: AtomicU64,
 }
 
 impl DamageLog {
@@ -56,7 +60,19 @@ impl DamageLog {
         self.record_unreadable_offsets(segment, page_index * PAGE_BYTES..(page_index + 1) * PAGE_BYTES);
     }
 
-    pub fn record_unreadable_offsets(&self, segment: u64, offsets: Range<u64>) {
+    pub fn record_unreadable_file(&self, segment: u64) {
+        if segment < FIRST_COPY_SEGMENT {
+            self.first_writable_segment.fetch_max(segment + 1, Ordering::Relaxed);
+        }
+        self.record_unreadable_offsets(segment, 0..u64::MAX);
+    }
+
+    /// Writes to the head's open descriptor still succeed once its name does not open, but nothing could read them.
+    pub fn is_log_segment_writable(&self, segment: u64) -> bool {
+        segment >= self.first_writable_segment.load(Ordering::Relaxed)
+    }
+
+    fn record_unreadable_offsets(&self, segment: u64, offsets: Range<u64>) {
         let mut segments = self.unreported_segments.lock();
         let known = segments.entry(segment).or_insert(offsets.clone());
         *known = known.start.min(offsets.start)..known.end.max(offsets.end);

@@ -54,7 +54,7 @@ impl<'a> SegmentReader<'a> {
                     if is_transient_error(&error) {
                         return Err(error);
                     }
-                    self.damage.record_unreadable_offsets(segment, 0..u64::MAX);
+                    self.damage.record_unreadable_file(segment);
                     return Ok(None);
                 }
             }

@@ -105,7 +105,12 @@ impl LogWriter {
     ) -> io::Result<WrittenBatch> {
         let mut is_file_new = false;
         let head = match self.head.take() {
-            Some(head) if head.end.offset < head.get_limit(engine) => head,
+            Some(head)
+                if head.end.offset < head.get_limit(engine)
+                    && engine.damage.is_log_segment_writable(head.end.segment) =>
+            {
+                head
+            }
             full_head => {
                 let (segment, file, is_recycled) = engine.pool.open_next_segment()?;
                 is_file_new = !is_recycled;

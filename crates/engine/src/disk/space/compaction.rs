@@ -59,7 +59,12 @@ impl CopyWriter {
 
     fn open_head(&mut self, engine: &Engine) -> io::Result<&mut HeadSegment> {
         let head = match self.head.take() {
-            Some(head) if head.end.offset < head.get_limit(engine) => head,
+            Some(head)
+                if head.end.offset < head.get_limit(engine)
+                    && engine.create_segment_reader().can_open_segment(head.end.segment) =>
+            {
+                head
+            }
             full_head => {
                 full_head.map_or(Ok(()), |head| head.file.evict_cache())?;
                 let segment = self.next_segment;

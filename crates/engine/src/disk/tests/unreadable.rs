@@ -97,6 +97,16 @@ fn every_lasting_error_of_a_file_is_damage_that_can_be_repaired() {
 }
 
 #[test]
+fn the_log_leaves_a_head_segment_that_does_not_open() {
+    let (disk, store) = create_store(1);
+    let (name, _) = find_record(&disk, 1);
+    disk.lock_state().broken_file = Some((name, Errno::UCLEAN));
+    assert!(matches!(store.read_range(REPLICA, 0..100), Err(StoreError::Corrupt { .. })));
+    write_range(&store, REPLICA, 2, 0..100);
+    assert_eq!(store.read_range(REPLICA, 0..100).unwrap().data, create_payload(2, 100));
+}
+
+#[test]
 fn a_transient_error_is_not_damage() {
     let (disk, store) = create_store_with_broken_file(Errno::MFILE);
     assert!(matches!(store.read_range(REPLICA, 0..100), Err(StoreError::Failed(_))));
