@@ -10,6 +10,7 @@ use stripefs_rpc::{Credential, TlsTransport, Transport};
 use stripefs_runtime::Runtime;
 
 use crate::context::Context;
+use crate::handover::ChangeKind;
 use crate::open_file::OpenFile;
 use crate::session::LayoutLockReference;
 use crate::{ClientDescription, ClientOptions, Error, File, Result, SessionOptions, find_slurm_job};
@@ -36,12 +37,18 @@ impl Drop for UnansweredCreate<'_> {
 impl Client {
     /// Loads the credential. Connections and the session are opened on demand, on the current tokio runtime.
     pub async fn connect(options: &ClientOptions) -> Result<Self> {
+        Self::connect_for_process(options, std::process::id()).await
+    }
+
+    /// Like [`Self::connect`], but `stripefs client list` shows the process `pid`.
+    #[doc(hidden)]
+    pub async fn connect_for_process(options: &ClientOptions, pid: u32) -> Result<Self> {
         let credential = Credential::load(&options.credential_path)
             .map_err(|error| Error::Credential(error.to_string()))?;
         let description = ClientDescription {
             host_name: rustix::system::uname().nodename().to_string_lossy().into_owned(),
             mount_point: options.mount_point.as_ref().map(|path| path.to_string_lossy().into_owned()),
-            pid: std::process::id(),
+            pid,
         };
         let uid = options.mount_point.is_none().then(|| rustix::process::geteuid().as_raw());
         let job = uid.and_then(|_| find_slurm_job("/proc/self".as_ref()));
@@ -113,7 +120,7 @@ impl Client {
         striping: Option<Striping>,
         access: AccessMode,
     ) -> Result<(File, Attributes)> {
-        let (id, _in_flight) = self.context.allocate_request_id();
+        let (id, _in_flight) = self.context.allocate_change_id(ChangeKind::Create, parent);
         let call = Create {
             id,
             user: user.clone(),

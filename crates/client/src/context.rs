@@ -1,8 +1,8 @@
 //! The state that all handles of one client share, and its calls to the metadata service.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -21,6 +21,7 @@ use tokio::sync::oneshot;
 use crate::activity::{Account, Meter};
 use crate::cache::Cache;
 use crate::clock::ClockEstimate;
+use crate::handover::{ChangeKind, Handover};
 use crate::numbers::{InFlightNumber, InFlightNumbers};
 use crate::pending_changes::{Attempts, PendingChanges};
 use crate::retry::Retry;
@@ -57,6 +58,8 @@ pub(crate) struct Context {
     account: Option<Account>,
     pub(crate) write_counter: AtomicU64,
     pub(crate) pending_changes: PendingChanges,
+    /// Set if the client can have a successor.
+    pub(crate) handover: OnceLock<Handover>,
     pub(crate) is_closed: AtomicBool,
     requests: Mutex<RequestSeries>,
     leader_clock: ClockEstimate,
@@ -86,6 +89,7 @@ impl Context {
             cache: Cache::default(),
             write_counter: AtomicU64::new(0),
             pending_changes: PendingChanges::default(),
+            handover: OnceLock::new(),
             is_closed: AtomicBool::new(false),
             requests: Mutex::new(RequestSeries::new(id)),
             leader_clock: ClockEstimate::default(),
@@ -194,6 +198,17 @@ impl Context {
         self.send_change(id, build_call(id)).await
     }
 
+    /// Like [`Self::change_metadata`], but it also takes effect once if a successor repeats it.
+    pub(crate) async fn change_file<C: Call<Error = MetadataError>>(
+        &self,
+        kind: ChangeKind,
+        file: FileId,
+        build_call: impl FnOnce(RequestId) -> C,
+    ) -> Result<C::Response> {
+        let (id, _in_flight) = self.allocate_change_id(kind, file);
+        self.send_change(id, build_call(id)).await
+    }
+
     /// Like [`Self::call_metadata`] for the change `id`. After an error it was applied earlier or never is.
     pub(crate) async fn send_change<C: Call<Error = MetadataError>>(
         &self,
@@ -246,7 +261,7 @@ impl Context {
         let lock_session = session.as_ref().map(|session| session.id);
         let build_call = move |id| SetAttributes { id, user, file, changes, has_write_handle, lock_session };
         if !changes_size {
-            return self.change_metadata(build_call).await;
+            return self.change_file(ChangeKind::SetAttributes, file, build_call).await;
         }
         // Nothing is sent into an outage that has already begun, so that such a call can still be cancelled.
         if self.runtime.get_boot_time() - self.get_last_reply_time() > 2 * SESSION_POLL_INTERVAL {
@@ -254,7 +269,7 @@ impl Context {
         }
         let context = self.clone();
         let truncate = async move {
-            let (id, _in_flight) = context.allocate_request_id();
+            let (id, _in_flight) = context.allocate_change_id(ChangeKind::Truncate, file);
             let call = build_call(id);
             let result = context.retry_without_timeout(|| context.call_metadata(call.clone())).await;
             let has_expired = session.is_some_and(|session| detect_expiry(&session, &result));

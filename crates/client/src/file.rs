@@ -7,12 +7,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+use stripefs_handover::{Persistent, Record, RecordKind};
 use stripefs_layout::{FileId, Generation, MAX_FILE_SIZE, MAX_STRIPE_SIZE};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{AttributeChanges, Attributes, FileError, FileLock, LockFamily, User};
 use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 
+use crate::context::Context;
 use crate::open_file::{LockEpoch, LockRequest, OpenFile, ReadPattern, SeekTarget};
 use crate::session::LayoutLockReference;
 use crate::{Account, Client, Error, LeaseListener, Result};
@@ -28,6 +31,23 @@ struct Handle {
     layout_lock: LayoutLockReference,
     lock_epoch: LockEpoch,
     read_pattern: ReadPattern,
+    record: Mutex<Option<Record<HandleRecord>>>,
+}
+
+/// A handle for a successor.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct HandleRecord {
+    number: u64,
+    user: User,
+    file: FileId,
+    mode: AccessMode,
+    lock_epoch: LockEpoch,
+    /// The errno that a sync reports for the first failed write, and that write's message.
+    write_error: Option<(i32, String)>,
+}
+
+impl Persistent for HandleRecord {
+    const KIND: RecordKind = RecordKind::ClientHandle;
 }
 
 enum State {
@@ -55,11 +75,45 @@ fn check_range(offset: u64, length: u64) -> Result<()> {
 
 impl File {
     pub(crate) fn new(file: Arc<OpenFile>, layout_lock: LayoutLockReference, user: User) -> Self {
-        let (id, number, lock_epoch) = (file.id, file.context.runtime.get_random(), file.get_lock_epoch());
+        let (number, lock_epoch) = (file.context.runtime.get_random(), file.get_lock_epoch());
+        let value = HandleRecord {
+            number,
+            user,
+            file: file.id,
+            mode: layout_lock.mode,
+            lock_epoch,
+            write_error: None,
+        };
+        let mut record = None;
+        file.context.write_record(&mut record, || value.clone());
+        Self::from_record(file, layout_lock, record, value)
+    }
+
+    /// Returns a predecessor's handle.
+    pub(crate) fn recover(context: &Arc<Context>, record: Record<HandleRecord>, value: HandleRecord) -> Self {
+        let layout_lock = LayoutLockReference::new(context, value.file, value.mode);
+        Self::from_record(OpenFile::attach_recovered(context, value.file), layout_lock, Some(record), value)
+    }
+
+    fn from_record(
+        file: Arc<OpenFile>,
+        layout_lock: LayoutLockReference,
+        record: Option<Record<HandleRecord>>,
+        HandleRecord { number, user, file: id, lock_epoch, write_error, .. }: HandleRecord,
+    ) -> Self {
         let account = Account::new(&file.context.meter, user.uid, file.context.options.job, Some(id));
-        let handle =
-            Arc::new(Handle { file, number, layout_lock, lock_epoch, read_pattern: ReadPattern::default() });
-        Self { id, user, state: RwLock::new(State::Open(handle)), write_error: OnceLock::new(), account }
+        let (read_pattern, record) = (ReadPattern::default(), Mutex::new(record));
+        let handle = Arc::new(Handle { file, number, layout_lock, lock_epoch, read_pattern, record });
+        let write_error = write_error
+            .map(|(_, message)| crate::retry::create_unreachable_error("a previous worker", message));
+        let write_error = write_error.map_or_else(OnceLock::new, OnceLock::from);
+        Self { id, user, state: RwLock::new(State::Open(handle)), write_error, account }
+    }
+
+    /// Returns the number by which a successor finds this handle; see [`Client::recover_state`].
+    #[doc(hidden)]
+    pub fn get_handle_number(&self) -> Result<u64> {
+        Ok(self.get_handle()?.number)
     }
 
     fn get_handle(&self) -> Result<Arc<Handle>> {
@@ -76,7 +130,16 @@ impl File {
 
     /// Remembers a failed write, because some I/O libraries check only the result of sync or close.
     fn record_write<T>(&self, result: Result<T>) -> Result<T> {
-        result.inspect_err(|error| drop(self.write_error.set(error.clone())))
+        result.inspect_err(|error| {
+            if self.write_error.set(error.clone()).is_ok()
+                && let Ok(handle) = self.get_handle()
+                && let Some(record) = &mut *handle.record.lock()
+            {
+                let errno = Error::EarlierWriteFailed(Box::new(error.clone())).get_errno();
+                record
+                    .update(&HandleRecord { write_error: Some((errno, error.to_string())), ..record.read() });
+            }
+        })
     }
 
     fn check_writes(&self) -> Result<()> {
@@ -318,11 +381,12 @@ impl Drop for Handle {
         if self.file.list_lock_owners(self.number).is_empty() {
             return;
         }
-        let (file, number) = (self.file.clone(), self.number);
+        let (file, number, record) = (self.file.clone(), self.number, self.record.get_mut().take());
         self.file.context.runtime.spawn(async move {
             while release_handle_locks(&file, number).await.is_err_and(|error| error.is_retryable()) {
                 file.context.runtime.sleep(SESSION_POLL_INTERVAL).await;
             }
+            drop(record);
         });
     }
 }

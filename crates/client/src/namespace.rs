@@ -5,6 +5,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use stripefs_layout::{FileId, Striping};
 use stripefs_protocol::metadata::*;
 
+use crate::handover::ChangeKind;
 use crate::{Client, Error, Result};
 
 /// The number of files of one directory page whose objects are queried at once.
@@ -83,7 +84,7 @@ impl Client {
         mode: u16,
         new_file: NewFile,
     ) -> Result<Attributes> {
-        let (id, _in_flight) = self.context.allocate_request_id();
+        let (id, _in_flight) = self.context.allocate_change_id(ChangeKind::Create, parent);
         let request =
             Create { id, user: user.clone(), parent, name: name.into(), mode, new_file, open: None };
         // A new file is empty, so its attributes are exact.
@@ -99,7 +100,7 @@ impl Client {
         name: &[u8],
     ) -> Result<Attributes> {
         let build_call = |id| Link { id, user: user.clone(), file, parent, name: name.into() };
-        self.complete_attributes(self.context.change_metadata(build_call).await?).await
+        self.complete_attributes(self.context.change_file(ChangeKind::Link, file, build_call).await?).await
     }
 
     /// Removes an entry that is not a directory. Open handles on any client keep working.
@@ -113,7 +114,7 @@ impl Client {
     }
 
     async fn remove_entry(&self, user: &User, parent: FileId, name: &[u8], is_directory: bool) -> Result<()> {
-        let (id, _in_flight) = self.context.allocate_request_id();
+        let (id, _in_flight) = self.context.allocate_change_id(ChangeKind::Unlink, parent);
         let request = Unlink { id, user: user.clone(), parent, name: name.into(), is_directory };
         self.context.change_directory(DirectoryChange::Unlink(request)).await.map(drop)
     }
@@ -130,7 +131,7 @@ impl Client {
     ) -> Result<()> {
         let (user, old_name, new_name) = (user.clone(), old_name.into(), new_name.into());
         let build_call = |id| Rename { id, user, old_parent, old_name, new_parent, new_name, mode };
-        self.context.change_metadata(build_call).await
+        self.context.change_file(ChangeKind::Rename, old_parent, build_call).await
     }
 
     /// Returns the target of a symbolic link.
@@ -219,7 +220,7 @@ impl Client {
     ) -> Result<()> {
         let build_call =
             |id| SetExtendedAttribute { id, user: user.clone(), file, name: name.into(), change };
-        self.context.change_metadata(build_call).await
+        self.context.change_file(ChangeKind::SetExtendedAttribute, file, build_call).await
     }
 
     /// Returns the figures of `statfs(2)`.
@@ -235,6 +236,7 @@ impl Client {
     /// Sets a directory's default for new files, or the striping of a file that was never written. `None`
     /// restores the cluster's default.
     pub async fn set_striping(&self, user: &User, file: FileId, striping: Option<Striping>) -> Result<()> {
-        self.context.change_metadata(|id| SetStriping { id, user: user.clone(), file, striping }).await
+        let build_call = |id| SetStriping { id, user: user.clone(), file, striping };
+        self.context.change_file(ChangeKind::SetStriping, file, build_call).await
     }
 }

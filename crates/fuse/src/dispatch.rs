@@ -23,20 +23,32 @@ const MAX_BACKGROUND_REQUEST_COUNT: u16 = 256;
 
 pub(crate) struct Dispatcher {
     file_system: Arc<FileSystem>,
-    runner: RequestRunner,
+    runner: Arc<RequestRunner>,
 }
 
 impl Dispatcher {
-    pub(crate) fn new(file_system: Arc<FileSystem>, thread_count: usize) -> Self {
-        Self {
-            runner: RequestRunner::new(
-                file_system.client.clone(),
-                file_system.accounting.clone(),
-                thread_count,
-            ),
-            file_system,
-        }
+    pub(crate) fn new(file_system: Arc<FileSystem>, runner: Arc<RequestRunner>) -> Self {
+        Self { file_system, runner }
     }
+}
+
+/// Answers `INIT`. The supervisor and each worker call it, and a worker whose flags differ cannot take over.
+pub(crate) fn configure_kernel(config: &mut KernelConfig) -> io::Result<()> {
+    let required = InitFlags::FUSE_POSIX_LOCKS
+        | InitFlags::FUSE_FLOCK_LOCKS
+        | InitFlags::FUSE_PARALLEL_DIROPS
+        | InitFlags::FUSE_AUTO_INVAL_DATA
+        | InitFlags::FUSE_HANDLE_KILLPRIV_V2;
+    let optional = InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP | InitFlags::FUSE_CACHE_SYMLINKS;
+    config.add_capabilities(required | (optional & config.capabilities())).map_err(|missing| {
+        io::Error::other(format!("the kernel lacks {missing:?}; stripefs needs Linux 5.11 or later"))
+    })?;
+    // With these, writes outlive the inode lock and short reads complete out of order. Either can leave
+    // an inflated size visible; see `kernel_inode`.
+    config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO | InitFlags::FUSE_ASYNC_READ);
+    config.set_max_write(MAX_REQUEST_SIZE).map_err(|_| io::ErrorKind::InvalidInput)?;
+    config.set_max_background(MAX_BACKGROUND_REQUEST_COUNT).map_err(|_| io::ErrorKind::InvalidInput)?;
+    Ok(())
 }
 
 /// Runs `$body`, with the file system and the caller in scope, as the task of a request.
@@ -99,18 +111,7 @@ impl Dispatcher {
 #[rustfmt::skip]
 impl Filesystem for Dispatcher {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        let required = InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS | InitFlags::FUSE_PARALLEL_DIROPS
-            | InitFlags::FUSE_AUTO_INVAL_DATA | InitFlags::FUSE_HANDLE_KILLPRIV_V2;
-        let optional = InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP | InitFlags::FUSE_CACHE_SYMLINKS;
-        config.add_capabilities(required | (optional & config.capabilities())).map_err(|missing| {
-            io::Error::other(format!("the kernel lacks {missing:?}; stripefs needs Linux 5.11 or later"))
-        })?;
-        // With these, writes outlive the inode lock and short reads complete out of order. Either can leave
-        // an inflated size visible; see `kernel_inode`.
-        config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO | InitFlags::FUSE_ASYNC_READ);
-        config.set_max_write(MAX_REQUEST_SIZE).map_err(|_| io::ErrorKind::InvalidInput)?;
-        config.set_max_background(MAX_BACKGROUND_REQUEST_COUNT).map_err(|_| io::ErrorKind::InvalidInput)?;
-        Ok(())
+        configure_kernel(config)
     }
 
     fn interrupt(&self, _: &Request, id: RequestId) -> Result<(), Errno> {
@@ -269,7 +270,7 @@ impl Filesystem for Dispatcher {
 
     fn opendir(&self, request: &Request, node: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         run!(self, request, reply, |file_system, caller| {
-            Ok(file_system.open_directory(caller.get_user(), to_file_id(node)))
+            Ok(file_system.open_directory(caller, to_file_id(node)))
         });
     }
 

@@ -1,41 +1,63 @@
 //! The files and directories that the kernel has open.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::AtomicBool;
 
 use fuser::{Errno, FileHandle, OpenAccMode};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use stripefs_client::File;
+use stripefs_handover::{Persistent, Record, RecordKind};
 
 use crate::kernel_inode::{HandleUse, KernelInode};
 use crate::short_reads::ShortReads;
 
-pub(crate) struct HandleTable<T> {
-    next_number: AtomicU64,
-    entries: RwLock<FxHashMap<FileHandle, Arc<T>>>,
+/// Each handle's state `T`, and the record `R` from which the next worker rebuilds it.
+///
+/// A handle's number is the ID of the request that has opened it, so a resent request leaves no second handle.
+pub(crate) struct HandleTable<T, R> {
+    entries: RwLock<FxHashMap<FileHandle, Entry<T, R>>>,
 }
 
-impl<T> Default for HandleTable<T> {
+struct Entry<T, R> {
+    state: Arc<T>,
+    _record: Record<R>,
+}
+
+impl<T, R> Default for HandleTable<T, R> {
     fn default() -> Self {
-        Self { next_number: AtomicU64::new(1), entries: RwLock::default() }
+        Self { entries: RwLock::default() }
     }
 }
 
-impl<T> HandleTable<T> {
-    pub(crate) fn insert(&self, entry: T) -> FileHandle {
-        let handle = FileHandle(self.next_number.fetch_add(1, Ordering::Relaxed));
-        self.entries.write().insert(handle, Arc::new(entry));
-        handle
+impl<T, R> HandleTable<T, R> {
+    pub(crate) fn insert(&self, handle: FileHandle, state: Arc<T>, record: Record<R>) {
+        self.entries.write().insert(handle, Entry { state, _record: record });
     }
 
     pub(crate) fn get(&self, handle: FileHandle) -> Result<Arc<T>, Errno> {
-        self.entries.read().get(&handle).cloned().ok_or(Errno::EBADF)
+        self.entries.read().get(&handle).map(|entry| entry.state.clone()).ok_or(Errno::EBADF)
     }
 
     pub(crate) fn remove(&self, handle: FileHandle) -> Result<Arc<T>, Errno> {
-        self.entries.write().remove(&handle).ok_or(Errno::EBADF)
+        let entry = self.entries.write().remove(&handle);
+        entry.map(|entry| entry.state).ok_or(Errno::EBADF)
     }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FileRecord {
+    pub(crate) handle: u64,
+    /// See [`File::get_handle_number`].
+    pub(crate) client_handle: u64,
+    pub(crate) flags: i32,
+    /// The thread and the user to whose job the handle's I/O is attributed.
+    pub(crate) opener: (u32, u32),
+}
+
+impl Persistent for FileRecord {
+    const KIND: RecordKind = RecordKind::OpenFile;
 }
 
 /// An open file description of a regular file.

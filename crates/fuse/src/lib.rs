@@ -1,6 +1,7 @@
 //! The FUSE mount: a thin layer on the client library.
 //!
-//! [`mount_file_system`] starts a mount, and [`control`] queries one from any process without a credential.
+//! A supervisor process holds the [`Mount`], and one [`Worker`] process after another serves it. [`control`]
+//! queries a mount from any process without a credential.
 //! `docs/semantics.md` lists the behaviour that programs see.
 //!
 //! A request passes through `dispatch` (FUSE arguments), `request` (tasks and interrupts), `operations`
@@ -11,11 +12,13 @@ mod accounting;
 pub mod control;
 mod convert;
 mod descriptor;
+mod device;
 mod dispatch;
 mod freshness;
 mod handles;
 mod inode_table;
 mod kernel_inode;
+mod lock_waits;
 mod mount;
 mod operations;
 mod options;
@@ -28,7 +31,10 @@ mod size_changes;
 mod system_call;
 mod task;
 mod truncate_origin;
+mod worker;
 
 pub use accounting::RequestMetrics;
-pub use mount::{Mount, MountError, mount_file_system};
+pub use device::KernelFeatures;
+pub use mount::{Mount, MountError};
 pub use options::{MountOptions, UnknownMountOption};
+pub use worker::{Devices, Predecessor, Worker};

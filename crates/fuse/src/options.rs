@@ -22,12 +22,14 @@ pub struct MountOptions {
     pub allows_execution: bool,
     pub allows_set_id: bool,
     pub allows_devices: bool,
+    /// `noresend` clears it, to test on any kernel how a worker is replaced before Linux 6.9.
+    pub uses_resend: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "unknown mount option {0:?}; expected soft, hard, ro, rw, exec, noexec, suid, nosuid, dev, nodev, \
-     allow_other, noallow_other or fsname=NAME"
+     allow_other, noallow_other, noresend or fsname=NAME"
 )]
 pub struct UnknownMountOption(pub String);
 
@@ -41,6 +43,7 @@ impl Default for MountOptions {
             allows_execution: true,
             allows_set_id: false,
             allows_devices: false,
+            uses_resend: true,
         }
     }
 }
@@ -59,6 +62,7 @@ impl FromStr for MountOptions {
                 "suid" | "nosuid" => options.allows_set_id = option == "suid",
                 "dev" | "nodev" => options.allows_devices = option == "dev",
                 "allow_other" | "noallow_other" => options.allows_other_users = option == "allow_other",
+                "noresend" => options.uses_resend = false,
                 // Every mount already behaves as these request.
                 "" | "defaults" | "default_permissions" | "noatime" | "nodiratime" | "sync" | "dirsync" => {}
                 // These are addressed to mount(8), or only permit a weaker behaviour.
@@ -98,7 +102,6 @@ impl MountOptions {
         config.acl = if self.allows_other_users { SessionACL::All } else { SessionACL::Owner };
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         config.n_threads = Some(core_count.clamp(2, MAX_SESSION_THREAD_COUNT));
-        config.clone_fd = true;
         config
     }
 }

@@ -23,10 +23,14 @@ const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const KILL_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// The kernel's value for an ID that it cannot map.
 const INVALID_ID: u32 = u32::MAX;
+/// The kernel's `FUSE_UNIQUE_RESEND`, which marks the ID of a request that an earlier worker has read.
+const RESEND_FLAG: u64 = 1 << 63;
 
 /// The thread that waits for a request.
 #[derive(Clone)]
 pub(crate) struct Caller {
+    /// Unique within the mount, and the same if the request is resent.
+    pub(crate) request_id: u64,
     pub(crate) uid: u32,
     pub(crate) gid: u32,
     pub(crate) thread_id: u32,
@@ -41,6 +45,10 @@ impl Caller {
             uid => ThreadStatus::read(self.thread_id).list_supplementary_groups(uid),
         };
         User { uid: self.uid, gid: self.gid, supplementary_groups }
+    }
+
+    pub(crate) fn is_interrupted(&self) -> bool {
+        self.interrupt.initialized()
     }
 
     /// Returns once the thread has received any signal.
@@ -61,7 +69,7 @@ pub(crate) struct RequestRunner {
     client: Client,
     accounting: Arc<Accounting>,
     runtime: Handle,
-    threads: SessionThreads,
+    pub(crate) threads: SessionThreads,
     interrupts: Arc<Mutex<FxHashMap<RequestId, Arc<SetOnce<()>>>>>,
 }
 
@@ -83,6 +91,11 @@ impl RequestRunner {
         }
     }
 
+    /// Returns the number of requests that have started and have no reply.
+    pub(crate) fn count_requests(&self) -> usize {
+        self.interrupts.lock().len()
+    }
+
     /// Handles a request that has no caller and does not wait.
     pub(crate) fn run_in_runtime<T>(&self, operation: impl FnOnce() -> T) -> T {
         let _runtime_context = self.runtime.enter();
@@ -98,6 +111,7 @@ impl RequestRunner {
         operation: impl FnOnce(Caller) -> F,
     ) {
         let caller = Caller {
+            request_id: request.request_id().0 & !RESEND_FLAG,
             uid: request.uid().unwrap_or(INVALID_ID),
             gid: request.gid().unwrap_or(INVALID_ID),
             thread_id: request.pid(),
@@ -107,11 +121,14 @@ impl RequestRunner {
         let start_time = accounting.begin_request(class, caller.thread_id, caller.uid);
         let (id, interrupts) = (request.request_id(), self.interrupts.clone());
         interrupts.lock().insert(id, caller.interrupt.clone());
-        let operation = operation(caller.clone());
+        let journal = client.open_journal(caller.request_id, id.0 & RESEND_FLAG != 0);
+        let operation = journal.record_call(operation(caller.clone()));
         let task = Box::pin(async move {
             // Once the process is gone, its change must not land on its successor's data.
             let result = client.run_until_cancelled(operation, caller.wait_for_kill()).await;
             reply.respond(result.unwrap_or(Err(Errno::EINTR)));
+            // Until now, the kernel could have resent the request.
+            drop(journal);
             accounting.end_request(class, start_time);
             interrupts.lock().remove(&id);
         });

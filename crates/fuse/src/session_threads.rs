@@ -1,4 +1,4 @@
-//! Leaves a chain of requests from one caller to one session thread.
+//! Leaves a chain of requests from one caller to one session thread, and pauses all threads for a handover.
 //!
 //! The kernel gives each request to the thread that has waited longest, whose core is idle and slow to wake.
 //! A single thread shares the caller's core instead, which makes a round trip several times shorter. See
@@ -18,17 +18,20 @@ struct State {
     caller: u32,
     chain_length: u32,
     parked_count: usize,
+    is_paused: bool,
+    paused_count: usize,
 }
 
 pub(crate) struct SessionThreads {
     thread_count: usize,
     state: Mutex<State>,
     chain_end: Condvar,
+    pause_end: Condvar,
 }
 
 impl SessionThreads {
     pub(crate) fn new(thread_count: usize) -> Self {
-        Self { thread_count, state: Mutex::default(), chain_end: Condvar::new() }
+        Self { thread_count, state: Mutex::default(), chain_end: Condvar::new(), pause_end: Condvar::new() }
     }
 
     /// Runs `handle_request` for the thread `caller`, and then parks this session thread if it is not needed.
@@ -49,6 +52,21 @@ impl SessionThreads {
             self.chain_end.wait_for(&mut state, PARK_TIMEOUT);
             state.parked_count -= 1;
         }
+        state.paused_count += 1;
+        self.pause_end.wait_while(&mut state, |state| state.is_paused);
+        state.paused_count -= 1;
+    }
+
+    /// While paused, a thread reads no request after its next one.
+    pub(crate) fn set_paused(&self, is_paused: bool) {
+        self.state.lock().is_paused = is_paused;
+        self.chain_end.notify_all();
+        self.pause_end.notify_all();
+    }
+
+    /// Returns the number of threads that are not paused.
+    pub(crate) fn count_reading_threads(&self) -> usize {
+        self.thread_count - self.state.lock().paused_count
     }
 }
 

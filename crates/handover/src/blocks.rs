@@ -166,6 +166,8 @@ pub(crate) struct Allocator {
     /// The indices of the segments that are not full, by their block size.
     available_indices: BTreeMap<usize, BTreeSet<usize>>,
     unassigned_indices: Vec<usize>,
+    can_delete: bool,
+    deferred_deletions: Vec<Block>,
 }
 
 impl Allocator {
@@ -227,6 +229,20 @@ impl Allocator {
         self.segments[index].get_header().block_size.store(block_size as u32, Ordering::Release);
         self.available_indices.entry(block_size).or_default().insert(index);
         Ok(index)
+    }
+
+    pub(crate) fn enable_deletion(&mut self) {
+        self.can_delete = true;
+        std::mem::take(&mut self.deferred_deletions).iter().for_each(|block| self.free_block(block));
+    }
+
+    /// Like [`Self::free_block`], but not before [`Self::enable_deletion`].
+    pub(crate) fn delete_block(&mut self, block: &Block) {
+        if self.can_delete {
+            self.free_block(block);
+        } else {
+            self.deferred_deletions.push(Block { ..*block });
+        }
     }
 
     /// The caller does not use `block` again.

@@ -27,7 +27,7 @@ pub const FORMAT_VERSION: u64 = 1;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
-    #[error("cannot map the mount's state: {0}")]
+    #[error("cannot map the mount's state")]
     Io(#[from] io::Error),
     #[error("the mount's state has format version {0}; this build supports version {FORMAT_VERSION}")]
     UnknownVersion(u64),
@@ -64,6 +64,8 @@ pub struct Header {
     pub heartbeat_count: AtomicU64,
     /// While it is zero, the kernel answers no read from its caches, even if the worker is paused.
     pub readable_handle_count: AtomicU64,
+    /// The boot time in nanoseconds at which those caches may be stale, unless the worker is running.
+    pub lease_deadline: AtomicU64,
     /// The kernel's ID of a request that was among the last to be read.
     pub recent_request_id: AtomicU64,
 }
@@ -118,6 +120,8 @@ pub struct Store(Arc<StoreState>);
 
 impl Store {
     /// Finds the predecessor's records. No other process may change records from now on.
+    ///
+    /// Until [`Self::finish_recovery`] no record is deleted, so a process that fails to start loses none.
     pub fn recover(memory: SharedMemory) -> Result<Self, StoreError> {
         let (allocator, blocks) = Allocator::recover(memory.as_fd())?;
         let mut recovered_blocks = BTreeMap::<_, Vec<_>>::new();
@@ -126,6 +130,11 @@ impl Store {
             .for_each(|block| recovered_blocks.entry(block.get_kind()).or_default().push(block));
         let (allocator, recovered_blocks) = (Mutex::new(allocator), Mutex::new(recovered_blocks));
         Ok(Self(Arc::new(StoreState { memory, allocator, recovered_blocks })))
+    }
+
+    /// Deletes the records that were dropped so far.
+    pub fn finish_recovery(&self) {
+        self.0.allocator.lock().enable_deletion();
     }
 
     pub fn get_header(&self) -> &Header {
@@ -141,7 +150,6 @@ impl Store {
     /// Returns the predecessor's records of one kind, in no particular order. A second call returns none.
     pub fn take_records<T: Persistent>(&self) -> Result<Vec<(Record<T>, T)>, StoreError> {
         let blocks = self.0.recovered_blocks.lock().remove(&(T::KIND as u32)).unwrap_or_default();
-        // No record exists before all are decoded, because dropping one would delete it.
         let values = blocks.iter().map(|block| postcard::from_bytes(block.get_payload()));
         let values: Vec<T> = values
             .collect::<Result<_, _>>()
@@ -186,7 +194,7 @@ impl<T: Persistent> Record<T> {
 
 impl<T> Drop for Record<T> {
     fn drop(&mut self) {
-        self.store.0.allocator.lock().free_block(&self.block);
+        self.store.0.allocator.lock().delete_block(&self.block);
     }
 }
 

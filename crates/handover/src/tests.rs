@@ -20,15 +20,20 @@ fn create_value(key: usize, version: u8) -> Value {
     Value { key, data: vec![version; 1 + 3 * usize::from(version)] }
 }
 
-fn open_store(memory: impl AsFd) -> Store {
+fn recover_store(memory: impl AsFd) -> Store {
     Store::recover(SharedMemory::open(memory.as_fd().try_clone_to_owned().unwrap()).unwrap()).unwrap()
 }
 
-/// Returns the values in order of their keys, and keeps them stored.
+fn open_store(memory: impl AsFd) -> Store {
+    let store = recover_store(memory);
+    store.finish_recovery();
+    store
+}
+
+/// Returns the values in order of their keys, like a process that fails during its recovery.
 fn read_values(memory: &SharedMemory) -> Vec<Value> {
-    let (records, mut values): (Vec<_>, Vec<Value>) =
-        open_store(memory).take_records().unwrap().into_iter().unzip();
-    std::mem::forget(records);
+    let records = recover_store(memory).take_records::<Value>().unwrap();
+    let mut values: Vec<_> = records.into_iter().map(|(_, value)| value).collect();
     values.sort_by_key(|value| value.key);
     values
 }

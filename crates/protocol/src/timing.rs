@@ -24,3 +24,8 @@ pub const LEASE_DURATION: Duration = Duration::from_millis(1500);
 pub const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(400);
 /// The interval at which clients and storage servers ask for the addresses of the metadata replicas.
 pub const MEMBERSHIP_POLL_INTERVAL: Duration = Duration::from_secs(5);
+/// The interval at which a mount's worker shows its supervisor that it runs.
+pub const WORKER_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// A mount's supervisor replaces a worker that is silent for this long, so that the next one can invalidate the
+/// kernel's caches while writers still wait for them.
+pub const WORKER_SILENCE_TIMEOUT: Duration = Duration::from_millis(800);

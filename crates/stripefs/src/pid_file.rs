@@ -69,6 +69,26 @@ impl Process {
         Ok(None)
     }
 
+    /// Returns the process's children, in ascending order of their IDs.
+    pub fn list_children(&self) -> Result<Vec<Self>> {
+        let is_child = |id: Pid| {
+            let status = fs::read_to_string(format!("/proc/{id}/status")).unwrap_or_default();
+            status.contains(&format!("\nPPid:\t{}\n", self.id))
+        };
+        let mut children = Vec::new();
+        for entry in fs::read_dir("/proc")? {
+            let id = entry?.file_name().to_str().and_then(|name| name.parse().ok()).and_then(Pid::from_raw);
+            // The ID could have been reused between the first check and `pidfd_open`.
+            if let Some(id) = id.filter(|&id| is_child(id))
+                && let Ok(descriptor) = pidfd_open(id, PidfdFlags::empty())
+                && is_child(id)
+            {
+                children.push(Self { id, is_ready: true, descriptor });
+            }
+        }
+        Ok(children)
+    }
+
     /// Succeeds if the process has exited.
     pub fn send_signal(&self, signal: Signal) -> Result<()> {
         match pidfd_send_signal(&self.descriptor, signal) {

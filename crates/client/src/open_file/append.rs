@@ -73,6 +73,9 @@ impl OpenFile {
     ) -> Result<Option<u64>> {
         let is_exact = expected_offset.is_some();
         let data = Payload::new(data);
+        if let Some(offset) = self.repeat_append(&data, lock_epoch).await? {
+            return Ok(Some(offset));
+        }
         let length = data.data.len() as u64;
         let view = self.get_view();
         let known_size = view.get_known_size();
@@ -154,7 +157,8 @@ impl OpenFile {
         while !overflow.data.is_empty() && !self.write_overflow(&view, &overflow, lock_epoch).await? {
             let snapshot = self.query_snapshot().await?;
             if snapshot.view.is_replaced(overflow.origin) && !view.is_replaced(overflow.origin) {
-                return self.finish_frozen_overflow(&view.layout, generation, overflow, lock_epoch).await;
+                let stripe = view.layout.find_stripe(overflow.origin);
+                return self.finish_frozen_overflow(stripe, generation, overflow, lock_epoch).await;
             }
             let limit = snapshot.get_truncate_offset_since(generation);
             overflow.data.truncate(limit.saturating_sub(overflow.offset) as usize);

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use stripefs_layout::{BootTime, SessionId};
+use serde::{Deserialize, Serialize};
+use stripefs_handover::{Persistent, Record, RecordKind};
+use stripefs_layout::{BootTime, FileId, SessionId};
 use stripefs_protocol::metadata::{FileError, FileLock, LockFamily, LockKind, SetFileLock, TestFileLock};
 
 use super::OpenFile;
@@ -35,10 +37,10 @@ impl LockRequest {
 
 /// Counts how often a file's locks were lost. A handle writes only in the epoch in which it was opened:
 /// an `fcntl` lock also protects its process's writes through other handles.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LockEpoch(u64);
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Holder {
     /// The ends of disjoint locked ranges, by their starts.
     ranges: BTreeMap<u64, u64>,
@@ -71,9 +73,28 @@ pub(super) struct LockTable {
     session: Option<Arc<Session>>,
     holders: BTreeMap<(u64, LockFamily), Holder>,
     epoch: LockEpoch,
+    record: Option<Record<LockTableRecord>>,
+}
+
+/// A [`LockTable`] for a successor.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LockTableRecord {
+    pub(crate) file: FileId,
+    session: Option<SessionId>,
+    holders: BTreeMap<(u64, LockFamily), Holder>,
+    epoch: LockEpoch,
+}
+
+impl Persistent for LockTableRecord {
+    const KIND: RecordKind = RecordKind::FileLocks;
 }
 
 impl LockTable {
+    fn create_record(&self, file: FileId) -> LockTableRecord {
+        let session = self.session.as_ref().map(|session| session.id);
+        LockTableRecord { file, session, holders: self.holders.clone(), epoch: self.epoch }
+    }
+
     /// Returns the end of the lease that protects the locks, if there are any.
     fn get_lease_end(&mut self) -> Option<BootTime> {
         let session = self.session.as_ref()?;
@@ -81,7 +102,10 @@ impl LockTable {
         if !session.has_ended() {
             return has_locks.then(|| session.get_lease_end());
         }
-        *self = Self { epoch: LockEpoch(self.epoch.0 + u64::from(has_locks)), ..Self::default() };
+        let (epoch, mut record) = (LockEpoch(self.epoch.0 + u64::from(has_locks)), self.record.take());
+        *self = Self { epoch, ..Self::default() };
+        record.iter_mut().for_each(|record| record.update(&self.create_record(record.read().file)));
+        self.record = record;
         None
     }
 
@@ -110,6 +134,28 @@ impl LockTable {
 }
 
 impl OpenFile {
+    /// Runs `change`, and stores the resulting table for a successor.
+    fn change_locks<T>(&self, change: impl FnOnce(&mut LockTable) -> T) -> T {
+        let mut locks = self.locks.lock();
+        let result = change(&mut locks);
+        let mut record = locks.record.take();
+        self.context.write_record(&mut record, || locks.create_record(self.id));
+        locks.record = record;
+        result
+    }
+
+    pub(crate) fn recover_locks(&self, record: Record<LockTableRecord>, value: LockTableRecord) {
+        let LockTableRecord { session, holders, epoch, .. } = value;
+        let session = session.map(|id| {
+            self.context.sessions.get_current().filter(|session| session.id == id).unwrap_or_else(|| {
+                let ended_session = Session::recover(id, BootTime::default());
+                ended_session.mark_ended();
+                Arc::new(ended_session)
+            })
+        });
+        *self.locks.lock() = LockTable { session, holders, epoch, record: Some(record) };
+    }
+
     pub(crate) fn get_lock_epoch(&self) -> LockEpoch {
         let mut locks = self.locks.lock();
         locks.get_lease_end();
@@ -140,18 +186,21 @@ impl OpenFile {
                 self.context.wait_for_dropped_changes(.., Some(self.id)).await;
             }
             let session = self.context.get_session().await?;
-            match self.locks.lock().get_holder(&session, request) {
-                Some(holder) => {
-                    (holder.handle, holder.unanswered_count) = (handle, holder.unanswered_count + 1)
-                }
-                None => continue,
+            let record_request = |holder: &mut Holder| {
+                (holder.handle, holder.unanswered_count) = (handle, holder.unanswered_count + 1)
+            };
+            if self.change_locks(|locks| locks.get_holder(&session, request).map(record_request)).is_none() {
+                continue;
             }
-            let build_call =
-                |id| SetFileLock { id, file: self.id, lock: request.create_lock(session.id), waits };
+            let mut _request_record = None;
+            let build_call = |id| {
+                _request_record = self.context.record_lock_request(id, self.id);
+                SetFileLock { id, file: self.id, lock: request.create_lock(session.id), waits }
+            };
             let result = self.context.change_metadata(build_call).await;
             detect_expiry(&session, &result);
             if result.as_ref().is_err_and(Error::is_retryable)
-                || self.locks.lock().record_answer(&session, request, result.is_ok())
+                || self.change_locks(|locks| locks.record_answer(&session, request, result.is_ok()))
             {
                 return result;
             }

@@ -6,6 +6,7 @@ mod cached_read;
 mod locks;
 mod mutate;
 mod read;
+mod replay;
 mod restore;
 mod restripe;
 mod seek;
@@ -20,9 +21,9 @@ use std::time::Duration;
 
 use cached_read::LeaseRequests;
 pub(crate) use cached_read::ReadPattern;
-pub(crate) use locks::LockEpoch;
 pub use locks::LockRequest;
 use locks::LockTable;
+pub(crate) use locks::{LockEpoch, LockTableRecord};
 use parking_lot::{Mutex, RwLock};
 pub(crate) use seek::SeekTarget;
 use size::Snapshot;
@@ -34,6 +35,7 @@ use tokio::sync::Notify;
 use view::LayoutView;
 
 use crate::context::Context;
+use crate::numbers::InFlightNumbers;
 use crate::rounds::Rounds;
 use crate::session::{LayoutLockReference, detect_expiry};
 use crate::{Error, Result};
@@ -66,6 +68,8 @@ pub(crate) struct OpenFile {
     restores: Rounds<()>,
     snapshots: Rounds<Arc<Snapshot>>,
     locks: Mutex<LockTable>,
+    /// One for each mutation of a predecessor whose call has not ended.
+    recovered_numbers: Arc<InFlightNumbers>,
     lease_requests: Mutex<LeaseRequests>,
 }
 
@@ -86,6 +90,7 @@ impl OpenFile {
             restores: Rounds::default(),
             snapshots: Rounds::default(),
             locks: Mutex::default(),
+            recovered_numbers: Arc::default(),
             lease_requests: Mutex::default(),
         })
     }
@@ -130,7 +135,10 @@ impl OpenFile {
         let view = current.clone();
         drop(current);
         // The older lock keeps frozen objects. Its revocation is repeated, which leads here again.
-        if self.layout_lock.is_some() && !view.uses_frozen_objects() {
+        if self.layout_lock.is_some()
+            && !view.uses_frozen_objects()
+            && (view.frozen_objects.is_empty() || self.recovered_numbers.is_empty())
+        {
             self.context.sessions.layout_locks.lock().record_generation(self.id, view.get_generation());
         }
         self.view_changed.notify_waiters();

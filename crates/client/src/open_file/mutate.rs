@@ -12,6 +12,7 @@ use stripefs_rpc::{CallError, Lane, RpcError};
 use super::attempt::AttemptError;
 use super::{LockEpoch, OpenFile};
 use crate::Result;
+use crate::handover::MutationStep;
 use crate::numbers::InFlightNumber;
 use crate::pending_changes::Attempts;
 use crate::retry::{MIN_ATTEMPT_LIFETIME, create_unreachable_error};
@@ -53,8 +54,38 @@ fn is_ambiguous(error: &AttemptError) -> bool {
 impl OpenFile {
     /// An error means that the mutation was applied earlier or never is.
     pub(super) async fn apply_mutation(self: &Arc<Self>, mutation: Mutation) -> Result<Outcome> {
+        let step = MutationStep::begin(mutation.object, &mutation.operation, mutation.capability);
+        self.run_step(mutation, step).await
+    }
+
+    /// Applies `mutation`, as a repetition if a predecessor has begun `step`.
+    pub(super) async fn run_step(
+        self: &Arc<Self>,
+        mutation: Mutation,
+        mut step: MutationStep,
+    ) -> Result<Outcome> {
         let mut attempts = Attempts::new(&self.context, Some(self.id));
-        let result = self.send_attempts(&mutation, &mut attempts).await;
+        let (id, _in_flight) = if let Some(record) = step.get_record() {
+            if let Some(offset) = record.applied_offset {
+                return Ok(Outcome::Applied { offset });
+            }
+            attempts.begin_attempt(record.expiry)?;
+            attempts.end_attempt(true);
+            (record.id, None)
+        } else {
+            // While this is held, so is the layout lock that keeps the object after a restripe.
+            let Some(in_flight) = self.allocate_write_number(mutation.object) else {
+                return Ok(Outcome::Refused);
+            };
+            let InFlightNumber { number, watermark, .. } = in_flight;
+            (WriteId { client: self.context.id, number, watermark }, Some(in_flight))
+        };
+        let result = self.send_attempts(&mutation, id, &mut attempts, &mut step).await;
+        match result {
+            Ok(Outcome::Applied { offset }) => step.record_outcome(Some(offset)),
+            Ok(Outcome::Refused) => step.record_outcome(None),
+            Err(_) => {}
+        }
         attempts.finish(result.is_ok()).await;
         result
     }
@@ -69,15 +100,18 @@ impl OpenFile {
     async fn send_attempts(
         self: &Arc<Self>,
         mutation: &Mutation,
+        id: WriteId,
         attempts: &mut Attempts<'_>,
+        step: &mut MutationStep,
     ) -> Result<Outcome> {
         let (context, object) = (&*self.context, mutation.object);
-        // While this is held, so is the layout lock that keeps the object after a restripe.
-        let Some(in_flight) = self.allocate_write_number(object) else { return Ok(Outcome::Refused) };
-        let id = WriteId { client: context.id, number: in_flight.number, watermark: in_flight.watermark };
         let mut retry = context.start_retry();
         // The capability of the last attempt that may have a version.
-        let mut unresolved_capability = None;
+        let mut unresolved_capability = step.get_record().map(|record| record.capability);
+        if unresolved_capability.is_some() {
+            // A recovered file has no routes yet.
+            self.get_writable_view(0..0).await?;
+        }
         loop {
             let view = match mutation.capability {
                 Some(_) => self.get_view(),
@@ -114,6 +148,8 @@ impl OpenFile {
                 operation: mutation.operation.clone(),
             };
             attempts.begin_attempt(expiry)?;
+            let find_stripe = || view.layout.find_stripe(object);
+            step.record_attempt((object, &mutation.operation), (id, capability), expiry, find_stripe);
             let error = match self.send_attempt(target, Lane::Data(object.0), call).await {
                 Ok(response) => {
                     target.server.clock.record_sample(response.clock, context.runtime.get_boot_time());

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::{BoxFuture, try_join_all};
-use stripefs_layout::{Generation, Layout, ObjectId, subtract_ranges};
+use stripefs_layout::{Generation, Layout, ObjectId, Stripe, subtract_ranges};
 use stripefs_protocol::history::ObjectAttributes;
 use stripefs_protocol::storage::Operation;
 
@@ -47,10 +47,10 @@ impl OpenFile {
     }
 
     /// Copies what a restripe has left out of this client's overflow. The append was in `generation`, and its
-    /// origin is in `old_layout`.
+    /// origin had `stripe`.
     pub(super) fn finish_frozen_overflow<'a>(
         self: &'a Arc<Self>,
-        old_layout: &'a Layout,
+        stripe: Option<Stripe>,
         generation: Generation,
         overflow: Overflow,
         lock_epoch: LockEpoch,
@@ -61,7 +61,6 @@ impl OpenFile {
             let limits = frozen.iter().map(|attributes| attributes.get_truncate_offset_since(generation));
             let range = offset..limits.fold(offset + data.len() as u64, u64::min);
             let mut copied_ranges = list_copied_ranges(&frozen);
-            let stripe = old_layout.find_stripe(origin);
             copied_ranges.extend(stripe.iter().flat_map(|stripe| stripe.list_owned_ranges(range.clone())));
             for range in subtract_ranges(range, copied_ranges) {
                 let snapshot = self.query_snapshot().await?;

@@ -43,6 +43,11 @@ impl OpenFile {
     ) -> Result<()> {
         let range = offset..offset + data.len() as u64;
         let view = self.get_writable_view(range.clone()).await?;
+        let recovered_pieces = self.list_recovered_pieces(&range);
+        if !recovered_pieces.is_empty() {
+            return Box::pin(self.repeat_write(&view.layout, (offset, data), recovered_pieces, lock_epoch))
+                .await;
+        }
         let operations = view.layout.split_range(range).map(|piece| {
             let data = slice_payload(&data, offset, &piece.range);
             (piece.object, Operation::Write { offset: piece.range.start, data })

@@ -38,6 +38,11 @@ impl Session {
         session
     }
 
+    /// Returns a session that a predecessor has opened.
+    pub(crate) fn recover(id: SessionId, lease_end: BootTime) -> Self {
+        Self { id, lease_end: AtomicU64::new(lease_end.0), has_ended: AtomicBool::new(false) }
+    }
+
     /// `send_time` is when the answered request was sent, because its reply may have been delayed.
     fn extend_lease(&self, send_time: BootTime) {
         self.lease_end.store((send_time + shorten_by_rate_error(SESSION_TIMEOUT)).0, Ordering::SeqCst);
@@ -59,6 +64,8 @@ impl Session {
 #[derive(Default)]
 pub(crate) struct Sessions {
     current: Mutex<Option<Arc<Session>>>,
+    /// A predecessor's session, until its renewals are resumed.
+    pub(crate) recovered: Mutex<Option<Arc<Session>>>,
     openings: Rounds<Arc<Session>>,
     pub(crate) layout_locks: Mutex<LayoutLockTable>,
 }
@@ -66,6 +73,10 @@ pub(crate) struct Sessions {
 impl Sessions {
     pub(crate) fn get_current(&self) -> Option<Arc<Session>> {
         self.current.lock().clone().filter(|session| !session.has_ended())
+    }
+
+    pub(crate) fn set_current(&self, session: Session) -> Arc<Session> {
+        self.current.lock().insert(Arc::new(session)).clone()
     }
 }
 
@@ -94,13 +105,21 @@ impl Context {
             }
             let send_time = self.runtime.get_boot_time();
             let call = OpenSession { client: self.id, description: self.options.description.clone() };
-            let session = Arc::new(Session::new(self.call_metadata(call).await?, send_time));
+            let session = Session::new(self.call_metadata(call).await?, send_time);
             tracing::info!(session = %session.id, "opened a session");
-            *self.sessions.current.lock() = Some(session.clone());
+            self.record_session(&session);
+            let session = self.sessions.set_current(session);
             self.runtime.spawn(self.clone().maintain_session(session.clone()));
             Ok(session)
         };
         self.sessions.openings.run(opening).await
+    }
+
+    /// Starts to renew a recovered session.
+    pub(crate) fn resume_session(self: &Arc<Self>) {
+        if let Some(session) = self.sessions.recovered.lock().take() {
+            self.runtime.spawn(self.clone().maintain_session(session));
+        }
     }
 
     /// Sends the call that `build_call` builds, again under a new session if the current one has expired.
@@ -185,6 +204,7 @@ impl Context {
             match result {
                 Ok(renewal) => {
                     session.extend_lease(send_time);
+                    self.record_session(session);
                     // The acknowledgement tells a new leader that it need not wait for this client's leases.
                     renewal.id.inspect(|id| self.cache.record_leader_term(id.leader_term));
                     acknowledged = renewal.id;

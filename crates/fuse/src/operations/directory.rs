@@ -6,10 +6,13 @@ use std::sync::Arc;
 
 use fuser::{FileHandle, FileType, INodeNo};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use stripefs_client::{DirectoryPage, Error, FileError, FileId, User};
+use stripefs_handover::{Persistent, Record, RecordKind};
 
 use super::{FileSystem, Result};
 use crate::convert::{to_errno, to_file_type};
+use crate::request::Caller;
 
 /// The kernel asks for as few as 100 entries at a time, so one page serves several requests.
 const PAGE_ENTRY_COUNT: u32 = 1024;
@@ -22,6 +25,18 @@ pub(super) struct OpenDirectory {
     user: User,
     /// The latest page, and the cookie after which it starts.
     page: Mutex<Option<(u64, Arc<DirectoryPage>)>>,
+}
+
+/// The position is not part of it: each request names a cookie, which stays valid.
+#[derive(Serialize, Deserialize)]
+pub(super) struct DirectoryRecord {
+    handle: u64,
+    directory: FileId,
+    user: User,
+}
+
+impl Persistent for DirectoryRecord {
+    const KIND: RecordKind = RecordKind::OpenDirectory;
 }
 
 /// The entries of a directory whose cookie is above `after`, up to the end of a page.
@@ -46,8 +61,20 @@ impl Listing {
 }
 
 impl FileSystem {
-    pub(crate) fn open_directory(&self, user: User, directory: FileId) -> FileHandle {
-        self.directories.insert(OpenDirectory { directory, user, page: Mutex::default() })
+    pub(crate) fn open_directory(&self, caller: &Caller, directory: FileId) -> FileHandle {
+        let value = DirectoryRecord { handle: caller.request_id, directory, user: caller.get_user() };
+        self.insert_directory(self.store.insert(&value), value)
+    }
+
+    pub(super) fn insert_directory(
+        &self,
+        record: Record<DirectoryRecord>,
+        value: DirectoryRecord,
+    ) -> FileHandle {
+        let DirectoryRecord { handle, directory, user } = value;
+        let open_directory = Arc::new(OpenDirectory { directory, user, page: Mutex::default() });
+        self.directories.insert(FileHandle(handle), open_directory, record);
+        FileHandle(handle)
     }
 
     pub(crate) fn release_directory(&self, handle: FileHandle) -> Result<()> {

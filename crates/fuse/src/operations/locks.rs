@@ -9,6 +9,7 @@ use super::refresh::{DescriptorOwner, refresh_kernel_cache};
 use super::{FileSystem, Result};
 use crate::convert::to_errno;
 use crate::handles::OpenFile;
+use crate::lock_waits::LockWait;
 use crate::request::Caller;
 
 /// The kernel's last offset of a lock that covers any growth of the file.
@@ -65,7 +66,9 @@ impl FileSystem {
             open_file.inode.invalidate_pages().await;
         }
         let result = if waits && !is_unlock {
-            open_file.file.wait_for_lock(request, caller.wait_for_interrupt()).await
+            let wait = LockWait::new(caller, open_file.file.get_id(), handle.0, &request);
+            let result = open_file.file.wait_for_lock(request, caller.wait_for_interrupt());
+            self.lock_waits.run_wait(caller, wait, result).await
         } else {
             open_file.file.set_lock(request).await
         };

@@ -8,6 +8,7 @@ mod locks;
 mod namespace;
 mod open;
 mod privileges;
+mod recovery;
 mod refresh;
 
 use std::sync::{Arc, OnceLock};
@@ -15,6 +16,7 @@ use std::sync::{Arc, OnceLock};
 use fuser::{Errno, FileAttr, Notifier};
 use parking_lot::Mutex;
 use stripefs_client::{Attributes, Client, FileId};
+use stripefs_handover::Store;
 
 pub(crate) use self::data::WriteRequest;
 pub(crate) use self::directory::Listing;
@@ -22,9 +24,10 @@ pub(crate) use self::locks::{to_fuse_lock_range, to_lock_range};
 use crate::accounting::Accounting;
 use crate::convert::{to_errno, to_fuse_attributes};
 use crate::descriptor::Device;
-use crate::handles::{HandleTable, OpenFile};
+use crate::handles::{FileRecord, HandleTable, OpenFile};
 use crate::inode_table::InodeTable;
 use crate::kernel_inode::KernelInode;
+use crate::lock_waits::LockWaits;
 use crate::request::Caller;
 use crate::size_changes::SizeChanges;
 
@@ -35,20 +38,25 @@ pub(crate) struct FileSystem {
     cluster_id: String,
     pub(crate) accounting: Arc<Accounting>,
     pub(crate) size_changes: SizeChanges,
+    /// The state that outlives this worker.
+    pub(crate) store: Store,
+    pub(crate) lock_waits: LockWaits,
     notifier: OnceLock<Notifier>,
     device: OnceLock<Device>,
-    files: HandleTable<OpenFile>,
-    directories: HandleTable<directory::OpenDirectory>,
+    files: HandleTable<OpenFile, FileRecord>,
+    directories: HandleTable<directory::OpenDirectory, directory::DirectoryRecord>,
     inodes: Mutex<InodeTable>,
 }
 
 impl FileSystem {
-    pub(crate) fn new(client: Client, cluster_id: String, accounting: Arc<Accounting>) -> Self {
+    pub(crate) fn new(client: Client, cluster_id: String, accounting: Arc<Accounting>, store: Store) -> Self {
         Self {
             client,
             cluster_id,
             accounting,
             size_changes: SizeChanges::default(),
+            store,
+            lock_waits: LockWaits::default(),
             notifier: OnceLock::new(),
             device: OnceLock::new(),
             files: HandleTable::default(),

@@ -1,18 +1,20 @@
 //! Opening and closing regular files.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use fuser::{Errno, FileAttr, FileHandle, LockOwner, OpenAccMode, OpenFlags};
 use stripefs_client::{
     AccessMode, AttributeChanges, Error, File, FileError, FileId, FileKind, LockFamily, User,
 };
+use stripefs_handover::Record;
 use tokio::runtime::Handle;
 
 use super::refresh::{poll_for_changes, watch_lease};
 use super::{FileSystem, Result};
 use crate::convert::to_errno;
-use crate::handles::OpenFile;
+use crate::handles::{FileRecord, OpenFile};
 use crate::kernel_inode::{HandleUse, KernelInode};
 use crate::request::Caller;
 use crate::task::start_task;
@@ -79,7 +81,7 @@ impl FileSystem {
         {
             self.confirm_size_for_open(file.get_id(), &inode).await;
         }
-        Ok(self.insert_file(caller, file, flags))
+        self.insert_file(caller, file, flags)
     }
 
     pub(crate) async fn create_file(
@@ -110,7 +112,7 @@ impl FileSystem {
         let inode = self.acquire_inode(attributes.file);
         let reply = self.report_attributes(Ok(attributes.clone()))?;
         inode.freshness.record_creation(caller.thread_id, attributes);
-        Ok((reply, self.insert_file(caller, file, flags)))
+        Ok((reply, self.insert_file(caller, file, flags)?))
     }
 
     /// Returns `None` if the entry is not a regular file.
@@ -134,8 +136,31 @@ impl FileSystem {
         Ok(Some((file, attributes)))
     }
 
-    fn insert_file(&self, caller: &Caller, file: File, flags: OpenFlags) -> FileHandle {
-        file.set_opener(&self.accounting.get_account(caller.thread_id, caller.uid));
+    fn insert_file(&self, caller: &Caller, file: File, flags: OpenFlags) -> Result<FileHandle> {
+        let handle = FileHandle(caller.request_id);
+        // An earlier worker may have opened the file for the same request.
+        _ = self.release(handle);
+        let (client_handle, opener) =
+            (file.get_handle_number().map_err(to_errno)?, (caller.thread_id, caller.uid));
+        let value = FileRecord { handle: handle.0, client_handle, flags: flags.0, opener };
+        self.register_file(file, self.store.insert(&value), &value);
+        Ok(handle)
+    }
+
+    /// Adds a new handle, or one of an earlier worker.
+    pub(super) fn register_file(&self, file: File, record: Record<FileRecord>, value: &FileRecord) {
+        let (thread_id, uid) = value.opener;
+        file.set_opener(&self.accounting.get_account(thread_id, uid));
+        let open_file = Arc::new(self.build_open_file(file, OpenFlags(value.flags), thread_id));
+        let poll = poll_for_changes(Arc::downgrade(&open_file), self.get_thread_descriptor_owner(thread_id));
+        start_task(&Handle::current(), Box::pin(poll));
+        if open_file.access_mode != OpenAccMode::O_WRONLY {
+            self.store.get_header().readable_handle_count.fetch_add(1, Ordering::SeqCst);
+        }
+        self.files.insert(FileHandle(value.handle), open_file, record);
+    }
+
+    fn build_open_file(&self, file: File, flags: OpenFlags, thread_id: u32) -> OpenFile {
         let inode = self.acquire_inode(file.get_id());
         let usage = HandleUse {
             appends: is_appending(flags),
@@ -144,21 +169,16 @@ impl FileSystem {
             has_direct_flag: flags.0 & libc::O_DIRECT != 0,
             may_be_stacked: flags.0 & libc::O_NOATIME != 0,
         };
-        inode.record_open(usage, caller.thread_id);
+        inode.record_open(usage, thread_id);
         watch_lease(&file, &inode);
-        let handle = self.files.insert(OpenFile {
+        OpenFile {
             file,
             inode,
             access_mode: flags.acc_mode(),
             usage,
             short_reads: Default::default(),
             has_checked_capabilities: Default::default(),
-        });
-        if let Ok(open_file) = self.files.get(handle) {
-            let poll = poll_for_changes(Arc::downgrade(&open_file), self.get_descriptor_owner(caller));
-            start_task(&Handle::current(), Box::pin(poll));
         }
-        handle
     }
 
     /// Handles each `close(2)`, which releases the process's `fcntl` locks and reports a failed write.
@@ -181,6 +201,9 @@ impl FileSystem {
     /// Handles the last close of a handle. `close(2)` does not wait for it.
     pub(crate) fn release(&self, handle: FileHandle) -> Result<()> {
         let open_file = self.files.remove(handle)?;
+        if open_file.access_mode != OpenAccMode::O_WRONLY {
+            self.store.get_header().readable_handle_count.fetch_sub(1, Ordering::SeqCst);
+        }
         open_file.inode.record_close(open_file.usage);
         if open_file.inode.has_been_inflated() {
             self.inodes.lock().record_inflated_close(open_file.file.get_id());
@@ -194,5 +217,16 @@ impl FileSystem {
         };
         start_task(&Handle::current(), Box::pin(close));
         Ok(())
+    }
+
+    /// Closes a handle whose open or release an earlier worker has not completed.
+    pub(super) fn close_orphaned_file(&self, file: File) {
+        let pending_release = PendingRelease::new(&self.acquire_inode(file.get_id()));
+        tokio::spawn(async move {
+            let _pending_release = pending_release;
+            if let Err(error) = file.close().await {
+                tracing::debug!(file = %file.get_id(), "close failed: {error}");
+            }
+        });
     }
 }

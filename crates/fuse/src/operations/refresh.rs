@@ -67,7 +67,11 @@ impl DescriptorOwner {
 
 impl FileSystem {
     pub(super) fn get_descriptor_owner(&self, caller: &Caller) -> DescriptorOwner {
-        DescriptorOwner { thread_id: caller.thread_id, device: *self.device.wait() }
+        self.get_thread_descriptor_owner(caller.thread_id)
+    }
+
+    pub(super) fn get_thread_descriptor_owner(&self, thread_id: u32) -> DescriptorOwner {
+        DescriptorOwner { thread_id, device: *self.device.wait() }
     }
 
     /// Gives the kernel the size that it has requested for an `open`, if this mount's writes have displaced it.

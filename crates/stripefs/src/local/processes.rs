@@ -107,19 +107,56 @@ impl LocalCluster {
     /// Sends SIGSTOP, and waits until every thread has stopped.
     pub fn pause_node(&self, node: NodeName) -> Result<()> {
         let process = self.get_process(node)?;
-        process.send_signal(Signal::STOP)?;
-        let deadline = Instant::now() + SIGNAL_TIMEOUT;
-        // A mount calls its own file system, and that thread then waits in the kernel for the stopped ones.
-        while process.is_stop_pending(node.kind != NodeKind::Mount) {
-            ensure!(Instant::now() < deadline, "{node} still runs {SIGNAL_TIMEOUT:?} after SIGSTOP");
+        // A stopped supervisor starts no other worker.
+        pause_process(node, &process)?;
+        list_workers(node, &process)?.iter().try_for_each(|worker| pause_process(node, worker))
+    }
+
+    /// Sends SIGKILL to the worker of a mount, whose supervisor then starts another.
+    pub fn kill_worker(&self, node: NodeName) -> Result<()> {
+        self.get_worker(node)?.send_signal(Signal::KILL)
+    }
+
+    /// Sends SIGSTOP to the worker of a mount, whose supervisor then replaces it.
+    pub fn pause_worker(&self, node: NodeName) -> Result<()> {
+        pause_process(node, &self.get_worker(node)?)
+    }
+
+    /// Sends SIGHUP to a mount, and waits until its worker has exited.
+    pub fn replace_worker(&self, node: NodeName) -> Result<()> {
+        let worker = self.get_worker(node)?;
+        self.get_process(node)?.send_signal(Signal::HUP)?;
+        let log_path = self.get_log_path(node);
+        ensure!(
+            worker.wait_for_exit(START_TIMEOUT)?,
+            "the worker of {node} is not replaced; see {log_path:?}"
+        );
+        Ok(())
+    }
+
+    pub fn get_worker_id(&self, node: NodeName) -> Result<i32> {
+        Ok(self.get_worker(node)?.id.as_raw_pid())
+    }
+
+    /// Waits for a running replacement to end.
+    fn get_worker(&self, node: NodeName) -> Result<Process> {
+        ensure!(node.kind == NodeKind::Mount, "{node} is not a mount, and so has no worker");
+        let deadline = Instant::now() + START_TIMEOUT;
+        loop {
+            if let Ok([worker]) = <[_; 1]>::try_from(list_workers(node, &self.get_process(node)?)?)
+                && !worker.wait_for_exit(Duration::ZERO)?
+            {
+                return Ok(worker);
+            }
+            ensure!(Instant::now() < deadline, "{node} has no single worker after {START_TIMEOUT:?}");
             thread::sleep(POLL_INTERVAL);
         }
-        Ok(())
     }
 
     /// Sends SIGCONT.
     pub fn resume_node(&self, node: NodeName) -> Result<()> {
-        self.get_process(node)?.send_signal(Signal::CONT)
+        self.get_process(node)?;
+        self.signal_nodes(&[node], Signal::CONT).map(drop)
     }
 
     /// Returns `None` if the node is not running.
@@ -160,10 +197,15 @@ impl LocalCluster {
         self.find_process(node)?.with_context(|| format!("{node} is not running"))
     }
 
-    /// Returns the processes that got the signal.
+    /// Returns the processes that got the signal, which include the workers of mounts.
     fn signal_nodes(&self, nodes: &[NodeName], signal: Signal) -> Result<Vec<Process>> {
-        let processes: Vec<_> =
-            nodes.iter().filter_map(|&node| self.find_process(node).transpose()).collect::<Result<_>>()?;
+        let mut processes = Vec::new();
+        for &node in nodes {
+            if let Some(process) = self.find_process(node)? {
+                let workers = list_workers(node, &process)?;
+                processes.extend([process].into_iter().chain(workers));
+            }
+        }
         processes.iter().try_for_each(|process| process.send_signal(signal))?;
         Ok(processes)
     }
@@ -215,6 +257,21 @@ impl LocalCluster {
         log.read_to_end(&mut tail)?;
         bail!("{node} {failure}; {log_path:?} ends with:\n{}", String::from_utf8_lossy(&tail).trim_end())
     }
+}
+
+fn list_workers(node: NodeName, process: &Process) -> Result<Vec<Process>> {
+    if node.kind == NodeKind::Mount { process.list_children() } else { Ok(Vec::new()) }
+}
+
+fn pause_process(node: NodeName, process: &Process) -> Result<()> {
+    process.send_signal(Signal::STOP)?;
+    let deadline = Instant::now() + SIGNAL_TIMEOUT;
+    // A mount calls its own file system, and that thread then waits in the kernel for the stopped ones.
+    while process.is_stop_pending(node.kind != NodeKind::Mount) {
+        ensure!(Instant::now() < deadline, "{node} still runs {SIGNAL_TIMEOUT:?} after SIGSTOP");
+        thread::sleep(POLL_INTERVAL);
+    }
+    Ok(())
 }
 
 /// Returns a thread that waits for the process. The same thread starts it, because the kernel sends the

@@ -119,14 +119,20 @@ impl MetricsEndpoint {
         log_counters: Arc<LogCounters>,
     ) -> Result<Arc<Self>> {
         let endpoint = Arc::new(Self { kind, log_counters, source: OnceLock::new() });
-        let Some(candidates) = address.map(|address| address.list_candidates(kind)) else {
-            return Ok(endpoint);
+        endpoint.listen(address).await?;
+        Ok(endpoint)
+    }
+
+    /// Starts to answer scrapes at `address`, if there is one.
+    pub async fn listen(self: &Arc<Self>, address: Option<MetricsAddress>) -> Result<()> {
+        let Some(candidates) = address.map(|address| address.list_candidates(self.kind)) else {
+            return Ok(());
         };
         let listener = TcpListener::bind(&candidates[..])
             .await
             .with_context(|| format!("cannot listen on metrics_address {candidates:?}"))?;
         tracing::info!(address = %listener.local_addr()?, "serving metrics");
-        let served = endpoint.clone();
+        let served = self.clone();
         tokio::spawn(serve_http(listener, move |request| {
             let endpoint = served.clone();
             async move {
@@ -136,7 +142,7 @@ impl MetricsEndpoint {
                 }
             }
         }));
-        Ok(endpoint)
+        Ok(())
     }
 
     /// `add_metrics` adds those of the node's kind to each later scrape.

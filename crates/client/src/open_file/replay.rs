@@ -1,0 +1,124 @@
+//! Repeats the mutations that a predecessor has sent for the same call, at the objects that it has sent them to.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stripefs_layout::{FileId, Generation, Layout, ObjectId, Striping, Timestamp, subtract_ranges};
+use stripefs_protocol::metadata::LayoutGrant;
+use stripefs_protocol::storage::Operation;
+use stripefs_protocol::{AccessMode, CapabilityKey, Payload};
+
+use super::append::Overflow;
+use super::mutate::{Mutation, Outcome};
+use super::write::slice_payload;
+use super::{LockEpoch, OpenFile};
+use crate::Result;
+use crate::context::Context;
+use crate::handover::{MutationKind, MutationRecord, MutationStep, list_recovered_mutations};
+use crate::numbers::InFlightNumber;
+
+impl OpenFile {
+    /// Returns the state of a file that a predecessor has opened, without a request. Its layout has no objects and
+    /// precedes all generations, so the first call fetches the current one.
+    pub(crate) fn attach_recovered(context: &Arc<Context>, file: FileId) -> Arc<Self> {
+        let grant = LayoutGrant {
+            capability: CapabilityKey([0; 32]).sign_capability(file, Generation::default(), AccessMode::Read),
+            layout: Layout::new(&Striping::default()),
+            routes: Vec::new(),
+            is_sealed: false,
+            is_released: false,
+            size: 0,
+            modification_time: Timestamp::default(),
+            backed_bytes: 0,
+        };
+        Self::attach(context, grant)
+    }
+
+    /// Until the result is dropped, the layout lock keeps the objects that a restripe has replaced.
+    pub(crate) fn hold_frozen_objects(&self) -> InFlightNumber {
+        self.recovered_numbers.allocate_number(&self.context.write_counter)
+    }
+
+    /// Returns the pieces of `range` that a predecessor has sent.
+    pub(super) fn list_recovered_pieces(&self, range: &Range<u64>) -> Vec<(Option<ObjectId>, Range<u64>)> {
+        let pieces = list_recovered_mutations(self.id).into_iter().filter_map(|record| match record.kind {
+            MutationKind::Write { offset, length } => Some((Some(record.object), offset..offset + length)),
+            _ => None,
+        });
+        pieces.filter(|(_, piece)| range.start <= piece.start && piece.end <= range.end).collect()
+    }
+
+    /// Writes `data`, of which a predecessor has sent `pieces`, possibly in another layout than `layout`.
+    pub(super) async fn repeat_write(
+        self: &Arc<Self>,
+        layout: &Layout,
+        (offset, data): (u64, Bytes),
+        mut pieces: Vec<(Option<ObjectId>, Range<u64>)>,
+        lock_epoch: LockEpoch,
+    ) -> Result<()> {
+        let sent_ranges: Vec<_> = pieces.iter().map(|(_, range)| range.clone()).collect();
+        for range in subtract_ranges(offset..offset + data.len() as u64, sent_ranges) {
+            pieces.extend(layout.split_range(range).map(|piece| (piece.object, piece.range)));
+        }
+        let operations: Vec<_> = (pieces.into_iter())
+            .map(|(object, range)| {
+                (object, Operation::Write { offset: range.start, data: slice_payload(&data, offset, &range) })
+            })
+            .collect();
+        self.apply_operations(layout, operations.into_iter(), lock_epoch).await
+    }
+
+    /// Completes a predecessor's append of `data`, and returns its offset. Returns `None` if it has sent none, or
+    /// one that is never applied.
+    pub(super) async fn repeat_append(
+        self: &Arc<Self>,
+        data: &Payload,
+        lock_epoch: LockEpoch,
+    ) -> Result<Option<u64>> {
+        let data_length = data.data.len() as u64;
+        let is_same = |record: &MutationRecord| matches!(record.kind, MutationKind::Append { length, .. } if length == data_length);
+        let Some(MutationRecord {
+            kind: MutationKind::Append { minimum_offset, is_exact, unit_end, .. },
+            object,
+            capability,
+            stripe,
+            ..
+        }) = list_recovered_mutations(self.id).into_iter().find(is_same)
+        else {
+            return Ok(None);
+        };
+        let operation = Operation::Append { minimum_offset, is_exact, unit_end, data: data.clone() };
+        let mutation = Mutation { object, operation, capability: Some(capability), lock_epoch };
+        let Outcome::Applied { offset } = self.apply_mutation(mutation).await? else { return Ok(None) };
+        if offset + data_length > unit_end {
+            let data = data.data.slice(unit_end.saturating_sub(offset) as usize..);
+            let mut overflow = Overflow { origin: object, offset: unit_end, data, is_appender: true };
+            let snapshot = self.query_snapshot().await?;
+            if snapshot.view.is_replaced(object) {
+                self.finish_frozen_overflow(stripe, capability.generation, overflow, lock_epoch).await?;
+            } else {
+                let limit = snapshot.get_truncate_offset_since(capability.generation);
+                overflow.data.truncate(limit.saturating_sub(unit_end) as usize);
+                self.finish_overflow(snapshot.view.clone(), overflow, lock_epoch).await?;
+            }
+        }
+        Ok(Some(offset))
+    }
+
+    /// Returns once the predecessor's mutation was applied or never is. An empty one with its ID makes its
+    /// attempts duplicates.
+    pub(crate) async fn cancel_mutation(self: &Arc<Self>, record: MutationRecord) {
+        let runtime = &self.context.runtime;
+        if !record.is_pending(runtime.get_boot_time()) {
+            return;
+        }
+        let timeout = record.expiry - runtime.get_boot_time();
+        let (object, operation) = (record.object, Operation::Extend { size: 0 });
+        let mutation = Mutation { object, operation, capability: None, lock_epoch: self.get_lock_epoch() };
+        // After an error, this too waits for the predecessor's attempts to expire.
+        _ = runtime
+            .run_with_timeout(timeout, self.run_step(mutation, MutationStep::from_record(record)))
+            .await;
+    }
+}

@@ -1,0 +1,46 @@
+//! Rebuilds the handles of the previous worker.
+
+use std::sync::atomic::Ordering;
+
+use rustc_hash::FxHashMap;
+use stripefs_handover::StoreError;
+
+use super::FileSystem;
+use super::directory::DirectoryRecord;
+use crate::handles::FileRecord;
+
+impl FileSystem {
+    /// Must precede the first request.
+    pub(crate) fn restore_handles(&self) -> Result<(), StoreError> {
+        let file_records = self.store.take_records::<FileRecord>()?;
+        let directory_records = self.store.take_records::<DirectoryRecord>()?;
+        let files = self.client.recover_state(&self.store)?.into_iter();
+        let mut files: FxHashMap<_, _> =
+            files.filter_map(|file| Some((file.get_handle_number().ok()?, file))).collect();
+        self.store.get_header().readable_handle_count.store(0, Ordering::SeqCst);
+        for (record, value) in file_records {
+            if let Some(file) = files.remove(&value.client_handle) {
+                self.register_file(file, record, &value);
+            }
+        }
+        files.into_values().for_each(|file| self.close_orphaned_file(file));
+        for (record, value) in directory_records {
+            self.insert_directory(record, value);
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn records_keep_their_encoding() {
+        stripefs_schema::Schema::default()
+            .add_root::<FileRecord>("OpenFile")
+            .add_root::<DirectoryRecord>("OpenDirectory")
+            .add_root::<crate::lock_waits::LockWait>("LockWait")
+            .assert_matches_file(concat!(env!("CARGO_MANIFEST_DIR"), "/handover.schema"));
+    }
+}
