@@ -106,6 +106,7 @@ fn get_metadata_errno(error: &MetadataError) -> i32 {
     match error {
         MetadataError::File(error) => get_file_errno(*error),
         MetadataError::NotLeader { .. }
+        | MetadataError::Suspended(_)
         | MetadataError::Unavailable(_)
         | MetadataError::DeadlineExpired(_) => libc::EAGAIN,
         MetadataError::SessionExpired(_)
@@ -143,9 +144,9 @@ impl From<CallError<MetadataError>> for Error {
     fn from(error: CallError<MetadataError>) -> Self {
         match error {
             CallError::Rpc(RpcError::ConnectFailed { .. } | RpcError::ConnectionLost { .. })
-            | CallError::Service(MetadataError::NotLeader { .. } | MetadataError::Unavailable(_)) => {
-                Self::Unreachable { subject: "the metadata service".into(), reason: error.to_string() }
-            }
+            | CallError::Service(
+                MetadataError::NotLeader { .. } | MetadataError::Suspended(_) | MetadataError::Unavailable(_),
+            ) => Self::Unreachable { subject: "the metadata service".into(), reason: error.to_string() },
             CallError::Rpc(error) => Self::Rpc(error),
             CallError::Service(error) => error.into(),
         }

@@ -11,8 +11,8 @@ use stripefs_consensus::{ConsensusError, ReplicatedStore, StoreError, View, deco
 use stripefs_controller_state::command::Command;
 use stripefs_controller_state::record::FileRecord;
 use stripefs_controller_state::record::archive::TierRecord;
-use stripefs_controller_state::record::tables::{Counters, FILES, SERVERS, TARGETS, TIER};
-use stripefs_layout::{BootTime, FileId, Generation, ServerId};
+use stripefs_controller_state::record::tables::{Counters, FILES, SERVERS, TARGET_LINEAGES, TARGETS, TIER};
+use stripefs_layout::{BootTime, FileId, Generation, ServerId, TargetId};
 use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::space::Reservations;
 use stripefs_protocol::metadata::{FileError, MetadataError};
@@ -25,6 +25,7 @@ use tokio::sync::{Notify, SetOnce};
 use crate::reconciler::Mailbox;
 use crate::scheduler::pacer::Pacer;
 use crate::scheduler::slots::TargetSlots;
+use crate::verification::Verification;
 use crate::{ControllerOptions, background};
 
 /// Every call to a storage server is idempotent, so one that takes longer is repeated.
@@ -66,7 +67,12 @@ pub struct Controller {
     /// The last error of a request to the tier, and the period in which requests have failed.
     pub(crate) tier_outage: Mutex<Option<(String, std::ops::Range<BootTime>)>>,
     pub(crate) surveys: background::survey::Surveys,
+    /// The files of each target that had two copies in one failure domain at its last check.
+    pub(crate) domain_conflicts: Mutex<BTreeMap<TargetId, u64>>,
+    pub(crate) verification: Verification,
+    /// Set at the end of the term, or when a rollback is found.
     stop_signal: SetOnce<()>,
+    term_end: SetOnce<()>,
 }
 
 pub(crate) fn convert_store_error(error: StoreError) -> MetadataError {
@@ -111,15 +117,24 @@ impl Controller {
             tier: Mutex::new(tier),
             tier_outage: Mutex::default(),
             surveys: Default::default(),
+            domain_conflicts: Mutex::default(),
+            verification: Verification::default(),
             stop_signal: SetOnce::new(),
+            term_end: SetOnce::new(),
         });
-        controller.load_view()?;
+        controller.load_rollback_reason().map_err(|error| StoreError(error.to_string()))?;
         background::start_tasks(&controller);
         Ok(controller)
     }
 
     /// Ends all tasks. Requests that are waiting fail with `NotLeader`.
     pub fn stop(&self) {
+        _ = self.term_end.set(());
+        self.stop_work();
+    }
+
+    /// Like [`Self::stop`], but the monitor keeps running.
+    pub(crate) fn stop_work(&self) {
         _ = self.stop_signal.set(());
     }
 
@@ -130,12 +145,19 @@ impl Controller {
         }
     }
 
+    /// Runs `task`, which must change nothing, for the whole term.
+    pub(crate) fn spawn_monitor(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) {
+        let controller = self.clone();
+        self.runtime.spawn(async move { _ = select(pin!(controller.term_end.wait()), pin!(task)).await });
+    }
+
+    /// The task starts once the state is verified.
     pub(crate) fn spawn_task<F>(self: &Arc<Self>, create_task: impl FnOnce(Arc<Self>) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
     {
         let (controller, task) = (self.clone(), create_task(self.clone()));
-        self.runtime.spawn(async move { _ = controller.run_until_stopped(task).await });
+        self.runtime.spawn(async move { controller.run_while_verified(task).await });
     }
 
     /// Returns the applied state, after making sure that the cluster map knows all of its targets.
@@ -145,7 +167,10 @@ impl Controller {
         if self.cluster.read().membership_revision < counters.membership_revision {
             let servers = SERVERS.scan_rows(&*view, &(), None, usize::MAX)?;
             let targets = TARGETS.scan_rows(&*view, &(), None, usize::MAX)?;
-            self.cluster.write().update_membership(counters.membership_revision, servers, targets);
+            let lineages = TARGET_LINEAGES.scan_rows(&*view, &(), None, usize::MAX)?;
+            let mut cluster = self.cluster.write();
+            cluster.update_membership(counters.membership_revision, servers, targets);
+            cluster.update_lineages(counters.membership_revision, lineages);
         }
         Ok((view, counters))
     }
@@ -186,7 +211,15 @@ impl Controller {
         command: &Command,
     ) -> impl Future<Output = Result<(), MetadataError>> + Send + use<> {
         let reply = self.store.propose_command(command.encode_command());
-        async move { decode_value(&reply.await.map_err(convert_consensus_error)?).map_err(convert_store_error)? }
+        // A new position makes every disk write its label, so an idle cluster must not cause one.
+        let change_signal = (!matches!(command, Command::RecordHeartbeats(_) | Command::AdvanceTimeline(_)))
+            .then(|| self.verification.change_signal.clone());
+        async move {
+            let reply = reply.await.map_err(convert_consensus_error)?;
+            decode_value::<Result<(), MetadataError>>(&reply).map_err(convert_store_error)??;
+            change_signal.inspect(|signal| signal.notify_one());
+            Ok(())
+        }
     }
 
     pub(crate) fn call_storage<C: Call<Error = StorageError>>(

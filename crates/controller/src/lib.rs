@@ -6,6 +6,7 @@
 //! | `background` | Tasks that detect failures, find files by index, and delete replicas |
 //! | `archive` | The tier, and the jobs that archive, release and restore files |
 //! | `scheduler` | Slots and the admission rate |
+//! | `verification` | Detects that the metadata was rolled back |
 //! | `requests` | The methods of [`Controller`] that answer requests |
 //!
 //! They plan with `stripefs_planning`, and propose the commands of `stripefs_controller_state`. Storage servers
@@ -18,6 +19,9 @@ mod options;
 mod reconciler;
 mod requests;
 mod scheduler;
+mod verification;
 
 pub use controller::{Controller, LayoutLocks};
 pub use options::ControllerOptions;
+#[cfg(feature = "fault-injection")]
+pub use options::RollbackDefect;

@@ -4,6 +4,18 @@ use std::time::Duration;
 
 use stripefs_protocol::archive::TierLocation;
 
+/// A safety rule to break on purpose.
+#[cfg(feature = "fault-injection")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RollbackDefect {
+    /// Ignores the evidence that the metadata was rolled back.
+    SkipMetadataCheck,
+    /// Lets a copy of a running server replace it.
+    SkipCloneCheck,
+    /// Relies on a restarted disk alone.
+    TrustRestartedDisk,
+}
+
 #[derive(Clone, Debug)]
 pub struct ControllerOptions {
     /// The smallest write set that takes writes. With 1, writes continue on one disk when no other failure
@@ -48,6 +60,8 @@ pub struct ControllerOptions {
     /// Backs off without cause, about once in this many steps of a mirroring migration.
     #[cfg(feature = "fault-injection")]
     pub random_back_off_interval: Option<u64>,
+    #[cfg(feature = "fault-injection")]
+    pub rollback_defect: Option<RollbackDefect>,
 }
 
 impl Default for ControllerOptions {
@@ -75,6 +89,8 @@ impl Default for ControllerOptions {
             skips_server_discovery: false,
             #[cfg(feature = "fault-injection")]
             random_back_off_interval: None,
+            #[cfg(feature = "fault-injection")]
+            rollback_defect: None,
         }
     }
 }

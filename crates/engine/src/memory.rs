@@ -11,7 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use stripefs_layout::{ReplicaId, Sequence, intersect_ranges};
 use stripefs_protocol::history::{Data, Extent, Mutation};
-use stripefs_protocol::metadata::{DiskHealth, DiskIdentity, TargetUsage};
+use stripefs_protocol::metadata::{DiskHealth, DiskIdentity, DiskLabel, TargetUsage};
 use stripefs_protocol::storage::StoredReplica;
 use stripefs_protocol::{Payload, VersionSet};
 use stripefs_replication::{Record, ReplicaState};
@@ -137,6 +137,7 @@ struct QueuedChange {
 }
 
 struct MemoryState {
+    label: DiskLabel,
     identity: DiskIdentity,
     capacity_bytes: u64,
     health: DiskHealth,
@@ -175,6 +176,7 @@ impl MemoryStore {
     fn from_replicas(identity: DiskIdentity, capacity_bytes: u64, replicas: Replicas) -> Arc<Self> {
         Arc::new(Self(Mutex::new(MemoryState {
             identity,
+            label: DiskLabel::default(),
             capacity_bytes,
             health: DiskHealth::Healthy,
             durable: replicas.clone(),
@@ -235,7 +237,9 @@ impl MemoryStore {
             // A change of a missing replica has no effect, and its submitter has crashed.
             let _ = replicas.apply_change(queued.replica, queued.change.clone());
         }
-        Self::from_replicas(identity, state.capacity_bytes, replicas)
+        let store = Self::from_replicas(identity, state.capacity_bytes, replicas);
+        store.0.lock().label = state.label.clone();
+        store
     }
 
     /// Returns an independent copy of the durable state. Starting a server on it rolls the disk back.
@@ -341,6 +345,17 @@ impl Store for MemoryStore {
                 stored_bytes: stored.stored_bytes,
             })
             .collect())
+    }
+
+    fn write_label(&self, label: DiskLabel) -> Result<(), StoreError> {
+        let mut state = self.0.lock();
+        state.check_health()?;
+        state.label = label;
+        Ok(())
+    }
+
+    fn get_label(&self) -> DiskLabel {
+        self.0.lock().label.clone()
     }
 
     fn get_identity(&self) -> DiskIdentity {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use stripefs_layout::{Generation, ReplicaId, Sequence};
 use stripefs_protocol::history::{CommittedPrefix, Extent, ObjectAttributes};
-use stripefs_protocol::metadata::{DiskHealth, DiskIdentity, TargetUsage};
+use stripefs_protocol::metadata::{DiskHealth, DiskIdentity, DiskLabel, TargetUsage};
 use stripefs_protocol::object::ObjectIdentity;
 use stripefs_protocol::storage::StoredReplica;
 use stripefs_protocol::{Payload, VersionSet};
@@ -131,6 +131,10 @@ pub trait Store: Send + Sync + 'static {
         Ok(DamagedRanges::default())
     }
 
+    /// Replaces the label durably, without raising the durable counter. Writes to the disk.
+    fn write_label(&self, label: DiskLabel) -> Result<(), StoreError>;
+
+    fn get_label(&self) -> DiskLabel;
     fn get_identity(&self) -> DiskIdentity;
     fn get_usage(&self) -> TargetUsage;
     fn get_health(&self) -> DiskHealth;

@@ -21,4 +21,6 @@ pub use options::{LeaseDefect, MetadataOptions, RootDirectory};
 pub use service::MetadataService;
 pub use state::MetadataStateMachine;
 pub use stripefs_controller::ControllerOptions;
+#[cfg(feature = "fault-injection")]
+pub use stripefs_controller::RollbackDefect;
 pub use stripefs_controller_state::list_revoked_names;

@@ -117,7 +117,7 @@ pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
             Err(MetadataError::InvalidRequest("bandwidth_limit must be above 0".into()))
         }
         Layout(LayoutRequest::SetStriping(request)) => check_striping(request.striping.as_ref()),
-        Server(ServerRequest::RegisterServer(request)) => {
+        Server(ServerRequest::JoinCluster(JoinCluster { server: request, .. })) => {
             check_limit("server name length", request.name.len(), MAX_LABEL_LENGTH)?;
             check_limit("failure domain length", request.failure_domain.len(), MAX_LABEL_LENGTH)?;
             check_limit("pool name length", request.pool.as_ref().map_or(0, String::len), MAX_LABEL_LENGTH)?;

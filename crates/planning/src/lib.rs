@@ -16,3 +16,4 @@ pub mod restripe;
 pub mod space;
 #[cfg(test)]
 mod tests;
+pub mod trust;

@@ -40,6 +40,11 @@ impl CapabilityKey {
             == capability.signature
     }
 
+    /// Returns a value that differs between clusters and reveals nothing about the key.
+    pub fn derive_cluster_id(&self) -> u64 {
+        u64::from_le_bytes(blake3::derive_key("stripefs cluster ID", &self.0).as_chunks().0[0])
+    }
+
     fn compute_signature(&self, file: FileId, generation: Generation, mode: AccessMode) -> blake3::Hash {
         blake3::keyed_hash(&self.0, [file.0, generation.0, mode as u64].map(u64::to_le_bytes).as_flattened())
     }

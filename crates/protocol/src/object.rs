@@ -30,14 +30,32 @@ pub struct Member {
     pub is_new: bool,
 }
 
+/// What the controller knows about the disk of a prior write set's member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum DiskTrust {
+    /// It has all that it acknowledged, unless it reports a rollback.
+    Full,
+    /// Its server has restarted, and a rollback to after its last heartbeat would have gone unnoticed.
+    Unproven {
+        /// No write was acknowledged after this generation began, so a history that has it is whole.
+        sufficient_generation: Option<Generation>,
+        /// The rollback that it reports did not affect this epoch.
+        is_epoch_retained: bool,
+    },
+    /// It will not answer.
+    Lost,
+}
+
 /// The write set of an earlier epoch that may have acknowledged writes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PriorWriteSet {
     pub epoch: Epoch,
     pub members: Vec<Member>,
+    /// In the order of `members`. It may change within an epoch.
+    pub trust: Vec<DiskTrust>,
 }
 
-/// Immutable for one `epoch`.
+/// The write sets are immutable for one `epoch`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ObjectConfiguration {
     pub identity: ObjectIdentity,

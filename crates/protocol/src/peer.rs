@@ -1,7 +1,7 @@
 //! One-way messages between the replicas of an object. They may be lost, duplicated or reordered.
 
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{Epoch, Sequence, Version};
+use stripefs_layout::{Epoch, Generation, Sequence, Version};
 
 use crate::history::{Entry, EpochStarts, ObjectState};
 use crate::object::{Member, ObjectIdentity, ReplicaLocation};
@@ -94,6 +94,8 @@ pub struct ReplicaSummary {
     pub epoch_starts: EpochStarts,
     pub committed: ObjectState,
     pub tail_versions: Vec<Version>,
+    /// The generation after the tail.
+    pub last_generation: Generation,
     /// The tail, if `position` is above the primary's; otherwise empty.
     pub tail: Vec<Entry>,
 }

@@ -2,7 +2,7 @@
 
 use stripefs_layout::{Epoch, Sequence};
 use stripefs_protocol::history::{CommittedPrefix, Entry};
-use stripefs_protocol::object::{Member, ObjectConfiguration, PriorWriteSet, ReplicaLocation};
+use stripefs_protocol::object::{DiskTrust, Member, ObjectConfiguration, PriorWriteSet, ReplicaLocation};
 use stripefs_protocol::peer::{Activation, HistoryPosition, PrimaryMessage, Refusal, ReplicaSummary};
 
 use crate::SILENCE_TICKS;
@@ -98,10 +98,49 @@ impl Fencing {
         })
     }
 
+    pub fn update_trust(&mut self, prior_write_sets: Vec<PriorWriteSet>) {
+        for (known, prior) in self.configuration.prior_write_sets.iter_mut().zip(prior_write_sets) {
+            if known.members == prior.members {
+                known.trust = prior.trust;
+            }
+        }
+    }
+
+    /// Returns whether the answers include every mutation that `prior` has acknowledged. A member that may have
+    /// been rolled back unnoticed needs a second answer, unless no other member can ever give one.
     fn is_fenced(&self, prior: &PriorWriteSet) -> bool {
-        self.list_participants(&prior.members)
-            .filter_map(Participant::get_summary)
-            .any(|summary| summary.unreliable_before <= prior.epoch)
+        let (mut unproven_count, mut awaited_count) = (0, 0);
+        for (member, trust) in prior.members.iter().zip(&prior.trust) {
+            let participant = self.list_participants(std::slice::from_ref(member)).next();
+            let summary = match participant.and_then(|participant| participant.answer.as_ref()) {
+                Some(Ok(summary)) => summary,
+                Some(Err(Refusal::Missing)) => continue,
+                _ => {
+                    awaited_count += usize::from(*trust != DiskTrust::Lost);
+                    continue;
+                }
+            };
+            let is_reliable = summary.unreliable_before <= prior.epoch;
+            match *trust {
+                DiskTrust::Full | DiskTrust::Lost if is_reliable => return true,
+                DiskTrust::Unproven { sufficient_generation, is_epoch_retained }
+                    if is_reliable || is_epoch_retained =>
+                {
+                    // The tail of an earlier epoch may have been replaced.
+                    let generation = if summary.position.activated_epoch >= prior.epoch {
+                        summary.last_generation
+                    } else {
+                        summary.committed.attributes.generation
+                    };
+                    if sufficient_generation.is_some_and(|sufficient| generation >= sufficient) {
+                        return true;
+                    }
+                    unproven_count += 1;
+                }
+                _ => {}
+            }
+        }
+        unproven_count > 1 || (unproven_count == 1 && awaited_count == 0)
     }
 
     /// Returns what keeps the epoch from being activated, once waiting longer is unlikely to help.

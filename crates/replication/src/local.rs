@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use stripefs_layout::{Epoch, Sequence};
 use stripefs_protocol::VersionSet;
+use stripefs_protocol::history::Mutation;
 use stripefs_protocol::metadata::Problem;
 use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::peer::{
@@ -98,7 +99,12 @@ impl<T> LocalReplica<T> {
         let state = &self.state;
         let rollback_epoch = self.options.rollback_epoch;
         let is_ahead = state.get_position() > primary_position;
+        let tail_generation = state.tail.iter().rev().find_map(|entry| match &entry.mutation {
+            Mutation::ChangeGeneration(change) => Some(change.generation),
+            _ => None,
+        });
         ReplicaSummary {
+            last_generation: tail_generation.unwrap_or(state.committed.attributes.generation),
             position: state.get_position(),
             // An activation after the rollback has replaced whatever the disk forgot.
             unreliable_before: if state.activated_epoch < rollback_epoch { rollback_epoch } else { Epoch(0) },

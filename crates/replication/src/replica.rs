@@ -123,6 +123,8 @@ impl<T> Replica<T> {
             self.requests.defer_all();
             self.requests.refuse_configure_calls(&mut self.local, &StorageError::NotPrimary { epoch });
             self.role = Role::Fencing(Fencing::start(&mut self.local, configure.configuration));
+        } else if let Role::Fencing(fencing) = &mut self.role {
+            fencing.update_trust(configure.configuration.prior_write_sets);
         }
         let changes = configure.generation_changes;
         let generation = changes.last().map(|change| change.generation);

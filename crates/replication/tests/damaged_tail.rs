@@ -3,7 +3,7 @@
 use stripefs_layout::{Epoch, ReplicaId, Sequence, TargetId, Version};
 use stripefs_protocol::Payload;
 use stripefs_protocol::history::{Entry, Mutation};
-use stripefs_protocol::object::{Member, ObjectConfiguration, PriorWriteSet, ReplicaLocation};
+use stripefs_protocol::object::{DiskTrust, Member, ObjectConfiguration, PriorWriteSet, ReplicaLocation};
 use stripefs_protocol::storage::Configure;
 use stripefs_replication::{Conditions, Output, Record, Replica, ReplicaOptions, ReplicaState};
 
@@ -43,7 +43,11 @@ fn activate_epoch(tails: [&[Payload]; 2]) -> Vec<Payload> {
         identity: Default::default(),
         epoch: Epoch(2),
         write_set: (0..3).map(get_member).collect(),
-        prior_write_sets: vec![PriorWriteSet { epoch: Epoch(1), members: (0..2).map(get_member).collect() }],
+        prior_write_sets: vec![PriorWriteSet {
+            epoch: Epoch(1),
+            trust: vec![DiskTrust::Full; 2],
+            members: (0..2).map(get_member).collect(),
+        }],
     };
     let conditions = Conditions::default();
     replicas[0].handle_configure(

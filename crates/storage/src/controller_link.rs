@@ -72,7 +72,13 @@ pub(crate) async fn send_heartbeats(
         let tier_revision = node.archive.get_revision();
         let result = metadata
             .call(
-                Heartbeat { server, registration: node.registration, targets: reports, tier_revision },
+                Heartbeat {
+                    server,
+                    registration: node.registration,
+                    targets: reports,
+                    tier_revision,
+                    evidence: node.seen_metadata.get_evidence(),
+                },
                 Some(SILENCE_TIMEOUT * 2),
             )
             .await;
@@ -85,6 +91,9 @@ pub(crate) async fn send_heartbeats(
             _ => {}
         }
         is_connected = result.is_ok();
+        if let Some(position) = result.as_ref().ok().and_then(|response| response.position) {
+            node.seen_metadata.record_position(position);
+        }
         // Writes continue during an outage of the metadata service, up to each target's own limit.
         let budget_bytes = result.as_ref().ok().and_then(|response| response.growth_budget_bytes);
         targets.iter().for_each(|target| target.growth_budget.set_budget(budget_bytes));

@@ -16,6 +16,7 @@ mod io_class;
 mod node;
 mod options;
 mod read_queue;
+mod registration;
 mod repair;
 mod reply_budget;
 mod scrub;

@@ -14,6 +14,7 @@ use crate::archive::ArchiveCache;
 use crate::backing::FetchWindow;
 use crate::controller_link::ProblemQueue;
 use crate::io_class::{Direction, Link, TrafficClass, count_attached_bytes};
+use crate::registration::SeenMetadata;
 
 pub(crate) struct Node {
     pub runtime: Runtime,
@@ -21,6 +22,7 @@ pub(crate) struct Node {
     pub link: Link,
     pub options: StorageOptions,
     pub registration: Epoch,
+    pub seen_metadata: SeenMetadata,
     pub problems: ProblemQueue,
     pub archive: ArchiveCache,
     pub tier_window: Arc<FetchWindow>,

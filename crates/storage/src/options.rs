@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use stripefs_archive::TierOpener;
 use stripefs_layout::MIB;
+use stripefs_protocol::metadata::FinalCounter;
 use stripefs_replication::Defect;
 
 #[derive(Clone, Debug)]
@@ -19,6 +20,8 @@ pub struct StorageOptions {
     pub pool: Option<String>,
     /// The configured directories that could not be opened, for `status` to report.
     pub omitted_targets: Vec<String>,
+    /// What earlier processes have recorded about the disks. Without it, a restart proves less.
+    pub final_counters: Vec<FinalCounter>,
     /// Bytes per second of file data that the server receives, and as many that it sends.
     pub bandwidth_limit: Option<NonZeroU64>,
     /// An unused replica leaves memory after this.
@@ -41,6 +44,7 @@ impl StorageOptions {
             address,
             pool: None,
             omitted_targets: Vec::new(),
+            final_counters: Vec::new(),
             bandwidth_limit: None,
             idle_timeout: Duration::from_secs(10),
             scrub_interval: Duration::from_secs(3600),

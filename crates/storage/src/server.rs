@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use stripefs_engine::Store;
-use stripefs_layout::{Epoch, MAX_FILE_SIZE, MAX_STRIPE_SIZE, ServerId, TargetId};
+use stripefs_layout::{MAX_FILE_SIZE, MAX_STRIPE_SIZE, ServerId, TargetId};
 use stripefs_protocol::archive::UploadChunk;
 use stripefs_protocol::backing::{FillObject, MapReplica};
 use stripefs_protocol::history::Entry;
-use stripefs_protocol::metadata::{MetadataError, RegisterServer, ReportStop, Traffic};
+use stripefs_protocol::metadata::{MetadataError, ReportStop, Traffic};
 use stripefs_protocol::peer::{MemberMessage, PeerBody, PeerMessage, PrimaryMessage, Refusal};
 use stripefs_protocol::storage::{
     CatchUp, CompareReplicas, Configure, DeleteReplicas, Fetch, FindAbsentReplicas, FindDamagedReplicas,
@@ -28,6 +28,7 @@ use crate::copy::{run_catch_up, serve_fetch, store_forwarded};
 use crate::damage::find_damaged_replicas;
 use crate::io_class::{Direction, Link, TrafficClass, count_attached_bytes, measure_load};
 use crate::node::{Node, is_ordered};
+use crate::registration::{register_server, store_positions};
 use crate::reply_budget::ReplyBudget;
 use crate::scrub::run_scrub;
 use crate::target::Target;
@@ -57,24 +58,7 @@ impl StorageServer {
         options: StorageOptions,
         stores: Vec<Arc<dyn Store>>,
     ) -> Result<Arc<Self>, StartError> {
-        let mut request = RegisterServer {
-            name: options.name.clone(),
-            incarnation: runtime.get_random(),
-            previous_registration: Epoch::default(),
-            address: options.address,
-            failure_domain: options.failure_domain.clone(),
-            pool: options.pool.clone(),
-            omitted_targets: options.omitted_targets.clone(),
-            disks: stores.iter().map(|store| (store.get_identity(), store.get_usage())).collect(),
-        };
-        let registration = loop {
-            match metadata.call(request.clone(), None).await {
-                Err(CallError::Service(MetadataError::StaleRegistration { current })) => {
-                    request.previous_registration = current;
-                }
-                result => break result?,
-            }
-        };
+        let (registration, seen_metadata) = register_server(&runtime, &metadata, &options, &stores).await?;
         tracing::info!(server = %registration.server, epoch = %registration.epoch, "registered");
         let problems = ProblemQueue::default();
         let node = Arc::new(Node {
@@ -83,6 +67,7 @@ impl StorageServer {
             link: Link::start(&runtime, options.bandwidth_limit),
             options,
             registration: registration.epoch,
+            seen_metadata,
             problems,
             archive: archive::ArchiveCache::default(),
             tier_window: FetchWindow::new(runtime.clone()),
@@ -100,6 +85,7 @@ impl StorageServer {
         });
         for target in &server.targets {
             runtime.spawn(run_scrub(target.clone()));
+            runtime.spawn(store_positions(target.clone()));
             let target = target.clone();
             runtime.spawn(async move { target.run_timers().await });
         }

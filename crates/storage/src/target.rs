@@ -238,6 +238,7 @@ impl Target {
         if epoch < self.table.read().lowest_creation_epoch {
             return Err(StorageError::EpochTooOld(self.id));
         }
+        self.node.seen_metadata.record_replica(replica);
         // A failure also fails the replica's next record, which is what its caller waits for.
         self.store.submit_change(replica, Change::Create(identity), Box::new(drop));
         Ok(ReplicaState::new(identity))

@@ -4,6 +4,7 @@ pub mod archive;
 mod budget;
 pub mod copies;
 pub mod file;
+pub mod lineage;
 pub mod membership;
 pub mod namespace;
 pub mod object;
@@ -12,12 +13,14 @@ pub mod rebalance;
 mod retirement;
 pub mod revocation;
 pub mod tier;
+pub mod timeline;
 
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{StoreError, Transaction, decode_value, encode_value};
 use stripefs_layout::{ArchiveCopyId, Epoch, FileId, MigrationId, ReplicaId, TargetId, Timestamp};
 use stripefs_protocol::metadata::{SetRevocation, SetServerState, SetSlowdownBudget};
 
+use crate::record::TargetCheck;
 use crate::{UpdateError, migration};
 
 /// Commands whose first byte is at least this belong to [`apply_command`]. The byte is the format version.
@@ -28,22 +31,47 @@ const COMMAND_TAG: u8 = FIRST_COMMAND_TAG + 1;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     UpdateFile(file::UpdateFile),
+    /// Only the log of format version 1 has it.
     RegisterServer(membership::Register),
     SetServerState(SetServerState),
     RecordHeartbeats(Vec<membership::HeartbeatSample>),
-    FinishRollbackCheck { target: TargetId, rollback_epoch: Epoch },
-    RetireOrphans { target: TargetId, replicas: Vec<(FileId, ReplicaId)> },
-    ForgetRetiredReplicas { target: TargetId, replicas: Vec<ReplicaId> },
+    FinishRollbackCheck {
+        target: TargetId,
+        rollback_epoch: Epoch,
+    },
+    RetireOrphans {
+        target: TargetId,
+        replicas: Vec<(FileId, ReplicaId)>,
+    },
+    ForgetRetiredReplicas {
+        target: TargetId,
+        replicas: Vec<ReplicaId>,
+    },
     ChangeRebalance(rebalance::RebalanceChange),
     SetSlowdownBudget(SetSlowdownBudget),
-    CancelMigration { id: MigrationId, now: Timestamp },
+    CancelMigration {
+        id: MigrationId,
+        now: Timestamp,
+    },
     ForgetMigrations(Vec<(u64, MigrationId)>),
     SetTier(Box<tier::SetTier>),
     AdvanceJob(archive::AdvanceJob),
-    ResumeRestore { file: FileId, migration: MigrationId, limit: Option<u64> },
+    ResumeRestore {
+        file: FileId,
+        migration: MigrationId,
+        limit: Option<u64>,
+    },
     RetireCopies(Vec<ArchiveCopyId>),
     ForgetCopies(Vec<ArchiveCopyId>),
     SetRevocation(SetRevocation),
+    AdmitServer(lineage::AdmitServer),
+    FinishTargetCheck {
+        target: TargetId,
+        registration: Epoch,
+        check: TargetCheck,
+    },
+    AdvanceTimeline(u64),
+    RecordRollback(timeline::Witness),
 }
 
 impl Command {
@@ -63,6 +91,12 @@ pub fn apply_command(transaction: &mut dyn Transaction, command: &[u8]) -> Resul
     let result = match decode_value(body)? {
         Command::UpdateFile(update) => file::update_file(transaction, update),
         Command::RegisterServer(register) => membership::register_server(transaction, register),
+        Command::AdmitServer(command) => lineage::admit_server(transaction, command),
+        Command::FinishTargetCheck { target, registration, check } => {
+            lineage::finish_target_check(transaction, target, registration, check)
+        }
+        Command::AdvanceTimeline(id) => timeline::advance_timeline(transaction, id),
+        Command::RecordRollback(witness) => timeline::record_rollback(transaction, &witness),
         Command::SetServerState(request) => membership::set_server_state(transaction, &request),
         Command::RecordHeartbeats(samples) => membership::record_heartbeats(transaction, &samples),
         Command::FinishRollbackCheck { target, rollback_epoch } => {

@@ -3,6 +3,7 @@
 pub mod archive;
 mod backing;
 mod file;
+mod lineage;
 mod membership;
 mod object;
 pub mod rebalance;
@@ -11,6 +12,7 @@ mod update;
 
 pub use backing::*;
 pub use file::*;
+pub use lineage::*;
 pub use membership::*;
 pub use object::*;
 pub use update::FileUpdate;

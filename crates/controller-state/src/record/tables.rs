@@ -43,6 +43,13 @@ pub const ARCHIVE_COUNTERS: Table<(), ArchiveCounters> = Table::new(163);
 pub const UPLOADED_CHUNKS: Table<(ArchiveCopyId, u64), Vec<ChunkRun>> = Table::new(164);
 pub const FAILED_RESTORES: Table<FileId, String> = Table::new(165);
 
+pub const TARGET_LINEAGES: Table<TargetId, super::TargetLineage> = Table::new(170);
+/// The last mark of each leader's timeline.
+pub const TIMELINES: Table<u64, u64> = Table::new(171);
+pub const LAST_MARK: Table<(), u64> = Table::new(172);
+/// Exists once something has proved to be newer than this state. Nothing deletes it.
+pub const ROLLBACK_REASON: Table<(), String> = Table::new(173);
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
     /// Numbers configurations, registrations and deletions.

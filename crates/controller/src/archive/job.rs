@@ -200,6 +200,7 @@ impl Job {
     }
 
     async fn begin_upload(&self) -> JobResult {
+        self.controller.verify_tier().await?;
         if !self.fetch_grant(Vec::new()).await?.is_sealed {
             return Err(JobError::Aborted(CHANGED_DURING_UPLOAD.into()));
         }

@@ -7,6 +7,7 @@ pub mod collection;
 pub mod job;
 pub mod requests;
 pub mod tier;
+pub mod unknown_copies;
 mod upload;
 mod verification;
 

@@ -5,6 +5,7 @@ mod queue;
 mod rebalance;
 mod scan;
 pub(crate) mod survey;
+mod target_checks;
 mod targets;
 
 use std::sync::Arc;
@@ -18,7 +19,12 @@ use crate::Controller;
 const PAGE_SIZE: usize = 1024;
 
 pub fn start_tasks(controller: &Arc<Controller>) {
-    controller.spawn_task(monitor::run_ticks);
+    controller.spawn_monitor(monitor::run_ticks(controller.clone()));
+    let verifier = controller.clone();
+    controller.spawn_monitor(async move {
+        _ = verifier.run_until_stopped(crate::verification::run_timeline(verifier.clone())).await;
+    });
+    controller.spawn_task(crate::archive::unknown_copies::verify_tier_at_start);
     controller.spawn_task(monitor::record_heartbeats);
     controller.spawn_task(monitor::measure_quorum_rounds);
     controller.spawn_task(monitor::leave_isolation);
@@ -28,7 +34,7 @@ pub fn start_tasks(controller: &Arc<Controller>) {
     }
     controller.spawn_task(rebalance::run_rebalances);
     controller.spawn_task(scan::expire_migration_records);
-    controller.spawn_task(survey::run_surveys);
+    controller.spawn_monitor(survey::run_surveys(controller.clone()));
     controller.spawn_task(targets::supervise_targets);
     controller.spawn_task(crate::archive::tier::apply_default_tier);
     controller.spawn_task(crate::archive::collection::delete_retired_copies);

@@ -40,11 +40,11 @@ impl Scanner {
         table: Table<K, V>,
         prefix: impl Key + Copy + Send + 'static,
         cursor: &mut Option<K>,
-        select_file: impl Fn(&dyn View, &K, &V) -> Result<Option<FileId>, StoreError> + Copy + Send + 'static,
+        select_file: impl Fn(&dyn View, &K, &V) -> Result<Option<FileId>, StoreError> + Clone + Send + 'static,
     ) -> Result<u64, MetadataError> {
         let mut file_count = 0;
         loop {
-            let after = *cursor;
+            let (after, select_file) = (*cursor, select_file.clone());
             let page = self.controller.read_state_in_background(move |view, _| {
                 let rows = table.scan_rows(view, &prefix, after.as_ref(), PAGE_SIZE)?;
                 let mut files = Vec::new();

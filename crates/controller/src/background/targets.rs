@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stripefs_consensus::View;
 use stripefs_controller_state::command::Command;
+use stripefs_controller_state::record::TargetCheck;
 use stripefs_controller_state::record::tables::{
     Counters, FILES, RETIRED_REPLICAS, TARGET_REPLICAS, TargetCounts,
 };
@@ -17,6 +18,7 @@ use stripefs_protocol::storage::{DeleteReplicas, ListReplicas};
 use stripefs_rpc::Lane;
 
 use super::scan::Scanner;
+use super::target_checks::run_target_check;
 use super::{PAGE_SIZE, log_failure};
 use crate::Controller;
 
@@ -28,6 +30,7 @@ const MAX_RESCAN_DELAY: Duration = Duration::from_secs(5);
 enum Job {
     Evacuate,
     CheckRollback,
+    Check(TargetCheck),
     DeleteRetired,
     CollectOrphans,
 }
@@ -87,6 +90,7 @@ async fn list_jobs(
                     (Job::DeleteRetired, needs_deletion),
                     (Job::CollectOrphans, needs_collection),
                 ];
+                jobs.extend(target.lineage.pending_checks.iter().map(|&check| (id, Job::Check(check))));
                 jobs.extend(needs.into_iter().filter(|(_, is_needed)| *is_needed).map(|(job, _)| (id, job)));
             }
             let mut cluster = reader.cluster.write();
@@ -102,6 +106,7 @@ async fn run_job(controller: Arc<Controller>, schedule: Arc<Mutex<Schedule>>, ta
     let result = match job {
         Job::Evacuate => evacuate_target(&controller, target).await,
         Job::CheckRollback => check_rollback(&controller, target).await,
+        Job::Check(check) => run_target_check(&controller, target, check).await,
         Job::DeleteRetired => delete_retired_replicas(&controller, target).await,
         Job::CollectOrphans => collect_orphans(&controller, target).await,
     };

@@ -6,7 +6,8 @@ use futures::FutureExt;
 use stripefs_controller_state::command::object::ObjectChange;
 use stripefs_controller_state::record::{ObjectRecord, SealState, WriteSet};
 use stripefs_layout::{BootTime, Generation, ReplicaId};
-use stripefs_protocol::object::{Member, ObjectConfiguration, PriorWriteSet};
+use stripefs_planning::trust::assess_disk;
+use stripefs_protocol::object::{DiskTrust, Member, ObjectConfiguration, PriorWriteSet};
 use stripefs_protocol::storage::{Configure, ObjectStatus};
 use stripefs_rpc::Lane;
 
@@ -44,6 +45,14 @@ impl ConfigureState {
     }
 }
 
+fn assess_disks(step: &Step, object: &ObjectRecord, prior: &WriteSet) -> Vec<DiskTrust> {
+    #[cfg(feature = "fault-injection")]
+    if step.controller.options.rollback_defect == Some(crate::RollbackDefect::TrustRestartedDisk) {
+        return vec![DiskTrust::Full; prior.members.len()];
+    }
+    object.list_replicas(prior).map(|member| assess_disk(step.cluster, step.record, prior, member)).collect()
+}
+
 fn build_configuration(step: &Step, object: &ObjectRecord) -> ObjectConfiguration {
     let list_members = |write_set: &WriteSet| {
         let replicas = object.list_replicas(write_set);
@@ -57,7 +66,11 @@ fn build_configuration(step: &Step, object: &ObjectRecord) -> ObjectConfiguratio
         epoch: object.get_epoch(),
         write_set: list_members(&object.write_set),
         prior_write_sets: priors
-            .map(|prior| PriorWriteSet { epoch: prior.epoch, members: list_members(prior) })
+            .map(|prior| PriorWriteSet {
+                epoch: prior.epoch,
+                members: list_members(prior),
+                trust: assess_disks(step, object, prior),
+            })
             .collect(),
     }
 }

@@ -9,6 +9,7 @@ use stripefs_layout::{BootTime, Epoch, ReplicaId, ServerId, TargetId};
 use stripefs_planning::cluster::{ClusterMap, TICK_INTERVAL};
 use stripefs_planning::failover::{FailoverPlanner, ObjectFailures};
 use stripefs_planning::hash::hash_pair;
+use stripefs_planning::trust::find_domain_conflict;
 use stripefs_protocol::metadata::{Problem, ProblemReport, RouteFailure};
 use stripefs_protocol::storage::StorageError;
 use stripefs_rpc::CallError;
@@ -312,5 +313,6 @@ fn collect_failures(
             }
         }
     }
+    failures.unfit.extend(find_domain_conflict(cluster, object).filter(|_| failures.unfit.is_empty()));
     failures
 }

@@ -3,6 +3,7 @@
 mod administration;
 mod consistency;
 pub(crate) mod layout;
-pub(crate) mod scheduling;
+pub(crate) mod registration;
+mod scheduling;
 mod server;
 mod status;

@@ -14,6 +14,7 @@ use super::files::{Directory, File};
 use super::index::Index;
 use super::index::cache::ReplicaCache;
 use super::index::ledger::{IndexChanges, Ledger};
+use super::label::LabelFile;
 use super::log::batch::WATERMARK_NAME;
 use super::log::pipeline::Pipeline;
 use super::log::recovery::{remove_unused_segments, replay_log};
@@ -72,6 +73,11 @@ pub(super) struct Engine {
     pub is_preallocation_requested: AtomicBool,
     pub watermark: Arc<dyn File>,
     pub durable_counter: AtomicU64,
+    pub label: LabelFile,
+    /// Gets each new durable counter before the changes complete.
+    pub flush_observer: OnceLock<Box<dyn Fn(u64) + Send + Sync>>,
+    /// Compaction writes batches, which would let an old copy of the disk catch up with the expected counter.
+    pub is_reclamation_deferred: AtomicBool,
     pub pending_commits: Mutex<BTreeMap<ReplicaId, Sequence>>,
     pub ledger: Mutex<Ledger>,
     pub unindexed_operation_count: AtomicU64,
@@ -124,6 +130,9 @@ impl Engine {
             is_preallocation_requested: AtomicBool::new(false),
             watermark: directory.create_file(WATERMARK_NAME)?,
             durable_counter: AtomicU64::new(0),
+            label: LabelFile::open(&*directory)?,
+            flush_observer: OnceLock::new(),
+            is_reclamation_deferred: AtomicBool::new(false),
             pending_commits: Mutex::default(),
             ledger: Mutex::new(Ledger { totals: checkpoint, changes: IndexChanges::default() }),
             unindexed_operation_count: AtomicU64::new(0),

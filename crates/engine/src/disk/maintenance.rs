@@ -129,6 +129,9 @@ impl Engine {
     pub fn run_reclamation(&self) {
         let mut read_time = None;
         while self.reclamation_signal.wait_for_tick() {
+            if self.is_reclamation_deferred.load(Ordering::Acquire) {
+                continue;
+            }
             if self.has_read.swap(false, Ordering::Relaxed) {
                 read_time = Some(Instant::now());
             }

@@ -6,6 +6,7 @@ mod engine;
 mod files;
 mod huge_page;
 mod index;
+mod label;
 mod log;
 mod maintenance;
 mod reads;
@@ -25,7 +26,7 @@ use std::{io, mem};
 use stripefs_layout::{ReplicaId, Sequence};
 use stripefs_protocol::VersionSet;
 use stripefs_protocol::history::Extent;
-use stripefs_protocol::metadata::{DiskHealth, DiskIdentity, TargetUsage};
+use stripefs_protocol::metadata::{DiskHealth, DiskIdentity, DiskLabel, TargetUsage};
 use stripefs_protocol::storage::StoredReplica;
 use stripefs_replication::ReplicaState;
 
@@ -92,10 +93,32 @@ fn spawn_thread(name: &str, engine: &Arc<Engine>, run: fn(&Engine)) -> io::Resul
 impl DiskStore {
     /// Recovers the target in `directory`, or formats one if `directory` is empty or does not exist.
     pub fn open(directory: impl AsRef<Path>, options: DiskOptions) -> Result<Arc<Self>, OpenError> {
+        let store = Self::open_unregistered(directory, options)?;
+        store.start_reclamation();
+        Ok(store)
+    }
+
+    /// Like [`Self::open`], but the durable counter keeps its recovered value until a change is submitted or
+    /// [`Self::start_reclamation`] is called.
+    pub fn open_unregistered(
+        directory: impl AsRef<Path>,
+        options: DiskOptions,
+    ) -> Result<Arc<Self>, OpenError> {
         let directory = Arc::new(SystemDirectory::lock_path(directory.as_ref())?);
         let mut store = Self::start_log(Engine::recover_state(directory, &options)?)?;
+        store.engine.is_reclamation_deferred.store(true, Ordering::Release);
         store.start_maintenance()?;
         Ok(Arc::new(store))
+    }
+
+    pub fn start_reclamation(&self) {
+        self.engine.is_reclamation_deferred.store(false, Ordering::Release);
+        self.engine.reclamation_signal.notify_thread();
+    }
+
+    /// Calls `observer` with each new durable counter, before the changes complete. Only the first call has an effect.
+    pub fn set_flush_observer(&self, observer: impl Fn(u64) + Send + Sync + 'static) {
+        _ = self.engine.flush_observer.set(Box::new(observer));
     }
 
     fn start_log(engine: Engine) -> io::Result<Self> {
@@ -240,6 +263,14 @@ impl Store for DiskStore {
 
     fn find_damaged_ranges(&self, checks_files: bool) -> Result<DamagedRanges, StoreError> {
         self.engine.run_critical_io(|| self.engine.find_damaged_ranges(checks_files))
+    }
+
+    fn write_label(&self, label: DiskLabel) -> Result<(), StoreError> {
+        self.engine.run_critical_io(|| self.engine.label.write_label(label))
+    }
+
+    fn get_label(&self) -> DiskLabel {
+        self.engine.label.get_label()
     }
 
     fn get_identity(&self) -> DiskIdentity {

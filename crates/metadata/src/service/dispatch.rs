@@ -53,6 +53,7 @@ impl Leader {
         credential_name: &str,
         request: MetadataRequest,
     ) -> Result<Frame> {
+        self.check_suspension(&request).await?;
         self.check_ownership(credential_name, &request)?;
         if can_observe_changes(&request) {
             self.wait_for_expired_proposals().await;
@@ -89,6 +90,31 @@ impl Leader {
             MetadataRequest::Relay(_) => {
                 Err(MetadataError::InvalidRequest("a request is relayed at most once".into()).into())
             }
+        }
+    }
+
+    /// Lets through what finds the leader, what verifies its state, and what shows why it is suspended.
+    async fn check_suspension(&self, request: &MetadataRequest) -> Result<(), MetadataError> {
+        use AdministrationRequest as Administration;
+        match request {
+            MetadataRequest::Server(_)
+            | MetadataRequest::Session(
+                SessionRequest::CheckLeader(_)
+                | SessionRequest::WaitForLeadership(_)
+                | SessionRequest::ListMetadataAddresses(_),
+            )
+            | MetadataRequest::Administration(
+                Administration::GetStatus(_)
+                | Administration::GetPaths(_)
+                | Administration::GetActivity(_)
+                | Administration::ListNodes(_)
+                | Administration::ListRevokedNames(_),
+            ) => Ok(()),
+            // Removing the servers that are lost ends the wait for them.
+            MetadataRequest::Administration(
+                Administration::SetServerState(_) | Administration::CheckServerStop(_),
+            ) => self.controller.check_rollback(),
+            _ => self.controller.check_verification().await,
         }
     }
 
@@ -224,10 +250,11 @@ impl Leader {
     async fn answer_server_request(&self, request: ServerRequest) -> Result<Frame> {
         let controller = &self.controller;
         Ok(match request {
-            ServerRequest::RegisterServer(request) => {
-                encode_response::<RegisterServer>(controller.register_server(request).await?)
+            ServerRequest::JoinCluster(request) => {
+                encode_response::<JoinCluster>(controller.register_server(request).await?)
             }
             ServerRequest::Heartbeat(request) => {
+                controller.check_heartbeat_evidence(&request).await?;
                 encode_response::<Heartbeat>(controller.record_heartbeat(request)?)
             }
             ServerRequest::ReportNode(report) => {

@@ -147,7 +147,9 @@ impl Leader {
     pub async fn propose_change<T: DeserializeOwned>(&self, change: Change) -> Result<T> {
         let id = change.get_request_id();
         let command = Command { term: self.term, time: self.runtime.get_wall_time(), change };
-        self.propose_before_deadline(id, commit_command(&*self.store, command)).await
+        let result = self.propose_before_deadline(id, commit_command(&*self.store, command)).await;
+        self.controller.notify_state_changed();
+        result
     }
 
     pub async fn confirm_term(&self) -> Result<()> {

@@ -126,7 +126,8 @@ impl Replica {
             match result {
                 Ok(leader) => {
                     tracing::info!(term, "serving as the metadata leader");
-                    return leader.run_maintenance().await;
+                    leader.controller.run_while_verified(leader.run_maintenance()).await;
+                    return std::future::pending().await;
                 }
                 Err(MetadataError::NotLeader { .. }) => {}
                 Err(error) if logged_error.as_ref() == Some(&error) => {}

@@ -30,9 +30,14 @@ impl Replica {
                 match decode_request(create_frame(request))? {
                     // The leader cannot send to this server either, so it does not count as up.
                     MetadataRequest::Server(ServerRequest::Heartbeat(heartbeat)) => {
-                        leader.controller.record_relayed_heartbeat(&heartbeat);
-                        let response =
-                            HeartbeatResponse { is_registered: true, tier: None, growth_budget_bytes: None };
+                        leader.controller.check_heartbeat_evidence(&heartbeat).await?;
+                        let position = leader.controller.record_relayed_heartbeat(&heartbeat);
+                        let response = HeartbeatResponse {
+                            is_registered: true,
+                            position,
+                            tier: None,
+                            growth_budget_bytes: None,
+                        };
                         Ok(Frame::encode(&Ok::<_, MetadataError>(response)))
                     }
                     request => leader.answer_request(&sender_name, request).await,

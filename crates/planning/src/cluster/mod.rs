@@ -12,7 +12,7 @@ use std::time::Duration;
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use stripefs_controller_state::command::membership::HeartbeatSample;
-use stripefs_controller_state::record::{ObjectRecord, Replica, ServerRecord, TargetRecord};
+use stripefs_controller_state::record::{ObjectRecord, Replica, ServerRecord, TargetLineage, TargetRecord};
 use stripefs_layout::{Epoch, ServerId, TargetId};
 use stripefs_protocol::metadata::{DiskHealth, Heartbeat, ServerState, TargetUsage};
 use stripefs_protocol::object::ReplicaLocation;
@@ -58,6 +58,7 @@ pub struct Server {
     last_relay_tick: Option<u64>,
     /// Tells whether a heartbeat has arrived since some event.
     pub heartbeat_count: u64,
+    pub relayed_heartbeat_count: u64,
     regular_since_tick: u64,
     pub is_up: bool,
     /// The registered process has announced its exit. Its last heartbeats may still arrive.
@@ -67,6 +68,7 @@ pub struct Server {
 #[derive(Clone, Debug)]
 pub struct Target {
     pub record: TargetRecord,
+    pub lineage: TargetLineage,
     pub durable_counter: u64,
     pub usage: TargetUsage,
     pub health: DiskHealth,
@@ -146,6 +148,7 @@ impl ClusterMap {
                         last_relay_tick: None,
                         has_stopped: false,
                         heartbeat_count: 0,
+                        relayed_heartbeat_count: 0,
                         regular_since_tick: self.tick,
                     };
                     self.servers.insert(id, server);
@@ -157,6 +160,13 @@ impl ClusterMap {
         self.update_pools();
         self.membership_revision = revision;
         self.has_unannounced_change = true;
+    }
+
+    /// Must follow [`Self::update_membership`] for the same `revision`.
+    pub fn update_lineages(&mut self, revision: u64, lineages: Vec<(TargetId, TargetLineage)>) {
+        for (id, lineage) in lineages.into_iter().filter(|_| revision == self.membership_revision) {
+            self.targets.entry(id).and_modify(|target| target.lineage = lineage);
+        }
     }
 
     /// Returns whether the sender is the registered process of its server.
@@ -202,6 +212,7 @@ impl ClusterMap {
     pub fn record_relayed_heartbeat(&mut self, heartbeat: &Heartbeat) {
         if let Some(server) = self.servers.get_mut(&heartbeat.server) {
             server.last_relay_tick = Some(self.tick);
+            server.relayed_heartbeat_count += u64::from(server.record.registration == heartbeat.registration);
         }
     }
 
@@ -355,6 +366,11 @@ impl ClusterMap {
         }
     }
 
+    /// Returns false once the registered process is silent toward all metadata replicas.
+    pub fn may_be_running(&self, server: &Server) -> bool {
+        server.is_up || server.last_relay_tick.is_some_and(|tick| self.tick - tick <= DOWN_TICKS)
+    }
+
     pub fn is_suspect(&self, server: &Server) -> bool {
         server.has_stopped || server.count_silent_ticks(self.tick, self.discovery_end_tick) >= SUSPECT_TICKS
     }
@@ -413,7 +429,8 @@ impl ClusterMap {
 
     /// Returns whether the target remembers all that it did in `epoch`.
     pub fn is_reliable(&self, target: TargetId, epoch: Epoch) -> bool {
-        self.get_target(target).record.rollback_epoch <= epoch
+        let target = self.get_target(target);
+        target.record.rollback_epoch <= epoch || target.lineage.is_epoch_retained(epoch)
     }
 
     pub fn is_complete(&self, object: &ObjectRecord, replica: &Replica) -> bool {
@@ -458,6 +475,7 @@ impl Target {
         Self {
             durable_counter: record.durable_counter,
             usage: record.usage,
+            lineage: TargetLineage::default(),
             record,
             health: DiskHealth::Healthy,
             speed: SpeedState::default(),

@@ -164,6 +164,7 @@ impl Fixture {
                 let usage = self.cluster.get_target(target).usage;
                 let [write_speed, read_speed] = self.speeds.get(&target).copied().unwrap_or_default();
                 self.cluster.record_heartbeat(&Heartbeat {
+                    evidence: Default::default(),
                     tier_revision: 0,
                     server: self.cluster.get_server_id(target),
                     registration: self.cluster.get_registration(target),

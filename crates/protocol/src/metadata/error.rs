@@ -86,4 +86,7 @@ pub enum MetadataError {
     /// Repeat the request with a later deadline. This has the leader's clock.
     #[error("the change was not proposed before its deadline")]
     DeadlineExpired(ServerClock),
+    /// The request had no effect. Repeat it.
+    #[error("the metadata service is suspended, because {0}")]
+    Suspended(super::Suspension),
 }

@@ -6,14 +6,17 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{Epoch, ReplicaId, ServerId, TargetId};
 
-use super::{MetadataError, MetadataRequest, ReportNode};
+use super::{
+    DiskEvidence, FinalCounter, MetadataError, MetadataEvidence, MetadataPosition, MetadataRequest,
+    ReportNode,
+};
 use crate::archive::TierConfiguration;
 use crate::object::{ObjectIdentity, ReplicaLocation};
 use crate::{CapabilityKey, define_requests};
 
 define_requests! {
     ServerRequest within MetadataRequest::Server, MetadataError {
-        RegisterServer => Registration,
+        JoinCluster => Registration,
         Heartbeat => HeartbeatResponse,
         ReportProblems => (),
         ReportStop => (),
@@ -41,6 +44,14 @@ pub struct DiskIdentity {
 }
 
 /// Sent at every start, before the server serves anything.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JoinCluster {
+    pub server: RegisterServer,
+    /// In the order of `server.disks`.
+    pub disks: Vec<DiskEvidence>,
+    pub final_counters: Vec<FinalCounter>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RegisterServer {
     /// Identifies the server across restarts and disk replacements.
@@ -73,6 +84,7 @@ pub struct Registration {
     /// In the order of `RegisterServer::disks`.
     pub targets: Vec<TargetRegistration>,
     pub capability_key: CapabilityKey,
+    pub position: Option<MetadataPosition>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,6 +134,7 @@ pub struct Heartbeat {
     pub targets: Vec<TargetHeartbeat>,
     /// The revision of the archive tier's configuration that the server has, or zero.
     pub tier_revision: u64,
+    pub evidence: MetadataEvidence,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -130,6 +143,8 @@ pub struct HeartbeatResponse {
     pub is_registered: bool,
     /// The archive tier's configuration, if it is newer than the server's.
     pub tier: Option<TierConfiguration>,
+    /// `None` until the leader has verified its state.
+    pub position: Option<MetadataPosition>,
     /// The file data that the primaries of each target may add until the next reply. `None` is no limit.
     pub growth_budget_bytes: Option<u64>,
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use stripefs_layout::{BootTime, ClientId, Epoch, Generation, Sequence, Timestamp};
 use stripefs_protocol::history::WriteId;
-use stripefs_protocol::object::{Member, ObjectConfiguration, ObjectIdentity, PriorWriteSet};
+use stripefs_protocol::object::{DiskTrust, Member, ObjectConfiguration, ObjectIdentity, PriorWriteSet};
 use stripefs_protocol::peer::{PeerBody, PeerMessage};
 use stripefs_protocol::storage::{Configure, Operation, ServerClock};
 use stripefs_replication::{
@@ -92,9 +92,11 @@ impl System {
             write_set.iter().map(|index| Member { location: get_location(*index), is_new: false }).collect();
         let epoch = std::mem::replace(&mut configuration.epoch, self.counter);
         let members = std::mem::replace(&mut configuration.write_set, write_set);
-        configuration
-            .prior_write_sets
-            .extend((!members.is_empty()).then_some(PriorWriteSet { epoch, members }));
+        configuration.prior_write_sets.extend((!members.is_empty()).then_some(PriorWriteSet {
+            epoch,
+            trust: vec![DiskTrust::Full; members.len()],
+            members,
+        }));
         let configure =
             Configure { configuration: configuration.clone(), generation_changes: Vec::new(), backing: None };
         let (primary, token) =

@@ -12,7 +12,7 @@ use stripefs_engine::{
 };
 use stripefs_layout::{ReplicaId, Sequence};
 use stripefs_protocol::history::Extent;
-use stripefs_protocol::metadata::{DiskHealth, DiskIdentity, TargetUsage};
+use stripefs_protocol::metadata::{DiskHealth, DiskIdentity, DiskLabel, TargetUsage};
 use stripefs_protocol::storage::StoredReplica;
 use stripefs_protocol::{Payload, VersionSet};
 use stripefs_replication::{Record, ReplicaState};
@@ -204,6 +204,14 @@ impl Store for Disk {
         limit: usize,
     ) -> Result<Vec<StoredReplica>, StoreError> {
         self.store.list_replicas(after, limit)
+    }
+
+    fn write_label(&self, label: DiskLabel) -> Result<(), StoreError> {
+        self.store.write_label(label)
+    }
+
+    fn get_label(&self) -> DiskLabel {
+        self.store.get_label()
     }
 
     fn get_identity(&self) -> DiskIdentity {

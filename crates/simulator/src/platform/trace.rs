@@ -54,9 +54,7 @@ pub(super) fn describe_reply(server: Host, request: &Frame, reply: &Frame) -> St
     let response = match server {
         Host::Metadata(_) => match request.clone().decode() {
             Ok(MetadataRequest::Layout(LayoutRequest::GetLayout(call))) => describe_response(call, reply),
-            Ok(MetadataRequest::Server(ServerRequest::RegisterServer(call))) => {
-                describe_response(call, reply)
-            }
+            Ok(MetadataRequest::Server(ServerRequest::JoinCluster(call))) => describe_response(call, reply),
             Ok(MetadataRequest::Session(SessionRequest::RenewSession(call))) => {
                 describe_response(call, reply)
             }

@@ -9,7 +9,7 @@ use stripefs::configuration::Configuration;
 use stripefs::local::{LocalCluster, NodeName};
 use stripefs_layout::Epoch;
 use stripefs_protocol::Frame;
-use stripefs_protocol::metadata::{DiskHealth, Heartbeat, TargetHeartbeat};
+use stripefs_protocol::metadata::{DiskHealth, Heartbeat, JoinCluster, MetadataEvidence, TargetHeartbeat};
 use stripefs_protocol::object::ObjectIdentity;
 use stripefs_protocol::storage::*;
 use stripefs_protocol::timing::HEARTBEAT_INTERVAL;
@@ -103,8 +103,9 @@ pub async fn start_stub_servers(cluster: &LocalCluster, population: &Population)
         configuration.resolve_metadata_addresses()?,
     );
     let start_server = async |index| {
-        let (client, registration) =
-            (client.clone(), client.call(population.build_registration(index), None).await?);
+        let server = population.build_registration(index);
+        let request = JoinCluster { server, disks: vec![Default::default()], final_counters: Vec::new() };
+        let (client, registration) = (client.clone(), client.call(request, None).await?);
         let target = registration.targets[0].target;
         tokio::spawn(async move {
             loop {
@@ -125,6 +126,7 @@ pub async fn start_stub_servers(cluster: &LocalCluster, population: &Population)
                     registration: registration.epoch,
                     targets: vec![report],
                     tier_revision: u64::MAX,
+                    evidence: MetadataEvidence { position: registration.position, ..Default::default() },
                 };
                 drop(client.call(heartbeat, Some(4 * HEARTBEAT_INTERVAL)).await);
                 tokio::time::sleep(HEARTBEAT_INTERVAL).await;

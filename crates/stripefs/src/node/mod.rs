@@ -1,5 +1,6 @@
 //! Runs one node in the foreground.
 
+mod counter_record;
 mod metadata;
 mod mount;
 mod storage;

@@ -1,6 +1,6 @@
 //! The storage server's process.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +14,7 @@ use stripefs_protocol::timing::MEMBERSHIP_POLL_INTERVAL;
 use stripefs_rpc::{Listener, MetadataClient, RevocationFilter, TlsTransport, follow_membership};
 use stripefs_storage::{StorageOptions, StorageServer};
 
+use super::counter_record::{CounterRecord, delete_unused_records, list_final_counters};
 use super::{
     load_server_credential, report_ready_to_supervisor, resolve_own_address, restrict_directory,
     restrict_new_files, run_node,
@@ -30,14 +31,14 @@ const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
 ///
 /// The controller repairs the replicas of a target that is left out, and `status` reports it. Any other
 /// error is a mistake of the operator, which must not cost a repair.
-fn open_targets(directories: &[PathBuf], options: DiskOptions) -> Result<Vec<(PathBuf, Arc<dyn Store>)>> {
+fn open_targets(directories: &[PathBuf], options: DiskOptions) -> Result<Vec<(PathBuf, Arc<DiskStore>)>> {
     let results: Vec<_> = std::thread::scope(|scope| {
-        let open = |directory| scope.spawn(move || DiskStore::open(directory, options));
+        let open = |directory| scope.spawn(move || DiskStore::open_unregistered(directory, options));
         let threads: Vec<_> = directories.iter().map(PathBuf::as_path).map(open).collect();
         threads.into_iter().map(|thread| thread.join().expect("a panic aborts the process")).collect()
     });
     let has_intact_target = results.iter().any(Result::is_ok);
-    let mut stores: Vec<(PathBuf, Arc<dyn Store>)> = Vec::new();
+    let mut stores: Vec<(PathBuf, Arc<DiskStore>)> = Vec::new();
     for (directory, result) in directories.iter().zip(results) {
         match result {
             Err(error @ (OpenError::Corrupt(_) | OpenError::Io(_))) if has_intact_target => {
@@ -89,6 +90,18 @@ async fn wait_for_registration<T>(registration: impl Future<Output = T>) -> T {
     registration.await
 }
 
+/// Lets the counter of a registered target rise, and records it from now on.
+fn activate_target(disk: &DiskStore, directory: &Path) {
+    let incarnation = disk.get_label().incarnations.last().copied().unwrap_or_default();
+    match CounterRecord::create(disk.get_identity(), incarnation, directory) {
+        Ok(record) => disk.set_flush_observer(move |counter| record.write_counter(counter)),
+        Err(error) => {
+            tracing::warn!(?directory, %error, "cannot record the counter, so a restart counts as a reboot")
+        }
+    }
+    disk.start_reclamation();
+}
+
 async fn follow_revocations(metadata: MetadataClient, filter: Arc<RevocationFilter>) {
     loop {
         tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL).await;
@@ -136,7 +149,10 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
                 write_cache_bytes: settings.write_cache_bytes,
             };
             let opened = runtime.run_blocking(move || open_targets(&directories, disk_options)).await?;
-            let (directories, stores): (Vec<_>, _) = opened.into_iter().unzip();
+            let (directories, disks): (Vec<_>, Vec<_>) = opened.into_iter().unzip();
+            let disk_ids: Vec<_> = disks.iter().map(|disk| disk.get_identity().disk).collect();
+            options.final_counters = list_final_counters(&disk_ids);
+            let stores = disks.iter().map(|disk| disk.clone() as Arc<dyn Store>).collect();
             let omitted = settings.targets.iter().filter(|target| !directories.contains(target));
             options.omitted_targets = omitted.map(|target| target.to_string_lossy().into_owned()).collect();
             let listener = Listener::bind(address, &credential)
@@ -153,6 +169,8 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
             let registration =
                 StorageServer::start(runtime.clone(), transport, metadata.clone(), options, stores);
             let server = wait_for_registration(registration).await?;
+            delete_unused_records(&disk_ids);
+            disks.iter().zip(&directories).for_each(|(disk, directory)| activate_target(disk, directory));
             for (target, directory) in server.list_target_ids().into_iter().zip(&directories) {
                 tracing::info!(%target, ?directory, "serving a target");
             }

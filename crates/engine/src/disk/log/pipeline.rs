@@ -349,6 +349,9 @@ fn flush_batches(engine: &Engine, batches: &[PendingBatch]) -> io::Result<()> {
         engine.directory.flush_names()?;
     }
     let Some(last) = batches.last() else { return Ok(()) };
+    if let Some(observe_flush) = engine.flush_observer.get() {
+        observe_flush(last.batch.header.counter);
+    }
     engine.durable_counter.store(last.batch.header.counter, Ordering::Release);
     write_watermark(&*engine.watermark, engine.nonce, last.batch.header.counter)
 }

@@ -13,6 +13,7 @@ use crate::extent_map::Run;
 fn operations_and_rows_keep_their_encoding() {
     Schema::default()
         .add_root::<Operations<u64>>("operations of a batch")
+        .add_root::<stripefs_protocol::metadata::DiskLabel>("label")
         .add_root::<Checkpoint>("table checkpoint")
         .add_root::<ReplicaRow>("table replicas")
         .add_root::<Run<Blob>>("table extents")

@@ -1,0 +1,129 @@
+//! Admits storage servers.
+
+use stripefs_controller_state::command::Command;
+use stripefs_controller_state::command::lineage::AdmitServer;
+use stripefs_controller_state::command::membership::Register;
+use stripefs_controller_state::command::timeline::Witness;
+use stripefs_planning::cluster::TICK_INTERVAL;
+use stripefs_protocol::metadata::{
+    DiskIdentity, JoinCluster, MetadataError, RegisterServer, Registration, TargetRegistration,
+};
+
+use crate::Controller;
+
+const MAX_DISK_COUNT: usize = 1024;
+const MAX_LABEL_LENGTH: usize = 255;
+/// Fewer may have been in flight when their process ended.
+const LIVE_HEARTBEAT_COUNT: u64 = 4;
+
+fn check_request(JoinCluster { server, disks, .. }: &JoinCluster) -> Result<(), MetadataError> {
+    let labels = [
+        ("name", Some(&server.name)),
+        ("failure_domain", Some(&server.failure_domain)),
+        ("pool", server.pool.as_ref()),
+    ];
+    for (field, label) in labels {
+        if label.is_some_and(|label| !(1..=MAX_LABEL_LENGTH).contains(&label.len())) {
+            return Err(MetadataError::InvalidRequest(format!(
+                "{field} must have 1..={MAX_LABEL_LENGTH} bytes"
+            )));
+        }
+    }
+    let (disk_count, evidence_count) = (server.disks.len(), disks.len());
+    if !(1..=MAX_DISK_COUNT).contains(&disk_count) || evidence_count != disk_count {
+        return Err(MetadataError::InvalidRequest(format!(
+            "disk count {disk_count} is outside 1..={MAX_DISK_COUNT}, or is not the evidence count {evidence_count}"
+        )));
+    }
+    Ok(())
+}
+
+impl Controller {
+    /// Returns the disk's target, and the highest counter that it has reported.
+    fn find_disk(&self, identity: &DiskIdentity) -> Option<(TargetRegistration, u64)> {
+        let cluster = self.cluster.read();
+        let (id, target) = cluster.targets.iter().find(|(_, target)| target.record.disk == identity.disk)?;
+        let registration = TargetRegistration { target: *id, rollback_epoch: target.record.rollback_epoch };
+        Some((registration, target.durable_counter))
+    }
+
+    async fn check_disk_evidence(
+        &self,
+        JoinCluster { server, disks, .. }: &JoinCluster,
+    ) -> Result<(), MetadataError> {
+        let mut has_evidence = false;
+        for ((identity, _), disk) in server.disks.iter().zip(disks) {
+            let (name, mut evidence) = (server.name.clone(), disk.metadata);
+            if !self.is_own_evidence(&evidence) {
+                evidence.position = None;
+            }
+            if evidence.position.is_some() || self.find_disk(identity).is_some() {
+                self.check_witness(Witness::Server { name, evidence }).await?;
+                has_evidence = true;
+            }
+        }
+        // Empty disks contradict nothing, but they confirm nothing either.
+        if has_evidence {
+            self.record_agreement(server.name.clone());
+        }
+        self.check_verification().await
+    }
+
+    /// Waits until the registered process of that name has proved to be alive, or has fallen silent. One that
+    /// had the same address has ended, because the new process listens there.
+    async fn refuse_clone(&self, request: &RegisterServer) -> Result<(), MetadataError> {
+        #[cfg(feature = "fault-injection")]
+        if self.options.rollback_defect == Some(crate::RollbackDefect::SkipCloneCheck) {
+            return Ok(());
+        }
+        let find_rival = || {
+            let cluster = self.cluster.read();
+            let server = cluster.servers.values().find(|server| server.record.name == request.name)?;
+            (server.record.address != request.address && cluster.may_be_running(server))
+                .then_some((server.record.address, server.heartbeat_count + server.relayed_heartbeat_count))
+        };
+        let Some((_, first_count)) = find_rival() else { return Ok(()) };
+        while let Some((address, heartbeat_count)) = find_rival() {
+            if heartbeat_count >= first_count + LIVE_HEARTBEAT_COUNT {
+                return Err(MetadataError::InvalidRequest(format!(
+                    "storage server {:?} is running at {address}; stop it first, or use another name and empty disks",
+                    request.name
+                )));
+            }
+            self.run_until_stopped(self.runtime.sleep(TICK_INTERVAL)).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn register_server(&self, request: JoinCluster) -> Result<Registration, MetadataError> {
+        check_request(&request)?;
+        self.check_disk_evidence(&request).await?;
+        let JoinCluster { server: request, disks, final_counters } = request;
+        self.refuse_clone(&request).await?;
+        let list_targets = || request.disks.iter().map(|(identity, _)| self.find_disk(identity));
+        let observed_counters =
+            list_targets().map(|target| target.map_or(0, |(_, counter)| counter)).collect();
+        self.propose_command(&Command::AdmitServer(AdmitServer {
+            register: Register { request: request.clone(), observed_counters },
+            disk_incarnations: disks.into_iter().map(|disk| disk.incarnations).collect(),
+            final_counters,
+        }))
+        .await?;
+        self.announce_topology_change();
+
+        let targets: Option<_> = list_targets().map(|target| Some(target?.0)).collect();
+        let cluster = self.cluster.read();
+        let server = cluster.servers.iter().find(|(_, server)| {
+            server.record.name == request.name
+                && server.record.incarnations.last() == Some(&request.incarnation)
+        });
+        let Some(((&id, server), targets)) = server.zip(targets) else {
+            let reason = format!("a later process has registered as storage server {:?}", request.name);
+            return Err(MetadataError::InvalidRequest(reason));
+        };
+        let epoch = server.record.registration;
+        tracing::info!(server = %id, name = ?request.name, %epoch, "a storage server has registered");
+        let (capability_key, position) = (self.capability_key.clone(), self.get_position());
+        Ok(Registration { server: id, epoch, targets, capability_key, position })
+    }
+}

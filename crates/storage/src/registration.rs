@@ -1,0 +1,141 @@
+//! Registers a server, and keeps the evidence on its disks with which the leader detects old state.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use stripefs_engine::{Store, StoreError};
+use stripefs_layout::{Epoch, ReplicaId};
+use stripefs_protocol::metadata::{
+    DiskEvidence, DiskLabel, JoinCluster, MetadataError, MetadataEvidence, MetadataPosition, RegisterServer,
+    Registration,
+};
+use stripefs_protocol::timing::HEARTBEAT_INTERVAL;
+use stripefs_rpc::{CallError, MetadataClient};
+use stripefs_runtime::Runtime;
+
+use crate::StorageOptions;
+use crate::target::Target;
+
+/// A process that ends between labelling and registering leaves an entry that the leader does not know.
+const MAX_INCARNATION_COUNT: usize = 32;
+
+/// The latest state of the metadata that this server has seen.
+pub(crate) struct SeenMetadata(Mutex<MetadataEvidence>);
+
+impl SeenMetadata {
+    pub fn get_evidence(&self) -> MetadataEvidence {
+        *self.0.lock()
+    }
+
+    /// Ignores the older position of a deposed leader.
+    pub fn record_position(&self, position: MetadataPosition) {
+        let known = &mut self.0.lock().position;
+        if known.is_none_or(|known| known.cluster == position.cluster && known.mark < position.mark) {
+            *known = Some(position);
+        }
+    }
+
+    pub fn record_replica(&self, replica: ReplicaId) {
+        let last_replica = &mut self.0.lock().last_replica;
+        *last_replica = replica.max(*last_replica);
+    }
+}
+
+/// Returns the highest ID by bisection, or zero if `store` has no replica.
+fn find_last_replica(store: &dyn Store) -> Result<ReplicaId, StoreError> {
+    let (mut lowest, mut highest) = (0, u64::MAX);
+    while lowest < highest {
+        let middle = lowest + (highest - lowest) / 2;
+        match store.list_replicas(Some(ReplicaId(middle)), 1)?.first() {
+            Some(stored) => lowest = stored.replica.0,
+            None => highest = middle,
+        }
+    }
+    Ok(ReplicaId(lowest))
+}
+
+/// A failure has failed the target, which its heartbeats then report.
+async fn update_label(
+    runtime: &Runtime,
+    store: &Arc<dyn Store>,
+    change: impl FnOnce(&mut DiskLabel) + Send + 'static,
+) {
+    let store = store.clone();
+    let write_label = move || {
+        let mut label = store.get_label();
+        change(&mut label);
+        store.write_label(label)
+    };
+    _ = runtime.run_blocking(write_label).await;
+}
+
+/// Waits while the metadata service is unreachable or suspended.
+pub(crate) async fn register_server(
+    runtime: &Runtime,
+    metadata: &MetadataClient,
+    options: &StorageOptions,
+    stores: &[Arc<dyn Store>],
+) -> Result<(Registration, SeenMetadata), CallError<MetadataError>> {
+    let collect_evidence = |store: &Arc<dyn Store>| {
+        let store = store.clone();
+        runtime.run_blocking(move || {
+            let DiskLabel { incarnations, metadata_position: position } = store.get_label();
+            let last_replica = find_last_replica(&*store).unwrap_or_default();
+            DiskEvidence { incarnations, metadata: MetadataEvidence { position, last_replica } }
+        })
+    };
+    let incarnation = runtime.get_random();
+    let mut request = JoinCluster {
+        server: RegisterServer {
+            name: options.name.clone(),
+            incarnation,
+            // No registration has this epoch, so the first request only asks whether the server would be accepted.
+            previous_registration: Epoch(u64::MAX),
+            address: options.address,
+            failure_domain: options.failure_domain.clone(),
+            pool: options.pool.clone(),
+            omitted_targets: options.omitted_targets.clone(),
+            disks: stores.iter().map(|store| (store.get_identity(), store.get_usage())).collect(),
+        },
+        disks: join_all(stores.iter().map(collect_evidence)).await,
+        final_counters: options.final_counters.clone(),
+    };
+    let add_incarnation = move |label: &mut DiskLabel| {
+        label.incarnations.retain(|known| *known != incarnation);
+        label.incarnations.push(incarnation);
+        label.incarnations.drain(..label.incarnations.len().saturating_sub(MAX_INCARNATION_COUNT));
+    };
+    let mut logged_suspension = None;
+    let registration = loop {
+        match metadata.call(request.clone(), None).await {
+            Err(CallError::Service(MetadataError::StaleRegistration { current })) => {
+                // Labelled first, so that the leader never expects an incarnation that the disk lacks.
+                join_all(stores.iter().map(|store| update_label(runtime, store, add_incarnation))).await;
+                request.server.previous_registration = current;
+            }
+            Err(CallError::Service(MetadataError::Suspended(suspension))) => {
+                if logged_suspension.replace(suspension.clone()).as_ref() != Some(&suspension) {
+                    tracing::warn!("cannot register yet, because {suspension}");
+                }
+                runtime.sleep(HEARTBEAT_INTERVAL).await;
+            }
+            result => break result?,
+        }
+    };
+    let last_replica = request.disks.iter().map(|disk| disk.metadata.last_replica).max().unwrap_or_default();
+    let evidence = MetadataEvidence { position: registration.position, last_replica };
+    Ok((registration, SeenMetadata(Mutex::new(evidence))))
+}
+
+/// Copies each new position to the disk. One task per target keeps a slow disk from delaying the others.
+pub(crate) async fn store_positions(target: Arc<Target>) {
+    let node = &target.node;
+    loop {
+        let position = node.seen_metadata.get_evidence().position;
+        if position != target.store.get_label().metadata_position {
+            update_label(&node.runtime, &target.store, move |label| label.metadata_position = position).await;
+        }
+        node.runtime.sleep(HEARTBEAT_INTERVAL).await;
+    }
+}
