@@ -20,7 +20,7 @@ use crate::administration::archive::HEALTHY_TIER;
 use crate::administration::remove_replaced_servers;
 use crate::cluster::{Cluster, StorageMachine};
 use crate::history::CELL_SIZE;
-use crate::platform::{Disk, Host, PacketFaults, Time};
+use crate::platform::{Disk, Host, PacketFaults, SlowUplink, Time};
 use crate::workload::Workload;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -54,6 +54,8 @@ pub enum Fault {
     ClusterPowerLoss,
     /// The archive tier is slow, or fails some or all requests.
     FailingTier,
+    /// A client's requests take seconds to arrive, so its attempts need extended deadlines.
+    SlowLink,
 }
 
 /// Each of these is a single failure, which must cause no error and no stall over 5 s.
@@ -75,12 +77,13 @@ const SINGLE_FAULT_WEIGHTS: [(Fault, u32); 16] = [
     (Fault::CorruptData, 2),
     (Fault::RemovedServer, 2),
 ];
-const MULTIPLE_FAULT_WEIGHTS: [(Fault, u32); 5] = [
+const MULTIPLE_FAULT_WEIGHTS: [(Fault, u32); 6] = [
     (Fault::Partition, 15),
     (Fault::StaleRoute, 15),
     (Fault::LossyNetwork, 10),
     (Fault::ClusterPowerLoss, 2),
     (Fault::FailingTier, 8),
+    (Fault::SlowLink, 5),
 ];
 /// How long after a single fault the next may begin, once the cluster reports that it has recovered.
 const RECOVERY_MARGIN: Duration = Duration::from_secs(3);
@@ -193,7 +196,11 @@ impl<'a> FaultInjector<'a> {
             self.is_single_fault && matches!(fault, Fault::Pause | Fault::Isolation | Fault::BrokenLink);
         let weights =
             [(storage, 12), (leader, 3), (metadata, 1), (client, if spares_client { 0 } else { 3 })];
-        if fault.needs_storage_server() { storage } else { random.choose_weighted(&weights) }
+        match fault {
+            Fault::SlowLink => client,
+            _ if fault.needs_storage_server() => storage,
+            _ => random.choose_weighted(&weights),
+        }
     }
 
     async fn inject_fault(&self, fault: Fault, host: Host) -> Result<(), Violation> {
@@ -263,6 +270,14 @@ impl<'a> FaultInjector<'a> {
                 });
                 self.sleep_for_fault().await;
                 cluster.tier.set_faults(HEALTHY_TIER);
+            }
+            Fault::SlowLink => {
+                let delay = random.draw_duration(2000.0..15_000.0);
+                cluster
+                    .network
+                    .set_slow_uplink(host, SlowUplink { delay, includes_control: random.draw_bool(0.2) });
+                cluster.executor.sleep(delay * random.draw_number(1..=8)).await;
+                cluster.network.set_slow_uplink(host, SlowUplink::default());
             }
             Fault::LeaderChange => {
                 cluster.depose_leader();

@@ -8,6 +8,6 @@ mod trace;
 
 pub(crate) use disk::{Disk, DiskObserver};
 pub(crate) use executor::{Executor, Process, Time};
-pub(crate) use network::{Host, Network, PacketFaults};
+pub(crate) use network::{Host, Network, PacketFaults, SlowUplink};
 pub(crate) use random::Random;
 pub(crate) use trace::create_trace_subscriber;

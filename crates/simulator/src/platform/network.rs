@@ -86,6 +86,16 @@ struct NetworkState {
     blocked_links: FxHashMap<(Host, Host), usize>,
     last_arrivals: FxHashMap<(Host, Host, Lane), Time>,
     faults: PacketFaults,
+    /// Each client whose link was ever slow, with its current delay.
+    slow_uplinks: FxHashMap<Host, SlowUplink>,
+}
+
+/// Delays a client's requests, while their connections show signs of life.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct SlowUplink {
+    pub delay: Duration,
+    /// Otherwise only the data connections are slow.
+    pub includes_control: bool,
 }
 
 pub(crate) struct Network {
@@ -128,6 +138,22 @@ impl Network {
         self.state.lock().faults = faults;
     }
 
+    pub fn set_slow_uplink(&self, host: Host, uplink: SlowUplink) {
+        self.state.lock().slow_uplinks.insert(host, uplink);
+    }
+
+    /// Returns whether any client has had a slow link, and whether one has it now.
+    pub fn get_slow_uplink_state(&self) -> (bool, bool) {
+        let uplinks = &self.state.lock().slow_uplinks;
+        (!uplinks.is_empty(), uplinks.values().any(|uplink| !uplink.delay.is_zero()))
+    }
+
+    fn get_uplink_delay(&self, (source, _, lane): (Host, Host, Lane)) -> Duration {
+        let uplink = self.state.lock().slow_uplinks.get(&source).copied();
+        let uplink = uplink.filter(|uplink| uplink.includes_control || matches!(lane, Lane::Data(_)));
+        uplink.unwrap_or_default().delay
+    }
+
     pub fn block_link(&self, source: Host, destination: Host) {
         *self.state.lock().blocked_links.entry((source, destination)).or_default() += 1;
     }
@@ -161,12 +187,13 @@ impl Network {
         on_arrival: impl FnOnce(bool) + Clone + Send + 'static,
     ) {
         let (random, now) = (&self.executor.random, self.executor.get_time());
+        let uplink_delay = self.get_uplink_delay(route);
         let mut state = self.state.lock();
         let faults = state.faults;
         let last_arrival = state.last_arrivals.entry(route).or_default();
         let arrival = now + random.draw_duration(0.05..self.max_latency_milliseconds);
         *last_arrival = arrival.max(*last_arrival + Duration::from_micros(1));
-        let mut latency = *last_arrival - now;
+        let mut latency = *last_arrival - now + uplink_delay;
         drop(state);
         if random.draw_bool(faults.duplication) {
             self.schedule_arrival(
@@ -294,6 +321,11 @@ impl Transport for Endpoint {
         let (events, receiver) = mpsc::unbounded_channel();
         let path = ReturnPath { network: self.network.clone(), route: (server, caller, lane), events };
         let reply = Box::pin(wait_for_reply(path.clone(), self.process.clone(), receiver, timeout));
+        if !self.network.get_uplink_delay(route).is_zero()
+            && let Some(listener) = self.network.find_listener(server)
+        {
+            let _ = path.events.send(CallEvent::Accepted(listener.process));
+        }
         // A refused connect promises that no other copy of the request has arrived or is in flight.
         let (peer, has_copy_arrived) = (self.peer.clone(), Arc::new(AtomicBool::new(false)));
         self.network.transmit_frame(route, move |has_arrived| {

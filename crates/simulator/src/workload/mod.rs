@@ -6,6 +6,7 @@ pub(crate) mod namespace;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefs_client::{AccessMode, Client, Error, File, FileError, FileId, User, WaitPolicy};
@@ -25,6 +26,8 @@ use crate::workload::namespace::TestDirectory;
 pub(crate) static ROOT_USER: User = User { uid: 0, gid: 0, supplementary_groups: Vec::new() };
 /// Calls other than appends stay below this offset.
 const CELL_COUNT: usize = 6 * CELLS_PER_UNIT;
+/// The documented limit for a link on which shorter deadlines expire.
+const MAX_EXTENDED_LIFETIME: Duration = Duration::from_secs(64);
 const READ_MASK: u8 = 4;
 pub(crate) const READ_WRITE_MASK: u8 = 6;
 
@@ -96,9 +99,11 @@ struct RunningMutation<'a> {
 impl Drop for RunningMutation<'_> {
     fn drop(&mut self) {
         let event = &mut self.file.events.lock()[self.index];
-        // Only the metadata service's requests have no deadline.
+        // Only a truncate has no deadline.
         if event.end == Time::MAX && !matches!(event.operation, Operation::Truncate { .. }) {
-            let lifetime = WRITE_ATTEMPT_LIFETIME.mul_f64(1.0 + 2.0 * MAX_CLOCK_RATE_ERROR);
+            let (has_been_slow, _) = self.workload.cluster.network.get_slow_uplink_state();
+            let lifetime = if has_been_slow { MAX_EXTENDED_LIFETIME } else { WRITE_ATTEMPT_LIFETIME };
+            let lifetime = lifetime.mul_f64(1.0 + 2.0 * MAX_CLOCK_RATE_ERROR);
             event.end = self.workload.cluster.executor.get_time() + lifetime;
         }
     }
@@ -337,7 +342,7 @@ impl Workload {
             CallKind::Write => {
                 let cells = allocate_cells();
                 let call = handle.write_at(convert_to_bytes(offset), encode_cells(cells.clone()));
-                self.run_mutation(file, Operation::Write { offset, cells }, call).await
+                self.run_mutation(client, file, Operation::Write { offset, cells }, call).await
             }
             CallKind::Append => {
                 let cells = allocate_cells();
@@ -351,22 +356,27 @@ impl Workload {
                     }
                     handle.append_data(data).await
                 };
-                self.run_mutation(file, Operation::Append { offset: None, cells }, call).await
+                self.run_mutation(client, file, Operation::Append { offset: None, cells }, call).await
             }
             CallKind::Punch => {
                 let range = offset..offset + length;
                 let call = handle.punch_hole(convert_to_bytes(range.start)..convert_to_bytes(range.end));
-                self.run_mutation(file, Operation::Punch { range }, call).await
+                self.run_mutation(client, file, Operation::Punch { range }, call).await
             }
             CallKind::Truncate => {
                 let size = if random.draw_bool(0.2) { 0 } else { offset };
-                self.run_mutation(file, Operation::Truncate { size }, handle.set_size(convert_to_bytes(size)))
-                    .await
+                self.run_mutation(
+                    client,
+                    file,
+                    Operation::Truncate { size },
+                    handle.set_size(convert_to_bytes(size)),
+                )
+                .await
             }
             CallKind::Extend => {
                 let call =
                     handle.allocate_range(convert_to_bytes(offset)..convert_to_bytes(offset + 1), true);
-                self.run_mutation(file, Operation::Extend { size: offset + 1 }, call).await
+                self.run_mutation(client, file, Operation::Extend { size: offset + 1 }, call).await
             }
         }
     }
@@ -410,8 +420,26 @@ impl Workload {
         file.events.lock().push(event);
     }
 
+    /// Runs `call`, and sometimes cancels it as the mount does for a killed process.
+    async fn run_or_cancel<T>(&self, client: &Client, call: impl Future<Output = T>) -> Option<T> {
+        let (cluster, (_, is_slow)) = (&self.cluster, self.cluster.network.get_slow_uplink_state());
+        if self.is_single_fault.load(Relaxed)
+            || self.is_stopping.load(Relaxed)
+            || !cluster.get_random().draw_bool(if is_slow { 0.7 } else { 0.1 })
+        {
+            return Some(call.await);
+        }
+        let kill = cluster.sleep_randomly(if is_slow { 5000.0..90_000.0 } else { 0.1..5000.0 });
+        let result = client.run_until_cancelled(call, kill).await;
+        if result.is_none() {
+            cluster.recorder.count_event("mutation", format_args!("Cancelled"));
+        }
+        result
+    }
+
     async fn run_mutation(
         &self,
+        client: &Client,
         file: &TestFile,
         operation: Operation,
         call: impl Future<Output = Result<impl MutationOutput, Error>>,
@@ -419,14 +447,14 @@ impl Workload {
         let start = self.start_call(file, &operation);
         let running = RunningMutation { workload: self, file, index: file.events.lock().len() };
         file.events.lock().push(Event { operation, start, end: Time::MAX, has_succeeded: false });
-        let result = call.await;
+        let result = self.run_or_cancel(client, call).await;
         let mut events = file.events.lock();
         let event = &mut events[running.index];
-        event.has_succeeded = result.is_ok();
-        if event.has_succeeded || !matches!(event.operation, Operation::Truncate { .. }) {
+        event.has_succeeded = matches!(result, Some(Ok(_)));
+        if !matches!((&result, &event.operation), (Some(Err(_)), Operation::Truncate { .. })) {
             event.end = self.cluster.executor.get_unique_time();
         }
-        if let (Operation::Append { offset, .. }, Ok(output)) = (&mut event.operation, &result) {
+        if let (Operation::Append { offset, .. }, Some(Ok(output))) = (&mut event.operation, &result) {
             *offset = output.get_offset().map(|offset| self.convert_to_cells(offset));
             file.recent_size.store(offset.unwrap_or_default(), Relaxed);
         }
@@ -439,7 +467,7 @@ impl Workload {
                 .recorder
                 .report_violation(Violation::NotDurable(format!("file {}: {event:?}", file.id)));
         }
-        result.map(drop)
+        result.transpose().map(drop)
     }
 
     fn convert_to_cells(&self, bytes: u64) -> usize {
