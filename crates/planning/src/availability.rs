@@ -4,6 +4,8 @@ use stripefs_controller_state::record::{FileRecord, ObjectRecord, Replica};
 use stripefs_layout::TargetId;
 
 use crate::cluster::ClusterMap;
+use crate::failover::list_unfenced_write_sets;
+use crate::trust::can_fence_write_set;
 
 /// Returns whether the target's replicas do not count as copies now.
 pub fn is_offline(cluster: &ClusterMap, target: TargetId) -> bool {
@@ -25,15 +27,26 @@ pub fn count_repeated_members(cluster: &ClusterMap, record: &FileRecord) -> u64 
 pub fn list_needed_targets(cluster: &ClusterMap, record: &FileRecord) -> Vec<TargetId> {
     let are_frozen_objects_read = record.get_fill().is_some() && record.get_backing_copy().is_none();
     let objects = record.objects.iter().filter(|object| object.freeze.is_none() || are_frozen_objects_read);
-    objects.flat_map(|object| list_needed_replicas(cluster, object)).map(|replica| replica.target).collect()
+    objects
+        .flat_map(|object| list_needed_replicas(cluster, record, object))
+        .map(|replica| replica.target)
+        .collect()
 }
 
-fn list_needed_replicas<'a>(cluster: &ClusterMap, object: &'a ObjectRecord) -> Vec<&'a Replica> {
+fn list_needed_replicas<'a>(
+    cluster: &'a ClusterMap,
+    record: &FileRecord,
+    object: &'a ObjectRecord,
+) -> Vec<&'a Replica> {
     let can_return =
         |replica: &&Replica| !cluster.is_reachable(replica.target) && !cluster.is_lost(replica.target);
     let complete = || object.list_members().filter(|member| cluster.is_complete(object, member));
     if complete().any(|member| cluster.is_reachable(member.target)) {
-        return Vec::new();
+        // A copy that may have been rolled back unnoticed waits for another.
+        let is_reachable = |member: &Replica| cluster.is_reachable(member.target);
+        let blocked = list_unfenced_write_sets(cluster, object)
+            .filter(|write_set| !can_fence_write_set(cluster, record, object, write_set, is_reachable));
+        return blocked.flat_map(|write_set| object.list_replicas(write_set)).filter(can_return).collect();
     }
     match complete().filter(can_return).collect::<Vec<_>>() {
         // No single replica has the whole history, so any that has existed may hold a missing part.

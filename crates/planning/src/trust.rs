@@ -34,6 +34,26 @@ pub fn assess_disk(
     }
 }
 
+/// Returns whether an activation can fence `write_set` with only the members that `is_present` selects.
+pub fn can_fence_write_set(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    object: &ObjectRecord,
+    write_set: &WriteSet,
+    is_present: impl Fn(&Replica) -> bool,
+) -> bool {
+    let members: Vec<_> =
+        object.list_replicas(write_set).filter(|member| !cluster.is_lost(member.target)).collect();
+    let present: Vec<_> = members.iter().filter(|member| is_present(member)).collect();
+    match present[..] {
+        [member] if members.len() > 1 => !matches!(
+            assess_disk(cluster, record, write_set, member),
+            DiskTrust::Unproven { sufficient_generation: None, .. }
+        ),
+        _ => !present.is_empty(),
+    }
+}
+
 /// Returns whether the next activation of `object` has yet to find out if `target` has lost writes.
 pub fn awaits_comparison(cluster: &ClusterMap, object: &ObjectRecord, target: TargetId) -> bool {
     !is_object_lost(cluster, object)

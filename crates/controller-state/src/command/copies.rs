@@ -2,12 +2,27 @@
 
 use std::collections::BTreeSet;
 
-use stripefs_consensus::Transaction;
+use stripefs_consensus::{Transaction, View};
 use stripefs_protocol::metadata::{MetadataError, ServerState, SetCopyCount};
 
 use crate::UpdateError;
 use crate::record::FileUpdate;
 use crate::record::tables::SERVERS;
+
+/// Refuses a `copy_count` that the active servers of `pool` could not place.
+pub fn check_copy_count(view: &dyn View, copy_count: u8, pool: Option<&String>) -> Result<(), UpdateError> {
+    let servers = SERVERS.scan_rows(view, &(), None, usize::MAX)?.into_iter().map(|(_, server)| server);
+    let usable = servers.filter(|server| {
+        server.state == ServerState::Active && (pool.is_none() || pool == server.pool.as_ref())
+    });
+    let domain_count = usable.map(|server| server.failure_domain).collect::<BTreeSet<_>>().len();
+    if domain_count < copy_count.into() {
+        let reason =
+            format!("{copy_count} copies need as many failure domains, and the file may use {domain_count}");
+        return Err(MetadataError::InvalidRequest(reason).into());
+    }
+    Ok(())
+}
 
 pub fn set_copy_count(transaction: &mut dyn Transaction, request: &SetCopyCount) -> Result<(), UpdateError> {
     let &SetCopyCount { file, old_copy_count, copy_count, .. } = request;
@@ -19,16 +34,8 @@ pub fn set_copy_count(transaction: &mut dyn Transaction, request: &SetCopyCount)
         let reason = format!("the copy count has changed from {old_copy_count} to {current_count}");
         return Err(MetadataError::InvalidRequest(reason).into());
     }
-    let pool = update.record.get_placement().pool;
-    let servers =
-        SERVERS.scan_rows(update.transaction, &(), None, usize::MAX)?.into_iter().map(|(_, server)| server);
-    let usable = servers
-        .filter(|server| server.state == ServerState::Active && (pool.is_none() || pool == server.pool));
-    let domain_count = usable.map(|server| server.failure_domain).collect::<BTreeSet<_>>().len();
-    if copy_count > current_count && domain_count < copy_count.into() {
-        let reason =
-            format!("{copy_count} copies need as many failure domains, and the file may use {domain_count}");
-        return Err(MetadataError::InvalidRequest(reason).into());
+    if copy_count > current_count {
+        check_copy_count(update.transaction, copy_count, update.record.get_placement().pool.as_ref())?;
     }
     update.record.set_striping(striping);
     update.record.revision += 1;

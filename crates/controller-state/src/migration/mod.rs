@@ -50,7 +50,7 @@ pub enum MigrationChange {
         id: MigrationId,
         reason: String,
     },
-    #[cfg(feature = "fault-injection")]
+    #[cfg(any(test, feature = "fault-injection"))]
     SwapWithoutEpochCheck(Vec<swap::ObjectSwap>),
 }
 
@@ -69,7 +69,7 @@ pub fn apply_change(
             swap::swap_sealed_replicas(update, generation, objects, moved_bytes)
         }
         MigrationChange::Abort { id, reason } => abort::abort_migration(update, id, reason, now),
-        #[cfg(feature = "fault-injection")]
+        #[cfg(any(test, feature = "fault-injection"))]
         MigrationChange::SwapWithoutEpochCheck(objects) => swap::swap_without_epoch_check(update, objects),
     }
 }

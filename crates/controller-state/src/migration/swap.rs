@@ -102,7 +102,7 @@ fn commit_swap(update: &mut FileUpdate, swaps: &[ObjectSwap], moved_bytes: u64) 
 }
 
 /// Takes a finished copy as proof that the destinations hold every write, as only a mirror epoch can prove.
-#[cfg(feature = "fault-injection")]
+#[cfg(any(test, feature = "fault-injection"))]
 pub(super) fn swap_without_epoch_check(
     update: &mut FileUpdate,
     swaps: Vec<ObjectSwap>,

@@ -1,12 +1,13 @@
 //! The checks that follow a target's registration.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use stripefs_consensus::View;
 use stripefs_controller_state::command::Command;
 use stripefs_controller_state::record::tables::{FILES, PENDING_FILES, TARGET_REPLICAS};
 use stripefs_controller_state::record::{FileRecord, TargetCheck};
-use stripefs_layout::{FileId, TargetId};
+use stripefs_layout::{FileId, ServerId, TargetId};
 use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::trust::{awaits_comparison, find_domain_conflict};
 use stripefs_protocol::metadata::MetadataError;
@@ -58,4 +59,13 @@ pub async fn run_target_check(
         controller.announce_topology_change();
     }
     Ok(())
+}
+
+impl Controller {
+    pub(crate) fn list_shared_domain_servers(&self) -> Vec<ServerId> {
+        let (cluster, conflicts) = (self.cluster.read(), self.domain_conflicts.lock());
+        let targets = conflicts.iter().filter(|(_, file_count)| **file_count > 0);
+        let servers: BTreeSet<_> = targets.map(|(target, _)| cluster.get_server_id(*target)).collect();
+        servers.into_iter().collect()
+    }
 }

@@ -45,6 +45,7 @@ impl Controller {
 
     pub async fn get_data_status(self: &Arc<Self>) -> Result<DataStatus, MetadataError> {
         let (survey, are_counts_current) = self.get_survey().await?;
+        let (suspension, shared_domain_servers) = (self.get_suspension(), self.list_shared_domain_servers());
         self.read_state_in_background(move |view, counters| {
             let damaged_files =
                 DAMAGED_FILES.scan_rows(view, &(), None, DataStatus::MAX_LISTED_FILE_COUNT)?;
@@ -57,6 +58,8 @@ impl Controller {
                 queued_migration_count: counters.queued_migration_count - upload_count,
                 running_migration_count: counters.running_migration_count + upload_count,
                 are_migrations_paused: counters.are_migrations_paused,
+                suspension,
+                shared_domain_servers,
                 damaged_file_count: match damaged_files.len() {
                     count @ ..DataStatus::MAX_LISTED_FILE_COUNT => count as u64,
                     count => survey.damaged_file_count.max(count as u64),

@@ -13,6 +13,10 @@ pub struct DataStatus {
     pub queued_migration_count: u64,
     pub running_migration_count: u64,
     pub are_migrations_paused: bool,
+    /// Why the leader serves no client.
+    pub suspension: Option<super::Suspension>,
+    /// The servers with a new failure domain that holds another copy of some of their objects.
+    pub shared_domain_servers: Vec<ServerId>,
     /// See [`UnreadableCause::Damaged`].
     pub damaged_file_count: u64,
     /// The first of them.

@@ -4,6 +4,7 @@ mod corruption;
 mod crashes;
 mod direct_writes;
 mod directory;
+mod evidence;
 mod failures;
 mod formats;
 mod index_pages;

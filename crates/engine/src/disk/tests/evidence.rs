@@ -1,0 +1,57 @@
+//! What a target can prove about its age.
+
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use stripefs_protocol::metadata::DiskLabel;
+
+use super::*;
+
+#[test]
+fn compaction_does_not_raise_the_counter_before_the_registration() {
+    const RECORD_BYTES: u64 = 8000;
+    let directory = tempfile::tempdir().unwrap();
+    let open_store = || DiskStore::open_unregistered(directory.path(), SMALL_CAPACITY).unwrap();
+    let store = open_store();
+    create_replica(&*store, REPLICA);
+    // The second pass leaves half of each earlier segment as garbage.
+    for (sequence, index) in (1..).zip((0..200).chain((0..200).step_by(2))) {
+        write_range(&*store, REPLICA, sequence, index * RECORD_BYTES..(index + 1) * RECORD_BYTES);
+    }
+    drop(store);
+
+    let store = open_store();
+    let recovered = store.get_identity();
+    thread::sleep(Duration::from_secs(3));
+    assert_eq!(store.get_identity(), recovered);
+    store.start_reclamation();
+    wait_until("compaction raises the counter", || store.get_identity() != recovered);
+}
+
+#[test]
+fn the_observer_has_the_counter_before_a_change_completes() {
+    let store = open_without_maintenance(&Arc::default()).unwrap();
+    let observed = Arc::new(AtomicU64::new(0));
+    let counter = observed.clone();
+    store.set_flush_observer(move |durable_counter| counter.store(durable_counter, Ordering::SeqCst));
+    create_replica(&store, REPLICA);
+    assert_eq!((observed.load(Ordering::SeqCst), store.get_identity().durable_counter), (1, 1));
+}
+
+#[test]
+fn the_label_survives_a_restart_and_one_corrupt_block() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_store = || DiskStore::open(directory.path(), SMALL_CAPACITY).unwrap();
+    let label = DiskLabel { incarnations: vec![u64::MAX; 32], metadata_position: None };
+    let store = open_store();
+    let identity = store.get_identity();
+    store.write_label(label.clone()).unwrap();
+    assert_eq!(store.get_identity(), identity);
+    drop(store);
+
+    let file = std::fs::File::options().write(true).open(directory.path().join("label")).unwrap();
+    file.write_all_at(b"corrupt", 100).unwrap();
+    assert_eq!(open_store().get_label(), label);
+    file.write_all_at(b"corrupt", 4196).unwrap();
+    assert_eq!(open_store().get_label(), DiskLabel::default());
+}
