@@ -63,6 +63,13 @@ groups:
         annotations:
           summary: A disk has failed.
           action: Replace the disk and restart the server.
+      - alert: StripefsTargetDamaged
+        expr: max by (job, code) (stripefs_health_check_failing{code="TARGET_DAMAGED"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A disk has unreadable or corrupt data that is not repaired yet.
+          action: Check the disk, and list the files with `stripefs fsck`.
       - alert: StripefsTargetStalled
         expr: max by (job, code) (stripefs_health_check_failing{code="TARGET_STALLED"}) == 1
         for: 1m

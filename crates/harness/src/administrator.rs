@@ -34,7 +34,9 @@ fn find_redundancy_problem(status: &ClusterStatus) -> Option<String> {
     {
         Some(format!("a metadata replica does not vote: {replica:?}"))
     } else if let Some(server) = servers.find(|server| {
-        !server.is_up || server.targets.iter().all(|target| target.health != DiskHealth::Healthy)
+        !server.is_up
+            || server.targets.iter().any(|target| target.has_damage)
+            || server.targets.iter().all(|target| target.health != DiskHealth::Healthy)
     }) {
         Some(format!("a server is unusable: {server:?}"))
     } else {
@@ -171,6 +173,7 @@ mod tests {
         let target = TargetStatus {
             id: TargetId(0),
             health: DiskHealth::Healthy,
+            has_damage: false,
             usage: Default::default(),
             referenced_replica_count: 0,
         };

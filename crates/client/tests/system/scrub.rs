@@ -5,7 +5,9 @@ use std::time::Duration;
 use stripefs_client::{Client, File, WaitPolicy};
 use stripefs_engine::Store;
 use stripefs_metadata::MetadataOptions;
-use stripefs_protocol::metadata::{ReplicaReport, StripingReport};
+use stripefs_protocol::metadata::{
+    CheckCursor, CheckServerStop, CheckTarget, InconsistencyKind, ReplicaReport, StopBlocker, StripingReport,
+};
 
 use crate::fixture::{Cluster, UNIT, create_data, open_striped, read_runs, sleep_seconds};
 
@@ -68,4 +70,36 @@ async fn a_corrupt_tail_entry_costs_only_its_range_until_the_other_copy_returns(
             cluster.disks[report.server.0 as usize].read_range(report.location.replica, UNIT..2 * UNIT);
         assert_eq!(output.unwrap().data.data, create_data(2, UNIT));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_repair_is_seen_by_fsck_and_the_stop_check_until_a_retry_succeeds() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let (file, administration) = (open_striped(&client, 1).await, client.get_administration());
+    file.write_at(0, create_data(1, UNIT)).await.unwrap();
+    sleep_seconds(1).await;
+    let [primary, backup] = get_replicas(&client, &file).await;
+    let list_findings = async || {
+        let check =
+            CheckTarget { target: primary.location.target, cursor: CheckCursor::START, repairs: false };
+        let inconsistencies = administration.call(check).await.unwrap().unwrap().inconsistencies;
+        let stop = administration.call(CheckServerStop { servers: vec![backup.server], after: None });
+        (inconsistencies.iter().map(|finding| finding.kind).collect::<Vec<_>>(), stop.await.unwrap().blockers)
+    };
+    assert_eq!(list_findings().await, (vec![], vec![]));
+
+    let (disk, link) =
+        (&cluster.disks[primary.server.0 as usize], &cluster.server_links[primary.server.0 as usize]);
+    *link.silent_address.lock() = Some(backup.location.address);
+    disk.corrupt_range(primary.location.replica, 100..200);
+    assert!(tokio::time::timeout(Duration::from_secs(2), file.read_at(0, 200)).await.is_err());
+    let expected = (vec![InconsistencyKind::Damaged], vec![(file.get_id(), StopBlocker::LastCopy)]);
+    assert_eq!(list_findings().await, expected);
+
+    sleep_seconds(5).await;
+    *link.silent_address.lock() = None;
+    sleep_seconds(60).await;
+    assert_eq!(list_findings().await, (vec![], vec![]));
+    assert_eq!(disk.read_range(primary.location.replica, 0..UNIT).unwrap().data.data, create_data(1, UNIT));
 }

@@ -12,8 +12,9 @@ use stripefs_controller_state::record::tables::{
 use stripefs_layout::{DEFAULT_COPY_COUNT, MigrationId};
 use stripefs_planning::cluster::Pool;
 use stripefs_protocol::metadata::{
-    Capacity, DiskHealth, GetMigrations, ListMigrations, MetadataError, MigrationPhase, MigrationReport,
-    PoolCapacity, ServerState, ServerStatus, SetRevocation, SetServerState, TargetStatus, WaitReason,
+    Capacity, DamageState, DiskHealth, GetMigrations, ListMigrations, MetadataError, MigrationPhase,
+    MigrationReport, PoolCapacity, ServerState, ServerStatus, SetRevocation, SetServerState, TargetStatus,
+    WaitReason,
 };
 
 use crate::Controller;
@@ -52,7 +53,14 @@ impl Controller {
                         DiskHealth::Healthy if target.speed.is_slow => DiskHealth::Stalled,
                         health => health,
                     };
-                    let status = TargetStatus { id, health, usage: target.usage, referenced_replica_count };
+                    let has_damage = health != DiskHealth::Failed && target.damage == DamageState::Damaged;
+                    let status = TargetStatus {
+                        id,
+                        health,
+                        has_damage,
+                        usage: target.usage,
+                        referenced_replica_count,
+                    };
                     targets.entry(target.record.server).or_default().push(status);
                 }
             }

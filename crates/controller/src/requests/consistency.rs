@@ -7,9 +7,10 @@
 //! - Missing: seen to exist in one state, then absent from the target, then still referenced.
 //! - Orphaned: on the target, then neither referenced nor retired, then still on the target.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use futures::future::join_all;
 use stripefs_consensus::{StoreError, View};
 use stripefs_controller_state::command::Command;
 use stripefs_controller_state::record::ObjectRecord;
@@ -45,7 +46,32 @@ fn find_member_object(
         .find(|object| object.list_members().any(|member| member.id == replica && !member.is_new)))
 }
 
+/// The damaged replicas of the targets that have any. `None` is a target that has not named them.
+pub(crate) struct KnownDamage(BTreeMap<TargetId, Option<BTreeSet<ReplicaId>>>);
+
+impl KnownDamage {
+    pub fn may_include(&self, target: TargetId, replica: ReplicaId) -> bool {
+        self.0.get(&target).is_some_and(|replicas| replicas.as_ref().is_none_or(|ids| ids.contains(&replica)))
+    }
+}
+
 impl Controller {
+    /// Asks the available targets whose heartbeat does not rule out damage.
+    pub(crate) async fn collect_known_damage(&self) -> KnownDamage {
+        let targets: Vec<_> = {
+            let cluster = self.cluster.read();
+            let targets = cluster.targets.iter();
+            targets
+                .filter(|(id, target)| target.damage != DamageState::Clean && cluster.is_available(**id))
+                .map(|(id, _)| *id)
+                .collect()
+        };
+        let calls = targets
+            .into_iter()
+            .map(|target| async move { (target, self.find_damaged_replicas(target, false).await.ok()) });
+        KnownDamage(join_all(calls).await.into_iter().collect())
+    }
+
     async fn find_damaged_replicas(
         &self,
         target: TargetId,

@@ -20,6 +20,7 @@ use stripefs_protocol::metadata::*;
 use stripefs_protocol::storage::{CompareReplicas, CopyPriority};
 use stripefs_rpc::Lane;
 
+use super::consistency::KnownDamage;
 use crate::Controller;
 
 const STOP_CHECK_PAGE_SIZE: usize = 4096;
@@ -144,7 +145,7 @@ impl Controller {
             targets.filter(|&target| request.servers.contains(&cluster.get_server_id(target))).collect()
         };
         self.wait_for_discovery().await;
-        let controller = self.clone();
+        let (controller, damage) = (self.clone(), self.collect_known_damage().await);
         self.read_state_in_background(move |view, _| {
             let cluster = controller.get_confirmed_cluster();
             let after = request.after.map(|(target, file)| (target, (file, ReplicaId(u64::MAX))));
@@ -158,7 +159,7 @@ impl Controller {
                         && let Some(record) = FILES.get_row(view, &file)?
                     {
                         let min_copies = controller.options.min_copies;
-                        let blocker = find_stop_blocker(&cluster, &record, &stopped, min_copies);
+                        let blocker = find_stop_blocker(&cluster, &record, &stopped, &damage, min_copies);
                         check.blockers.extend(blocker.map(|blocker| (file, blocker)));
                     }
                 }
@@ -176,12 +177,19 @@ pub(crate) fn find_stop_blocker(
     cluster: &ClusterMap,
     record: &FileRecord,
     stopped: &BTreeSet<TargetId>,
+    damage: &KnownDamage,
     min_copies: u8,
 ) -> Option<StopBlocker> {
     let survives =
         |replica: &Replica| !stopped.contains(&replica.target) && cluster.is_available(replica.target);
     let can_fail_over = |object: &ObjectRecord| {
-        object.list_members().any(|member| survives(member) && cluster.is_complete(object, member))
+        // Bytes that have no intact copy anywhere keep every copy damaged, and no stop makes that worse.
+        let is_intact = |member: &Replica| {
+            !damage.may_include(member.target, member.id) || !object.damaged_ranges.is_empty()
+        };
+        object
+            .list_members()
+            .any(|member| survives(member) && cluster.is_complete(object, member) && is_intact(member))
             && list_unfenced_write_sets(cluster, object)
                 .all(|write_set| object.list_replicas(write_set).any(survives))
     };

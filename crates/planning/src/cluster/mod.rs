@@ -14,7 +14,7 @@ use rustc_hash::FxBuildHasher;
 use stripefs_controller_state::command::membership::HeartbeatSample;
 use stripefs_controller_state::record::{ObjectRecord, Replica, ServerRecord, TargetLineage, TargetRecord};
 use stripefs_layout::{Epoch, ServerId, TargetId};
-use stripefs_protocol::metadata::{DiskHealth, Heartbeat, ServerState, TargetUsage};
+use stripefs_protocol::metadata::{DamageState, DiskHealth, Heartbeat, ServerState, TargetUsage};
 use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
 
@@ -72,6 +72,7 @@ pub struct Target {
     pub durable_counter: u64,
     pub usage: TargetUsage,
     pub health: DiskHealth,
+    pub damage: DamageState,
     pub speed: SpeedState,
     stalled_tick_count: u64,
     last_stall_tick: Option<u64>,
@@ -193,6 +194,7 @@ impl ClusterMap {
                 has_changed |= report.health == DiskHealth::Failed;
                 target.durable_counter = target.durable_counter.max(report.durable_counter);
                 (target.usage, target.health) = (report.usage, report.health);
+                target.damage = report.damage;
                 target.speed.speeds = [report.write_speed, report.read_speed];
             }
         }
@@ -478,6 +480,7 @@ impl Target {
             lineage: TargetLineage::default(),
             record,
             health: DiskHealth::Healthy,
+            damage: DamageState::Unchecked,
             speed: SpeedState::default(),
             stalled_tick_count: 0,
             last_stall_tick: None,

@@ -83,6 +83,8 @@ pub enum ServerState {
 pub struct TargetStatus {
     pub id: TargetId,
     pub health: DiskHealth,
+    /// Some replica has unreadable or corrupt bytes that are not repaired yet.
+    pub has_damage: bool,
     pub usage: TargetUsage,
     /// Replicas that a layout or a migration references.
     pub referenced_replica_count: u64,

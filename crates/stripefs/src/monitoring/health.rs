@@ -187,6 +187,12 @@ pub fn evaluate_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
     );
     add_check(
         Severity::Warning,
+        "TARGET_DAMAGED",
+        summarize_subjects(find_targets(|target| target.has_damage)),
+        "it is repaired from the other copies; check the disk, and list the files with `fsck` if this lasts",
+    );
+    add_check(
+        Severity::Warning,
         "TARGET_STALLED",
         summarize_subjects(find_targets(|target| target.health == DiskHealth::Stalled)),
         "check the disk and the server's kernel log",
@@ -243,6 +249,7 @@ pub mod tests {
             targets: vec![TargetStatus {
                 id: TargetId(index),
                 health: DiskHealth::Healthy,
+                has_damage: false,
                 usage: TargetUsage { capacity_bytes: 1000, available_bytes: 500, ..Default::default() },
                 referenced_replica_count: 0,
             }],

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use stripefs_protocol::metadata::ClusterStatus;
+use stripefs_protocol::metadata::{ClusterStatus, ServerStatus};
 
 use crate::commands::common::connection::ClusterSelector;
 use crate::monitoring::health::{TOO_FEW_FAILURE_DOMAINS, list_health_checks};
@@ -38,7 +38,19 @@ fn describe_missing_node(status: &ClusterStatus) -> Option<String> {
     let server = server.map(|server| format!("storage server {} is down", escape_text(&server.name)));
     // The servers of a new cluster are unknown until they register.
     let domains = list_health_checks(status).into_iter().find(|check| check.code == TOO_FEW_FAILURE_DOMAINS);
-    replica.or(server).or(domains.map(|check| format!("of the failure domains, {}", check.summary)))
+    // Bytes without an intact copy are never repaired, so waiting for them would not end.
+    let is_repairing = |server: &&ServerStatus| {
+        status.data.damaged_files.is_empty()
+            && server.is_up
+            && server.targets.iter().any(|target| target.has_damage)
+    };
+    let repairing = status.servers.iter().find(is_repairing);
+    let repairing =
+        repairing.map(|server| format!("storage server {} has damaged replicas", escape_text(&server.name)));
+    replica
+        .or(server)
+        .or(repairing)
+        .or(domains.map(|check| format!("of the failure domains, {}", check.summary)))
 }
 
 impl WaitArguments {
