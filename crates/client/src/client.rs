@@ -105,7 +105,8 @@ impl Client {
             self.context.open_for_reading(user, file, mask).await?
         } else {
             let build_call = |session| Open { user: user.clone(), session, file, mask, holder: None };
-            OpenFile::attach(&self.context, self.context.call_in_session(build_call).await?.grant)
+            let ticket = self.context.create_grant_ticket();
+            OpenFile::attach(&self.context, self.context.call_in_session(build_call).await?.grant, ticket)
         };
         Ok(File::new(open_file, layout_lock, user.clone()))
     }
@@ -130,6 +131,7 @@ impl Client {
             new_file: NewFile::Regular { striping },
             open: None,
         };
+        let ticket = self.context.create_grant_ticket();
         let mut unanswered = UnansweredCreate(Some(&self.context));
         let result = self
             .context
@@ -154,7 +156,7 @@ impl Client {
                 self.context.call_in_session(build_call).await?
             }
         };
-        let file = File::new(OpenFile::attach(&self.context, grant), layout_lock, user.clone());
+        let file = File::new(OpenFile::attach(&self.context, grant, ticket), layout_lock, user.clone());
         // A new file is empty, so its attributes are exact.
         Ok((file, Attributes { is_exact: true, ..created.attributes }))
     }

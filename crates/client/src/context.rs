@@ -23,6 +23,8 @@ use crate::cache::Cache;
 use crate::clock::ClockEstimate;
 use crate::handover::{ChangeKind, Handover};
 use crate::numbers::{InFlightNumber, InFlightNumbers};
+use crate::open_file::OpenFile;
+use crate::page_lease::LeaseHolders;
 use crate::pending_changes::{Attempts, PendingChanges};
 use crate::retry::Retry;
 use crate::server::ServerView;
@@ -53,6 +55,7 @@ pub(crate) struct Context {
     pub(crate) options: SessionOptions,
     pub(crate) sessions: Sessions,
     pub(crate) cache: Cache,
+    pub(crate) lease_holders: LeaseHolders,
     pub(crate) meter: Arc<Meter>,
     /// Counts the requests to the metadata service.
     account: Option<Account>,
@@ -87,6 +90,7 @@ impl Context {
             options,
             sessions: Sessions::default(),
             cache: Cache::default(),
+            lease_holders: LeaseHolders::default(),
             write_counter: AtomicU64::new(0),
             pending_changes: PendingChanges::default(),
             handover: OnceLock::new(),
@@ -273,7 +277,9 @@ impl Context {
             let call = build_call(id);
             let result = context.retry_without_timeout(|| context.call_metadata(call.clone())).await;
             let has_expired = session.is_some_and(|session| detect_expiry(&session, &result));
-            if has_expired { Err(Error::LockLost(file)) } else { result }
+            let attributes = if has_expired { Err(Error::LockLost(file)) } else { result }?;
+            OpenFile::publish_truncate(&context, file).await;
+            Ok(attributes)
         };
         self.run_to_completion(file, truncate).await
     }

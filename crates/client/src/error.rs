@@ -34,6 +34,8 @@ pub enum Error {
     Credential(String),
     #[error("an append of {0} bytes exceeds the limit of {limit} bytes", limit = crate::MAX_APPEND_SIZE)]
     AppendTooLarge(u64),
+    #[error("only a client with a mount point can hold a page lease on a file without objects")]
+    NotMounted,
     #[error("the file is not open for writing")]
     NotWritable,
     #[error("the file handle or its client is closed")]
@@ -67,7 +69,7 @@ impl Error {
             Self::Storage { error, .. } => get_storage_errno(error),
             Self::Rpc(_) | Self::LockLost(_) | Self::ObjectFreed { .. } => libc::EIO,
             Self::Credential(_) => libc::EACCES,
-            Self::AppendTooLarge(_) => libc::EINVAL,
+            Self::AppendTooLarge(_) | Self::NotMounted => libc::EINVAL,
             Self::NotWritable | Self::Closed => libc::EBADF,
             // Repeating the sync or close cannot bring the data back.
             Self::EarlierWriteFailed(error) if error.is_retryable() => libc::EIO,

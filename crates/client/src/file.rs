@@ -18,7 +18,7 @@ use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 use crate::context::Context;
 use crate::open_file::{LockEpoch, LockRequest, OpenFile, ReadPattern, SeekTarget};
 use crate::session::LayoutLockReference;
-use crate::{Account, Client, Error, LeaseListener, Result};
+use crate::{Account, Client, Error, LeaseListener, PageCache, PageLease, Result};
 
 /// The longest append. It is stored as one record.
 pub const MAX_APPEND_SIZE: u64 = MAX_STRIPE_SIZE;
@@ -48,6 +48,15 @@ pub(crate) struct HandleRecord {
 
 impl Persistent for HandleRecord {
     const KIND: RecordKind = RecordKind::ClientHandle;
+}
+
+impl Handle {
+    /// Runs `change`, and waits until no mount caches what it has replaced.
+    async fn run_change<T>(&self, change: impl Future<Output = T>) -> T {
+        let result = change.await;
+        self.file.wait_for_recalls().await;
+        result
+    }
 }
 
 enum State {
@@ -185,8 +194,38 @@ impl File {
         }
         let length = data.len();
         check_range(offset, length as u64)?;
-        self.record_write(handle.file.write_at(offset, data, handle.lock_epoch).await)
+        self.record_write(handle.run_change(handle.file.write_at(offset, data, handle.lock_epoch)).await)
             .inspect(|()| self.account.record_write(length))
+    }
+
+    /// Stores the `changed` parts of `data`, which are dirty pages at `offset`, as far as the file reaches.
+    ///
+    /// They are durable when it returns, but it waits for no other mount. [`Self::wait_for_recalls`] does.
+    #[doc(hidden)]
+    pub async fn write_back(&self, offset: u64, data: Bytes, changed: Vec<Range<usize>>) -> Result<()> {
+        let handle = self.get_writable_handle()?;
+        check_range(offset, data.len() as u64)?;
+        if changed.iter().any(|run| run.end > data.len()) {
+            return Err(FileError::InvalidArgument.into());
+        }
+        let length = changed.iter().map(ExactSizeIterator::len).sum();
+        let runs =
+            changed.into_iter().map(|run| offset + run.start as u64..offset + run.end as u64).collect();
+        self.record_write(handle.file.write_back(offset, data, runs, handle.lock_epoch).await)
+            .inspect(|()| self.account.record_write(length))
+    }
+
+    /// Waits until no other mount caches anything that this client's completed write-backs have replaced.
+    #[doc(hidden)]
+    pub async fn wait_for_recalls(&self) -> Result<()> {
+        self.get_handle()?.file.wait_for_recalls().await;
+        Ok(())
+    }
+
+    /// Returns a lease for `cache`, which is not acquired yet. It does not depend on this handle.
+    #[doc(hidden)]
+    pub fn create_page_lease(&self, cache: Arc<dyn PageCache>) -> Result<PageLease> {
+        Ok(PageLease::new(&self.get_handle()?.file, cache))
     }
 
     /// Writes `data` at the end of the file, atomically across clients, and returns its offset.
@@ -216,7 +255,8 @@ impl File {
         if length as u64 > MAX_APPEND_SIZE {
             return Err(Error::AppendTooLarge(length as u64));
         }
-        let result = Box::pin(handle.file.append(data, expected_offset, handle.lock_epoch)).await;
+        let result =
+            handle.run_change(Box::pin(handle.file.append(data, expected_offset, handle.lock_epoch))).await;
         Ok(self.record_write(result)?.inspect(|_| self.account.record_write(length)))
     }
 
@@ -285,7 +325,7 @@ impl File {
     /// Replaces `range` with a hole, and keeps the size.
     pub async fn punch_hole(&self, range: Range<u64>) -> Result<()> {
         let handle = self.get_writable_handle()?;
-        self.record_write(handle.file.punch_hole(range, handle.lock_epoch).await)
+        self.record_write(handle.run_change(handle.file.punch_hole(range, handle.lock_epoch)).await)
     }
 
     /// Allocates the objects of `range`, and with `extends` raises the size to its end. It reserves no space.
@@ -295,7 +335,7 @@ impl File {
             return Err(FileError::InvalidArgument.into());
         }
         check_range(range.end, 0)?;
-        handle.file.allocate(range, extends, handle.lock_epoch).await
+        handle.run_change(handle.file.allocate(range, extends, handle.lock_epoch)).await
     }
 
     /// Returns the first data offset at or after `offset`, or `None` (`ENXIO`).
@@ -310,7 +350,7 @@ impl File {
 
     /// Fails if a write on this handle has failed. Every other write that has returned is durable.
     pub async fn sync_data(&self) -> Result<()> {
-        self.get_handle()?;
+        self.wait_for_recalls().await?;
         self.check_writes()
     }
 
@@ -361,7 +401,7 @@ impl File {
         let closed = State::Closed(self.get_generation());
         let state = std::mem::replace(&mut *self.state.write(), closed);
         let result = match state {
-            State::Open(handle) => release_handle_locks(&handle.file, handle.number).await,
+            State::Open(handle) => handle.run_change(release_handle_locks(&handle.file, handle.number)).await,
             State::Closed(_) => Ok(()),
         };
         self.check_writes().and(result)

@@ -48,6 +48,7 @@ mod namespace;
 mod numbers;
 mod open_file;
 mod options;
+mod page_lease;
 mod path;
 mod pending_changes;
 mod retry;
@@ -67,6 +68,8 @@ pub use handover::Journal;
 pub use job::find_slurm_job;
 pub use open_file::LockRequest;
 pub use options::{ClientOptions, OpenOptions, SessionOptions, WaitPolicy, get_current_user};
+#[doc(hidden)]
+pub use page_lease::{PageCache, PageLease, PageLeaseLevel, PageRecall};
 pub use stripefs_layout::{
     ComponentChange, FileId, Generation, MigrationId, ObjectId, Placement, SessionId, StripeCount, Striping,
     Timestamp,

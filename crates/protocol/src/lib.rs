@@ -14,6 +14,7 @@ mod codec;
 pub mod history;
 pub mod metadata;
 pub mod object;
+pub mod page_lease;
 mod payload;
 pub mod peer;
 pub mod storage;
@@ -33,7 +34,7 @@ pub const WIRE_VERSION: u16 = 2;
 #[cfg(test)]
 mod tests {
     use crate::metadata::*;
-    use crate::peer::PeerMessage;
+    use crate::page_lease::PeerEnvelope;
     use crate::storage::{StorageError, StorageRequest};
 
     #[test]
@@ -45,7 +46,7 @@ mod tests {
         schema
             .add_root::<StorageRequest>("storage request")
             .add_root::<Result<(), StorageError>>("storage reply");
-        schema.add_root::<PeerMessage>("message between replicas");
+        schema.add_root::<PeerEnvelope>("message between replicas");
         for add_responses in [
             NamespaceRequest::add_responses,
             SessionRequest::add_responses,

@@ -13,6 +13,9 @@ use crate::archive::{
 use crate::backing::{Backing, FillObject, FillStatus, MapReplica};
 use crate::history::{CommittedPrefix, Extent, ObjectAttributes, WriteId};
 use crate::object::{GenerationChange, ObjectConfiguration, ObjectIdentity, ReplicaLocation};
+use crate::page_lease::{
+    PollRecalls, PublishChange, Recalls, ReleasePageLease, SizeBound, Subscribe, Subscribed, Subscription,
+};
 use crate::{Capability, Payload, VersionSet, define_requests};
 
 define_requests! {
@@ -23,6 +26,10 @@ define_requests! {
         Read => ReadResponse,
         StatObject => StatResponse,
         MapObject => MapResponse,
+        Subscribe => Subscribed,
+        PollRecalls => Recalls,
+        ReleasePageLease => (),
+        PublishChange => SizeBound,
         // From the controller.
         Configure => ObjectStatus,
         CatchUp => CatchUpStatus,
@@ -157,6 +164,8 @@ pub struct MutateResponse {
     /// The offset at which the mutation took effect.
     pub offset: u64,
     pub clock: ServerClock,
+    /// The writer publishes the change to these before it returns.
+    pub subscriptions: Vec<Subscription>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -185,6 +194,7 @@ pub struct StatObject {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StatResponse {
+    pub subscriptions: Vec<Subscription>,
     pub attributes: ObjectAttributes,
     pub stored_bytes: u64,
 }

@@ -29,3 +29,11 @@ pub const WORKER_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// A mount's supervisor replaces a worker that is silent for this long, so that the next one can invalidate the
 /// kernel's caches while writers still wait for them.
 pub const WORKER_SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
+/// How long after a renewal a change waits for a mount that does not acknowledge the recall of a page lease.
+pub const PAGE_LEASE_DURATION: Duration = Duration::from_millis(3500);
+/// A mount starts to invalidate this long before its page lease expires.
+pub const PAGE_LEASE_MARGIN: Duration = Duration::from_millis(750);
+/// Replaces `SESSION_POLL_INTERVAL` while a client uses page leases of the leader.
+pub const PAGE_LEASE_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The interval at which the subscriptions of a page lease are extended.
+pub const SUBSCRIPTION_INTERVAL: Duration = Duration::from_millis(400);

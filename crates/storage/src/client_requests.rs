@@ -3,8 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use stripefs_layout::{Generation, MAX_FILE_SIZE, MAX_STRIPE_SIZE, ReplicaId};
+use stripefs_layout::{ClientId, Generation, MAX_FILE_SIZE, MAX_STRIPE_SIZE, ReplicaId};
 use stripefs_protocol::history::Data;
+use stripefs_protocol::page_lease::{Footprint, Subscribe, Subscribed};
 use stripefs_protocol::storage::{
     Configure, MapObject, MapResponse, Mutate, MutateResponse, ObjectAccess, ObjectStatus, Operation,
     StatObject, StatResponse, StorageError,
@@ -14,6 +15,7 @@ use stripefs_rpc::Responder;
 
 use crate::backing::complete_map;
 use crate::client_read::ClientRead;
+use crate::driver::Driver;
 use crate::space::is_overwrite;
 use crate::target::Target;
 
@@ -21,7 +23,9 @@ const MAX_MAPPED_RANGE_COUNT: usize = 1024;
 
 /// What a request still needs once the state machine has answered it.
 pub(crate) enum Continuation {
-    Mutate,
+    /// With the writer and what it changes, unless it is a fill.
+    Mutate(Option<(ClientId, Footprint)>),
+    Subscribe(Box<Subscribe>),
     Read(Arc<ClientRead>),
     Map(Range<u64>, Generation),
     Stat,
@@ -102,6 +106,11 @@ impl Target {
                     }
                     read.start_early_read(&target);
                 }
+                if let Continuation::Subscribe(call) = &token.continuation
+                    && access.capability.generation >= driver.replica.get_generation()
+                {
+                    driver.subscriptions.add_subscriber(call.subscriber, driver.conditions.now);
+                }
                 let request = Request {
                     token,
                     route_epoch: access.epoch,
@@ -117,20 +126,27 @@ impl Target {
 }
 
 impl Token {
-    pub fn finish_request(
-        self,
-        target: &Arc<Target>,
-        replica: ReplicaId,
-        result: Result<Reply, StorageError>,
-    ) {
+    pub fn finish_request(self, driver: &mut Driver, result: Result<Reply, StorageError>) {
         let Self { responder, continuation } = self;
-        let reply = match result {
-            Ok(Reply::Mutated { offset }) => {
-                return responder
-                    .respond::<Mutate>(Ok(MutateResponse { offset, clock: target.node.get_clock() }));
+        let (target, replica, now) = (&driver.target, driver.id, driver.conditions.now);
+        let subscriptions = driver.subscriptions.list_unexpired(now);
+        let (continuation, reply) = match (continuation, result) {
+            (Continuation::Mutate(change), Ok(Reply::Mutated { offset })) => {
+                if let Some((client, footprint)) = change {
+                    driver.subscriptions.record_change(client, footprint.get_effect(offset).0, now);
+                }
+                let clock = target.node.get_clock();
+                return responder.respond::<Mutate>(Ok(MutateResponse { offset, clock, subscriptions }));
             }
-            Ok(reply) => reply,
-            Err(error) => return respond_with_error(responder, error),
+            (Continuation::Subscribe(call), Ok(Reply::Readable { attributes, .. })) => {
+                let epoch = driver.replica.get_state().activated_epoch;
+                let create_log_id = || target.node.runtime.get_random();
+                let (cursor, changed_ranges) =
+                    driver.subscriptions.list_changes(epoch, call.client, call.cursor, create_log_id);
+                return responder.respond::<Subscribe>(Ok(Subscribed { attributes, cursor, changed_ranges }));
+            }
+            (continuation, Ok(reply)) => (continuation, reply),
+            (_, Err(error)) => return respond_with_error(responder, error),
         };
         if let (Continuation::Read(read), Reply::Readable { required, .. }) = (&continuation, &reply) {
             return read.handle_confirmation(target, *required, responder);
@@ -153,8 +169,11 @@ impl Token {
                     })
                 }
                 (_, Reply::Readable { attributes, .. }) => {
-                    let result =
-                        get_stored_bytes().map(|stored_bytes| StatResponse { attributes, stored_bytes });
+                    let result = get_stored_bytes().map(|stored_bytes| StatResponse {
+                        subscriptions,
+                        attributes,
+                        stored_bytes,
+                    });
                     responder.respond::<StatObject>(result);
                 }
                 (_, Reply::Configured { committed, attributes, complete_replicas }) => {

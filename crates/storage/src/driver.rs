@@ -16,6 +16,7 @@ use crate::backing::BackedObject;
 use crate::client_requests::Token;
 use crate::copy::{CatchUpProgress, Subscribers};
 use crate::io_class::RecordLoad;
+use crate::page_leases::{ServerStart, Subscriptions};
 use crate::target::{Slot, SlotState, Target};
 
 /// A loaded replica.
@@ -25,13 +26,14 @@ pub(crate) struct Driver {
     /// As of the start of the current action.
     pub conditions: Conditions,
     pub subscribers: Subscribers,
+    pub subscriptions: Subscriptions,
     /// Shared with the running `CatchUp` call, and kept so that the next one resumes its pass.
     pub catch_up: Option<Arc<CatchUpProgress>>,
     /// Shared with the running reads and fills.
     pub backing: Option<Arc<BackedObject>>,
     /// The file data that has become durable since the replica was loaded.
     pub written_bytes: u64,
-    target: Arc<Target>,
+    pub target: Arc<Target>,
     slot: Weak<Mutex<SlotState>>,
     submitted_count: u64,
     durable_count: u64,
@@ -55,6 +57,10 @@ impl Driver {
             replica: Replica::new(options, state),
             conditions: Conditions::default(),
             subscribers: Subscribers::default(),
+            subscriptions: Subscriptions::new(ServerStart {
+                registration: target.node.registration,
+                time: target.node.start_time,
+            }),
             catch_up: None,
             backing: None,
             written_bytes: 0,
@@ -92,6 +98,7 @@ impl Driver {
     pub fn can_unload(&self, now: BootTime, idle_timeout: Duration) -> bool {
         now - self.last_use >= idle_timeout
             && self.replica.can_unload()
+            && self.subscriptions.list_unexpired(now).is_empty()
             && self.backing.as_ref().is_none_or(|backing| Arc::strong_count(backing) == 1)
             && self.catch_up.as_ref().is_none_or(|progress| progress.can_discard(now))
     }
@@ -127,8 +134,11 @@ impl Driver {
                         extents,
                     );
                 }
-                Output::Send(message) => self.target.node.send_message(&message),
-                Output::Reply(token, result) => token.finish_request(&self.target, self.id, result),
+                Output::Send(message) => {
+                    let handover = self.subscriptions.create_handover(&message, self.conditions.now);
+                    self.target.node.send_message(message, handover)
+                }
+                Output::Reply(token, result) => token.finish_request(self, result),
                 Output::Report(epoch, problem) => {
                     self.target.node.problems.add_report(self.replica.get_state().identity, epoch, problem);
                 }

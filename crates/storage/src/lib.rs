@@ -15,6 +15,7 @@ mod driver;
 mod io_class;
 mod node;
 mod options;
+mod page_leases;
 mod read_queue;
 mod registration;
 mod repair;

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use stripefs_layout::Epoch;
+use stripefs_layout::{BootTime, Epoch};
 use stripefs_protocol::Frame;
+use stripefs_protocol::page_lease::{PeerEnvelope, SubscriptionHandover};
 use stripefs_protocol::peer::{PeerBody, PeerMessage, PrimaryMessage};
 use stripefs_protocol::storage::ServerClock;
 use stripefs_rpc::{Lane, Transport};
@@ -14,6 +15,7 @@ use crate::archive::ArchiveCache;
 use crate::backing::FetchWindow;
 use crate::controller_link::ProblemQueue;
 use crate::io_class::{Direction, Link, TrafficClass, count_attached_bytes};
+use crate::page_leases::Coordinators;
 use crate::registration::SeenMetadata;
 
 pub(crate) struct Node {
@@ -23,6 +25,8 @@ pub(crate) struct Node {
     pub options: StorageOptions,
     pub registration: Epoch,
     pub seen_metadata: SeenMetadata,
+    pub start_time: BootTime,
+    pub coordinators: Arc<Coordinators>,
     pub problems: ProblemQueue,
     pub archive: ArchiveCache,
     pub tier_window: Arc<FetchWindow>,
@@ -39,9 +43,9 @@ impl Node {
         ServerClock { registration: self.registration, time: self.runtime.get_boot_time() }
     }
 
-    pub fn send_message(&self, message: &PeerMessage) {
-        let lane = if is_ordered(message) { Lane::Data(message.from.replica.0) } else { Lane::Control };
-        let (address, frame) = (message.to.address, Frame::encode(message));
+    pub fn send_message(&self, message: PeerMessage, handover: SubscriptionHandover) {
+        let lane = if is_ordered(&message) { Lane::Data(message.from.replica.0) } else { Lane::Control };
+        let (address, frame) = (message.to.address, Frame::encode(&PeerEnvelope { message, handover }));
         if lane == Lane::Control {
             return self.transport.send_frame(address, lane, frame);
         }

@@ -8,12 +8,13 @@ use stripefs_protocol::archive::UploadChunk;
 use stripefs_protocol::backing::{FillObject, MapReplica};
 use stripefs_protocol::history::Entry;
 use stripefs_protocol::metadata::{MetadataError, ReportStop, Traffic};
+use stripefs_protocol::page_lease::{CoordinatorId, Footprint, PeerEnvelope, SubscriptionHandover};
 use stripefs_protocol::peer::{MemberMessage, PeerBody, PeerMessage, PrimaryMessage, Refusal};
 use stripefs_protocol::storage::{
     CatchUp, CompareReplicas, Configure, DeleteReplicas, Fetch, FindAbsentReplicas, FindDamagedReplicas,
     Forward, ListReplicas, MeasureLoad, Mutate, ObjectAccess, ReadClock, StorageError, StorageRequest,
 };
-use stripefs_protocol::{AccessMode, Call, CapabilityKey, Frame, Payload};
+use stripefs_protocol::{AccessMode, Call, Capability, CapabilityKey, Frame, Payload};
 use stripefs_replication::{MutationRequest, RequestKind};
 use stripefs_rpc::{CallError, MetadataClient, Peer, Responder, Role, Service, Transport};
 use stripefs_runtime::Runtime;
@@ -28,6 +29,7 @@ use crate::copy::{run_catch_up, serve_fetch, store_forwarded};
 use crate::damage::find_damaged_replicas;
 use crate::io_class::{Direction, Link, TrafficClass, count_attached_bytes, measure_load};
 use crate::node::{Node, is_ordered};
+use crate::page_leases::Coordinators;
 use crate::registration::{register_server, store_positions};
 use crate::reply_budget::ReplyBudget;
 use crate::scrub::run_scrub;
@@ -58,10 +60,14 @@ impl StorageServer {
         options: StorageOptions,
         stores: Vec<Arc<dyn Store>>,
     ) -> Result<Arc<Self>, StartError> {
+        let start_time = runtime.get_boot_time();
         let (registration, seen_metadata) = register_server(&runtime, &metadata, &options, &stores).await?;
         tracing::info!(server = %registration.server, epoch = %registration.epoch, "registered");
         let problems = ProblemQueue::default();
+        let coordinator = CoordinatorId { address: options.address, registration: registration.epoch };
         let node = Arc::new(Node {
+            start_time,
+            coordinators: Coordinators::new(runtime.clone(), coordinator),
             runtime: runtime.clone(),
             transport,
             link: Link::start(&runtime, options.bandwidth_limit),
@@ -146,7 +152,7 @@ impl StorageServer {
     ) {
         let is_permitted = self.capability_key.is_signer_of(&access.capability)
             && (access.capability.mode == AccessMode::ReadWrite
-                || !matches!(continuation, Continuation::Mutate));
+                || !matches!(continuation, Continuation::Mutate(_)));
         let kind = if is_permitted { kind } else { Err(StorageError::PermissionDenied) };
         match kind.and_then(|kind| Ok((kind, self.find_target(access.target)?))) {
             Ok((kind, target)) => target.submit_request(access, kind, Token { responder, continuation }),
@@ -168,6 +174,7 @@ impl StorageServer {
                 target.clone().run_action(primary.location.replica, creation, move |driver| match driver {
                     Ok(driver) => {
                         driver.update_backing(&target, configure.backing.take());
+                        driver.subscriptions.begin_epoch(&configure.configuration);
                         let token = Token { responder, continuation: Continuation::Configure };
                         driver.replica.handle_configure(driver.conditions, token, configure);
                     }
@@ -212,6 +219,7 @@ impl Service for StorageServer {
             }
             _ => responder,
         };
+        let is_signed = |capability: &Capability| self.capability_key.is_signer_of(capability);
         match request {
             StorageRequest::ReadClock(_) => responder.respond::<ReadClock>(Ok(self.node.get_clock())),
             StorageRequest::Mutate(Mutate {
@@ -222,6 +230,7 @@ impl Service for StorageServer {
                 modification_time,
                 operation,
             }) => {
+                let continuation = Continuation::Mutate(Some((id.client, Footprint::new(&operation))));
                 let kind = check_operation(&operation).map(|()| {
                     RequestKind::Mutate(MutationRequest {
                         id,
@@ -232,7 +241,7 @@ impl Service for StorageServer {
                         operation,
                     })
                 });
-                self.submit_client_request(access, kind, Continuation::Mutate, responder);
+                self.submit_client_request(access, kind, continuation, responder);
             }
             StorageRequest::Read(read) => {
                 let kind = check_range(&read.range, MAX_STRIPE_SIZE).map(|()| RequestKind::ReadData);
@@ -255,6 +264,24 @@ impl Service for StorageServer {
                     Continuation::Stat,
                     responder,
                 );
+            }
+            StorageRequest::Subscribe(call) => {
+                let (access, continuation) = (call.access, Continuation::Subscribe(Box::new(call)));
+                self.submit_client_request(access, Ok(RequestKind::ReadAttributes), continuation, responder);
+            }
+            StorageRequest::PollRecalls(call) if is_signed(&call.capability) => {
+                self.node.coordinators.poll_recalls(call, responder)
+            }
+            StorageRequest::ReleasePageLease(call) if is_signed(&call.capability) => {
+                self.node.coordinators.release_lease(call, responder)
+            }
+            StorageRequest::PublishChange(call) if is_signed(&call.capability) => {
+                self.node.coordinators.publish_change(call, responder)
+            }
+            StorageRequest::PollRecalls(_)
+            | StorageRequest::ReleasePageLease(_)
+            | StorageRequest::PublishChange(_) => {
+                respond_with_error(responder, StorageError::PermissionDenied)
             }
             _ if peer.role != Role::Server => respond_with_error(responder, StorageError::PermissionDenied),
             StorageRequest::Configure(configure) => self.configure_object(configure, responder),
@@ -339,23 +366,24 @@ impl Service for StorageServer {
 
     fn handle_message(self: Arc<Self>, peer: &Peer, message: Frame) {
         let size = count_attached_bytes(&message);
-        let message =
-            message.decode().ok().filter(|message| peer.role == Role::Server && has_intact_data(message));
-        let Some(message): Option<PeerMessage> = message else {
+        let message = message.decode().ok().filter(|envelope: &PeerEnvelope| {
+            peer.role == Role::Server && has_intact_data(&envelope.message)
+        });
+        let Some(PeerEnvelope { message, handover }) = message else {
             return tracing::warn!(peer = %peer.address, "dropped a replication message that is malformed, corrupt or not from a server");
         };
         if is_ordered(&message) {
             let server = self.clone();
-            let deliver = move || server.deliver_message(message);
+            let deliver = move || server.deliver_message(message, handover);
             self.node.link.queue_transfer(Direction::Receive, TrafficClass::Application, size, deliver);
         } else {
-            self.deliver_message(message);
+            self.deliver_message(message, handover);
         }
     }
 }
 
 impl StorageServer {
-    fn deliver_message(&self, message: PeerMessage) {
+    fn deliver_message(&self, message: PeerMessage, handover: SubscriptionHandover) {
         let creation = match &message.body {
             PeerBody::ToMember(PrimaryMessage::Fence { create, .. }) => {
                 create.map(|identity| (identity, message.epoch))
@@ -366,7 +394,10 @@ impl StorageServer {
             Ok(target) => {
                 let node = self.node.clone();
                 target.run_action(message.to.replica, creation, move |driver| match driver {
-                    Ok(driver) => driver.replica.handle_message(driver.conditions, message),
+                    Ok(driver) => {
+                        driver.subscriptions.apply_handover(&message, handover, driver.conditions.now);
+                        driver.replica.handle_message(driver.conditions, message)
+                    }
                     Err(error) => refuse_message(&node, &message, &error),
                 });
             }
@@ -390,6 +421,9 @@ fn refuse_message(node: &Node, message: &PeerMessage, error: &StorageError) {
         let refusal =
             if let StorageError::EpochTooOld(_) = error { Refusal::EpochTooOld } else { Refusal::Missing };
         let body = PeerBody::ToPrimary(MemberMessage::Refuse(refusal));
-        node.send_message(&PeerMessage { from: message.to, to: message.from, epoch: message.epoch, body });
+        node.send_message(
+            PeerMessage { from: message.to, to: message.from, epoch: message.epoch, body },
+            SubscriptionHandover::default(),
+        );
     }
 }

@@ -88,7 +88,9 @@ impl Context {
         let (holder, lease_number) = lease.unzip();
         let holder = holder.filter(|_| !needs_quorum);
         let build_call = |session| Open { user: user.clone(), session, file, mask, holder };
-        let open_file = OpenFile::attach(self, Box::pin(self.call_in_session(build_call)).await?.grant);
+        let ticket = self.create_grant_ticket();
+        let open_file =
+            OpenFile::attach(self, Box::pin(self.call_in_session(build_call)).await?.grant, ticket);
         if let Some((lease_number, session)) = lease_number.zip(session) {
             let now = self.runtime.get_boot_time();
             let mut state = self.cache.lock_state();

@@ -184,6 +184,7 @@ impl OpenFile {
             // Any request can release a lock: a refused `flock` conversion does.
             if self.has_holder(request.owner, request.family) {
                 self.context.wait_for_dropped_changes(.., Some(self.id)).await;
+                self.wait_for_recalls().await;
             }
             let session = self.context.get_session().await?;
             let record_request = |holder: &mut Holder| {

@@ -3,8 +3,10 @@
 mod append;
 mod attempt;
 mod cached_read;
+mod lease_holder;
 mod locks;
 mod mutate;
+mod publish;
 mod read;
 mod replay;
 mod restore;
@@ -13,6 +15,7 @@ mod seek;
 mod size;
 mod view;
 mod write;
+mod write_back;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,10 +24,12 @@ use std::time::Duration;
 
 use cached_read::LeaseRequests;
 pub(crate) use cached_read::ReadPattern;
+pub(crate) use lease_holder::LeaseHolder;
 pub use locks::LockRequest;
 use locks::LockTable;
 pub(crate) use locks::{LockEpoch, LockTableRecord};
 use parking_lot::{Mutex, RwLock};
+use publish::Publications;
 pub(crate) use seek::SeekTarget;
 use size::Snapshot;
 use stripefs_layout::{BootTime, FileId, Generation, ObjectId};
@@ -37,7 +42,7 @@ use view::LayoutView;
 use crate::context::Context;
 use crate::numbers::InFlightNumbers;
 use crate::rounds::Rounds;
-use crate::session::{LayoutLockReference, detect_expiry};
+use crate::session::{GrantTicket, LayoutLockReference, detect_expiry};
 use crate::{Error, Result};
 
 /// The number of requests that one call keeps in flight.
@@ -71,6 +76,10 @@ pub(crate) struct OpenFile {
     /// One for each mutation of a predecessor whose call has not ended.
     recovered_numbers: Arc<InFlightNumbers>,
     lease_requests: Mutex<LeaseRequests>,
+    /// Wakes the tasks of the file's page leases.
+    pub(crate) lease_changed: Notify,
+    publications: Mutex<Publications>,
+    batch_finished: Notify,
 }
 
 impl OpenFile {
@@ -92,17 +101,21 @@ impl OpenFile {
             locks: Mutex::default(),
             recovered_numbers: Arc::default(),
             lease_requests: Mutex::default(),
+            lease_changed: Notify::new(),
+            publications: Mutex::default(),
+            batch_finished: Notify::new(),
         })
     }
 
     /// Returns the shared state of the file that `grant` has opened.
-    pub(crate) fn attach(context: &Arc<Context>, grant: LayoutGrant) -> Arc<Self> {
+    pub(crate) fn attach(context: &Arc<Context>, grant: LayoutGrant, ticket: GrantTicket) -> Arc<Self> {
         let id = grant.capability.file;
         let new_file =
             Self::new(context, grant.clone(), Some(LayoutLockReference::new(context, id, AccessMode::Read)));
         let mut table = context.sessions.layout_locks.lock();
         let file = table.get_file(id).unwrap_or_else(|| new_file.clone());
         table.insert_file(&file);
+        table.record_page_lease(&grant, ticket);
         drop(table);
         file.install_grant(grant);
         file
@@ -127,6 +140,7 @@ impl OpenFile {
 
     /// Merges `grant` into the cached layout, and returns the result.
     fn install_grant(&self, grant: LayoutGrant) -> Arc<LayoutView> {
+        self.publications.lock().record_grant(&grant, self.context.runtime.get_boot_time());
         let mut current = self.view.write();
         if grant.capability.generation >= current.get_generation() {
             *current =
@@ -142,6 +156,7 @@ impl OpenFile {
             self.context.sessions.layout_locks.lock().record_generation(self.id, view.get_generation());
         }
         self.view_changed.notify_waiters();
+        self.lease_changed.notify_waiters();
         view
     }
 

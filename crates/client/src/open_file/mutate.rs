@@ -6,6 +6,7 @@ use std::time::Duration;
 use stripefs_layout::{BootTime, ObjectId};
 use stripefs_protocol::Capability;
 use stripefs_protocol::history::WriteId;
+use stripefs_protocol::page_lease::{Footprint, SizeBound};
 use stripefs_protocol::storage::{Mutate, Operation, StorageError};
 use stripefs_rpc::{CallError, Lane, RpcError};
 
@@ -67,6 +68,11 @@ impl OpenFile {
         let mut attempts = Attempts::new(&self.context, Some(self.id));
         let (id, _in_flight) = if let Some(record) = step.get_record() {
             if let Some(offset) = record.applied_offset {
+                let (range, size) = Footprint::new(&mutation.operation).get_effect(offset);
+                self.publish_recovered_mutation(
+                    range,
+                    SizeBound { generation: record.capability.generation, size },
+                );
                 return Ok(Outcome::Applied { offset });
             }
             attempts.begin_attempt(record.expiry)?;
@@ -153,6 +159,9 @@ impl OpenFile {
             let error = match self.send_attempt(target, Lane::Data(object.0), call).await {
                 Ok(response) => {
                     target.server.clock.record_sample(response.clock, context.runtime.get_boot_time());
+                    let (range, size) = Footprint::new(&mutation.operation).get_effect(response.offset);
+                    let size = SizeBound { generation: capability.generation, size };
+                    self.publish_mutation(&view, object, (range, size), &response.subscriptions);
                     return Ok(Outcome::Applied { offset: response.offset });
                 }
                 Err(error) => error,

@@ -31,8 +31,10 @@ impl OpenFile {
             size: 0,
             modification_time: Timestamp::default(),
             backed_bytes: 0,
+            has_page_lease: false,
+            has_pending_page_recalls: false,
         };
-        Self::attach(context, grant)
+        Self::attach(context, grant, context.create_grant_ticket())
     }
 
     /// Until the result is dropped, the layout lock keeps the objects that a restripe has replaced.

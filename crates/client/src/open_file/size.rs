@@ -12,7 +12,7 @@ use super::OpenFile;
 use super::view::LayoutView;
 use crate::Result;
 
-const MAX_CONCURRENT_STAT_COUNT: usize = 256;
+pub(super) const MAX_CONCURRENT_STAT_COUNT: usize = 256;
 
 /// The answers of all objects in one generation, each given after the query began.
 pub(super) struct Snapshot {

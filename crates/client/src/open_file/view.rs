@@ -157,6 +157,8 @@ mod tests {
             size: 10,
             modification_time: Timestamp::default(),
             backed_bytes: 0,
+            has_page_lease: false,
+            has_pending_page_recalls: false,
         };
         LayoutView::new(grant, previous, |_| Arc::default())
     }

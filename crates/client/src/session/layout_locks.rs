@@ -7,16 +7,18 @@ use stripefs_layout::{FileId, Generation};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{LayoutLock, LayoutLockUpdate, Renewal};
 
+use super::page_leases::{FileLeases, SessionLeases};
 use crate::context::Context;
 use crate::open_file::OpenFile;
 
 #[derive(Default)]
-struct Entry {
+pub(super) struct Entry {
     file: Weak<OpenFile>,
     /// The generation of the cached layout, which is zero until the first grant arrives.
     generation: Generation,
     reference_count: usize,
     writer_count: usize,
+    pub(super) page_leases: FileLeases,
 }
 
 impl Entry {
@@ -29,8 +31,9 @@ impl Entry {
 /// No `Arc<OpenFile>` may be dropped while this table is locked, because that drops a reference.
 #[derive(Default)]
 pub(crate) struct LayoutLockTable {
-    entries: BTreeMap<FileId, Entry>,
-    changed_files: BTreeSet<FileId>,
+    pub(super) entries: BTreeMap<FileId, Entry>,
+    pub(super) changed_files: BTreeSet<FileId>,
+    pub(super) page_leases: SessionLeases,
     /// The leader may hold a lock on a file whose ID the client has not learned.
     needs_reassertion: bool,
     /// A list of all locks is unanswered, so a new leader may have it without this client's knowledge.
@@ -71,7 +74,8 @@ impl LayoutLockTable {
     }
 
     fn add_reference(&mut self, file: FileId, mode: AccessMode) {
-        let entry = self.entries.entry(file).or_default();
+        let create_entry = || Entry { page_leases: FileLeases::new(&self.page_leases), ..Entry::default() };
+        let entry = self.entries.entry(file).or_insert_with(create_entry);
         entry.reference_count += 1;
         entry.writer_count += usize::from(mode == AccessMode::ReadWrite);
         if entry.writer_count == 1 && entry.generation > Generation::default() {
@@ -100,8 +104,18 @@ impl LayoutLockTable {
             self.is_reasserting = true;
             files.extend(self.entries.keys());
         }
-        let create_update =
-            |file| LayoutLockUpdate { file, lock: self.entries.get(&file).map(Entry::get_lock) };
+        self.page_leases.event_count += u64::from(lists_all || !files.is_empty());
+        let create_update = |file| {
+            let Some(entry) = self.entries.get_mut(&file) else {
+                return LayoutLockUpdate { file, lock: None, page_lease: None };
+            };
+            entry.page_leases.last_event = self.page_leases.event_count;
+            LayoutLockUpdate {
+                file,
+                lock: Some(entry.get_lock()),
+                page_lease: entry.page_leases.get_oldest_generation(),
+            }
+        };
         (lists_all, files.into_iter().map(create_update).collect())
     }
 
@@ -180,8 +194,7 @@ mod tests {
     #[test]
     fn the_revocation_of_a_closed_file_is_answered_with_a_release() {
         let mut table = LayoutLockTable::default();
-        let renewal =
-            Renewal { id: None, revocations: vec![(FILE, Generation(2))], unsettled_files: Vec::new() };
+        let renewal = Renewal { revocations: vec![(FILE, Generation(2))], ..Renewal::default() };
         assert!(table.apply_renewal(&renewal).is_empty());
         assert_eq!(take_locks(&mut table, false), [None]);
     }

@@ -2,6 +2,7 @@
 //! after an expiry.
 
 mod layout_locks;
+mod page_leases;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -9,12 +10,14 @@ use std::time::Duration;
 
 pub(crate) use layout_locks::LayoutLockReference;
 use layout_locks::LayoutLockTable;
+pub(crate) use page_leases::{GrantTicket, LeaderLease};
 use parking_lot::Mutex;
 use stripefs_layout::{BootTime, SessionId};
 use stripefs_protocol::Call;
 use stripefs_protocol::metadata::{CloseSession, MetadataError, OpenSession, RenewSession};
 use stripefs_protocol::timing::{SESSION_TIMEOUT, UNREACHABLE_TIMEOUT};
 use stripefs_rpc::Lane;
+use tokio::sync::Notify;
 
 use crate::clock::shorten_by_rate_error;
 use crate::context::Context;
@@ -68,6 +71,8 @@ pub(crate) struct Sessions {
     pub(crate) recovered: Mutex<Option<Arc<Session>>>,
     openings: Rounds<Arc<Session>>,
     pub(crate) layout_locks: Mutex<LayoutLockTable>,
+    /// A writer waits for the next renewal, which acknowledges the recall of a page lease.
+    recall_acknowledged: Notify,
 }
 
 impl Sessions {
@@ -192,6 +197,7 @@ impl Context {
                 session: session.id,
                 acknowledged: acknowledged.filter(|_| !is_complete),
                 updates,
+                uses_page_leases: self.sessions.layout_locks.lock().uses_page_leases(),
             };
             let send_time = self.runtime.get_boot_time();
             let result = self.call_metadata_on_lane(Lane::Poll, call, Some(SESSION_TIMEOUT / 3)).await;
@@ -208,6 +214,7 @@ impl Context {
                     // The acknowledgement tells a new leader that it need not wait for this client's leases.
                     renewal.id.inspect(|id| self.cache.record_leader_term(id.leader_term));
                     acknowledged = renewal.id;
+                    self.apply_page_renewal(&renewal, send_time);
                     let revoked_files = self.sessions.layout_locks.lock().apply_renewal(&renewal);
                     revoked_files
                         .iter()
@@ -220,7 +227,10 @@ impl Context {
                     acknowledged = None;
                 }
             }
-            self.runtime.sleep(RENEWAL_DELAY).await;
+            _ = self
+                .runtime
+                .run_with_timeout(RENEWAL_DELAY, self.sessions.recall_acknowledged.notified())
+                .await;
         }
     }
 }

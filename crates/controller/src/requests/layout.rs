@@ -148,6 +148,8 @@ impl Controller {
             size: record.size,
             modification_time: record.modification_time,
             backed_bytes: record.get_backed_bytes(),
+            has_page_lease: false,
+            has_pending_page_recalls: false,
         }
     }
 

@@ -199,6 +199,12 @@ impl Leader {
             Request::SetFileLock(request) => {
                 encode_response::<SetFileLock>(self.set_file_lock(request).await?)
             }
+            Request::AcquirePageLease(request) => {
+                encode_response::<AcquirePageLease>(self.acquire_page_lease(request).await?)
+            }
+            Request::WaitForPageRecalls(request) => {
+                encode_response::<WaitForPageRecalls>(self.wait_for_page_recalls(request).await?)
+            }
             Request::ReportActivity(report) => {
                 self.record_activity(report);
                 encode_response::<ReportActivity>(())
@@ -280,6 +286,7 @@ impl Leader {
 
     async fn set_attributes(&self, request: SetAttributes) -> Result<Attributes> {
         let file = request.file;
+        let truncating_client = request.changes.size.map(|_| request.id.client);
         let changes_objects = request.changes.size.is_some() || request.changes.modification_time.is_some();
         let committed: Attributes = self.commit_change(Change::SetAttributes(request)).await?;
         if !changes_objects || committed.kind != FileKind::Regular {
@@ -287,6 +294,9 @@ impl Leader {
         }
         self.controller.notify_file_changed(file);
         self.controller.wait_until_in_effect(file).await?;
+        if let Some(client) = truncating_client {
+            self.recall_truncated_file(file, client).await?;
+        }
         self.read_applied_state(move |view| namespace::get_attributes(view, file)).await
     }
 }

@@ -16,7 +16,7 @@ use crate::state::Change;
 
 const WRITE_ACCESS_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-fn build_layout_request(session: SessionId, file: FileId, mode: AccessMode) -> GetLayout {
+pub(super) fn build_layout_request(session: SessionId, file: FileId, mode: AccessMode) -> GetLayout {
     GetLayout { session: Some(session), file, mode, write_range: None, failures: Vec::new() }
 }
 
@@ -31,7 +31,7 @@ impl Leader {
             Ok::<_, MetadataError>(table.locks.begin_grant(file, mode)?)
         })?;
         let result = self.controller.get_layout(&request).await;
-        let grant = self.with_sessions(|table| {
+        let mut grant = self.with_sessions(|table| {
             let result = result.and_then(|grant| {
                 table.grant_lock(
                     session,
@@ -44,6 +44,7 @@ impl Leader {
             result
         })?;
         if mode == AccessMode::ReadWrite {
+            self.begin_page_recalls(session, &mut grant);
             self.prepare_writer(&grant).await;
         }
         Ok(grant)
@@ -51,7 +52,8 @@ impl Leader {
 
     pub async fn open_file(&self, request: Open) -> Result<Opened> {
         let mode = if request.mask & WRITE != 0 { AccessMode::ReadWrite } else { AccessMode::Read };
-        let layout_request = build_layout_request(request.session, request.file, mode);
+        let session = request.session;
+        let layout_request = build_layout_request(session, request.file, mode);
         let is_leased = |holder| self.leases.table.lock().has_lease(holder, request.file);
         let attributes = if mode == AccessMode::Read && request.holder.is_some_and(is_leased) {
             // No leader has changed the file. A later leader's layout fences this one, and the client
@@ -60,7 +62,10 @@ impl Leader {
         } else {
             self.read_state(move |view| namespace::check_open(view, &request)).await?
         };
-        Ok(Opened { attributes, grant: self.grant_layout(layout_request).await? })
+        Ok(Opened {
+            attributes,
+            grant: self.add_page_lease(session, self.grant_layout(layout_request).await?),
+        })
     }
 
     pub async fn create_file(&self, request: Create) -> Result<Created> {
@@ -75,7 +80,7 @@ impl Leader {
         let result = async {
             let attributes: Attributes = self.commit_change(Change::Create(request)).await?;
             let grant = self.grant_layout(build_layout_request(session, attributes.file, mode)).await?;
-            Ok(Created { attributes, grant: Some(grant) })
+            Ok(Created { attributes, grant: Some(self.add_page_lease(session, grant)) })
         };
         let result = result.await;
         self.with_sessions(|table| table.locks.end_create(pending_create));

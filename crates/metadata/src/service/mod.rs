@@ -11,6 +11,7 @@ mod leases;
 mod maintenance;
 mod monitoring;
 mod ownership;
+mod page_leases;
 mod point_reads;
 mod relay;
 mod removed_files;

@@ -20,6 +20,7 @@ fn get_actors(request: &MetadataRequest) -> (Option<SessionId>, Option<LeaseHold
         Layout(LayoutRequest::GetLayout(request)) => (request.session, None),
         Session(
             SessionRequest::RenewSession(RenewSession { session, .. })
+            | SessionRequest::AcquirePageLease(AcquirePageLease { session, .. })
             | SessionRequest::CloseSession(CloseSession { session })
             | SessionRequest::ReportActivity(ReportActivity { session, .. })
             | SessionRequest::SetFileLock(SetFileLock { lock: FileLock { session, .. }, .. }),

@@ -6,7 +6,6 @@ use stripefs_consensus::View;
 use stripefs_controller_state::get_file_summary;
 use stripefs_layout::{FileId, SessionId};
 use stripefs_protocol::metadata::{ClientDescription, CloseSession, OpenSession, RenewSession, Renewal};
-use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 
 use super::Leader;
 use crate::failure::Result;
@@ -43,7 +42,13 @@ impl Leader {
         let session: SessionId = self.commit_change(change).await?;
         tracing::info!(%session, credential_name, host_name, mount_point, pid, "a client has opened a session");
         self.with_sessions(|table| {
-            table.add_session(session, client, credential_name, self.runtime.get_boot_time())
+            table.add_session(
+                session,
+                client,
+                credential_name,
+                mount_point.is_some(),
+                self.runtime.get_boot_time(),
+            )
         });
         Ok(session)
     }
@@ -68,29 +73,38 @@ impl Leader {
                 None => self.runtime.sleep(SILENCE_POLL_INTERVAL).await,
             }
         };
-        let Some(new_files) = new_files else {
-            return Ok(Renewal { id: None, revocations: Vec::new(), unsettled_files: Vec::new() });
+        let Some(mut new_files) = new_files else {
+            return Ok(Renewal::default());
         };
+        new_files.extend(self.with_sessions(|table| table.list_unverified_page_leases(request.session)));
         if !new_files.is_empty() {
-            self.revoke_outdated_locks(new_files).await?;
+            self.revoke_outdated_locks(request.session, new_files).await?;
         }
         if let Some(notification) = self.with_sessions(|table| table.wait_for_notification(request.session)) {
-            self.runtime.run_with_timeout(SESSION_POLL_INTERVAL, notification).await.unwrap_or_default();
+            let interval = self
+                .with_sessions(|table| table.get_poll_interval(request.session, request.uses_page_leases));
+            self.runtime.run_with_timeout(interval, notification).await.unwrap_or_default();
         }
         Ok(self.with_sessions(|table| table.answer_renewal(request.session))?)
     }
 
-    /// Sends the revocations that reasserted locks missed while this leader did not know them.
-    async fn revoke_outdated_locks(&self, files: Vec<FileId>) -> Result<()> {
+    /// Sends the revocations and page recalls that reasserted locks missed while this leader did not know them.
+    async fn revoke_outdated_locks(&self, session: SessionId, files: Vec<FileId>) -> Result<()> {
         let read = move |view: &dyn View| {
             let mut generations = Vec::new();
             for file in files {
-                generations.extend(get_file_summary(view, file)?.map(|summary| (file, summary.generation)));
+                generations.push((
+                    file,
+                    get_file_summary(view, file)?.map(|summary| summary.generation).unwrap_or_default(),
+                ));
             }
             Ok(generations)
         };
         for (file, generation) in self.read_applied_state(read).await? {
-            self.with_sessions(|table| table.revoke_locks(file, generation));
+            self.with_sessions(|table| {
+                table.revoke_locks(file, generation);
+                table.verify_page_lease(session, file, generation);
+            });
         }
         Ok(())
     }

@@ -188,6 +188,12 @@ impl Fixture {
 
     /// Sends a renewal that lists all of the session's layout locks.
     pub async fn reassert_locks(&self, session: SessionId, updates: &[LayoutLockUpdate]) -> Result<Renewal> {
-        self.call(RenewSession { session, acknowledged: None, updates: updates.to_vec() }).await
+        self.call(RenewSession {
+            session,
+            acknowledged: None,
+            updates: updates.to_vec(),
+            uses_page_leases: false,
+        })
+        .await
     }
 }

@@ -15,7 +15,7 @@ async fn open_file(fixture: &Fixture, session: SessionId, file: FileId, mask: u8
         fixture.call(Open { user: build_user(0), session, file, mask, holder: None }).await.unwrap().grant;
     let mode = if mask & 2 == 0 { AccessMode::Read } else { AccessMode::ReadWrite };
     let lock = LayoutLock { generation: grant.capability.generation, mode };
-    LayoutLockUpdate { file, lock: Some(lock) }
+    LayoutLockUpdate { file, lock: Some(lock), page_lease: None }
 }
 
 async fn renew_session(
@@ -25,7 +25,12 @@ async fn renew_session(
     updates: &[LayoutLockUpdate],
 ) -> Renewal {
     fixture
-        .call(RenewSession { session, acknowledged: previous.id, updates: updates.to_vec() })
+        .call(RenewSession {
+            session,
+            acknowledged: previous.id,
+            updates: updates.to_vec(),
+            uses_page_leases: false,
+        })
         .await
         .unwrap()
 }
@@ -53,7 +58,7 @@ async fn a_session_expires_only_after_silence_under_a_working_leader() {
     fixture.reassert_locks(session, &[]).await.unwrap();
 
     fixture.cluster.set_leader(None, LeaderChange { keep_stale_leader: true, ..Default::default() });
-    let renewal = RenewSession { session, acknowledged: None, updates: Vec::new() };
+    let renewal = RenewSession { session, acknowledged: None, updates: Vec::new(), uses_page_leases: false };
     let result = fixture.call_replica(0, stripefs_rpc::Role::Client, renewal).await;
     assert!(matches!(result, Err(MetadataError::NotLeader { .. })), "a deposed leader extends no lease");
     sleep(3 * SESSION_TIMEOUT).await;
@@ -116,7 +121,13 @@ async fn a_new_leader_deletes_nothing_until_every_session_has_reasserted() {
     let renewal = fixture.reassert_locks(session, &[lock]).await.unwrap();
     assert!(is_deleted_soon(&fixture, unused).await);
     assert!(!is_deleted_soon(&fixture, held).await);
-    renew_session(&fixture, session, &renewal, &[LayoutLockUpdate { file: held, lock: None }]).await;
+    renew_session(
+        &fixture,
+        session,
+        &renewal,
+        &[LayoutLockUpdate { file: held, lock: None, page_lease: None }],
+    )
+    .await;
     assert!(is_deleted_soon(&fixture, held).await);
 }
 
@@ -127,7 +138,7 @@ async fn a_release_that_a_grant_overtook_is_ignored_and_requested_again() {
     let renewal = fixture.reassert_locks(session, &[]).await.unwrap();
     open_file(&fixture, session, file, 4).await;
     fixture.unlink_file(ROOT, "file").await;
-    let release = [LayoutLockUpdate { file, lock: None }];
+    let release = [LayoutLockUpdate { file, lock: None, page_lease: None }];
     let renewal = renew_session(&fixture, session, &renewal, &release).await;
     assert_eq!(renewal.unsettled_files, [file]);
     assert!(!is_deleted_soon(&fixture, file).await);
@@ -159,7 +170,12 @@ async fn a_revocation_arrives_at_once_and_is_repeated_until_the_lock_catches_up(
     let old_lock = open_file(&fixture, session, file, 4).await;
     let renewal = fixture.reassert_locks(session, &[]).await.unwrap();
     let start = Instant::now();
-    let poll = fixture.call(RenewSession { session, acknowledged: renewal.id, updates: Vec::new() });
+    let poll = fixture.call(RenewSession {
+        session,
+        acknowledged: renewal.id,
+        updates: Vec::new(),
+        uses_page_leases: false,
+    });
     truncate_file(&fixture, file).await;
     let renewal = poll.await.unwrap();
     assert!(start.elapsed() < SECOND / 2);
@@ -167,7 +183,11 @@ async fn a_revocation_arrives_at_once_and_is_repeated_until_the_lock_catches_up(
     assert!(generation > old_lock.lock.unwrap().generation);
     let renewal = renew_session(&fixture, session, &renewal, &[]).await;
     assert_eq!(renewal.revocations, [(file, generation)]);
-    let new_lock = LayoutLockUpdate { file, lock: Some(LayoutLock { generation, mode: AccessMode::Read }) };
+    let new_lock = LayoutLockUpdate {
+        file,
+        lock: Some(LayoutLock { generation, mode: AccessMode::Read }),
+        page_lease: None,
+    };
     assert_eq!(renew_session(&fixture, session, &renewal, &[new_lock]).await.revocations, []);
 
     fixture.change_leader();

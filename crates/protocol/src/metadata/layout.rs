@@ -57,6 +57,10 @@ pub struct LayoutGrant {
     pub backed_bytes: u64,
     /// The layout has no objects, but the file has data in the archive tier. See [`RestoreFile`].
     pub is_released: bool,
+    /// The leader recalls this generation from the session before another client's change returns.
+    pub has_page_lease: bool,
+    /// A change under this grant must be followed by [`WaitForPageRecalls`](super::WaitForPageRecalls).
+    pub has_pending_page_recalls: bool,
 }
 
 impl Serialize for LayoutGrant {

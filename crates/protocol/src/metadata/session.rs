@@ -19,6 +19,8 @@ define_requests! {
         SetFileLock => (),
         TestFileLock => Option<FileLock>,
         ReportActivity => (),
+        AcquirePageLease => super::LayoutGrant,
+        WaitForPageRecalls => (),
     }
 }
 
@@ -54,6 +56,8 @@ pub struct LayoutLockUpdate {
     pub file: FileId,
     /// `None` releases it.
     pub lock: Option<LayoutLock>,
+    /// The generation in which the oldest page lease that the client holds on the file was granted.
+    pub page_lease: Option<Generation>,
 }
 
 /// Extends the lease, updates layout locks, and waits briefly for revocations.
@@ -67,6 +71,8 @@ pub struct RenewSession {
     /// The last renewal that the client received. `None` means that `updates` lists all of its locks.
     pub acknowledged: Option<RenewalId>,
     pub updates: Vec<LayoutLockUpdate>,
+    /// Shortens the wait to `PAGE_LEASE_POLL_INTERVAL`.
+    pub uses_page_leases: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,7 +81,7 @@ pub struct RenewalId {
     pub number: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Renewal {
     /// `None` from a leader that does not know this client's locks: the client must reassert all.
     pub id: Option<RenewalId>,
@@ -83,6 +89,22 @@ pub struct Renewal {
     pub revocations: Vec<(FileId, Generation)>,
     /// Files whose update was ignored. The client sends its current lock on each again.
     pub unsettled_files: Vec<FileId>,
+    /// The page leases from before each generation are not extended. Repeated until an update leaves them out.
+    pub page_recalls: Vec<(FileId, Generation)>,
+}
+
+/// Returns the layout for reading, with a page lease if the leader can grant one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AcquirePageLease {
+    pub session: SessionId,
+    pub file: FileId,
+}
+
+/// Answered once no session but `session` can use a page lease of the leader from an earlier generation of `file`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WaitForPageRecalls {
+    pub session: Option<SessionId>,
+    pub file: FileId,
 }
 
 /// Releases all of the session's locks.

@@ -4,6 +4,7 @@ use std::fmt::{self, Debug};
 use std::sync::Arc;
 
 use stripefs_protocol::metadata::*;
+use stripefs_protocol::page_lease::PeerEnvelope;
 use stripefs_protocol::peer::PeerMessage;
 use stripefs_protocol::storage::*;
 use stripefs_protocol::{Call, Frame};
@@ -32,7 +33,7 @@ fn describe_result<T: Debug>(result: Result<T, impl Debug>) -> String {
 }
 
 pub(super) fn describe_message(message: &Frame) -> String {
-    describe_result(message.clone().decode::<PeerMessage>().map(|message| {
+    describe_result(message.clone().decode::<PeerEnvelope>().map(|PeerEnvelope { message, .. }| {
         let PeerMessage { from, to, epoch, body } = message;
         format!("replica {} to {} in epoch {epoch}: {body:?}", from.replica, to.replica)
     }))

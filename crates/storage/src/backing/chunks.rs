@@ -199,7 +199,7 @@ impl BackedObject {
         self.target.run_action(self.replica, None, move |driver| match driver {
             Ok(driver) => {
                 let request = Request {
-                    token: Token { responder, continuation: Continuation::Mutate },
+                    token: Token { responder, continuation: Continuation::Mutate(None) },
                     route_epoch: Epoch::default(),
                     generation: Generation::default(),
                     kind: RequestKind::Fill(mutation),

@@ -58,9 +58,11 @@ impl Service for StubService {
         let clock = ServerClock { registration: Epoch(1), time: self.runtime.get_boot_time() };
         match request.decode() {
             Ok(StorageRequest::ReadClock(_)) => responder.respond::<ReadClock>(Ok(clock)),
-            Ok(StorageRequest::Mutate(_)) => {
-                responder.respond::<Mutate>(Ok(MutateResponse { offset: 0, clock }))
-            }
+            Ok(StorageRequest::Mutate(_)) => responder.respond::<Mutate>(Ok(MutateResponse {
+                offset: 0,
+                clock,
+                subscriptions: Vec::new(),
+            })),
             Ok(StorageRequest::Configure(call)) => {
                 let members = call.configuration.write_set.iter();
                 responder.respond::<Configure>(Ok(ObjectStatus {

@@ -1,5 +1,6 @@
 //! The sessions that a leader knows, and their expiry.
 
+mod page_leases;
 mod renewal;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +13,7 @@ use stripefs_protocol::metadata::{LayoutLock, MetadataError, SessionState};
 use stripefs_protocol::timing::{MAX_CLOCK_RATE_ERROR, SESSION_TIMEOUT, WRITE_ATTEMPT_LIFETIME};
 use tokio::sync::Notify;
 
+use self::page_leases::PageLeaseIndex;
 pub(crate) use self::renewal::WriteAccess;
 use super::layout_locks::{Holder, LayoutLockIndex};
 use crate::state::SessionRecord;
@@ -48,6 +50,8 @@ struct Session {
     /// The client has not acknowledged a renewal of this term, so it may use an earlier leader's read leases.
     is_of_earlier_term: bool,
     has_renewed: bool,
+    /// Only a mount gets page leases.
+    is_mount: bool,
     is_evicted: bool,
     answered_number: u64,
     acknowledged_number: u64,
@@ -57,6 +61,10 @@ struct Session {
     revocations: BTreeMap<FileId, Generation>,
     /// Repeated in every renewal from the given number on, until an update for the file is accepted.
     unsettled_files: BTreeMap<FileId, u64>,
+    /// The generation before which each file's page leases are recalled. Repeated in every renewal.
+    page_recalls: BTreeMap<FileId, Generation>,
+    /// Files with an asserted page lease that a change may have overtaken.
+    unverified_page_leases: BTreeSet<FileId>,
     /// The renewal in flight is to be answered at once.
     has_notification: bool,
     signal: Arc<Notify>,
@@ -65,7 +73,7 @@ struct Session {
 impl Session {
     /// Returns a session that an earlier leader has opened.
     fn from_record(record: SessionRecord, now: BootTime) -> Self {
-        let SessionRecord { client, credential_name, is_evicted, silence, .. } = record;
+        let SessionRecord { client, credential_name, is_evicted, silence, description, .. } = record;
         let limit =
             if silence < SESSION_TIMEOUT { SESSION_TIMEOUT - INHERITANCE_GRACE_PERIOD } else { silence };
         Self {
@@ -77,6 +85,7 @@ impl Session {
             has_unknown_locks: true,
             is_of_earlier_term: true,
             is_evicted,
+            is_mount: description.mount_point.is_some(),
             ..Self::default()
         }
     }
@@ -96,6 +105,7 @@ pub(crate) struct SessionTable {
     term: u64,
     sessions: BTreeMap<SessionId, Session>,
     pub locks: LayoutLockIndex,
+    page_leases: PageLeaseIndex,
     unknown_session_count: usize,
     earlier_term_session_count: usize,
     recovery_time_left: Duration,
@@ -113,6 +123,8 @@ fn get_live_session(
 impl SessionTable {
     pub fn new(term: u64, inherited: Vec<(SessionId, SessionRecord)>, now: BootTime) -> Self {
         let session_count = inherited.len();
+        let mount_count =
+            inherited.iter().filter(|(_, record)| record.description.mount_point.is_some()).count();
         Self {
             term,
             sessions: inherited
@@ -120,6 +132,7 @@ impl SessionTable {
                 .map(|(id, record)| (id, Session::from_record(record, now)))
                 .collect(),
             locks: LayoutLockIndex::default(),
+            page_leases: PageLeaseIndex::new(mount_count, now),
             unknown_session_count: session_count,
             earlier_term_session_count: session_count,
             recovery_time_left: if session_count == 0 { Duration::ZERO } else { MIN_RECOVERY_TIME },
@@ -144,10 +157,19 @@ impl SessionTable {
         self.sessions.get(&id).is_some_and(|session| session.credential_name != credential_name)
     }
 
-    pub fn add_session(&mut self, id: SessionId, client: ClientId, credential_name: &str, now: BootTime) {
+    pub fn add_session(
+        &mut self,
+        id: SessionId,
+        client: ClientId,
+        credential_name: &str,
+        is_mount: bool,
+        now: BootTime,
+    ) {
         let credential_name = credential_name.into();
-        self.sessions
-            .insert(id, Session { client, credential_name, contact_time: now, ..Session::default() });
+        self.sessions.insert(
+            id,
+            Session { client, credential_name, is_mount, contact_time: now, ..Session::default() },
+        );
     }
 
     /// Returns a session that an earlier attempt of the same `OpenSession` may have opened, and renews it.
@@ -163,7 +185,9 @@ impl SessionTable {
         let Some(session) = self.sessions.remove(&id) else { return };
         self.unknown_session_count -= usize::from(session.has_unknown_locks);
         self.earlier_term_session_count -= usize::from(session.is_of_earlier_term);
+        self.page_leases.unknown_mount_count -= usize::from(session.has_unknown_locks && session.is_mount);
         for &file in session.locked_files.keys() {
+            self.page_leases.remove_lease(file, id);
             self.locks.set_lock(file, Holder::Session(id), None);
         }
         session.signal.notify_waiters();

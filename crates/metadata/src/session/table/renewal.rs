@@ -77,7 +77,8 @@ impl SessionTable {
 
         let holder = Holder::Session(request.session);
         let mut new_files = Vec::new();
-        for &LayoutLockUpdate { file, lock } in &request.updates {
+        for &LayoutLockUpdate { file, lock, page_lease } in &request.updates {
+            let session = get_live_session(&mut self.sessions, request.session)?;
             let granted_at = session.locked_files.get(&file).copied();
             if is_delayed || granted_at.flatten().is_some_and(|number| number >= acknowledged) {
                 session.request_update(file)?;
@@ -85,6 +86,7 @@ impl SessionTable {
                 if let (Some(lock), Some(held)) = (lock, self.locks.get_lock(file, holder)) {
                     self.locks.set_lock(file, holder, Some(merge_locks(lock, held)));
                 }
+                self.update_page_lease(request.session, file, page_lease, true);
                 continue;
             }
             if lock.is_some() && granted_at.is_none() {
@@ -106,8 +108,11 @@ impl SessionTable {
             } else if session.revocations.insert(file, generation) != Some(generation) {
                 session.notify_client();
             }
+            self.update_page_lease(request.session, file, page_lease, false);
         }
+        let session = get_live_session(&mut self.sessions, request.session)?;
         session.has_renewed = true;
+        self.page_leases.unknown_mount_count -= usize::from(session.has_unknown_locks && session.is_mount);
         self.unknown_session_count -= usize::from(std::mem::take(&mut session.has_unknown_locks));
         Ok(Some(new_files))
     }
@@ -128,6 +133,11 @@ impl SessionTable {
         Ok(Renewal {
             id: Some(RenewalId { leader_term: self.term, number }),
             revocations: session.revocations.iter().map(|(&file, &generation)| (file, generation)).collect(),
+            page_recalls: session
+                .page_recalls
+                .iter()
+                .map(|(&file, &generation)| (file, generation))
+                .collect(),
             unsettled_files: unsettled_files.map(|(&file, _)| file).collect(),
         })
     }

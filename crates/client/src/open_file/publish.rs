@@ -1,0 +1,351 @@
+//! Recalls this client's changes from the page leases of other clients.
+//!
+//! Changes are queued after their commit, and one task per file sends all that have gathered as one batch. Each
+//! wait ends with an answer, or when the leases that it is for have expired or have learned of the change.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use stripefs_layout::{BootTime, ClientId, FileId, Generation, ObjectId};
+use stripefs_protocol::AccessMode;
+use stripefs_protocol::metadata::{FileError, LayoutGrant, WaitForPageRecalls};
+use stripefs_protocol::page_lease::*;
+use stripefs_protocol::timing::PAGE_LEASE_DURATION;
+use stripefs_rpc::Lane;
+
+use super::OpenFile;
+use super::view::LayoutView;
+use crate::context::Context;
+use crate::{Error, Result};
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_REMEMBERED_COORDINATOR_COUNT: usize = 16;
+
+/// Subscribers, each with the local time of its expiry.
+type Subscribers = Vec<(Option<Subscriber>, BootTime)>;
+
+fn convert_subscriptions(subscriptions: &[Subscription], now: BootTime) -> Subscribers {
+    let get_expiry = |subscription: &Subscription| now + subscription.remaining_time.min(PAGE_LEASE_DURATION);
+    subscriptions.iter().map(|subscription| (subscription.subscriber, get_expiry(subscription))).collect()
+}
+
+/// Returns the first success of `call`, or `None` at `deadline`.
+async fn repeat_until<T, E, F: Future<Output = Result<T, E>>>(
+    context: &Context,
+    deadline: BootTime,
+    call: impl Fn() -> F,
+) -> Option<T> {
+    let runtime = &context.runtime;
+    let calls = async {
+        loop {
+            if let Ok(result) = call().await {
+                return result;
+            }
+            runtime.sleep(RETRY_DELAY).await;
+        }
+    };
+    runtime.run_with_timeout(deadline - runtime.get_boot_time(), calls).await.ok()
+}
+
+#[derive(Clone, Default)]
+struct Change {
+    ranges: Vec<Range<u64>>,
+    size: SizeBound,
+    /// After this time no holder can be unaware of the change.
+    deadline: BootTime,
+}
+
+impl Change {
+    fn merge_change(&mut self, ranges: &[Range<u64>], size: SizeBound, deadline: BootTime) {
+        self.ranges.extend(ranges.iter().filter(|range| !range.is_empty()).cloned());
+        if self.ranges.len() > 2 * MAX_RECALLED_RANGE_COUNT {
+            self.ranges = coalesce_ranges(std::mem::take(&mut self.ranges));
+        }
+        (self.size, self.deadline) = (self.size.max(size), self.deadline.max(deadline));
+    }
+}
+
+type Deliveries = BTreeMap<Option<CoordinatorId>, Change>;
+
+#[derive(Default)]
+struct Batch {
+    deliveries: Deliveries,
+    /// Goes to the subscribers of the oldest objects, which are not known yet.
+    unaddressed: Option<Change>,
+    /// The time by which the leader's recalls have ended, if they must be awaited.
+    leader_deadline: Option<BootTime>,
+}
+
+impl Batch {
+    fn is_empty(&self) -> bool {
+        self.deliveries.is_empty() && self.unaddressed.is_none() && self.leader_deadline.is_none()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Publications {
+    next_batch: Batch,
+    started_count: u64,
+    finished_count: u64,
+    is_running: bool,
+    /// A size that all holders of each coordinator know.
+    published_sizes: BTreeMap<CoordinatorId, SizeBound>,
+    own_size: SizeBound,
+    /// The generation of the newest grant for writing.
+    writable_generation: Generation,
+    /// Set by such a grant, for the next change.
+    leader_deadline: Option<BootTime>,
+    newest_object: Option<ObjectId>,
+    /// Until then, holders can rely on subscriptions from before `newest_object` was created.
+    inheritance_end: BootTime,
+    /// Those subscriptions, once they are known.
+    inherited: Option<Subscribers>,
+}
+
+impl Publications {
+    /// Precedes any use of `grant`.
+    pub(super) fn record_grant(&mut self, grant: &LayoutGrant, now: BootTime) {
+        let generation = grant.capability.generation;
+        if grant.capability.mode == AccessMode::ReadWrite
+            && !grant.is_sealed
+            && generation > self.writable_generation
+        {
+            self.writable_generation = generation;
+            if grant.has_pending_page_recalls {
+                self.leader_deadline = Some(now + PAGE_LEASE_DURATION);
+            }
+        }
+        let newest_object = grant.routes.last().map(|route| route.object);
+        if newest_object > self.newest_object {
+            (self.newest_object, self.inheritance_end, self.inherited) =
+                (newest_object, now + PAGE_LEASE_DURATION, None);
+        }
+    }
+
+    fn address_change(
+        &self,
+        deliveries: &mut Deliveries,
+        subscribers: &Subscribers,
+        (ranges, size): (&[Range<u64>], SizeBound),
+        client: ClientId,
+        now: BootTime,
+    ) {
+        for &(subscriber, expiry) in subscribers.iter().filter(|(_, expiry)| now < *expiry) {
+            let mut ranges = ranges;
+            if let Some(Subscriber { coordinator, level, sole_client }) = subscriber {
+                ranges = if level == PageLeaseLevel::Size { &[] } else { ranges };
+                let is_size_known =
+                    self.published_sizes.get(&coordinator).is_some_and(|known| size <= *known);
+                if sole_client == Some(client) || (is_size_known && ranges.iter().all(Range::is_empty)) {
+                    continue;
+                }
+            }
+            let coordinator = subscriber.map(|subscriber| subscriber.coordinator);
+            deliveries.entry(coordinator).or_default().merge_change(ranges, size, expiry);
+        }
+    }
+}
+
+impl LayoutView {
+    /// Returns whether the file had other objects before `object` was created.
+    fn has_predecessor(&self, object: ObjectId) -> bool {
+        let oldest = self.frozen_objects.iter().chain(&self.objects).next().map(|oldest| oldest.route.object);
+        let mut components = self.layout.components.iter().map(|component| &component.objects);
+        !components.any(|objects| {
+            objects.contains(&object) && oldest.is_some_and(|oldest| objects.contains(&oldest))
+        })
+    }
+}
+
+impl OpenFile {
+    pub(super) fn get_own_size(&self) -> SizeBound {
+        self.publications.lock().own_size
+    }
+
+    /// Queues the recall of a mutation of `object`, which has changed `range` and extended the file to `size`.
+    pub(super) fn publish_mutation(
+        self: &Arc<Self>,
+        view: &LayoutView,
+        object: ObjectId,
+        (range, size): (Range<u64>, SizeBound),
+        subscriptions: &[Subscription],
+    ) {
+        let now = self.context.runtime.get_boot_time();
+        let mut subscribers = convert_subscriptions(subscriptions, now);
+        let ranges = std::slice::from_ref(&range);
+        self.update_batch(|state, batch| {
+            state.own_size = state.own_size.max(size);
+            batch.leader_deadline = batch.leader_deadline.max(state.leader_deadline.take());
+            if now < state.inheritance_end
+                && state.inherited.as_ref().is_none_or(|known| !known.is_empty())
+                && view.has_predecessor(object)
+            {
+                match &state.inherited {
+                    Some(inherited) => subscribers.extend(inherited),
+                    None => batch.unaddressed.get_or_insert_default().merge_change(
+                        ranges,
+                        size,
+                        state.inheritance_end,
+                    ),
+                }
+            }
+            state.address_change(&mut batch.deliveries, &subscribers, (ranges, size), self.context.id, now);
+        });
+    }
+
+    /// Queues the recall of a mutation that a predecessor has committed, and may not have published.
+    pub(super) fn publish_recovered_mutation(self: &Arc<Self>, range: Range<u64>, size: SizeBound) {
+        let deadline = self.context.runtime.get_boot_time() + PAGE_LEASE_DURATION;
+        self.update_batch(|_, batch| {
+            batch.leader_deadline = Some(deadline);
+            batch.unaddressed.get_or_insert_default().merge_change(
+                std::slice::from_ref(&range),
+                size,
+                deadline,
+            );
+        });
+    }
+
+    /// Recalls a truncate that is in effect from the holders at coordinators. The leader recalls its own.
+    pub(crate) async fn publish_truncate(context: &Arc<Context>, file: FileId) {
+        let deadline = context.runtime.get_boot_time() + PAGE_LEASE_DURATION;
+        let fetch_file = || async {
+            match Self::fetch_for_query(context, file).await {
+                // Nobody has a deleted file open.
+                Err(Error::File(FileError::StaleHandle | FileError::NotFound)) => Ok(None),
+                result => result.map(Some),
+            }
+        };
+        let Some(file) = repeat_until(context, deadline, fetch_file).await.flatten() else { return };
+        // A holder that hears of a later generation asks the objects what it has changed.
+        file.update_batch(|_, batch| {
+            batch.unaddressed.get_or_insert_default().merge_change(&[], SizeBound::default(), deadline)
+        });
+        file.wait_for_recalls().await
+    }
+
+    fn update_batch(self: &Arc<Self>, update: impl FnOnce(&mut Publications, &mut Batch)) {
+        let mut state = self.publications.lock();
+        let mut batch = std::mem::take(&mut state.next_batch);
+        update(&mut state, &mut batch);
+        let starts_task = !batch.is_empty() && !std::mem::replace(&mut state.is_running, true);
+        state.next_batch = batch;
+        drop(state);
+        if starts_task {
+            self.context.runtime.spawn(self.clone().run_publications());
+        }
+    }
+
+    /// Waits until every change that was committed before the call is recalled.
+    pub(crate) async fn wait_for_recalls(&self) {
+        let last_number = {
+            let state = self.publications.lock();
+            if !state.is_running {
+                return;
+            }
+            state.started_count + u64::from(!state.next_batch.is_empty())
+        };
+        loop {
+            let mut change = pin!(self.batch_finished.notified());
+            change.as_mut().enable();
+            if self.publications.lock().finished_count >= last_number {
+                return;
+            }
+            change.await;
+        }
+    }
+
+    fn take_batch(&self) -> Option<Batch> {
+        let mut state = self.publications.lock();
+        state.finished_count = state.started_count;
+        self.batch_finished.notify_waiters();
+        state.is_running = !state.next_batch.is_empty();
+        state.started_count += u64::from(state.is_running);
+        state.is_running.then(|| std::mem::take(&mut state.next_batch))
+    }
+
+    async fn run_publications(self: Arc<Self>) {
+        while let Some(Batch { mut deliveries, unaddressed, leader_deadline }) = self.take_batch() {
+            let wait_for_leader = async {
+                let Some(deadline) = leader_deadline else { return };
+                let session = self.context.sessions.get_current().map(|session| session.id);
+                let call = WaitForPageRecalls { session, file: self.id };
+                repeat_until(&self.context, deadline, || self.context.call_metadata(call.clone())).await;
+            };
+            let deliver_changes = async {
+                if let Some(change) = unaddressed {
+                    self.address_by_oldest_objects(change, &mut deliveries).await;
+                }
+                let deliver =
+                    |(coordinator, change)| self.deliver_change(coordinator, change, PageLeaseLevel::Pages);
+                join_all(deliveries.into_iter().map(deliver)).await;
+            };
+            futures::join!(wait_for_leader, deliver_changes);
+        }
+    }
+
+    async fn deliver_change(
+        &self,
+        coordinator: Option<CoordinatorId>,
+        change: Change,
+        level: PageLeaseLevel,
+    ) {
+        let (context, Change { ranges, size, deadline }) = (&self.context, change);
+        let Some(coordinator) = coordinator else {
+            return context.runtime.sleep(deadline - context.runtime.get_boot_time()).await;
+        };
+        let (capability, ranges) = (self.get_view().capability, coalesce_ranges(ranges));
+        let call = PublishChange { capability, coordinator, client: context.id, ranges, level, size };
+        let send_call = || context.transport.call(coordinator.address, Lane::Control, call.clone());
+        if let Some(size) = repeat_until(&self.context, deadline, send_call).await {
+            let sizes = &mut self.publications.lock().published_sizes;
+            if sizes.len() >= MAX_REMEMBERED_COORDINATOR_COUNT {
+                sizes.clear();
+            }
+            sizes.insert(coordinator, size);
+        }
+    }
+
+    async fn address_by_oldest_objects(self: &Arc<Self>, change: Change, deliveries: &mut Deliveries) {
+        let newest_object = self.publications.lock().newest_object;
+        let Some((generation, subscribers)) =
+            repeat_until(&self.context, change.deadline, || self.query_oldest_objects()).await
+        else {
+            return;
+        };
+        let mut state = self.publications.lock();
+        let size = change.size.max(SizeBound { generation, size: 0 });
+        let now = self.context.runtime.get_boot_time();
+        state.address_change(deliveries, &subscribers, (&change.ranges, size), self.context.id, now);
+        if state.newest_object == newest_object {
+            state.inherited = Some(subscribers);
+        }
+    }
+
+    /// Returns a generation that was current during the call, and every subscriber that has subscribed at all objects
+    /// of that generation or an earlier one.
+    async fn query_oldest_objects(self: &Arc<Self>) -> Result<(Generation, Subscribers)> {
+        'layout: loop {
+            let mut view = self.get_view();
+            if view.objects.is_empty() {
+                view = self.fetch_view(None).await?;
+            }
+            let mut subscribers = Subscribers::new();
+            for oldest in view.objects.first().into_iter().chain(view.frozen_objects.first()) {
+                match self.stat_object(&view, oldest.route.object).await {
+                    Ok(Some((_, stat))) => subscribers.extend(convert_subscriptions(
+                        &stat.subscriptions,
+                        self.context.runtime.get_boot_time(),
+                    )),
+                    Ok(None) | Err(Error::ObjectFreed { .. }) => continue 'layout,
+                    Err(error) => return Err(error),
+                }
+            }
+            return Ok((view.get_generation(), subscribers));
+        }
+    }
+}

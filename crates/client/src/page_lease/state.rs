@@ -1,0 +1,318 @@
+//! What one holder of a page lease may cache and until when, as a state machine without I/O.
+//!
+//! The leader and a coordinator can protect a lease at the same time. Each extends it only after the recalls that
+//! it has reported were issued, and an unfinished recall keeps the deadline that the lease had before it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use stripefs_layout::{BootTime, ClientId};
+use stripefs_protocol::page_lease::*;
+use stripefs_protocol::timing::{PAGE_LEASE_DURATION, SUBSCRIPTION_INTERVAL};
+
+use super::{PageRecall, get_deadline};
+
+const LEVEL_COUNT: usize = PageLeaseLevel::WritablePages as usize + 1;
+/// A holder subscribes by itself once the shared subscriptions would protect it for less than this.
+const SHARED_RESERVE: Duration = Duration::from_millis(1250);
+
+/// What all objects of one generation have answered to a subscription.
+pub(crate) struct ObjectReplies {
+    pub(crate) subscriber: Subscriber,
+    pub(crate) send_time: BootTime,
+    /// A time on the coordinator's clock that preceded `send_time`.
+    pub(crate) coordinator_time: BootTime,
+    pub(crate) size: SizeBound,
+    pub(crate) is_sealed: bool,
+    /// The size that this client's own changes have reached.
+    pub(crate) own_size: SizeBound,
+    pub(crate) replies: Vec<Subscribed>,
+}
+
+/// A lease at one coordinator.
+struct Enrollment {
+    /// The last reply, without its ranges.
+    reply: Recalls,
+    /// The level that the coordinator has accepted.
+    level: PageLeaseLevel,
+    /// The level and deadline of the last poll whose recalls were issued.
+    poll: Option<(PageLeaseLevel, BootTime)>,
+    /// The subscriber and send time of the last subscription.
+    subscription: Option<(Subscriber, BootTime)>,
+    shared_deadline: BootTime,
+    is_report_requested: bool,
+    report: Option<SubscriptionReport>,
+    issued_round: u64,
+    /// Each round that is issued and not acknowledged, with the number of the last recall before its end.
+    pending_rounds: VecDeque<(u64, u64)>,
+    acknowledged_round: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct LeaseState {
+    pub(crate) requested_level: Option<PageLeaseLevel>,
+    /// The highest level that the cache relies on.
+    used_level: Option<PageLeaseLevel>,
+    deadlines: [BootTime; LEVEL_COUNT],
+    /// The last generation in which every earlier change was recalled, and the size that the cache knows.
+    known_size: SizeBound,
+    is_lost: bool,
+    pub(crate) loss_count: u64,
+    /// The number of each unfinished recall, with the deadline by which it must finish.
+    pending_recalls: BTreeMap<u64, Option<BootTime>>,
+    pub(crate) last_recall_number: u64,
+    enrollment: Option<Enrollment>,
+    /// Recalls to pass to the cache, each with its number.
+    pub(crate) outputs: Vec<(u64, PageRecall)>,
+}
+
+impl LeaseState {
+    fn get_level_deadline(&self, level: PageLeaseLevel) -> BootTime {
+        self.pending_recalls.values().flatten().copied().fold(self.deadlines[level as usize], Ord::min)
+    }
+
+    /// Returns `None` if the cache relies on nothing.
+    pub(crate) fn get_deadline(&self) -> Option<BootTime> {
+        Some(self.get_level_deadline(self.used_level.filter(|_| !self.is_lost)?))
+    }
+
+    pub(crate) fn get_known_size(&self) -> SizeBound {
+        self.known_size
+    }
+
+    /// Returns whether the cache may now rely on `level`.
+    pub(crate) fn use_level(&mut self, level: PageLeaseLevel, now: BootTime) -> bool {
+        self.requested_level = self.requested_level.max(Some(level));
+        let level = self.used_level.map_or(level, |used| used.max(level));
+        let is_valid = !self.is_lost && now < self.get_level_deadline(level);
+        if is_valid {
+            self.used_level = Some(level);
+        }
+        is_valid
+    }
+
+    pub(crate) fn check_expiry(&mut self, now: BootTime) {
+        if self.get_deadline().is_some_and(|deadline| deadline <= now) {
+            (self.is_lost, self.loss_count) = (true, self.loss_count + 1);
+            self.pending_recalls.values_mut().for_each(|deadline| *deadline = None);
+            self.deadlines = Default::default();
+            self.issue_recall(PageRecall {
+                ranges: vec![WHOLE_FILE],
+                is_lost: true,
+                ..PageRecall::default()
+            });
+        }
+    }
+
+    fn issue_recall(&mut self, mut recall: PageRecall) {
+        let Some(level) = self.used_level else { return };
+        if level == PageLeaseLevel::Size && !recall.is_lost {
+            recall.ranges.clear();
+        }
+        if recall != PageRecall::default() {
+            self.last_recall_number += 1;
+            self.pending_recalls.insert(self.last_recall_number, self.get_deadline());
+            self.outputs.push((self.last_recall_number, recall));
+        }
+    }
+
+    pub(crate) fn finish_recall(&mut self, number: u64) {
+        self.pending_recalls.remove(&number);
+    }
+
+    pub(crate) fn has_finished_recalls(&self, last_number: u64) -> bool {
+        self.pending_recalls.range(..=last_number).next().is_none()
+    }
+
+    /// Extends `level` and the lower ones. Every change that may have returned must have been recalled.
+    pub(crate) fn extend_lease(&mut self, level: PageLeaseLevel, deadline: BootTime, now: BootTime) {
+        self.deadlines[..=level as usize].iter_mut().for_each(|known| *known = deadline.max(*known));
+        if self.is_lost && Some(level) >= self.used_level && now < deadline {
+            self.issue_recall(PageRecall { size: Some(self.known_size.size), ..PageRecall::default() });
+            self.is_lost = false;
+        }
+    }
+
+    /// Recalls `ranges`, and the growth to `size` if that is in the known generation.
+    pub(crate) fn recall_growth(&mut self, size: SizeBound, mut ranges: Vec<Range<u64>>) {
+        let has_grown = size.generation == self.known_size.generation && size > self.known_size;
+        if has_grown {
+            // The last page has zeros after the old size, where an append's overflow may now be.
+            ranges.push(self.known_size.size..size.size);
+            self.known_size = size;
+        }
+        let (ranges, size) = (coalesce_ranges(ranges), has_grown.then_some(size.size));
+        self.issue_recall(PageRecall { ranges, size, ..PageRecall::default() });
+    }
+
+    /// Precedes the use of a lease that the leader granted when the file had `size`.
+    pub(crate) fn adopt_leader_lease(&mut self, size: SizeBound) {
+        // No other client has changed the file since the grant, but anything may have happened before it.
+        if size.generation > self.known_size.generation {
+            self.known_size = size;
+            let size = Some(size.size);
+            self.issue_recall(PageRecall {
+                ranges: vec![WHOLE_FILE],
+                size,
+                truncate_offset: size,
+                is_lost: false,
+            });
+        }
+    }
+
+    pub(crate) fn leave_coordinator(&mut self) {
+        self.enrollment = None;
+    }
+
+    /// Returns what the next poll tells the coordinator.
+    pub(crate) fn take_progress(&mut self) -> Option<HolderProgress> {
+        let first_pending = self.pending_recalls.keys().next().copied().unwrap_or(u64::MAX);
+        let enrollment = self.enrollment.as_mut()?;
+        while let Some((round, _)) =
+            enrollment.pending_rounds.pop_front_if(|(_, number)| *number < first_pending)
+        {
+            enrollment.acknowledged_round = round;
+        }
+        let (coordinator, acknowledged_round) = (enrollment.reply.coordinator, enrollment.acknowledged_round);
+        Some(HolderProgress { coordinator, acknowledged_round, report: enrollment.report.take() })
+    }
+
+    pub(crate) fn has_report(&self) -> bool {
+        self.enrollment.as_ref().is_some_and(|enrollment| enrollment.report.is_some())
+    }
+
+    /// Returns the number of the last recall that the next poll would acknowledge.
+    pub(crate) fn get_awaited_recall(&self) -> u64 {
+        let last_round = self.enrollment.as_ref().and_then(|enrollment| enrollment.pending_rounds.back());
+        last_round.map_or(0, |(_, number)| *number)
+    }
+
+    /// Records a reply to a poll with `level`. [`Self::apply_recalls`] follows.
+    pub(crate) fn record_poll_reply(&mut self, level: PageLeaseLevel, reply: &Recalls) {
+        let reply = Recalls { ranges: Vec::new(), ..*reply };
+        self.enrollment.take_if(|enrollment| enrollment.reply.coordinator != reply.coordinator);
+        let enrollment = self.enrollment.get_or_insert_with(|| Enrollment {
+            reply: reply.clone(),
+            level,
+            poll: None,
+            subscription: None,
+            shared_deadline: BootTime::default(),
+            is_report_requested: false,
+            report: None,
+            issued_round: 0,
+            pending_rounds: VecDeque::new(),
+            acknowledged_round: 0,
+        });
+        enrollment.is_report_requested |= reply.requests_report;
+        (enrollment.reply, enrollment.level) = (reply, level);
+    }
+
+    /// Returns whether a subscription has succeeded in the generation of the last reply, or in a later one. Only
+    /// the objects know whether a truncate came with that generation.
+    pub(crate) fn can_apply_recalls(&self) -> bool {
+        self.enrollment.as_ref().is_some_and(|enrollment| {
+            enrollment.subscription.is_some()
+                && enrollment.reply.size.generation <= self.known_size.generation
+        })
+    }
+
+    pub(crate) fn apply_recalls(&mut self, reply: Recalls, send_time: BootTime, now: BootTime) {
+        let Some(is_new) = self.enrollment.as_ref().map(|enrollment| reply.round > enrollment.issued_round)
+        else {
+            return;
+        };
+        self.recall_growth(reply.size, if is_new { reply.ranges } else { Vec::new() });
+        let Some(enrollment) = &mut self.enrollment else { return };
+        if is_new {
+            enrollment.issued_round = reply.round;
+            enrollment.pending_rounds.push_back((reply.round, self.last_recall_number));
+        }
+        enrollment.poll = Some((enrollment.level, get_deadline(send_time, PAGE_LEASE_DURATION)));
+        if reply.size.generation == self.known_size.generation {
+            let deadline = get_deadline(send_time, reply.shared_subscription_time.min(PAGE_LEASE_DURATION));
+            enrollment.shared_deadline = enrollment.shared_deadline.max(deadline);
+        }
+        self.extend_by_enrollment(now);
+    }
+
+    /// Returns the subscriber of the next subscription, a time on the coordinator's clock, and when it is due.
+    pub(crate) fn plan_subscription(&self, client: ClientId) -> Option<(Subscriber, BootTime, BootTime)> {
+        let enrollment = self.enrollment.as_ref()?;
+        let Enrollment { ref reply, level, .. } = *enrollment;
+        let sole_client = (!reply.is_shared).then_some(client);
+        let due_time = match enrollment.subscription {
+            Some((last, send_time))
+                if last.level == level && self.can_apply_recalls() && !enrollment.is_report_requested =>
+            {
+                let own_time = send_time + SUBSCRIPTION_INTERVAL;
+                let shared_time =
+                    enrollment.shared_deadline.0.saturating_sub(SHARED_RESERVE.as_nanos() as u64);
+                if level == PageLeaseLevel::Size { own_time.max(BootTime(shared_time)) } else { own_time }
+            }
+            _ => BootTime::default(),
+        };
+        Some((Subscriber { coordinator: reply.coordinator, level, sole_client }, reply.time, due_time))
+    }
+
+    pub(crate) fn apply_subscription(&mut self, objects: ObjectReplies, now: BootTime) {
+        let ObjectReplies { subscriber, send_time, coordinator_time, size, is_sealed, own_size, replies } =
+            objects;
+        let known_size = self.known_size;
+        let mut ranges = Vec::new();
+        if !is_sealed || size.generation != known_size.generation {
+            ranges.extend(
+                replies.iter().flat_map(|reply| reply.changed_ranges.clone().unwrap_or(vec![WHOLE_FILE])),
+            );
+        }
+        if size.generation > known_size.generation {
+            let get_offset =
+                |reply: &Subscribed| reply.attributes.get_truncate_offset_since(known_size.generation);
+            let truncate_offset = replies.iter().map(get_offset).min().filter(|offset| *offset < u64::MAX);
+            ranges.push(
+                truncate_offset
+                    .map_or(known_size.size..size.size, |offset| offset.min(known_size.size)..u64::MAX),
+            );
+            self.known_size = size;
+            let size = (truncate_offset.is_some() || size.size != known_size.size).then_some(size.size);
+            self.issue_recall(PageRecall {
+                ranges: coalesce_ranges(ranges),
+                size,
+                truncate_offset,
+                is_lost: false,
+            });
+        } else {
+            self.recall_growth(if size <= own_size { known_size } else { size }, ranges);
+        }
+        let Some(enrollment) = self.enrollment.as_mut() else { return };
+        if enrollment.reply.coordinator == subscriber.coordinator {
+            enrollment.subscription = Some((subscriber, send_time));
+            if std::mem::take(&mut enrollment.is_report_requested) && subscriber.sole_client.is_none() {
+                enrollment.report = Some(SubscriptionReport { start_time: coordinator_time, size });
+            }
+            self.extend_by_enrollment(now);
+        }
+    }
+
+    fn extend_by_enrollment(&mut self, now: BootTime) {
+        let Some(Enrollment { poll: Some(poll), subscription: Some(subscription), shared_deadline, .. }) =
+            self.enrollment
+        else {
+            return;
+        };
+        let ((level, poll_deadline), (subscriber, send_time)) = (poll, subscription);
+        let own_deadline = get_deadline(send_time, PAGE_LEASE_DURATION);
+        self.extend_lease(PageLeaseLevel::Size, poll_deadline.min(shared_deadline), now);
+        self.extend_lease(level.min(subscriber.level), poll_deadline.min(own_deadline), now);
+    }
+
+    /// Returns whether the coordinator protects all that was requested, so that earlier protection can end.
+    pub(crate) fn is_enrolled(&self) -> bool {
+        self.enrollment
+            .as_ref()
+            .and_then(|enrollment| enrollment.poll.zip(enrollment.subscription))
+            .is_some_and(|((level, _), (subscriber, _))| {
+                Some(level.min(subscriber.level)) >= self.requested_level
+            })
+    }
+}

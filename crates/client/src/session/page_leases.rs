@@ -1,0 +1,201 @@
+//! The page leases that the metadata leader has granted. They are part of the layout locks, and last
+//! `PAGE_LEASE_DURATION` from each renewal of the session that does not recall them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stripefs_layout::{BootTime, FileId, Generation};
+use stripefs_protocol::metadata::{LayoutGrant, Renewal};
+use stripefs_protocol::page_lease::SizeBound;
+use stripefs_protocol::timing::{PAGE_LEASE_DURATION, PAGE_LEASE_POLL_INTERVAL, SESSION_POLL_INTERVAL};
+
+use super::layout_locks::LayoutLockTable;
+use crate::context::Context;
+use crate::page_lease::get_deadline;
+
+/// How much later than the leader's hold time a renewal may return before it is overdue.
+const RENEWAL_SLACK: Duration = Duration::from_millis(300);
+
+struct Reference {
+    number: u64,
+    generation: Generation,
+    /// `Some` once it is recalled: the deadline that it had then.
+    final_deadline: Option<BootTime>,
+}
+
+/// One file's part.
+#[derive(Default)]
+pub(super) struct FileLeases {
+    /// A lease that is not recalled, with the file's size at its grant.
+    available: Option<SizeBound>,
+    references: Vec<Reference>,
+    /// The leases of earlier generations are recalled.
+    recalled_generation: Generation,
+    /// The value of [`SessionLeases::event_count`] after which no update of this file was sent.
+    pub(super) last_event: u64,
+}
+
+impl FileLeases {
+    pub(super) fn new(session: &SessionLeases) -> Self {
+        Self { last_event: session.event_count, ..Self::default() }
+    }
+
+    /// Returns the generation of the oldest lease in use. Leaving a recalled one out acknowledges the recall.
+    pub(super) fn get_oldest_generation(&self) -> Option<Generation> {
+        let references = self.references.iter().map(|reference| reference.generation);
+        references.chain(self.available.map(|lease| lease.generation)).min()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct SessionLeases {
+    deadline: BootTime,
+    /// If no renewal has returned by then, the leases may be about to expire.
+    overdue_time: BootTime,
+    /// Counts the renewals with updates, and the recalls on files that are not open.
+    pub(super) event_count: u64,
+    reference_count: usize,
+    last_reference_number: u64,
+}
+
+/// Is taken before a request that can grant a lease. An update that is sent while the grant is on its way does not
+/// list the lease, and can end it. The grant is then not used.
+#[derive(Clone, Copy)]
+pub(crate) struct GrantTicket(Option<u64>);
+
+impl LayoutLockTable {
+    /// The caller holds a reference to the file's layout lock.
+    pub(crate) fn record_page_lease(&mut self, grant: &LayoutGrant, ticket: GrantTicket) {
+        let lease = SizeBound { generation: grant.capability.generation, size: grant.size };
+        if let Some(entry) = self.entries.get_mut(&grant.capability.file).map(|entry| &mut entry.page_leases)
+            && grant.has_page_lease
+            && ticket.0.is_some_and(|event_count| entry.last_event <= event_count)
+            && lease.generation >= entry.recalled_generation
+        {
+            entry.available = entry.available.max(Some(lease));
+        }
+    }
+
+    pub(super) fn uses_page_leases(&self) -> bool {
+        self.page_leases.reference_count > 0
+    }
+
+    pub(crate) fn is_renewal_overdue(&self, now: BootTime) -> bool {
+        now >= self.page_leases.overdue_time
+    }
+
+    /// Applies the `recalls` of a renewal, and then extends the other leases. Returns whether a recall can be
+    /// acknowledged at once.
+    fn renew_page_leases(
+        &mut self,
+        recalls: &[(FileId, Generation)],
+        send_time: BootTime,
+        now: BootTime,
+    ) -> bool {
+        let mut has_acknowledgement = false;
+        for &(file, generation) in recalls {
+            let mut is_in_use = false;
+            if let Some(entry) = self.entries.get_mut(&file).map(|entry| &mut entry.page_leases) {
+                entry.recalled_generation = entry.recalled_generation.max(generation);
+                entry.available.take_if(|lease| lease.generation < generation);
+                for reference in
+                    entry.references.iter_mut().filter(|reference| reference.generation < generation)
+                {
+                    reference.final_deadline.get_or_insert(self.page_leases.deadline);
+                    is_in_use = true;
+                }
+            } else {
+                self.page_leases.event_count += 1;
+            }
+            if !is_in_use {
+                self.changed_files.insert(file);
+                has_acknowledgement = true;
+            }
+        }
+        let hold_time =
+            if self.uses_page_leases() { PAGE_LEASE_POLL_INTERVAL } else { SESSION_POLL_INTERVAL };
+        self.page_leases.deadline = get_deadline(send_time, PAGE_LEASE_DURATION);
+        self.page_leases.overdue_time = now + hold_time + RENEWAL_SLACK;
+        has_acknowledgement
+    }
+}
+
+impl Context {
+    pub(super) fn apply_page_renewal(&self, renewal: &Renewal, send_time: BootTime) {
+        // A leader that does not know the leases extends none.
+        if renewal.id.is_none() {
+            return;
+        }
+        let mut table = self.sessions.layout_locks.lock();
+        if table.renew_page_leases(&renewal.page_recalls, send_time, self.runtime.get_boot_time()) {
+            self.sessions.recall_acknowledged.notify_one();
+        }
+        let files: Vec<_> =
+            renewal.page_recalls.iter().filter_map(|(file, _)| table.get_file(*file)).collect();
+        drop(table);
+        files.iter().for_each(|file| file.lease_changed.notify_waiters());
+    }
+
+    pub(crate) fn create_grant_ticket(&self) -> GrantTicket {
+        let table = self.sessions.layout_locks.lock();
+        GrantTicket((!table.is_reasserting()).then_some(table.page_leases.event_count))
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct LeaderLeaseStatus {
+    pub(crate) deadline: BootTime,
+    /// `None` once the lease is recalled.
+    pub(crate) overdue_time: Option<BootTime>,
+}
+
+/// Keeps a recall of the lease unacknowledged until it is dropped. Its owner holds the file's layout lock.
+pub(crate) struct LeaderLease {
+    context: Arc<Context>,
+    file: FileId,
+    number: u64,
+    /// The file's generation and size at the grant.
+    pub(crate) size: SizeBound,
+}
+
+impl LeaderLease {
+    /// Returns the lease on `file` that is granted and not recalled.
+    pub(crate) fn find_available(context: &Arc<Context>, file: FileId) -> Option<Self> {
+        let table = &mut *context.sessions.layout_locks.lock();
+        let entry = &mut table.entries.get_mut(&file)?.page_leases;
+        let size = entry.available?;
+        table.page_leases.reference_count += 1;
+        table.page_leases.last_reference_number += 1;
+        let number = table.page_leases.last_reference_number;
+        entry.references.push(Reference { number, generation: size.generation, final_deadline: None });
+        Some(Self { context: context.clone(), file, number, size })
+    }
+
+    pub(crate) fn get_status(&self) -> LeaderLeaseStatus {
+        let table = self.context.sessions.layout_locks.lock();
+        let mut references =
+            table.entries.get(&self.file).into_iter().flat_map(|entry| &entry.page_leases.references);
+        let reference = references.find(|reference| reference.number == self.number);
+        match reference.map_or(Some(BootTime::default()), |reference| reference.final_deadline) {
+            Some(deadline) => LeaderLeaseStatus { deadline, overdue_time: None },
+            None => LeaderLeaseStatus {
+                deadline: table.page_leases.deadline,
+                overdue_time: Some(table.page_leases.overdue_time),
+            },
+        }
+    }
+}
+
+impl Drop for LeaderLease {
+    fn drop(&mut self) {
+        let table = &mut *self.context.sessions.layout_locks.lock();
+        table.page_leases.reference_count -= 1;
+        let Some(entry) = table.entries.get_mut(&self.file) else { return };
+        let references = &mut entry.page_leases.references;
+        let own = references.extract_if(.., |reference| reference.number == self.number).next();
+        if own.is_some_and(|reference| reference.final_deadline.is_some()) {
+            table.changed_files.insert(self.file);
+            self.context.sessions.recall_acknowledged.notify_one();
+        }
+    }
+}

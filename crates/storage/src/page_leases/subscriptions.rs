@@ -1,0 +1,169 @@
+//! The subscriptions of one replica. They are in memory only, and travel with the replication messages, so that
+//! every primary knows those that an earlier one has confirmed.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use stripefs_layout::{BootTime, ClientId, Epoch, ReplicaId};
+use stripefs_protocol::object::{ObjectConfiguration, PriorWriteSet};
+use stripefs_protocol::page_lease::*;
+use stripefs_protocol::peer::{MemberMessage, PeerBody, PeerMessage, PrimaryMessage};
+use stripefs_protocol::timing::PAGE_LEASE_DURATION;
+
+/// A holder whose cursor is older than this many changes drops all of its pages.
+const MAX_LOGGED_CHANGE_COUNT: usize = 4096;
+
+/// When this server last started.
+#[derive(Clone, Copy)]
+pub(crate) struct ServerStart {
+    pub registration: Epoch,
+    pub time: BootTime,
+}
+
+/// The changes that this replica has acknowledged as the primary of one epoch.
+struct ChangeLog {
+    id: u64,
+    epoch: Epoch,
+    change_count: u64,
+    changes: VecDeque<(ClientId, Range<u64>)>,
+}
+
+pub(crate) struct Subscriptions {
+    start: ServerStart,
+    expiries: BTreeMap<Option<Subscriber>, BootTime>,
+    /// The epoch that this replica was last told to activate.
+    configured_epoch: Epoch,
+    /// The write sets before that epoch. Once a member of one has answered, it has the time until which the
+    /// best informed of them may lack a subscription.
+    prior_write_sets: Vec<(PriorWriteSet, Option<BootTime>)>,
+    log: Option<ChangeLog>,
+}
+
+impl Subscriptions {
+    pub fn new(start: ServerStart) -> Self {
+        let (expiries, configured_epoch, prior_write_sets, log) = Default::default();
+        Self { start, expiries, configured_epoch, prior_write_sets, log }
+    }
+
+    fn extend_expiry(&mut self, subscriber: Option<Subscriber>, expiry: BootTime) {
+        let known_expiry = self.expiries.entry(subscriber).or_default();
+        *known_expiry = expiry.max(*known_expiry);
+    }
+
+    fn get_forgotten_expiry(&self) -> BootTime {
+        self.prior_write_sets.iter().filter_map(|(_, expiry)| *expiry).max().unwrap_or_default()
+    }
+
+    pub fn list_unexpired(&self, now: BootTime) -> Vec<Subscription> {
+        let known = self.expiries.iter().map(|(&subscriber, &expiry)| (subscriber, expiry));
+        known
+            .chain([(None, self.get_forgotten_expiry())])
+            .filter(|(_, expiry)| now < *expiry)
+            .map(|(subscriber, expiry)| Subscription { subscriber, remaining_time: expiry - now })
+            .collect()
+    }
+
+    /// Precedes the confirmation of a [`Subscribe`] request, which thus carries it to the write set.
+    pub fn add_subscriber(&mut self, subscriber: Subscriber, now: BootTime) {
+        self.expiries.retain(|_, expiry| now < *expiry);
+        self.extend_expiry(Some(subscriber), now + PAGE_LEASE_DURATION);
+    }
+
+    /// Precedes the fencing for `configuration`, whose primary is this replica.
+    pub fn begin_epoch(&mut self, configuration: &ObjectConfiguration) {
+        if configuration.epoch <= self.configured_epoch {
+            return;
+        }
+        self.extend_expiry(None, self.get_forgotten_expiry());
+        self.configured_epoch = configuration.epoch;
+        self.prior_write_sets =
+            configuration.prior_write_sets.iter().map(|set| (set.clone(), None)).collect();
+        if let Some(primary) = configuration.write_set.first() {
+            let forgotten_expiry = self.start.time + PAGE_LEASE_DURATION;
+            self.record_witness(primary.location.replica, self.start.registration, forgotten_expiry);
+        }
+    }
+
+    /// `replica` has told its subscriptions. Those from before `registration` can last until `forgotten_expiry`.
+    fn record_witness(&mut self, replica: ReplicaId, registration: Epoch, forgotten_expiry: BootTime) {
+        for (set, expiry) in &mut self.prior_write_sets {
+            if set.members.iter().any(|member| member.location.replica == replica) {
+                let own_expiry =
+                    if registration <= set.epoch { BootTime::default() } else { forgotten_expiry };
+                *expiry = Some(expiry.map_or(own_expiry, |other| other.min(own_expiry)));
+            }
+        }
+    }
+
+    pub fn create_handover(&self, message: &PeerMessage, now: BootTime) -> SubscriptionHandover {
+        match message.body {
+            PeerBody::ToMember(PrimaryMessage::Confirm { .. } | PrimaryMessage::Activate(_)) => {
+                SubscriptionHandover { subscriptions: self.list_unexpired(now), restart: None }
+            }
+            PeerBody::ToPrimary(MemberMessage::Fenced(_)) => SubscriptionHandover {
+                subscriptions: self.list_unexpired(now),
+                restart: Some((self.start.registration, self.start.time + PAGE_LEASE_DURATION - now)),
+            },
+            _ => SubscriptionHandover::default(),
+        }
+    }
+
+    /// Precedes the handling of `message`.
+    pub fn apply_handover(&mut self, message: &PeerMessage, handover: SubscriptionHandover, now: BootTime) {
+        if !handover.subscriptions.is_empty() {
+            self.expiries.retain(|_, expiry| now < *expiry);
+        }
+        for Subscription { subscriber, remaining_time } in handover.subscriptions {
+            self.extend_expiry(subscriber, now + remaining_time.min(PAGE_LEASE_DURATION));
+        }
+        if let Some((registration, remaining_time)) = handover.restart
+            && message.epoch == self.configured_epoch
+        {
+            self.record_witness(
+                message.from.replica,
+                registration,
+                now + remaining_time.min(PAGE_LEASE_DURATION),
+            );
+        }
+    }
+
+    /// Precedes the reply to a mutation.
+    pub fn record_change(&mut self, client: ClientId, range: Range<u64>, now: BootTime) {
+        let Some(log) = &mut self.log else { return };
+        let has_pages = |subscriber: Subscriber| subscriber.level >= PageLeaseLevel::Pages;
+        if !self
+            .expiries
+            .iter()
+            .any(|(subscriber, expiry)| now < *expiry && subscriber.is_some_and(has_pages))
+        {
+            return self.log = None;
+        }
+        log.change_count += 1;
+        log.changes.push_back((client, range));
+        log.changes.drain(..log.changes.len().saturating_sub(MAX_LOGGED_CHANGE_COUNT));
+    }
+
+    /// Returns the current cursor, and what clients other than `client` have changed since `cursor`, if known.
+    pub fn list_changes(
+        &mut self,
+        epoch: Epoch,
+        client: ClientId,
+        cursor: Option<ChangeCursor>,
+        create_log_id: impl FnOnce() -> u64,
+    ) -> (ChangeCursor, Option<Vec<Range<u64>>>) {
+        // Another replica may have been the primary in between.
+        self.log.take_if(|log| log.epoch != epoch);
+        let create_log =
+            || ChangeLog { id: create_log_id(), epoch, change_count: 0, changes: VecDeque::new() };
+        let log = self.log.get_or_insert_with(create_log);
+        let first_index = cursor
+            .filter(|cursor| cursor.log == log.id)
+            .and_then(|cursor| log.change_count.checked_sub(cursor.change_count))
+            .and_then(|new_count| log.changes.len().checked_sub(usize::try_from(new_count).ok()?));
+        let ranges = first_index.map(|index| {
+            let changes = log.changes.range(index..).filter(|(writer, _)| *writer != client);
+            coalesce_ranges(changes.map(|(_, range)| range.clone()).collect())
+        });
+        (ChangeCursor { log: log.id, change_count: log.change_count }, ranges)
+    }
+}
