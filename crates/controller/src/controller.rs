@@ -103,7 +103,9 @@ impl Controller {
             store,
             locks,
             capability_key,
-            cluster: RwLock::new(ClusterMap::new(options.repair_grace_period)),
+            cluster: RwLock::new(
+                ClusterMap::new(options.repair_grace_period).with_defect(options.space_defect),
+            ),
             mailboxes: Mutex::default(),
             file_reservations: Mutex::default(),
             slots: TargetSlots::new(options.target_slot_count),

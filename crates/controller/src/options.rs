@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stripefs_planning::cluster::SpaceDefect;
 use stripefs_protocol::archive::TierLocation;
 
 /// A safety rule to break on purpose.
@@ -60,6 +61,8 @@ pub struct ControllerOptions {
     /// Backs off without cause, about once in this many steps of a mirroring migration.
     #[cfg(feature = "fault-injection")]
     pub random_back_off_interval: Option<u64>,
+    /// Has no effect without the `fault-injection` feature.
+    pub space_defect: Option<SpaceDefect>,
     #[cfg(feature = "fault-injection")]
     pub rollback_defect: Option<RollbackDefect>,
 }
@@ -89,6 +92,7 @@ impl Default for ControllerOptions {
             skips_server_discovery: false,
             #[cfg(feature = "fault-injection")]
             random_back_off_interval: None,
+            space_defect: None,
             #[cfg(feature = "fault-injection")]
             rollback_defect: None,
         }

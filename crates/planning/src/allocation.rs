@@ -94,7 +94,12 @@ fn choose_write_sets(
     if copy_count >= usize::from(min_copies.max(1)) {
         Ok(write_sets)
     } else if candidates.has_full_target() {
-        Err(FileError::NoSpace.into())
+        let cluster = candidates.cluster;
+        Err(if cluster.pools.values().any(|pool| cluster.has_recent_deletion(pool)) {
+            MetadataError::Unavailable("the space of deleted replicas is not reported yet".into())
+        } else {
+            FileError::NoSpace.into()
+        })
     } else {
         Err(MetadataError::Unavailable(format!(
             "writes need {min_copies} failure domains, and storage servers are up in {copy_count}"

@@ -15,6 +15,7 @@ use stripefs_layout::MIB;
 use stripefs_metadata::{
     ControllerOptions, LeaseDefect, MetadataOptions, MetadataService, MetadataStateMachine,
 };
+use stripefs_planning::cluster::SpaceDefect;
 use stripefs_protocol::archive::TierLocation;
 use stripefs_rpc::MetadataClient;
 use stripefs_storage::{StorageOptions, StorageServer};
@@ -22,6 +23,7 @@ use stripefs_storage::{StorageOptions, StorageServer};
 use crate::administration::archive::HEALTHY_TIER;
 use crate::platform::{Disk, DiskObserver, Executor, Host, Network, Process, Random};
 use crate::report::Recorder;
+use crate::space::draw_ample_capacity;
 use crate::{Defect, Violation};
 
 /// Two domains remain when one server drains and another fails.
@@ -89,6 +91,12 @@ impl Cluster {
                 skips_chunk_verification: defect == Some(Defect::SkipChunkVerification),
                 skips_outage_survey: defect == Some(Defect::SkipOutageSurvey),
                 skips_server_discovery: defect == Some(Defect::SkipServerDiscovery),
+                space_defect: match defect {
+                    Some(Defect::ReplaceLastCompleteMember) => Some(SpaceDefect::ReplaceLastCompleteMember),
+                    Some(Defect::UseDrainedTargets) => Some(SpaceDefect::UseDrainedTargets),
+                    Some(Defect::KeepPoolFull) => Some(SpaceDefect::KeepPoolFull),
+                    _ => None,
+                },
                 ..ControllerOptions::default()
             },
             processes: Mutex::default(),
@@ -129,6 +137,7 @@ impl Cluster {
 
     pub fn create_disk(&self, server_index: usize) -> Arc<Disk> {
         let store = MemoryStore::new(self.get_random().draw_number(0..u128::MAX));
+        store.set_capacity(draw_ample_capacity(self.get_random()));
         Disk::new(store, Host::Storage(server_index), self.observer.clone())
     }
 

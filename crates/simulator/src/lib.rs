@@ -10,6 +10,7 @@
 //! | `cluster`, `election` | The servers, and a model of Raft's elections |
 //! | `workload`, `administration` | What clients and administrators do |
 //! | `faults` | What goes wrong |
+//! | `space` | Disks that fill up |
 //! | `scenario` | The phases of a run |
 //! | `history`, `checks` | What clients saw, and whether it is allowed |
 
@@ -22,6 +23,7 @@ mod history;
 mod platform;
 mod report;
 mod scenario;
+mod space;
 mod workload;
 
 use std::ops::{ControlFlow, Range};
@@ -45,6 +47,9 @@ pub enum Defect {
     SkipLeaseRecallWait,
     SkipLeaseGracePeriod,
     SkipEvictionWait,
+    ReplaceLastCompleteMember,
+    UseDrainedTargets,
+    KeepPoolFull,
     SkipChunkVerification,
     SkipOutageSurvey,
     SkipServerDiscovery,
@@ -57,6 +62,8 @@ pub struct Options {
     pub defect: Option<Defect>,
     /// Injects only this kind of fault, several at a time.
     pub fault: Option<Fault>,
+    /// Fills the cluster in every seed, instead of in some.
+    pub fills_cluster: bool,
 }
 
 /// Runs one seed on the current thread.

@@ -30,6 +30,9 @@ struct Arguments {
     /// Injects only this kind of fault, several at a time
     #[arg(long)]
     fault: Option<Fault>,
+    /// Fills the cluster in every seed, instead of in some
+    #[arg(long)]
+    fill: bool,
 }
 
 fn parse_range(text: &str) -> Result<Range<u64>, String> {
@@ -42,7 +45,12 @@ fn parse_range(text: &str) -> Result<Range<u64>, String> {
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let seeds = arguments.seeds.or(arguments.seed.map(|seed| seed..seed + 1)).unwrap_or_default();
-    let options = Options { prints_trace: arguments.trace, defect: arguments.defect, fault: arguments.fault };
+    let options = Options {
+        prints_trace: arguments.trace,
+        defect: arguments.defect,
+        fault: arguments.fault,
+        fills_cluster: arguments.fill,
+    };
     let (start, seed_count) = (Instant::now(), seeds.end - seeds.start);
     let (mut failure_count, mut simulated_time, mut slowest_call) =
         (0, Duration::ZERO, (Duration::ZERO, seeds.start));

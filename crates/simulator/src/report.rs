@@ -30,6 +30,12 @@ pub enum Violation {
     DamagedRelease(String),
     #[error("wrong status: {0}")]
     WrongStatus(String),
+    #[error("acknowledged data is unreadable on a full cluster: {0}")]
+    UnreadableWhenFull(String),
+    #[error("storage server {0} took data after its drain had finished")]
+    DrainedServerHasData(String),
+    #[error("a write failed after a deletion had returned space: {0}")]
+    FullAfterDeletion(String),
     #[error("unexpected error: {0}")]
     UnexpectedError(String),
     #[error("a single fault stalled a call for over 5 s: {0}")]

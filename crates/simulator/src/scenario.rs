@@ -15,6 +15,7 @@ use crate::cluster::Cluster;
 use crate::faults::FaultInjector;
 use crate::platform::{Executor, Host};
 use crate::report::Recorder;
+use crate::space::{FillRound, limit_capacities};
 use crate::workload::eviction::LockedCounter;
 use crate::workload::namespace::TestDirectory;
 use crate::workload::{CallKind, READ_WRITE_MASK, ROOT_USER, Workload};
@@ -71,6 +72,13 @@ impl Scenario {
             recovery?;
         }
 
+        if random.draw_bool(0.2) || self.options.fills_cluster {
+            let mut round = FillRound { cluster: &self.cluster, administrator: &mut administrator };
+            self.cluster
+                .require_progress("the cluster to fill up and empty", MIGRATION_TIMEOUT, round.run_round())
+                .await??;
+            self.wait_for_migrations(&mut administrator).await?;
+        }
         self.check_idle_migration(&mut administrator).await?;
         self.check_idle_release(&mut administrator).await?;
         if random.draw_bool(0.5) {
@@ -135,7 +143,14 @@ impl Scenario {
                 .await;
             result.map_err(|error| Violation::UnexpectedError(format!("an eviction: {error:?}")))
         };
-        let round = futures::future::try_join4(faults, administrator.run_commands(), changes, evictions);
+        let limits = async {
+            if !is_single_fault && (random.draw_bool(0.15) || self.options.fills_cluster) {
+                limit_capacities(workload).await;
+            }
+            Ok(())
+        };
+        let round =
+            futures::future::try_join5(faults, administrator.run_commands(), changes, evictions, limits);
         cluster.require_progress("the administrator's commands", 3 * PROGRESS_TIMEOUT, round).await?.map(drop)
     }
 

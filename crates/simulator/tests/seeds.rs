@@ -33,7 +33,10 @@ fn a_seed_replays_one_run_exactly() {
 
 /// Searches for a seed, because any change of the production code changes what each seed does.
 fn assert_defect_is_found(defect: Defect, fault: Option<Fault>, is_expected: fn(&Violation) -> bool) {
-    let options = Options { fault, ..Options::default() };
+    search_for_defect(defect, Options { fault, ..Options::default() }, is_expected);
+}
+
+fn search_for_defect(defect: Defect, options: Options, is_expected: fn(&Violation) -> bool) {
     let mut is_found = false;
     run_seeds(0..20_000, Options { defect: Some(defect), ..options }, |report| {
         is_found = is_found
@@ -104,4 +107,29 @@ fn a_status_without_the_survey_or_the_discovery_is_wrong() {
     for defect in [Defect::SkipOutageSurvey, Defect::SkipServerDiscovery] {
         assert_defect_is_found(defect, None, |violation| matches!(violation, Violation::WrongStatus(_)));
     }
+}
+
+fn assert_space_defect_is_found(defect: Defect, is_expected: fn(&Violation) -> bool) {
+    search_for_defect(defect, Options { fills_cluster: true, ..Options::default() }, is_expected);
+}
+
+#[test]
+fn replacing_the_last_complete_member_makes_a_full_cluster_unreadable() {
+    assert_space_defect_is_found(Defect::ReplaceLastCompleteMember, |violation| {
+        matches!(violation, Violation::UnreadableWhenFull(_))
+    });
+}
+
+#[test]
+fn a_drained_server_that_takes_data_is_found() {
+    assert_space_defect_is_found(Defect::UseDrainedTargets, |violation| {
+        matches!(violation, Violation::DrainedServerHasData(_))
+    });
+}
+
+#[test]
+fn a_pool_that_ignores_deletions_is_found() {
+    assert_space_defect_is_found(Defect::KeepPoolFull, |violation| {
+        matches!(violation, Violation::FullAfterDeletion(_))
+    });
 }

@@ -140,7 +140,7 @@ async fn a_full_cluster_serves_reads_and_overwrites_and_takes_data_again_after_a
     assert_eq!(error.get_errno(), libc::ENOSPC);
     assert!(start_time.elapsed() < Duration::from_millis(500), "{:?}", start_time.elapsed());
     for (file, name) in files.iter().zip(&names).skip(8) {
-        file.close().await.unwrap();
+        assert!(matches!(file.close().await, Err(Error::EarlierWriteFailed(_))));
         setup.client.unlink_file(ROOT, FileId::ROOT, name.as_bytes()).await.unwrap();
     }
     while setup.list_stored_bytes().iter().sum::<u64>() > 88 * MIB {
@@ -259,7 +259,7 @@ async fn the_drain_of_an_open_file_that_cannot_fit_is_blocked_and_copies_nothing
 
 #[tokio::test(start_paused = true)]
 async fn a_nearly_full_cluster_takes_overwrites_and_repairs_itself_after_the_loss_of_a_server() {
-    for (file_count, stripe_count) in [(1, 4), (6, 1), (6, 4)] {
+    for (file_count, stripe_count) in [(1, 4), (2, 4), (6, 1), (6, 4), (9, 2), (12, 1), (20, 1)] {
         let setup = Setup::start([64; 4]).await;
         let size = setup.get_available_bytes().await * 86 / 100 / file_count / RECORD_BYTES * RECORD_BYTES;
         let mut files = Vec::new();
@@ -273,7 +273,8 @@ async fn a_nearly_full_cluster_takes_overwrites_and_repairs_itself_after_the_los
         for delay_seconds in [0, 400] {
             sleep_seconds(delay_seconds).await;
             for file in &files {
-                write_records(file, size).await.unwrap();
+                let result = write_records(file, size).await;
+                assert_eq!(result, Ok(()), "{file_count} files of {stripe_count} stripes");
                 assert_records(file, size).await;
             }
         }

@@ -12,13 +12,14 @@ use stripefs_protocol::storage::{CatchUp, CatchUpStatus, CopyPriority, StorageEr
 use stripefs_rpc::{CallError, Lane};
 
 use super::failure_reports::FailureKind;
-use super::{Backoff, CallResult, Event, Reconciler, Step};
+use super::{Backoff, CallResult, Event, ObjectTracker, Reconciler, Step};
 use crate::scheduler::slots::SlotRequest;
 
 /// Progress is reported, and priorities and limits apply, at this interval.
 const CALL_DURATION: Duration = Duration::from_millis(500);
 /// A destination that is ready renews its subscription at this interval until the others are ready too.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+const SIZE_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 /// After this many consecutive failures to reach each other, a destination is given up.
 const MAX_UNREACHABLE_COUNT: u32 = 3;
 
@@ -37,7 +38,11 @@ pub struct CopyState {
     sealed_generation: Option<Generation>,
     is_within_pass: bool,
     pub progress: CopyProgress,
-    pub stored_bytes: u64,
+    /// `None` before the first answer.
+    pub stored_bytes: Option<u64>,
+    /// The call in flight has no sources, and only asks for `stored_bytes`.
+    is_size_query: bool,
+    next_size_query: BootTime,
     has_all_sources: bool,
 }
 
@@ -95,6 +100,38 @@ fn choose_priority(
     }
 }
 
+/// Asks a replacement how much of its reservation is written. Clients' writes change that while it waits.
+fn start_size_query(
+    step: &mut Step,
+    object: &ObjectRecord,
+    replica: &Replica,
+    tracker: &mut ObjectTracker,
+    is_waiting: bool,
+) {
+    let copy = tracker.copies.entry(replica.id).or_default();
+    let is_growing = is_waiting && !step.record.is_immutable();
+    let is_first = copy.next_size_query == BootTime::default();
+    if copy.is_in_flight || !(is_first || (is_growing && step.is_due(copy.next_size_query))) {
+        return;
+    }
+    (copy.is_in_flight, copy.is_size_query, copy.next_size_query) =
+        (true, true, step.now + SIZE_QUERY_INTERVAL);
+    tracker.configure.is_requested |= !is_first;
+    let call = CatchUp {
+        destination: step.cluster.get_location(replica),
+        create: None,
+        sources: Vec::new(),
+        subscribes: false,
+        is_repair: true,
+        priority: CopyPriority::Repair,
+        bandwidth_limit: None,
+        duration: Duration::ZERO,
+    };
+    let reply = step.controller.call_storage(call.destination.address, Lane::Control, call);
+    let (object, replica) = (object.id, replica.id);
+    step.calls.push(reply.map(move |result| Event::CatchUp { object, replica, result }).boxed());
+}
+
 impl Reconciler {
     pub(super) fn start_catch_up_calls(&mut self, step: &mut Step) {
         let (cluster, record) = (step.cluster, step.record);
@@ -127,12 +164,13 @@ impl Reconciler {
                     || object.is_member(id)
                     || object.find_replica(id).is_some_and(Replica::is_destination)
             });
-            for replica in object.replicas.iter().filter(|_| object.is_activated && !tracker.is_reconfiguring)
-            {
-                let Some(priority) = choose_priority(step, object, replica, tracker.damage.needs_standby)
-                else {
-                    continue;
-                };
+            let is_active = object.is_activated && !tracker.is_reconfiguring;
+            for replica in object.replicas.iter().filter(|_| is_active) {
+                let priority = choose_priority(step, object, replica, tracker.damage.needs_standby);
+                if replica.is_replacement && object.is_member(replica.id) {
+                    start_size_query(step, object, replica, tracker, priority.is_none());
+                }
+                let Some(priority) = priority else { continue };
                 if replica.is_destination() && copy_mode.is_stopped {
                     continue;
                 }
@@ -200,6 +238,11 @@ impl Reconciler {
     ) {
         let copy = self.objects.entry(object.id).or_default().copies.entry(id).or_default();
         copy.is_in_flight = false;
+        if std::mem::take(&mut copy.is_size_query) {
+            copy.stored_bytes =
+                Some(result.map_or(copy.stored_bytes.unwrap_or(0), |status| status.stored_bytes));
+            return self.check_replacement_space(object, id, now);
+        }
         copy.lacks_intact_source =
             copy.has_all_sources && matches!(result, Err(CallError::Service(StorageError::DataLost(_))));
         let Some(replica) = object.find_replica(id) else { return };
@@ -227,7 +270,7 @@ impl Reconciler {
             }
         };
         (copy.complete_epoch, copy.unreachable_count) = (status.complete_epoch, 0);
-        (copy.is_within_pass, copy.stored_bytes) = (!status.has_finished_pass, status.stored_bytes);
+        (copy.is_within_pass, copy.stored_bytes) = (!status.has_finished_pass, Some(status.stored_bytes));
         if status.source_stored_bytes > 0 {
             self.space.sizes.measured_bytes.insert(object.id, status.source_stored_bytes);
         }

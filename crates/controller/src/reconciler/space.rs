@@ -9,7 +9,7 @@ use stripefs_controller_state::command::object::{MemberChoice, ObjectChange};
 use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::migration::backing::BackingChange;
 use stripefs_controller_state::record::{FileRecord, ObjectRecord, Replica};
-use stripefs_layout::{BootTime, FileId, TargetId};
+use stripefs_layout::{BootTime, FileId, ReplicaId, TargetId};
 use stripefs_planning::cluster::{ClusterMap, SpaceDefect, TICK_INTERVAL, USAGE_DELAY_TICKS};
 use stripefs_planning::object_sizes::ObjectSizes;
 use stripefs_planning::space::Reservations;
@@ -69,22 +69,20 @@ impl Step<'_> {
 }
 
 impl Controller {
-    /// Replaces the reservations of `file`, and returns the previous ones.
+    /// Replaces the reservations of `file`.
     pub(crate) fn replace_reservations(
         &self,
         cluster: &mut ClusterMap,
         file: FileId,
         reservations: &Reservations,
-    ) -> Reservations {
+    ) {
         let mut files = self.file_reservations.lock();
         let previous = if reservations.is_empty() {
             files.remove(&file)
         } else {
             files.insert(file, reservations.clone())
         };
-        let previous = previous.unwrap_or_default();
-        cluster.replace_reservations(&previous, reservations);
-        previous
+        cluster.replace_reservations(&previous.unwrap_or_default(), reservations);
     }
 
     pub(crate) fn release_reservations(&self, file: FileId) {
@@ -117,7 +115,7 @@ impl Reconciler {
     fn get_written_bytes(&self, record: &FileRecord, object: &ObjectRecord, replica: &Replica) -> u64 {
         let tracker = &self.objects[&object.id];
         if !replica.is_complete {
-            tracker.copies.get(&replica.id).map_or(0, |copy| copy.stored_bytes)
+            tracker.copies.get(&replica.id).and_then(|copy| copy.stored_bytes).unwrap_or(0)
         } else if record.backing.is_some() && object.freeze.is_none() && !tracker.fill.is_finished() {
             self.space.sizes.measured_bytes.get(&object.id).copied().unwrap_or(0)
         } else {
@@ -211,22 +209,19 @@ impl Reconciler {
         self.space.proposal.iter().for_each(|(_, proposed)| reservations.add_reservations(proposed));
         let is_unchanged = match &self.space.published {
             Some(published) => *published == reservations,
-            None => reservations.is_empty() && !controller.has_reservations(self.file),
+            // An earlier reconciler's reservations are the better ones until the replacements have answered.
+            None if controller.has_reservations(self.file) => {
+                let mut copies = self.objects.values().flat_map(|tracker| tracker.copies.values());
+                copies.any(|copy| copy.stored_bytes.is_none())
+            }
+            None => reservations.is_empty(),
         };
         if is_unchanged && planned.is_empty() {
             return true;
         }
 
         let mut cluster = controller.cluster.write();
-        let previous = controller.replace_reservations(&mut cluster, self.file, &reservations);
-        let overcommitted: Vec<_> = reservations
-            .list_unwritten_bytes()
-            .filter(|&(target, bytes)| {
-                bytes > previous.get_reservation(target).unwritten_bytes
-                    && cluster.get_space(target).get_unreserved_bytes() == 0
-            })
-            .map(|(target, _)| target)
-            .collect();
+        controller.replace_reservations(&mut cluster, self.file, &reservations);
         let has_room = !is_optional
             || planned
                 .list_unwritten_bytes()
@@ -240,25 +235,20 @@ impl Reconciler {
         }
         drop(cluster);
         self.space.published = Some(reservations);
-        self.report_misplaced_replacements(record, &overcommitted);
         has_room
     }
 
-    /// A failover cannot ask a dead primary for its size, so a replacement may turn out not to fit. It is nearly
-    /// empty then, and cheap to move.
-    fn report_misplaced_replacements(&mut self, record: &FileRecord, overcommitted: &[TargetId]) {
-        for object in record.objects.iter().filter(|_| !overcommitted.is_empty()) {
-            for member in object.list_members().filter(|member| member.is_replacement) {
-                if overcommitted.contains(&member.target) {
-                    self.add_failure_report(
-                        object,
-                        member.id,
-                        FailureKind::Full,
-                        self.controller.runtime.get_boot_time(),
-                    );
-                    self.mailbox.wake_signal.notify_one();
-                }
-            }
+    /// A failover cannot ask a dead primary for its size, so a replacement may turn out not to fit. It moves while
+    /// that wastes little of what it stores.
+    pub(super) fn check_replacement_space(&mut self, object: &ObjectRecord, id: ReplicaId, now: BootTime) {
+        let Some(replica) = object.find_replica(id) else { return };
+        let written_bytes = self.objects[&object.id].copies[&id].stored_bytes.unwrap_or(0);
+        let is_nearly_empty =
+            self.space.sizes.measured_bytes.get(&object.id).is_some_and(|&bytes| written_bytes < bytes / 4);
+        if is_nearly_empty
+            && self.controller.cluster.read().get_space(replica.target).get_unreserved_bytes() == 0
+        {
+            self.add_failure_report(object, id, FailureKind::Full, now);
         }
     }
 }

@@ -29,6 +29,10 @@ pub enum SpaceDefect {
 }
 
 impl ClusterMap {
+    pub fn with_defect(self, defect: Option<SpaceDefect>) -> Self {
+        Self { defect, ..self }
+    }
+
     pub fn has_defect(&self, defect: SpaceDefect) -> bool {
         cfg!(feature = "fault-injection") && self.defect == Some(defect)
     }
@@ -114,7 +118,8 @@ impl ClusterMap {
         self.get_server(first).record.pool == self.get_server(second).record.pool
     }
 
-    fn has_recent_deletion(&self, pool: &Pool) -> bool {
+    /// Returns whether the reported usage of `pool` may still include deleted replicas.
+    pub fn has_recent_deletion(&self, pool: &Pool) -> bool {
         pool.last_deletion_tick.is_some_and(|tick| self.tick - tick < USAGE_DELAY_TICKS)
     }
 

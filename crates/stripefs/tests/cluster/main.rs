@@ -18,5 +18,6 @@ mod rolling_restart;
 mod s3_server;
 mod scheduling;
 mod setup;
+mod space;
 mod status;
 mod workload;
