@@ -21,3 +21,7 @@ an error after every election.
 **A wrong guess.** The simulator's checker first expected the needed servers to hold complete members. When two servers
 die together, the leader can fail an object over twice before it has noticed both, and then only standbys have the data.
 The checker now derives the unavailable files from the layouts before the outage.
+
+**A fault that the checker found** in 2 of about 5,900 seeds. A new leader replaced a dead backup by another dead server,
+blamed the live primary for both failed links, and dropped it from the write set. The file then waited for the dead
+servers. Links to servers that the leader has not heard from no longer count against a primary.

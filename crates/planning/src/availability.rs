@@ -48,11 +48,17 @@ fn list_needed_replicas<'a>(
             .filter(|write_set| !can_fence_write_set(cluster, record, object, write_set, is_reachable));
         return blocked.flat_map(|write_set| object.list_replicas(write_set)).filter(can_return).collect();
     }
-    match complete().filter(can_return).collect::<Vec<_>>() {
+    let mut needed: Vec<_> = complete().filter(can_return).collect();
+    if needed.is_empty() {
         // No single replica has the whole history, so any that has existed may hold a missing part.
-        replicas if replicas.is_empty() => {
-            object.replicas.iter().filter(can_return).filter(|replica| !replica.is_new).collect()
-        }
-        replicas => replicas,
+        needed.extend(object.replicas.iter().filter(can_return).filter(|replica| !replica.is_new));
     }
+    // The next epoch must also fence each earlier write set.
+    for write_set in list_unfenced_write_sets(cluster, object) {
+        let can_fence = |member: &Replica| cluster.is_reachable(member.target) || needed.contains(&member);
+        if !object.list_replicas(write_set).any(can_fence) {
+            needed.extend(object.list_replicas(write_set).filter(can_return));
+        }
+    }
+    needed
 }

@@ -462,7 +462,9 @@ impl ClusterMap {
         let peers = self.failed_links.keys().filter_map(|&(first, second)| {
             (first == server).then_some(second).or((second == server).then_some(first))
         });
-        peers.filter(|peer| !self.is_suspect(&self.servers[peer])).count()
+        // After an election, a server that is dead is not suspect yet.
+        let peers = peers.map(|peer| &self.servers[&peer]);
+        peers.filter(|peer| peer.last_heartbeat_tick.is_some() && !self.is_suspect(peer)).count()
     }
 }
 

@@ -174,3 +174,15 @@ fn only_an_unreferenced_replica_of_this_cluster_is_an_orphan() {
         .unwrap();
     assert_eq!(fixture.list_retired_replicas(), [replicas[1].id]);
 }
+
+#[test]
+fn a_link_to_a_server_that_a_new_leader_has_not_heard_does_not_count_as_failed() {
+    let (known, second) = (Fixture::new(4).cluster, TargetId(1));
+    let mut cluster = ClusterMap::new(Duration::ZERO);
+    (cluster.servers, cluster.targets) = (known.servers, known.targets);
+    cluster.record_link_failure(FIRST, second);
+    assert_eq!(cluster.count_failed_links(FIRST), 1);
+    let server = cluster.get_server_id(second);
+    cluster.servers[&server].last_heartbeat_tick = None;
+    assert_eq!(cluster.count_failed_links(FIRST), 0);
+}

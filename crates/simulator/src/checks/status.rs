@@ -8,7 +8,7 @@ use std::time::Duration;
 use stripefs_client::{Client, Error, FileId, StripingReport};
 use stripefs_layout::ServerId;
 use stripefs_protocol::metadata::{
-    ClusterStatus, ListUnreadableFiles, ObjectReport, ReplicaReport, ReplicaRole, ServerState,
+    ClusterStatus, ListUnreadableFiles, ObjectReport, ReplicaReport, ReplicaRole, ServerState, ServerStatus,
     UnreadableCause,
 };
 
@@ -18,6 +18,8 @@ use crate::workload::Workload;
 
 /// A leader that is not new may count a silent server as up for this long.
 const DETECTION_TIME: Duration = Duration::from_secs(2);
+/// The network can deliver a duplicate of a heartbeat this long after a fault, and so revive a stopped server.
+const MAX_DUPLICATE_DELAY: Duration = Duration::from_secs(20);
 const COMPARISON_COUNT: usize = 3;
 
 /// Each file with its copy count and its objects.
@@ -37,6 +39,7 @@ fn convert_error(error: Error) -> Violation {
 /// The cluster must have converged.
 pub(crate) async fn check_outage_status(workload: &Workload, client: &Client) -> Result<(), Violation> {
     let (cluster, random) = (&workload.cluster, workload.cluster.get_random());
+    cluster.executor.sleep(MAX_DUPLICATE_DELAY).await;
     let indexes: BTreeSet<_> =
         (0..random.draw_number(1..=4)).map(|_| random.draw_number(0..cluster.storage_count)).collect();
     let stopped = indexes.iter().map(|&index| Host::Storage(index).get_address()).collect();
@@ -80,29 +83,41 @@ impl Outage {
         Self { stopped, unavailable_objects }
     }
 
+    fn find_wrong_server<'a>(&self, status: &'a ClusterStatus) -> Option<&'a ServerStatus> {
+        let mut servers = status.servers.iter().filter(|server| server.state != ServerState::Removed);
+        servers.find(|server| server.is_up == self.stopped.contains(&server.address))
+    }
+
     async fn compare_status(&self, workload: &Workload, client: &Client) -> Result<(), Violation> {
         let administration = client.get_administration();
         let request = ListUnreadableFiles { cause: UnreadableCause::Unavailable, after: None };
         let queries = async {
-            let earlier_layouts = fetch_layouts(workload, client).await?;
-            let (status, page) = (administration.get_status().await?, administration.call(request).await?);
-            // A failover or repair between the requests leaves open which layouts the status describes.
-            let layouts =
-                Some(fetch_layouts(workload, client).await?).filter(|layouts| *layouts == earlier_layouts);
-            Ok((status, page.files, layouts))
+            let mut status = administration.get_status().await?;
+            let mut layouts = None;
+            // A new leader serves no layout while most servers are stopped.
+            if status.data.suspension.is_none() && self.find_wrong_server(&status).is_none() {
+                let earlier_layouts = fetch_layouts(workload, client).await?;
+                status = administration.get_status().await?;
+                // A failover or repair between the requests leaves open which layouts the status describes.
+                layouts =
+                    Some(fetch_layouts(workload, client).await?).filter(|later| *later == earlier_layouts);
+            }
+            let listed_files = match status.data.suspension {
+                None => administration.call(request).await?.files,
+                Some(_) => status.data.unavailable_files.clone(),
+            };
+            Ok((status, listed_files, layouts))
         };
-        let (ClusterStatus { servers, data, .. }, listed_files, layouts) =
-            queries.await.map_err(convert_error)?;
+        let (status, listed_files, layouts) = queries.await.map_err(convert_error)?;
+        let data = &status.data;
         let report = |expected: String| {
             Err(Violation::WrongStatus(format!(
                 "with {:?} stopped, {expected}, but got {data:?}",
                 self.stopped
             )))
         };
-        for server in servers.iter().filter(|server| server.state != ServerState::Removed) {
-            if server.is_up == self.stopped.contains(&server.address) {
-                return report(format!("expected another is_up in {server:?}"));
-            }
+        if let Some(server) = self.find_wrong_server(&status) {
+            return report(format!("expected another is_up in {server:?}"));
         }
         if data.are_counts_outdated {
             return Ok(());
@@ -115,12 +130,10 @@ impl Outage {
         {
             return report(format!("expected unavailable files {files:?}, listed {listed_files:?}"));
         }
-        let list_holders = || self.unavailable_objects.iter().map(|(_, holders)| holders);
-        if !list_holders().all(|holders| holders.iter().any(|server| data.needed_servers.contains(server)))
-            || !data
-                .needed_servers
-                .iter()
-                .all(|server| list_holders().any(|holders| holders.contains(server)))
+        // A failover that was never activated can also make a server without data needed.
+        let is_needed = |server: &ServerId| data.needed_servers.contains(server);
+        if !self.unavailable_objects.iter().all(|(_, holders)| holders.iter().any(is_needed))
+            || status.servers.iter().any(|server| is_needed(&server.id) && (server.is_up || files.is_empty()))
         {
             return report(format!("expected a needed server for each of {:?}", self.unavailable_objects));
         }
