@@ -29,6 +29,26 @@ groups:
         annotations:
           summary: A restore needs an archive object that is missing or corrupt.
           action: Put the object back in the tier; otherwise delete the file.
+      - alert: StripefsMetadataRolledBack
+        expr: max by (job, code) (stripefs_health_check_failing{code="METADATA_ROLLED_BACK"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The metadata is older than a target or the archive tier.
+          action: Stop all metadata replicas, and put their newest directories back.
+      - alert: StripefsMetadataUnverified
+        expr: max by (job, code) (stripefs_health_check_failing{code="METADATA_UNVERIFIED"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Too few storage servers have confirmed that the metadata is current.
+          action: Start half of the storage servers, or remove the lost ones.
+      - alert: StripefsFailureDomainShared
+        expr: max by (job, code) (stripefs_health_check_failing{code="FAILURE_DOMAIN_SHARED"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Some objects have two copies in one failure domain.
+          action: Make space in another failure domain, or correct the server's failure_domain.
       - alert: StripefsTooFewFailureDomains
         expr: max by (job, code) (stripefs_health_check_failing{code="TOO_FEW_FAILURE_DOMAINS"}) == 1
         for: 1m

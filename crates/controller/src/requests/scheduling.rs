@@ -16,6 +16,7 @@ use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::failover::list_unfenced_write_sets;
 use stripefs_planning::object_sizes::ObjectSizes;
 use stripefs_planning::placement::Candidates;
+use stripefs_planning::trust::can_fence_write_set;
 use stripefs_protocol::metadata::*;
 use stripefs_protocol::storage::{CompareReplicas, CopyPriority};
 use stripefs_rpc::Lane;
@@ -191,7 +192,7 @@ pub(crate) fn find_stop_blocker(
             .list_members()
             .any(|member| survives(member) && cluster.is_complete(object, member) && is_intact(member))
             && list_unfenced_write_sets(cluster, object)
-                .all(|write_set| object.list_replicas(write_set).any(survives))
+                .all(|write_set| can_fence_write_set(cluster, record, object, write_set, survives))
     };
     let mut affected = record
         .objects

@@ -5,13 +5,14 @@ use std::collections::BTreeSet;
 use serde::Serialize;
 use stripefs_layout::DEFAULT_COPY_COUNT;
 use stripefs_protocol::metadata::{
-    ClusterStatus, DiskHealth, MetadataReplicaStatus, ServerState, ServerStatus, TargetStatus,
+    ClusterStatus, DiskHealth, MetadataReplicaStatus, ServerState, ServerStatus, Suspension, TargetStatus,
 };
 
 use super::servers::is_server_needed;
 use crate::output::{escape_text, join_items};
 
 pub const TOO_FEW_FAILURE_DOMAINS: &str = "TOO_FEW_FAILURE_DOMAINS";
+pub const FAILURE_DOMAIN_SHARED: &str = "FAILURE_DOMAIN_SHARED";
 const NEARLY_FULL_AVAILABLE_PERCENT: u64 = 5;
 const MAX_LISTED_SUBJECT_COUNT: usize = 5;
 
@@ -125,6 +126,24 @@ pub fn evaluate_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
     let mut add_check = |severity, code, summary: Option<String>, action| {
         checks.push(HealthCheck { code, severity, summary: summary.unwrap_or_default(), action });
     };
+    let describe_suspension = |is_rollback| {
+        let suspension = data.suspension.as_ref();
+        let suspension =
+            suspension.filter(|suspension| matches!(suspension, Suspension::RolledBack(_)) == is_rollback);
+        suspension.map(|suspension| escape_text(suspension.to_string()))
+    };
+    add_check(
+        Severity::Error,
+        "METADATA_ROLLED_BACK",
+        describe_suspension(true),
+        "stop all metadata replicas, and put their newest directories back; until then nothing is served or deleted",
+    );
+    add_check(
+        Severity::Error,
+        "METADATA_UNVERIFIED",
+        describe_suspension(false),
+        "start half of the storage servers, or run `server remove` for those that are lost for good",
+    );
     add_check(
         Severity::Error,
         "DATA_DAMAGED",
@@ -208,6 +227,15 @@ pub fn evaluate_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
         "DRAIN_BLOCKED",
         summarize_subjects(list_needed_servers().filter_map(describe_blocker)),
         "remove the cause that `migration list` shows, add servers, or run `server drain --cancel`",
+    );
+    let shared_domain_servers =
+        status.servers.iter().filter(|server| data.shared_domain_servers.contains(&server.id));
+    add_check(
+        Severity::Warning,
+        FAILURE_DOMAIN_SHARED,
+        summarize_subjects(shared_domain_servers.map(|server| escape_text(&server.name)))
+            .map(|names| format!("objects on {names} have two copies in one failure domain")),
+        "repair is automatic if another failure domain has space; otherwise correct `server.failure_domain`",
     );
     add_check(
         Severity::Warning,

@@ -7,7 +7,7 @@ use clap::Args;
 use stripefs_protocol::metadata::{ClusterStatus, ServerStatus};
 
 use crate::commands::common::connection::ClusterSelector;
-use crate::monitoring::health::{TOO_FEW_FAILURE_DOMAINS, list_health_checks};
+use crate::monitoring::health::{FAILURE_DOMAIN_SHARED, TOO_FEW_FAILURE_DOMAINS, list_health_checks};
 use crate::monitoring::servers::is_server_needed;
 use crate::output::{escape_text, print_diagnostic, print_line};
 
@@ -47,8 +47,13 @@ fn describe_missing_node(status: &ClusterStatus) -> Option<String> {
     let repairing = status.servers.iter().find(is_repairing);
     let repairing =
         repairing.map(|server| format!("storage server {} has damaged replicas", escape_text(&server.name)));
-    replica
+    let suspension = status.data.suspension.as_ref().map(|suspension| escape_text(suspension.to_string()));
+    let shared_domain =
+        list_health_checks(status).into_iter().find(|check| check.code == FAILURE_DOMAIN_SHARED);
+    suspension
+        .or(replica)
         .or(server)
+        .or(shared_domain.map(|check| check.summary))
         .or(repairing)
         .or(domains.map(|check| format!("of the failure domains, {}", check.summary)))
 }
