@@ -11,6 +11,7 @@ mod lifecycle;
 mod machines;
 mod migration;
 mod monitoring;
+mod old_state;
 mod recovery;
 mod release_fixture;
 mod restripe;
