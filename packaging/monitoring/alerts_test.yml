@@ -18,6 +18,12 @@ tests:
       - {series: 'stripefs_health_check_failing{job="a", instance="m1", code="METADATA_UNVERIFIED"}', values: _x12 1x37 0x9}
       - {series: 'stripefs_health_check_failing{job="a", instance="m0", code="FAILURE_DOMAIN_SHARED"}', values: 0x9 1x1 stale}
       - {series: 'stripefs_health_check_failing{job="a", instance="m1", code="FAILURE_DOMAIN_SHARED"}', values: _x12 1x37 0x9}
+      - {series: 'stripefs_health_check_failing{job="a", instance="m0", code="METADATA_ROLLED_BACK"}', values: 0x9 1x1 stale}
+      - {series: 'stripefs_health_check_failing{job="a", instance="m1", code="METADATA_ROLLED_BACK"}', values: _x12 1x37 0x9}
+      - {series: 'stripefs_health_check_failing{job="a", instance="m0", code="METADATA_UNVERIFIED"}', values: 0x9 1x1 stale}
+      - {series: 'stripefs_health_check_failing{job="a", instance="m1", code="METADATA_UNVERIFIED"}', values: _x12 1x37 0x9}
+      - {series: 'stripefs_health_check_failing{job="a", instance="m0", code="FAILURE_DOMAIN_SHARED"}', values: 0x9 1x1 stale}
+      - {series: 'stripefs_health_check_failing{job="a", instance="m1", code="FAILURE_DOMAIN_SHARED"}', values: _x12 1x37 0x9}
       - {series: 'stripefs_health_check_failing{job="a", instance="m0", code="METADATA_REPLICA_DOWN"}', values: 0x9 1x1 stale}
       - {series: 'stripefs_health_check_failing{job="a", instance="m1", code="METADATA_REPLICA_DOWN"}', values: _x12 1x37 0x9}
       - {series: 'stripefs_health_check_failing{job="a", instance="m0", code="METADATA_REPLICA_JOINING"}', values: 0x9 1x1 stale}
@@ -49,6 +55,8 @@ tests:
           - {labels: '{alertname="StripefsTooFewFailureDomains"}', value: 1}
           - {labels: '{alertname="StripefsMetadataRolledBack"}', value: 1}
           - {labels: '{alertname="StripefsMetadataUnverified"}', value: 1}
+          - {labels: '{alertname="StripefsMetadataRolledBack"}', value: 1}
+          - {labels: '{alertname="StripefsMetadataUnverified"}', value: 1}
           - {labels: '{alertname="StripefsTargetFailed"}', value: 1}
           - {labels: '{alertname="StripefsTargetStalled"}', value: 1}
       - expr: count by (alertname) (ALERTS{alertstate="firing", job="a"})
@@ -58,6 +66,9 @@ tests:
           - {labels: '{alertname="StripefsDataUnavailable"}', value: 1}
           - {labels: '{alertname="StripefsArchiveCopyDamaged"}', value: 1}
           - {labels: '{alertname="StripefsTooFewFailureDomains"}', value: 1}
+          - {labels: '{alertname="StripefsMetadataRolledBack"}', value: 1}
+          - {labels: '{alertname="StripefsMetadataUnverified"}', value: 1}
+          - {labels: '{alertname="StripefsFailureDomainShared"}', value: 1}
           - {labels: '{alertname="StripefsMetadataRolledBack"}', value: 1}
           - {labels: '{alertname="StripefsMetadataUnverified"}', value: 1}
           - {labels: '{alertname="StripefsFailureDomainShared"}', value: 1}
