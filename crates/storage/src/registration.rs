@@ -8,7 +8,7 @@ use stripefs_engine::{Store, StoreError};
 use stripefs_layout::{Epoch, ReplicaId};
 use stripefs_protocol::metadata::{
     DiskEvidence, DiskLabel, JoinCluster, MetadataError, MetadataEvidence, MetadataPosition, RegisterServer,
-    Registration,
+    Registration, Suspension,
 };
 use stripefs_protocol::timing::HEARTBEAT_INTERVAL;
 use stripefs_rpc::{CallError, MetadataClient};
@@ -70,7 +70,7 @@ async fn update_label(
     _ = runtime.run_blocking(write_label).await;
 }
 
-/// Waits while the metadata service is unreachable or suspended.
+/// Waits while the metadata service is unreachable or unverified. Fails if it was rolled back.
 pub(crate) async fn register_server(
     runtime: &Runtime,
     metadata: &MetadataClient,
@@ -106,7 +106,7 @@ pub(crate) async fn register_server(
         label.incarnations.push(incarnation);
         label.incarnations.drain(..label.incarnations.len().saturating_sub(MAX_INCARNATION_COUNT));
     };
-    let mut logged_suspension = None;
+    let mut has_warned = false;
     let registration = loop {
         match metadata.call(request.clone(), None).await {
             Err(CallError::Service(MetadataError::StaleRegistration { current })) => {
@@ -114,8 +114,8 @@ pub(crate) async fn register_server(
                 join_all(stores.iter().map(|store| update_label(runtime, store, add_incarnation))).await;
                 request.server.previous_registration = current;
             }
-            Err(CallError::Service(MetadataError::Suspended(suspension))) => {
-                if logged_suspension.replace(suspension.clone()).as_ref() != Some(&suspension) {
+            Err(CallError::Service(MetadataError::Suspended(suspension @ Suspension::Unverified))) => {
+                if !std::mem::replace(&mut has_warned, true) {
                     tracing::warn!("cannot register yet, because {suspension}");
                 }
                 runtime.sleep(HEARTBEAT_INTERVAL).await;

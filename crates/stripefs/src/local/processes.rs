@@ -170,7 +170,10 @@ impl LocalCluster {
         let mut launches = Vec::new();
         let finish = |launch| self.wait_for_launch(launch, true).inspect(|()| progress.inc(1));
         for &node in nodes {
-            let is_new = !self.get_node_directory(node).join(PID_FILE_NAME).exists();
+            // A server with data may have to wait for the others, until they have confirmed the metadata together.
+            let has_data = fs::read_dir(self.get_data_directory(node).join("0"))
+                .is_ok_and(|mut entries| entries.next().is_some());
+            let is_new = !has_data && !self.get_node_directory(node).join(PID_FILE_NAME).exists();
             let launch = self.launch_node(node)?;
             // New servers register one at a time, so that `storage-N` gets the server ID N.
             if is_new && node.kind == NodeKind::Storage {

@@ -104,7 +104,7 @@ fn rolled_back_metadata_serves_nothing_until_the_newest_is_put_back() {
     cluster.restore_nodes(&replicas, "old");
     cluster.launch_nodes(&replicas);
     cluster.wait_for_health_code("METADATA_UNVERIFIED");
-    cluster.launch_nodes(&servers);
+    assert_contains(&cluster.run_failing_command("cluster up"), "the metadata was rolled back");
     cluster.wait_for_health_code("METADATA_ROLLED_BACK");
     assert_contains(&cluster.run_failing_command("migration list"), "has seen changes that it lacks");
     // A new leader knows it without any storage server.
@@ -151,7 +151,8 @@ fn tier_proves_a_rollback_of_all_disks_and_keeps_its_copies() {
     let objects = list_files(&cluster.get_tier_directory());
 
     cluster.restore_nodes(&nodes, "old");
-    cluster.launch_nodes(&nodes);
+    // A storage server that registers after the discovery exits.
+    nodes.iter().for_each(|&node| _ = cluster.start_node(node));
     cluster.wait_for_health_code("the archive tier has copy 1");
     assert_eq!(list_files(&cluster.get_tier_directory()), objects);
 }
