@@ -60,6 +60,9 @@ pub enum FaultKind {
     PauseMountRepeatedly,
     ExpireMount,
     EvictMount,
+    KillWorker,
+    PauseWorker,
+    ReplaceWorker,
     RollingRestart,
     PauseAllStorage,
     KillAllServers,
@@ -114,7 +117,8 @@ impl Injector<'_> {
                 leaders
             }
             KillFollower | PauseFollower => followers,
-            KillMount | PauseMount | PauseMountRepeatedly | ExpireMount | EvictMount => mounts,
+            KillMount | PauseMount | PauseMountRepeatedly | ExpireMount | EvictMount | KillWorker
+            | PauseWorker | ReplaceWorker => mounts,
             PauseAllStorage => return Ok(servers),
             RollingRestart | KillAllServers | CutAllPower => return Ok([replicas, servers].concat()),
             KillEverything => return Ok([replicas, servers, mounts].concat()),
@@ -195,6 +199,9 @@ impl Injector<'_> {
                 restart_nodes(&|| empty_targets(&directory))?;
             }
             EvictMount => self.evict_mount(node)?,
+            KillWorker => cluster.kill_worker(node)?,
+            PauseWorker => cluster.pause_worker(node)?,
+            ReplaceWorker => cluster.replace_worker(node)?,
             FillStorageDisk => {
                 disks[&node].fill_free_space(FULL_DISK_FREE_BYTES)?;
                 thread::sleep(duration);

@@ -20,3 +20,4 @@ mod security;
 mod support;
 mod system_calls;
 mod threads;
+mod workers;

@@ -8,6 +8,8 @@ use crate::configuration::{MountSettings, ProcessSettings};
 use crate::node::run_mount;
 
 /// Mount the file system, and serve it in the foreground until SIGTERM or umount
+///
+/// SIGHUP replaces the worker process with the installed binary. Open files and locks are kept.
 #[derive(Args)]
 #[command(after_help = "Examples:
   stripefs mount /mnt/scratch

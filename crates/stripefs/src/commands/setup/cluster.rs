@@ -49,11 +49,13 @@ pub enum ClusterCommand {
     Stop(NodeArguments),
     /// Send SIGKILL to nodes of a local cluster
     #[command(after_help = "Example:\n  stripefs --cluster ./cluster cluster kill storage-2 meta-0")]
-    Kill(NodeArguments),
+    Kill(SignalArguments),
     /// Send SIGSTOP to nodes of a local cluster
-    Pause(NodeArguments),
+    Pause(SignalArguments),
     /// Send SIGCONT to nodes of a local cluster
     Resume(NodeArguments),
+    /// Send SIGHUP to mounts of a local cluster, and wait until their workers are replaced
+    Reload(NodeArguments),
 }
 
 #[derive(Args)]
@@ -78,6 +80,15 @@ pub struct NodeArguments {
     /// meta-N, storage-N or mount-N
     #[arg(required = true, value_name = "NODE")]
     nodes: Vec<NodeName>,
+}
+
+#[derive(Args)]
+pub struct SignalArguments {
+    #[command(flatten)]
+    nodes: NodeArguments,
+    /// Signal only each mount's worker, which its supervisor then replaces
+    #[arg(long)]
+    worker: bool,
 }
 
 #[derive(Args)]
@@ -246,8 +257,13 @@ impl ClusterCommand {
             Self::List { directory, json } => print_processes(&directory.open_cluster(selector)?, json),
             Self::Start(arguments) => apply(arguments, LocalCluster::start_node),
             Self::Stop(arguments) => selector.open_local_cluster()?.stop_nodes(&arguments.nodes),
-            Self::Kill(arguments) => selector.open_local_cluster()?.kill_nodes(&arguments.nodes),
-            Self::Pause(arguments) => apply(arguments, LocalCluster::pause_node),
+            Self::Kill(SignalArguments { nodes, worker: true }) => apply(nodes, LocalCluster::kill_worker),
+            Self::Kill(SignalArguments { nodes, .. }) => {
+                selector.open_local_cluster()?.kill_nodes(&nodes.nodes)
+            }
+            Self::Pause(SignalArguments { nodes, worker: true }) => apply(nodes, LocalCluster::pause_worker),
+            Self::Pause(SignalArguments { nodes, .. }) => apply(nodes, LocalCluster::pause_node),
+            Self::Reload(arguments) => apply(arguments, LocalCluster::replace_worker),
             Self::Resume(arguments) => apply(arguments, LocalCluster::resume_node),
         }
     }
