@@ -66,8 +66,6 @@ pub struct Header {
     pub readable_handle_count: AtomicU64,
     /// The boot time in nanoseconds at which those caches may be stale, unless the worker is running.
     pub lease_deadline: AtomicU64,
-    /// The kernel's ID of a request that was among the last to be read.
-    pub recent_request_id: AtomicU64,
 }
 
 /// The memory file. Any number of processes may have it open.

@@ -292,7 +292,11 @@ fn resent_append_takes_effect_once_after_a_restripe() {
         let append = |number| (&log).write_all(&create_record(number)).unwrap();
         let counts = run_under_faults(&[&append], 4, |index| {
             cluster.pause_node(MOUNT).unwrap();
-            cluster.run_command(&format!("migrate -c {} -S 64K stripefs:/log", 2 + index % 2));
+            run_in_parallel(1, |_| {
+                // SAFETY: this thread is new, and has no descriptors yet.
+                unsafe { isolate_descriptors() };
+                cluster.run_command(&format!("migrate -c {} -S 64K stripefs:/log", 2 + index % 2));
+            });
             cluster.kill_worker(MOUNT).unwrap();
             cluster.resume_node(MOUNT).unwrap();
         });
@@ -337,7 +341,7 @@ fn hangup_starts_the_installed_binary_and_a_broken_one_leaves_the_worker_running
     run_with_cluster("defaults", |cluster| {
         let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let [installed, old, new] = ["stripefs", "old", "new"].map(|name| directory.path().join(name));
-        [&old, &new].map(|path| fs::hard_link(get_launcher().executable, path).unwrap());
+        [&old, &new].iter().for_each(|path| fs::hard_link(get_launcher().executable, path).unwrap());
         let install = |target: &std::path::Path| {
             _ = fs::remove_file(&installed);
             symlink(target, &installed).unwrap();

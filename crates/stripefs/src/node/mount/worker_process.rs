@@ -8,16 +8,19 @@ use std::os::unix::net::UnixDatagram;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rustix::fs::{Mode, OFlags};
-use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
+use rustix::process::{Pid, Signal, getpid, getppid, kill_process, set_parent_process_death_signal};
 use tokio::process::{Child, Command};
+use tokio::time::{sleep, timeout};
 
 use super::WORKER_NAME;
 use super::channel::{Channel, SupervisorMessage, WorkerMessage};
 
+const STOP_TIMEOUT: Duration = Duration::from_millis(100);
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A binary that can be started even after a package has replaced or removed it.
@@ -106,19 +109,30 @@ impl WorkerProcess {
 
     /// Kills the process, and returns once it can neither run nor read a request.
     pub async fn kill(&mut self) {
-        // It fails only if the process has exited.
-        _ = self.child.start_kill();
+        // SIGKILL would fail a request that the kernel is copying, whereas SIGSTOP waits for the system call's end.
+        if self.send_signal(Signal::STOP) {
+            let deadline = Instant::now() + STOP_TIMEOUT;
+            while !self.have_all_threads_state("TDZ") && Instant::now() < deadline {
+                sleep(STOP_POLL_INTERVAL).await;
+            }
+            self.send_signal(Signal::KILL);
+        }
         let mut blocked_count = 0;
         // A thread that is blocked briefly may still be copying a request.
-        while blocked_count < 2 && tokio::time::timeout(EXIT_POLL_INTERVAL, self.child.wait()).await.is_err()
-        {
-            blocked_count = if self.are_all_threads_blocked() { blocked_count + 1 } else { 0 };
+        while blocked_count < 2 && timeout(EXIT_POLL_INTERVAL, self.child.wait()).await.is_err() {
+            blocked_count = if self.have_all_threads_state("DZ") { blocked_count + 1 } else { 0 };
         }
     }
 
-    fn are_all_threads_blocked(&self) -> bool {
+    /// Returns false if the process was reaped.
+    fn send_signal(&self, signal: Signal) -> bool {
+        let id = self.child.id().and_then(|id| Pid::from_raw(id as i32));
+        id.is_some_and(|id| kill_process(id, signal).is_ok())
+    }
+
+    fn have_all_threads_state(&self, states: &str) -> bool {
         let threads = fs::read_dir(format!("/proc/{}/task", self.id)).into_iter().flatten().flatten();
-        threads.filter_map(|thread| read_thread_state(&thread.path())).all(|state| matches!(state, 'D' | 'Z'))
+        threads.filter_map(|thread| read_thread_state(&thread.path())).all(|state| states.contains(state))
     }
 }
 
