@@ -47,7 +47,7 @@ pub enum Error {
     #[error("an earlier write on this file handle failed: {0}")]
     EarlierWriteFailed(Box<Error>),
     #[error(
-        "the outcome of a write to object {object} of file {file} is unknown: the session expired, and the object was freed after a restripe"
+        "the outcome of a write to object {object} of file {file} is unknown: a restripe or a release has replaced the object, which was then lost, or freed over a day ago"
     )]
     ObjectFreed { file: FileId, object: ObjectId },
     #[error("the wait for the lock was cancelled")]

@@ -120,7 +120,7 @@ impl FailoverPlanner<'_> {
             .filter(|draft| !has_slow_source || self.has_whole_history(draft))
             .or_else(|| self.create_draft(object, failures, true))?;
         let is_read_only = draft.count_copies() < min_copies;
-        if is_read_only && !(self.record.is_immutable() && self.has_whole_history(&draft)) {
+        if is_read_only && !self.has_whole_history(&draft) {
             return None;
         }
         self.choose_primary(&mut draft)?;

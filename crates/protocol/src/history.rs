@@ -278,6 +278,10 @@ pub enum WriteStatus {
 pub struct WriteTable(BTreeMap<ClientId, WriterRecord>);
 
 impl WriteTable {
+    pub fn count_writers(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn get_status(&self, id: WriteId) -> WriteStatus {
         let Some(writer) = self.0.get(&id.client) else { return WriteStatus::Unknown };
         match writer.writes.iter().find(|write| write.number == id.number) {

@@ -92,6 +92,7 @@ impl Footprint {
             Operation::Append { unit_end, data, .. } => {
                 Self::Append { length: data.get_length(), unit_end: *unit_end }
             }
+            Operation::CheckSpace => Self::Fixed { range: 0..0, size: 0 },
             Operation::Punch { range } => Self::Fixed { range: range.clone(), size: 0 },
             Operation::Extend { size } => Self::Fixed { range: 0..0, size: *size },
         }

@@ -5,13 +5,15 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{ArchiveCopyId, BootTime, Epoch, Generation, ReplicaId, Sequence, TargetId, Timestamp};
+use stripefs_layout::{
+    ArchiveCopyId, BootTime, Epoch, Generation, ReplicaId, Sequence, TargetId, Timestamp, Version,
+};
 
 use crate::archive::{
     AccessTier, ArchiveError, ChunkRun, ListChunks, ListCopies, ProbeTier, UploadChunk, UploadOutcome,
 };
 use crate::backing::{Backing, FillObject, FillStatus, MapReplica};
-use crate::history::{CommittedPrefix, Extent, ObjectAttributes, WriteId};
+use crate::history::{CommittedPrefix, Extent, ObjectAttributes, WriteId, WriteTable};
 use crate::object::{GenerationChange, ObjectConfiguration, ObjectIdentity, ReplicaLocation};
 use crate::page_lease::{
     PollRecalls, PublishChange, Recalls, ReleasePageLease, SizeBound, Subscribe, Subscribed, Subscription,
@@ -69,6 +71,9 @@ pub enum StorageError {
     ObsoleteWrite,
     #[error("the stripe unit has no space for an append: the file has at least {size} bytes")]
     UnitFull { size: u64 },
+    /// The client maps the range, and copies its holes with this version.
+    #[error("the range of the overflow may have newer data")]
+    OverflowConflict(Version),
     #[error("epoch is too old for target {0}, which registered or deleted a replica since")]
     EpochTooOld(TargetId),
     #[error("replica {0} does not exist")]
@@ -121,7 +126,8 @@ pub enum Operation {
         data: Payload,
     },
     /// Writes `data` at the end of the file if that is before `unit_end`. The client has seen the file
-    /// with `minimum_offset` bytes and no uncopied overflow, and that offset is in this stripe unit.
+    /// with `minimum_offset` bytes and no uncopied overflow, and that offset is in this stripe unit. It is
+    /// refused if it would overflow, unless it does so at that offset too: the client has then prepared for it.
     Append {
         minimum_offset: u64,
         /// Refuses any later offset as if the unit were full.
@@ -129,13 +135,15 @@ pub enum Operation {
         unit_end: u64,
         data: Payload,
     },
-    /// Writes one stripe unit's part of another object's overflow, unless some client already has.
+    /// Writes one stripe unit's part of another object's overflow, unless some client already has. It never
+    /// overwrites data, and is not refused for lack of space.
     CopyOverflow {
         offset: u64,
         data: Payload,
-        /// The append has not returned yet, so the copy may overwrite any write. Another client's copy is
-        /// dropped once a later append has passed it.
+        /// The append has not returned yet. Another client's copy is dropped once a later append has passed it.
         is_appender: bool,
+        /// From an `OverflowConflict`, after which the client has found the range to be a hole.
+        mapped_version: Option<Version>,
     },
     /// May span stripe units of other objects, which is harmless.
     Punch {
@@ -144,6 +152,16 @@ pub enum Operation {
     Extend {
         size: u64,
     },
+    /// Changes nothing, but is refused for lack of space as a write is. It precedes an append that overflows.
+    CheckSpace,
+}
+
+impl Operation {
+    /// Returns whether this is an append that, if it is applied, crosses the end of its stripe unit.
+    pub fn can_overflow(&self) -> bool {
+        matches!(self, Self::Append { minimum_offset, unit_end, data, .. }
+            if minimum_offset.saturating_add(data.data.len() as u64) > *unit_end)
+    }
 }
 
 /// Answered once the mutation and all earlier ones are durable on the whole write set.
@@ -225,6 +243,11 @@ pub struct Configure {
     pub generation_changes: Vec<GenerationChange>,
     /// `Some` while the file is backed.
     pub backing: Option<Box<Backing>>,
+    /// The write set is too small to take writes, and the history may have a tail. For the rest of the epoch
+    /// the primary commits nothing, and answers as if it had committed the tail.
+    pub is_provisional: bool,
+    /// The object has left the layout, so the reply has its write table.
+    pub is_frozen: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -234,6 +257,8 @@ pub struct ObjectStatus {
     pub stored_bytes: u64,
     /// The members of the write set that are known to hold all committed data.
     pub complete_replicas: Vec<ReplicaId>,
+    /// Of a frozen object that has committed its whole history.
+    pub writes: Option<WriteTable>,
 }
 
 /// Why data is being copied, in descending order of priority.

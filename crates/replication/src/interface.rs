@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stripefs_layout::{BootTime, Epoch, Generation, ReplicaId, Sequence, Timestamp};
 use stripefs_protocol::VersionSet;
-use stripefs_protocol::history::{Extent, Mutation, ObjectAttributes, WriteId};
+use stripefs_protocol::history::{Extent, Mutation, ObjectAttributes, WriteId, WriteTable};
 use stripefs_protocol::metadata::Problem;
 use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::peer::PeerMessage;
@@ -90,11 +90,15 @@ pub enum Reply {
     Readable {
         attributes: ObjectAttributes,
         required: Sequence,
+        /// From a provisional primary with a tail: its effects, in order. They apply to a snapshot that has
+        /// committed exactly `required`, and `attributes` includes them.
+        uncommitted: Option<Vec<Extent>>,
     },
     Configured {
         committed: Sequence,
         attributes: ObjectAttributes,
         complete_replicas: Vec<ReplicaId>,
+        writes: Option<WriteTable>,
     },
 }
 

@@ -7,6 +7,7 @@ mod fencing;
 mod interface;
 mod local;
 mod member;
+mod overflow;
 mod primary;
 mod progress;
 mod replica;

@@ -11,6 +11,7 @@ use stripefs_protocol::peer::{Activation, MemberMessage, PrimaryMessage};
 use stripefs_protocol::storage::{Operation, ServerClock, StorageError};
 
 use crate::local::LocalReplica;
+use crate::overflow::OverflowWatches;
 use crate::progress::{MemberFailure, MemberProgress};
 use crate::requests::{Blocker, Requests, Uncommitted, UnconfirmedRead};
 use crate::{Defect, MutationRequest, Record, Reply, Request, RequestKind};
@@ -22,6 +23,9 @@ const MAX_TAIL_LENGTH: usize = 1024;
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Primary {
     pub epoch: Epoch,
+    /// The write set is too small to commit anything. Mutations wait, and reads include the tail, since any
+    /// part of it may have been acknowledged in an earlier epoch.
+    pub is_provisional: bool,
     members: Vec<MemberProgress>,
     /// The attributes after the whole tail.
     head: ObjectAttributes,
@@ -32,6 +36,7 @@ pub(crate) struct Primary {
     tail_bytes: u64,
     /// The latest confirmation round that was started.
     round: u64,
+    overflow_watches: OverflowWatches,
 }
 
 fn get_data_size(entry: &Entry) -> u64 {
@@ -54,12 +59,14 @@ impl Primary {
         state.tail.iter().for_each(|entry| head.apply_entry(entry));
         Self {
             epoch: state.activated_epoch,
+            is_provisional: false,
             members,
             head,
             read_barrier: state.get_last_sequence(),
             tail: state.tail.iter().map(|entry| (get_data_size(entry), BootTime::default())).collect(),
             tail_bytes: state.tail.iter().map(get_data_size).sum(),
             round,
+            overflow_watches: OverflowWatches::default(),
         }
     }
 
@@ -69,8 +76,9 @@ impl Primary {
 
     pub fn has_work<T>(&self, local: &LocalReplica<T>) -> bool {
         let committed = local.state.committed.sequence;
-        !self.tail.is_empty()
-            || self.members.iter().any(|member| member.durable.is_none() || member.announced < committed)
+        let last = local.state.get_last_sequence();
+        (!self.tail.is_empty() && !self.is_provisional)
+            || self.members.iter().any(|member| member.durable < Some(last) || member.announced < committed)
     }
 
     pub fn handle_member_message<T>(
@@ -115,11 +123,17 @@ impl Primary {
             return requests.defer_request(request, Blocker::NotReady, tick_count);
         }
         match &request.kind {
+            RequestKind::Mutate(_) | RequestKind::Fill(_) if self.is_provisional => {
+                requests.defer_request(request, Blocker::NotReady, tick_count);
+            }
             RequestKind::Mutate(mutation) => {
-                let stores_data =
-                    !matches!(mutation.operation, Operation::Punch { .. } | Operation::Extend { .. });
+                // An overflow completes an append that has checked the space, and that no error can withdraw.
+                let needs_space = !matches!(
+                    mutation.operation,
+                    Operation::Punch { .. } | Operation::Extend { .. } | Operation::CopyOverflow { .. }
+                );
                 // A duplicate or a stale request stores nothing, and its client needs the true answer.
-                if stores_data
+                if needs_space
                     && self.find_space_problem(local).is_some()
                     && request.generation == self.head.generation
                     && matches!(find_original(local, mutation.id), Ok(None))
@@ -133,7 +147,10 @@ impl Primary {
                 requests.defer_request(request, Blocker::NoSpace, tick_count);
             }
             RequestKind::Fill(_) => requests.queue_mutation(request),
-            RequestKind::ReadData if local.durable.get_complete_epoch() != Some(self.epoch) => {
+            RequestKind::ReadData
+                if local.durable.get_complete_epoch() != Some(self.epoch)
+                    || self.is_backing_uncommitted(local) =>
+            {
                 requests.defer_request(request, Blocker::NotReady, tick_count);
             }
             RequestKind::ReadData | RequestKind::ReadAttributes => {
@@ -149,6 +166,30 @@ impl Primary {
                 requests.reads.push(UnconfirmedRead { request, round: self.round + 1, required });
             }
         }
+    }
+
+    /// Returns whether the store would take the bytes of the backing for holes.
+    fn is_backing_uncommitted<T>(&self, local: &LocalReplica<T>) -> bool {
+        self.is_provisional && self.head.backed_range.end > local.state.committed.attributes.backed_range.end
+    }
+
+    /// Returns the last version that reads see, and the attributes after it. `None` while a provisional
+    /// primary's tail is not durable, since a restart would then undo what a read has seen.
+    fn get_visible_state<'a, T>(
+        &'a self,
+        local: &'a LocalReplica<T>,
+    ) -> Option<(Sequence, &'a ObjectAttributes)> {
+        if !self.is_provisional {
+            return Some((local.state.committed.sequence, &local.state.committed.attributes));
+        }
+        let last = local.state.get_last_sequence();
+        (self.get_durable_sequence(local) == Some(last)).then_some((last, &self.head))
+    }
+
+    /// Returns the last version that the whole write set has, once all of it has activated the epoch.
+    fn get_durable_sequence<T>(&self, local: &LocalReplica<T>) -> Option<Sequence> {
+        let own = local.get_acknowledged_sequence(self.epoch);
+        self.members.iter().map(|member| member.durable).fold(own, Option::min)
     }
 
     /// Does everything that the last input has made possible.
@@ -178,10 +219,10 @@ impl Primary {
 
     /// Returns whether the whole write set has activated the epoch.
     fn advance_commit<T>(&mut self, local: &mut LocalReplica<T>, requests: &mut Requests<T>) -> bool {
-        let own = local.get_acknowledged_sequence(self.epoch);
-        let Some(durable) = self.members.iter().map(|member| member.durable).fold(own, Option::min) else {
-            return false;
-        };
+        let Some(durable) = self.get_durable_sequence(local) else { return false };
+        if self.is_provisional {
+            return true;
+        }
         local.commit_entries(self.epoch, durable);
         let committed_count = self.tail.len().saturating_sub(local.state.tail.len());
         self.tail_bytes -= self.tail.drain(..committed_count).map(|(size, _)| size).sum::<u64>();
@@ -210,14 +251,16 @@ impl Primary {
         request: Request<T>,
     ) {
         let Request { token, generation, kind: RequestKind::Mutate(request), .. } = request else { return };
-        let is_append = matches!(request.operation, Operation::Append { .. });
+        let is_append =
+            matches!(request.operation, Operation::Append { .. } | Operation::CopyOverflow { .. });
         // The duplicate check comes first: an original that has a version is not undone by any refusal.
         let original = find_original(local, request.id).transpose();
         let (version, result) =
             match original.unwrap_or_else(|| self.assign_version(local, generation, request)) {
                 Ok((version, offset)) => (version, Ok(Reply::Mutated { offset })),
                 // A refused append moves to another object, which cannot detect a duplicate. So the entries
-                // that caused the refusal must commit first, and then refuse any delayed attempt too.
+                // that caused the refusal must commit first, and then refuse any delayed attempt too. After a
+                // refused copy, the client maps the committed entries.
                 Err(error) => {
                     (local.state.tail.back().filter(|_| is_append).map(|entry| entry.version), Err(error))
                 }
@@ -265,43 +308,53 @@ impl Primary {
             local.report_problem(Problem::BudgetExhausted);
             return Err(StorageError::NoSpace);
         }
-        let mutation = self.create_mutation(local, request.operation)?;
+        let Some(mutation) = self.create_mutation(local, request.operation)? else { return Ok((None, 0)) };
         let offset = mutation.get_offset();
         let origin = Some((request.id, request.modification_time));
         Ok((Some(self.append_entry(local, origin, mutation, request.deadline.time)), offset))
     }
 
+    /// Returns `None` for an operation that changes nothing.
     fn create_mutation<T>(
-        &self,
+        &mut self,
         local: &LocalReplica<T>,
         operation: Operation,
-    ) -> Result<Mutation, StorageError> {
-        Ok(match operation {
+    ) -> Result<Option<Mutation>, StorageError> {
+        Ok(Some(match operation {
+            Operation::CheckSpace => return Ok(None),
             Operation::Write { offset, data } => Mutation::Write { offset, data },
             Operation::Append { minimum_offset, is_exact, unit_end, data } => {
                 let offset = minimum_offset.max(self.head.size).max(self.head.append_end);
-                if offset >= unit_end || is_exact && offset > minimum_offset {
+                let overflows_at = |offset: u64| offset.saturating_add(data.get_length()) > unit_end;
+                let is_unprepared = overflows_at(offset) && !overflows_at(minimum_offset);
+                if offset >= unit_end || is_unprepared || is_exact && offset > minimum_offset {
                     return Err(StorageError::UnitFull { size: local.state.committed.attributes.size });
                 }
                 Mutation::Append { offset, data, unit_end }
             }
-            Operation::CopyOverflow { offset, data, is_appender } => {
+            Operation::CopyOverflow { offset, data, is_appender, mapped_version } => {
                 let end = offset.saturating_add(data.get_length());
                 // Another client copies only the bytes after the end of the file, which are a suffix.
                 let copies = self.head.copied_overflows.iter().filter(|copied| copied.end == end);
                 let uncopied_end = copies.map(|copied| copied.start).fold(end, u64::min);
                 if uncopied_end <= offset || (!is_appender && end <= self.head.append_end) {
-                    Mutation::Extend { size: end }
-                } else if uncopied_end < end {
-                    let data = Payload::new(data.data.slice(..(uncopied_end - offset) as usize));
-                    Mutation::CopyOverflow { offset, data }
-                } else {
-                    Mutation::CopyOverflow { offset, data }
+                    return Ok(Some(Mutation::Extend { size: end }));
+                }
+                let is_hole = |version| self.overflow_watches.is_unchanged(version, &(offset..uncopied_end));
+                if offset < self.head.size && !mapped_version.is_some_and(is_hole) {
+                    let version = Version { epoch: self.epoch, sequence: local.state.get_last_sequence() };
+                    self.overflow_watches.start_watch(version, offset..end);
+                    return Err(StorageError::OverflowConflict(version));
+                }
+                let uncopied_data = || Payload::new(data.data.slice(..(uncopied_end - offset) as usize));
+                Mutation::CopyOverflow {
+                    offset,
+                    data: if uncopied_end < end { uncopied_data() } else { data },
                 }
             }
             Operation::Punch { range } => Mutation::Punch { range },
             Operation::Extend { size } => Mutation::Extend { size },
-        })
+        }))
     }
 
     fn append_entry<T>(
@@ -315,6 +368,9 @@ impl Primary {
         let (write_id, modification_time) = origin.unzip();
         let entry = Entry { version, write_id, modification_time, mutation };
         self.head.apply_entry(&entry);
+        if let Some(effect) = entry.mutation.get_effect().filter(|_| origin.is_some()) {
+            self.overflow_watches.record_change(&effect.get_range());
+        }
         self.tail.push_back((get_data_size(&entry), deadline));
         self.tail_bytes += get_data_size(&entry);
         let committed = local.state.committed.sequence;
@@ -349,35 +405,45 @@ impl Primary {
         }
         let confirmed_round =
             if local.has_defect(Defect::SkipReadConfirmation) { u64::MAX } else { get_confirmed_round(self) };
-        let committed = local.state.committed.sequence;
+        let Some((visible, attributes)) = self.get_visible_state(local) else { return };
         let is_ready = |read: &mut UnconfirmedRead<T>| {
-            is_active && read.round <= confirmed_round && read.required <= committed
+            is_active && read.round <= confirmed_round && read.required <= visible
         };
+        let (committed, attributes) = (local.state.committed.sequence, attributes.clone());
         for UnconfirmedRead { request, required, .. } in requests.reads.extract_if(.., is_ready) {
-            let attributes = &local.state.committed.attributes;
             let result = if request.generation < attributes.generation {
                 Err(StorageError::StaleGeneration { current: attributes.generation })
             } else {
-                Ok(Reply::Readable { attributes: attributes.clone(), required })
+                let extents = local.state.tail.iter().filter_map(Entry::get_extent);
+                // A fill changes no byte of the file.
+                let uncommitted =
+                    (committed < visible).then(|| extents.filter(|extent| !extent.is_fill).collect());
+                let required = if self.is_provisional { committed } else { required };
+                Ok(Reply::Readable { attributes: attributes.clone(), required, uncommitted })
             };
             local.send_reply(request.token, result);
         }
     }
 
     fn answer_configure_calls<T>(&self, local: &mut LocalReplica<T>, requests: &mut Requests<T>) {
-        let committed = local.state.committed.sequence;
-        let attributes = local.state.committed.attributes.clone();
+        let Some((visible, attributes)) = self.get_visible_state(local) else { return };
+        let (committed, attributes) = (local.state.committed.sequence, attributes.clone());
+        let reports_writes = requests.reports_writes && committed == visible;
         let own = local.durable.is_complete.then_some(local.options.location.replica);
         let others =
             self.members.iter().filter(|member| member.is_complete).map(|member| member.location.replica);
         let complete_replicas: Vec<_> = own.into_iter().chain(others).collect();
-        let is_ready = committed >= self.read_barrier;
+        let is_ready = visible >= self.read_barrier;
         for (token, _) in requests
             .configure_calls
             .extract_if(.., |(_, generation)| is_ready && *generation <= attributes.generation)
         {
             let (attributes, complete_replicas) = (attributes.clone(), complete_replicas.clone());
-            local.send_reply(token, Ok(Reply::Configured { committed, attributes, complete_replicas }));
+            let writes = reports_writes.then(|| local.state.committed.writes.clone());
+            local.send_reply(
+                token,
+                Ok(Reply::Configured { committed, attributes, complete_replicas, writes }),
+            );
         }
     }
 }

@@ -34,6 +34,8 @@ pub struct Replica<T> {
     requests: Requests<T>,
     /// The highest epoch that a member has reported as superseded.
     superseded_epoch: Epoch,
+    /// The last epoch that was configured as provisional.
+    provisional_epoch: Option<Epoch>,
     /// The failure that was last reported, and the ticks for which it has lasted.
     failure: Option<(MemberFailure, u32)>,
 }
@@ -46,6 +48,7 @@ impl<T> Replica<T> {
             role: Role::Member,
             requests: Requests::new(),
             superseded_epoch: Epoch::default(),
+            provisional_epoch: None,
             failure: None,
         }
     }
@@ -85,7 +88,10 @@ impl<T> Replica<T> {
 
     /// Returns whether the driver may drop this value, and create it again from the store later.
     pub fn can_unload(&self) -> bool {
-        self.requests.is_empty() && self.local.unflushed.is_empty()
+        // The store does not record that an epoch is provisional.
+        let is_provisional =
+            self.provisional_epoch.is_some_and(|epoch| epoch >= self.local.state.fenced_epoch);
+        self.requests.is_empty() && self.local.unflushed.is_empty() && !is_provisional
     }
 
     pub fn handle_request(&mut self, conditions: Conditions, request: Request<T>) {
@@ -126,6 +132,13 @@ impl<T> Replica<T> {
         } else if let Role::Fencing(fencing) = &mut self.role {
             fencing.update_trust(configure.configuration.prior_write_sets);
         }
+        if configure.is_provisional {
+            self.provisional_epoch = Some(epoch);
+            if let Role::Primary(primary) = &mut self.role {
+                primary.is_provisional = true;
+            }
+        }
+        self.requests.reports_writes |= configure.is_frozen;
         let changes = configure.generation_changes;
         let generation = changes.last().map(|change| change.generation);
         // A later list omits only changes that every object has committed.
@@ -235,8 +248,14 @@ impl<T> Replica<T> {
             && self.local.check_epoch(epoch).is_ok()
             && epoch > self.superseded_epoch
         {
-            self.role = Role::Primary(Primary::start(&mut self.local, std::iter::empty()));
+            self.role = Role::Primary(self.start_primary(std::iter::empty()));
         }
+    }
+
+    fn start_primary(&mut self, activations: impl Iterator<Item = Activation>) -> Primary {
+        let mut primary = Primary::start(&mut self.local, activations);
+        primary.is_provisional = self.provisional_epoch == Some(primary.epoch);
+        primary
     }
 
     fn handle_member_message(&mut self, from: ReplicaLocation, epoch: Epoch, message: MemberMessage) {
@@ -299,17 +318,17 @@ impl<T> Replica<T> {
         let mut activations = activations.into_iter();
         let Some(own) = activations.next() else { return self.step_down() };
         self.local.persist_record(Record::Activate(Box::new(own)));
+        let mut primary = self.start_primary(activations);
         let state = &self.local.state;
         let history =
             CommittedPrefix { last: state.get_last_sequence(), epoch_starts: state.epoch_starts.clone() };
         for write in std::mem::take(&mut self.requests.uncommitted) {
-            if history.contains(write.version) {
+            if history.contains(write.version) && !primary.is_provisional {
                 self.requests.uncommitted.push_back(write);
             } else {
                 self.local.refuse_as_not_primary(write.token);
             }
         }
-        let mut primary = Primary::start(&mut self.local, activations);
         primary.retry_deferred(&mut self.local, &mut self.requests);
         self.role = Role::Primary(primary);
     }

@@ -52,6 +52,8 @@ pub(crate) struct Requests<T> {
     pub reads: Vec<UnconfirmedRead<T>>,
     /// Each `Configure` call, with the generation that it waits for.
     pub configure_calls: Vec<(T, Generation)>,
+    /// The object is frozen, so the replies to those calls have its write table.
+    pub reports_writes: bool,
     /// The newest list of changes from the controller, until they have versions.
     pub generation_changes: Vec<GenerationChange>,
 }
@@ -64,6 +66,7 @@ impl<T> Requests<T> {
             uncommitted: VecDeque::new(),
             reads: Vec::new(),
             configure_calls: Vec::new(),
+            reports_writes: false,
             generation_changes: Vec::new(),
         }
     }

@@ -53,7 +53,13 @@ fn activate_epoch(tails: [&[Payload]; 2]) -> Vec<Payload> {
     replicas[0].handle_configure(
         conditions,
         (),
-        Configure { configuration, generation_changes: vec![], backing: None },
+        Configure {
+            configuration,
+            generation_changes: vec![],
+            backing: None,
+            is_provisional: false,
+            is_frozen: false,
+        },
     );
     let mut received = Vec::new();
     while let Some((index, output)) = (0..3).find_map(|index| Some((index, replicas[index].poll_output()?))) {

@@ -1,7 +1,7 @@
 //! A client's read. It reads the store while the write set confirms the epoch, and replies after both.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use stripefs_engine::{ReadOutput, StoreError};
@@ -15,6 +15,7 @@ use crate::backing::{FetchedData, read_unfilled};
 use crate::client_requests::{Continuation, Token, respond_with_error};
 use crate::repair::repair_range;
 use crate::target::Target;
+use crate::uncommitted::UncommittedState;
 
 #[derive(Default)]
 struct Progress {
@@ -28,11 +29,13 @@ pub(crate) struct ClientRead {
     range: Range<u64>,
     pub is_leased: bool,
     progress: Mutex<Progress>,
+    /// Set by the confirmation of a provisional primary.
+    uncommitted: OnceLock<Box<UncommittedState>>,
 }
 
 impl ClientRead {
     pub fn new(Read { access, range, is_leased }: Read) -> Arc<Self> {
-        Arc::new(Self { access, range, is_leased, progress: Mutex::default() })
+        Arc::new(Self { access, range, is_leased, progress: Mutex::default(), uncommitted: OnceLock::new() })
     }
 
     /// Answers from the store alone if that is in the request's sealed generation, whose data never changes.
@@ -71,8 +74,12 @@ impl ClientRead {
         self: &Arc<Self>,
         target: &Arc<Target>,
         required: Sequence,
+        uncommitted: Option<UncommittedState>,
         responder: Responder,
     ) {
+        if let Some(state) = uncommitted {
+            self.uncommitted.get_or_init(|| Box::new(state));
+        }
         self.update_progress(target, |progress| progress.confirmation = Some((required, responder)));
     }
 
@@ -137,6 +144,13 @@ impl ClientRead {
         fetched: Option<FetchedData>,
         responder: Responder,
     ) {
+        let result = match (result, self.uncommitted.get()) {
+            (Ok(output), Some(state)) => match state.apply_to_read(&self.range, output) {
+                Ok(output) => Ok(output),
+                Err(error) => return respond_with_error(responder, error),
+            },
+            (result, _) => result,
+        };
         match result {
             Err(StoreError::Corrupt { range, sequence }) => {
                 let (read, target) = (self.clone(), target.clone());

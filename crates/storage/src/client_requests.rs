@@ -18,6 +18,7 @@ use crate::client_read::ClientRead;
 use crate::driver::Driver;
 use crate::space::is_overwrite;
 use crate::target::Target;
+use crate::uncommitted::UncommittedState;
 
 const MAX_MAPPED_RANGE_COUNT: usize = 1024;
 
@@ -58,6 +59,7 @@ pub(crate) fn check_operation(operation: &Operation) -> Result<(), StorageError>
         // The append can start as late as the unit's end.
         Operation::Append { unit_end, data, .. } => (*unit_end, data),
         Operation::Punch { range } => return check_range(range, MAX_FILE_SIZE),
+        Operation::CheckSpace => return Ok(()),
         Operation::Extend { size } => return check_range(&(0..*size), MAX_FILE_SIZE),
     };
     check_range(&(offset..offset.saturating_add(data.get_length())), MAX_STRIPE_SIZE)?;
@@ -130,7 +132,7 @@ impl Token {
         let Self { responder, continuation } = self;
         let (target, replica, now) = (&driver.target, driver.id, driver.conditions.now);
         let subscriptions = driver.subscriptions.list_unexpired(now);
-        let (continuation, reply) = match (continuation, result) {
+        let (continuation, mut reply) = match (continuation, result) {
             (Continuation::Mutate(change), Ok(Reply::Mutated { offset })) => {
                 if let Some((client, footprint)) = change {
                     driver.subscriptions.record_change(client, footprint.get_effect(offset).0, now);
@@ -148,8 +150,14 @@ impl Token {
             (continuation, Ok(reply)) => (continuation, reply),
             (_, Err(error)) => return respond_with_error(responder, error),
         };
+        let uncommitted = match &mut reply {
+            Reply::Readable { attributes, required, uncommitted } => uncommitted
+                .take()
+                .map(|extents| UncommittedState { base: *required, extents, attributes: attributes.clone() }),
+            _ => None,
+        };
         if let (Continuation::Read(read), Reply::Readable { required, .. }) = (&continuation, &reply) {
-            return read.handle_confirmation(target, *required, responder);
+            return read.handle_confirmation(target, *required, uncommitted, responder);
         }
         let target = target.clone();
         // One thread reads and replies, which saves a hop back to a task.
@@ -165,7 +173,9 @@ impl Token {
                 (Continuation::Map(range, generation), _) => {
                     let target = target.clone();
                     target.node.runtime.clone().spawn(async move {
-                        responder.respond::<MapObject>(map_data(target, replica, range, generation).await)
+                        responder.respond::<MapObject>(
+                            map_data(target, replica, range, generation, uncommitted).await,
+                        )
                     })
                 }
                 (_, Reply::Readable { attributes, .. }) => {
@@ -176,12 +186,13 @@ impl Token {
                     });
                     responder.respond::<StatObject>(result);
                 }
-                (_, Reply::Configured { committed, attributes, complete_replicas }) => {
+                (_, Reply::Configured { committed, attributes, complete_replicas, writes }) => {
                     let create_status = |stored_bytes| ObjectStatus {
                         committed,
                         attributes,
                         stored_bytes,
                         complete_replicas,
+                        writes,
                     };
                     responder.respond::<Configure>(get_stored_bytes().map(create_status));
                 }
@@ -208,17 +219,25 @@ async fn map_data(
     replica: ReplicaId,
     range: Range<u64>,
     generation: Generation,
+    uncommitted: Option<UncommittedState>,
 ) -> Result<MapResponse, StorageError> {
     let (checked_target, start) = (target.clone(), range.start);
+    let base = uncommitted.as_ref().map(|state| state.base);
     let local_map = target.read_store(move |store| {
         let convert_error = |error| checked_target.convert_error(error);
         let info = store.get_replica_info(replica).map_err(convert_error)?;
-        if !info.covered.contains_prefix(info.committed.last) {
+        if !info.covered.contains_prefix(info.committed.last)
+            || base.is_some_and(|base| base != info.committed.last)
+        {
             return Err(StorageError::NotReady);
         }
         let page = store.map_range(replica, range, MAX_MAPPED_RANGE_COUNT).map_err(convert_error)?;
         check_generation(&checked_target, replica, generation).map(|()| (info.attributes.backed_range, page))
     });
     let (backed_range, (runs, end)) = local_map.await?;
-    complete_map(&target, replica, start..end, runs, backed_range).await
+    let map = complete_map(&target, replica, start..end, runs, backed_range).await?;
+    Ok(match uncommitted {
+        Some(state) => state.apply_to_map(start, map),
+        None => map,
+    })
 }

@@ -25,6 +25,7 @@ mod server;
 mod space;
 mod target;
 mod traffic;
+mod uncommitted;
 
 pub use options::StorageOptions;
 pub use server::{StartError, StorageServer};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stripefs_handover::{Persistent, Record, RecordKind, Store};
-use stripefs_layout::{BootTime, FileId, ObjectId, Stripe};
+use stripefs_layout::{BootTime, FileId, ObjectId};
 use stripefs_protocol::Capability;
 use stripefs_protocol::history::{Data, WriteId};
 use stripefs_protocol::metadata::RequestId;
@@ -67,9 +67,10 @@ enum Number {
 pub(crate) enum MutationKind {
     Write { offset: u64, length: u64 },
     Append { minimum_offset: u64, is_exact: bool, unit_end: u64, length: u64 },
-    CopyOverflow { offset: u64, is_appender: bool },
+    CopyOverflow { offset: u64, length: u64, is_appender: bool },
     Punch { offset: u64 },
     Extend { size: u64 },
+    CheckSpace,
 }
 
 impl From<&Operation> for MutationKind {
@@ -79,9 +80,12 @@ impl From<&Operation> for MutationKind {
             Operation::Append { minimum_offset, is_exact, unit_end, ref data, .. } => {
                 Self::Append { minimum_offset, is_exact, unit_end, length: data.get_length() }
             }
-            Operation::CopyOverflow { offset, is_appender, .. } => Self::CopyOverflow { offset, is_appender },
+            Operation::CopyOverflow { offset, ref data, is_appender, .. } => {
+                Self::CopyOverflow { offset, length: data.get_length(), is_appender }
+            }
             Operation::Punch { ref range } => Self::Punch { offset: range.start },
             Operation::Extend { size } => Self::Extend { size },
+            Operation::CheckSpace => Self::CheckSpace,
         }
     }
 }
@@ -94,8 +98,6 @@ pub(crate) struct MutationRecord {
     pub(crate) id: WriteId,
     /// That of the last attempt.
     pub(crate) capability: Capability,
-    /// The share of an append's object, which a later layout may lack.
-    pub(crate) stripe: Option<Stripe>,
     /// The latest of all attempts.
     pub(crate) expiry: BootTime,
     pub(crate) applied_offset: Option<u64>,
@@ -274,16 +276,11 @@ impl MutationStep {
         (object, operation): (ObjectId, &Operation),
         (id, capability): (WriteId, Capability),
         expiry: BootTime,
-        find_stripe: impl FnOnce() -> Option<Stripe>,
     ) {
         let Some(Journal(journal)) = &self.journal else { return };
         let (call, kind) = (journal.call, MutationKind::from(operation));
-        let (stripe, expiry) = match &self.value {
-            Some(earlier) => (earlier.stripe, earlier.expiry.max(expiry)),
-            None => (matches!(kind, MutationKind::Append { .. }).then(find_stripe).flatten(), expiry),
-        };
-        let value =
-            MutationRecord { call, object, kind, id, capability, stripe, expiry, applied_offset: None };
+        let expiry = self.value.as_ref().map_or(expiry, |earlier| earlier.expiry.max(expiry));
+        let value = MutationRecord { call, object, kind, id, capability, expiry, applied_offset: None };
         match &mut self.record {
             Some(record) => record.update(&value),
             None => self.record = Some(journal.store.insert(&value)),

@@ -1,45 +1,24 @@
 //! Appends that are atomic across clients. `docs/protocol.md` describes the overflow.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use stripefs_layout::{Generation, MAX_FILE_SIZE, ObjectId};
+use stripefs_layout::{MAX_FILE_SIZE, ObjectId};
 use stripefs_protocol::Payload;
 use stripefs_protocol::metadata::FileError;
 use stripefs_protocol::storage::Operation;
 
 use super::mutate::{Mutation, Outcome};
+use super::overflow::Overflow;
 use super::size::Snapshot;
 use super::view::LayoutView;
-use super::write::slice_payload;
 use super::{LockEpoch, OpenFile};
-use crate::{MAX_APPEND_SIZE, Result};
-
-/// The part of an append that `origin` stores past the end of its stripe unit.
-pub(super) struct Overflow {
-    pub(super) origin: ObjectId,
-    pub(super) offset: u64,
-    pub(super) data: Bytes,
-    pub(super) is_appender: bool,
-}
+use crate::{Error, MAX_APPEND_SIZE, Result};
 
 impl Snapshot {
-    /// Returns the offset from which truncates after `generation` have discarded bytes, or `u64::MAX`.
-    pub(super) fn get_truncate_offset_since(&self, generation: Generation) -> u64 {
-        let offsets =
-            self.objects.iter().map(|(_, stat)| stat.attributes.get_truncate_offset_since(generation));
-        offsets.fold(u64::MAX, u64::min)
-    }
-
-    /// Returns the object with the last uncopied overflow, and the part of it after the file's end.
-    fn find_uncopied_overflow(&self) -> Option<(ObjectId, Range<u64>)> {
-        let (object, stat) = self.objects.iter().max_by_key(|(_, stat)| stat.attributes.append_end)?;
-        (self.size < stat.attributes.append_end).then_some((*object, self.size..stat.attributes.append_end))
-    }
-
     /// Returns each object that could still accept an append which reaches the file's last stripe unit,
     /// with the end of its unit before that one. Appends alone leave no such object, since they fill units.
     fn list_unfilled_units(&self) -> BTreeMap<ObjectId, u64> {
@@ -98,35 +77,79 @@ impl OpenFile {
                 continue;
             };
             let unit_end = unit.range.end;
-            // Keeps the object after a restripe, until the overflow is copied.
-            let Some(_in_flight) = self.allocate_write_number(object) else { continue };
             let operation = Operation::Append { minimum_offset, is_exact, unit_end, data: data.clone() };
-            let mutation = Mutation { object, operation, capability: Some(view.capability), lock_epoch };
-            let Outcome::Applied { offset } = self.apply_mutation(mutation).await? else { continue };
-            if offset.saturating_add(length) > unit_end {
-                let overflow = data.data.slice((unit_end.saturating_sub(offset)) as usize..);
-                let overflow =
-                    Overflow { origin: object, offset: unit_end, data: overflow, is_appender: true };
-                self.finish_overflow(view, overflow, lock_epoch).await?;
+            // The append can start as late as the unit's end.
+            let overflow_range = unit_end..(unit_end + length).min(MAX_FILE_SIZE);
+            if operation.can_overflow()
+                && !self.prepare_overflow(&view, object, overflow_range, lock_epoch).await?
+            {
+                continue;
             }
-            return Ok(Some(offset));
+            let mutation = Mutation { object, operation, capability: Some(view.capability), lock_epoch };
+            if let Some(offset) = self.apply_append(mutation).await? {
+                return Ok(Some(offset));
+            }
         }
+    }
+
+    /// Fails unless `range` can take an overflow from `origin`, since no error can withdraw a stored append.
+    /// Returns false if `view` is outdated.
+    async fn prepare_overflow(
+        self: &Arc<Self>,
+        view: &LayoutView,
+        origin: ObjectId,
+        range: Range<u64>,
+        lock_epoch: LockEpoch,
+    ) -> Result<bool> {
+        if !view.is_writable(range.clone()) {
+            return self.get_writable_view(range).await.map(|_| false);
+        }
+        let objects: BTreeSet<_> = view.layout.split_range(range).filter_map(|piece| piece.object).collect();
+        let check_space = |object| {
+            let (operation, capability) = (Operation::CheckSpace, Some(view.capability));
+            self.apply_mutation(Mutation { object, operation, capability, lock_epoch })
+        };
+        let outcomes =
+            try_join_all(objects.into_iter().filter(|object| *object != origin).map(check_space)).await?;
+        Ok(outcomes.iter().all(|outcome| matches!(outcome, Outcome::Applied { .. })))
+    }
+
+    /// Applies the append `mutation` wholly or not at all. Returns its offset, or `None` if it was refused.
+    pub(super) async fn apply_append(self: &Arc<Self>, mutation: Mutation) -> Result<Option<u64>> {
+        let (Operation::Append { unit_end, data, .. }, Some(capability), true) =
+            (mutation.operation.clone(), mutation.capability, mutation.operation.can_overflow())
+        else {
+            return Ok(self.apply_mutation(mutation).await?.get_offset());
+        };
+        let (file, origin) = (self.clone(), mutation.object);
+        let append = async move {
+            // Keeps the object after a restripe, until the overflow is copied.
+            let _in_flight = file.allocate_write_number(origin);
+            let result = file.apply_mutation(mutation).await.map(Outcome::get_offset);
+            match result {
+                Ok(Some(offset)) => {
+                    let data = data.data.slice((unit_end - offset) as usize..);
+                    let generation = capability.generation;
+                    let overflow = Overflow { origin, generation, offset: unit_end, data, is_appender: true };
+                    file.context.retry_without_timeout(|| file.finish_overflow(&overflow)).await?;
+                }
+                // An attempt without an answer may have been stored.
+                Err(Error::LockLost(_) | Error::Unreachable { .. }) => {
+                    file.context.retry_without_timeout(|| file.complete_last_append()).await?;
+                }
+                Ok(None) | Err(_) => {}
+            }
+            result
+        };
+        self.context.run_to_completion(self.id, append).await
     }
 
     /// Returns a layout and a size that the file had in it. If the layout is writable there, no overflow from
     /// an earlier stripe unit can still arrive after that size.
     async fn find_end(self: &Arc<Self>, lock_epoch: LockEpoch) -> Result<(Arc<LayoutView>, u64)> {
         loop {
-            let snapshot = self.query_snapshot().await?;
+            let snapshot = self.complete_last_append().await?;
             let (view, size) = (&snapshot.view, snapshot.size);
-            if let Some((origin, range)) = snapshot.find_uncopied_overflow() {
-                if let Some(response) = self.read_object(view, origin, range).await? {
-                    let overflow =
-                        Overflow { origin, offset: size, data: response.data.data, is_appender: false };
-                    self.write_overflow(view, &overflow, lock_epoch).await?;
-                }
-                continue;
-            }
             let unfilled_units = snapshot.list_unfilled_units();
             if unfilled_units.is_empty() || !view.is_writable(size..size + 1) {
                 return Ok((view.clone(), size));
@@ -144,56 +167,5 @@ impl OpenFile {
             };
             try_join_all(unfilled_units.into_iter().map(fill_unit)).await?;
         }
-    }
-
-    /// Copies the overflow of this client's append in `view`, except what a later truncate has discarded.
-    pub(super) async fn finish_overflow(
-        self: &Arc<Self>,
-        mut view: Arc<LayoutView>,
-        mut overflow: Overflow,
-        lock_epoch: LockEpoch,
-    ) -> Result<()> {
-        let generation = view.get_generation();
-        while !overflow.data.is_empty() && !self.write_overflow(&view, &overflow, lock_epoch).await? {
-            let snapshot = self.query_snapshot().await?;
-            if snapshot.view.is_replaced(overflow.origin) && !view.is_replaced(overflow.origin) {
-                let stripe = view.layout.find_stripe(overflow.origin);
-                return self.finish_frozen_overflow(stripe, generation, overflow, lock_epoch).await;
-            }
-            let limit = snapshot.get_truncate_offset_since(generation);
-            overflow.data.truncate(limit.saturating_sub(overflow.offset) as usize);
-            view = snapshot.view.clone();
-        }
-        Ok(())
-    }
-
-    /// Writes `overflow` in ascending order, so that the size never passes a missing piece. Returns false
-    /// if `view` is outdated.
-    async fn write_overflow(
-        self: &Arc<Self>,
-        view: &LayoutView,
-        overflow: &Overflow,
-        lock_epoch: LockEpoch,
-    ) -> Result<bool> {
-        let &Overflow { origin, offset, ref data, is_appender } = overflow;
-        let range = offset..offset + data.len() as u64;
-        if !view.is_writable(range.clone()) {
-            self.get_writable_view(range).await?;
-            return Ok(false);
-        }
-        for piece in view.layout.split_range(range) {
-            let object = piece.object.ok_or(FileError::StaleHandle)?;
-            let operation = if object == origin {
-                Operation::Extend { size: piece.range.end }
-            } else {
-                let data = slice_payload(data, offset, &piece.range);
-                Operation::CopyOverflow { offset: piece.range.start, data, is_appender }
-            };
-            let mutation = Mutation { object, operation, capability: Some(view.capability), lock_epoch };
-            if let Outcome::Refused = self.apply_mutation(mutation).await? {
-                return Ok(false);
-            }
-        }
-        Ok(true)
     }
 }

@@ -178,6 +178,7 @@ impl OpenFile {
                 StorageError::NoSpace
                 | StorageError::ObsoleteWrite
                 | StorageError::UnitFull { .. }
+                | StorageError::OverflowConflict(_)
                 | StorageError::DataLost(_)
                 | StorageError::BackingLost { .. }
                 | StorageError::Archive(_)

@@ -6,6 +6,7 @@ mod cached_read;
 mod lease_holder;
 mod locks;
 mod mutate;
+mod overflow;
 mod publish;
 mod read;
 mod replay;

@@ -3,20 +3,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stripefs_layout::{BootTime, ObjectId};
+use stripefs_layout::{BootTime, ObjectId, Version};
 use stripefs_protocol::Capability;
 use stripefs_protocol::history::WriteId;
+use stripefs_protocol::metadata::{FindFreedWrite, FreedWrite};
 use stripefs_protocol::page_lease::{Footprint, SizeBound};
 use stripefs_protocol::storage::{Mutate, Operation, StorageError};
 use stripefs_rpc::{CallError, Lane, RpcError};
 
 use super::attempt::AttemptError;
 use super::{LockEpoch, OpenFile};
-use crate::Result;
 use crate::handover::MutationStep;
 use crate::numbers::InFlightNumber;
 use crate::pending_changes::Attempts;
-use crate::retry::{MIN_ATTEMPT_LIFETIME, create_unreachable_error};
+use crate::retry::{MIN_ATTEMPT_LIFETIME, Retry, create_unreachable_error};
+use crate::{Error, Result, WaitPolicy};
 
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -27,6 +28,14 @@ pub(super) enum Outcome {
     /// The pinned generation is outdated, and the layout is refreshed; the append's stripe unit is full; or
     /// a restripe has replaced the object. The mutation was not applied, and never is.
     Refused,
+    /// The copy of an overflow was not applied, because its range may have newer data.
+    Conflict(Version),
+}
+
+impl Outcome {
+    pub(super) fn get_offset(self) -> Option<u64> {
+        if let Self::Applied { offset } = self { Some(offset) } else { None }
+    }
 }
 
 pub(super) struct Mutation {
@@ -68,12 +77,7 @@ impl OpenFile {
         let mut attempts = Attempts::new(&self.context, Some(self.id));
         let (id, _in_flight) = if let Some(record) = step.get_record() {
             if let Some(offset) = record.applied_offset {
-                let (range, size) = Footprint::new(&mutation.operation).get_effect(offset);
-                self.publish_recovered_mutation(
-                    range,
-                    SizeBound { generation: record.capability.generation, size },
-                );
-                return Ok(Outcome::Applied { offset });
+                return Ok(self.recover_applied_mutation(&mutation, record.capability, offset));
             }
             attempts.begin_attempt(record.expiry)?;
             attempts.end_attempt(true);
@@ -89,7 +93,7 @@ impl OpenFile {
         let result = self.send_attempts(&mutation, id, &mut attempts, &mut step).await;
         match result {
             Ok(Outcome::Applied { offset }) => step.record_outcome(Some(offset)),
-            Ok(Outcome::Refused) => step.record_outcome(None),
+            Ok(Outcome::Refused | Outcome::Conflict(_)) => step.record_outcome(None),
             Err(_) => {}
         }
         attempts.finish(result.is_ok()).await;
@@ -111,7 +115,10 @@ impl OpenFile {
         step: &mut MutationStep,
     ) -> Result<Outcome> {
         let (context, object) = (&*self.context, mutation.object);
-        let mut retry = context.start_retry();
+        // Without an answer, its caller could not copy the overflow.
+        let policy =
+            if mutation.operation.can_overflow() { WaitPolicy::Forever } else { context.options.wait_policy };
+        let mut retry = Retry::new(policy, context.runtime.get_boot_time());
         // The capability of the last attempt that may have a version.
         let mut unresolved_capability = step.get_record().map(|record| record.capability);
         if unresolved_capability.is_some() {
@@ -129,7 +136,10 @@ impl OpenFile {
                 (true, None) => return Ok(Outcome::Refused),
                 (true, capability) => capability,
             };
-            let target = view.get_object(object)?;
+            let capability = pinned_capability.unwrap_or(view.capability);
+            let Ok(target) = view.get_object(object) else {
+                return Box::pin(self.find_freed_outcome(mutation, id, capability)).await;
+            };
             let sample =
                 target.server.clock.fetch_sample(context, target.route.primary.address, Lane::Data(object.0));
             let sample = match self.wait_for_primary(target, sample).await {
@@ -144,7 +154,6 @@ impl OpenFile {
                 retry.reset(context.runtime.get_boot_time());
                 continue;
             };
-            let capability = pinned_capability.unwrap_or(view.capability);
             let call = Mutate {
                 access: target.create_access(capability),
                 id,
@@ -154,8 +163,7 @@ impl OpenFile {
                 operation: mutation.operation.clone(),
             };
             attempts.begin_attempt(expiry)?;
-            let find_stripe = || view.layout.find_stripe(object);
-            step.record_attempt((object, &mutation.operation), (id, capability), expiry, find_stripe);
+            step.record_attempt((object, &mutation.operation), (id, capability), expiry);
             let error = match self.send_attempt(target, Lane::Data(object.0), call).await {
                 Ok(response) => {
                     target.server.clock.record_sample(response.clock, context.runtime.get_boot_time());
@@ -174,6 +182,9 @@ impl OpenFile {
             }
             match error {
                 CallError::Service(StorageError::UnitFull { .. }) => return Ok(Outcome::Refused),
+                CallError::Service(StorageError::OverflowConflict(version)) => {
+                    return Ok(Outcome::Conflict(version));
+                }
                 CallError::Service(StorageError::StaleGeneration { .. }) if pinned_capability.is_some() => {
                     if view.get_generation() == capability.generation {
                         Box::pin(self.prepare_retry(&mut retry, &view, object, error)).await?;
@@ -189,6 +200,33 @@ impl OpenFile {
                 }
                 error => Box::pin(self.prepare_retry(&mut retry, &view, object, error)).await?,
             }
+        }
+    }
+
+    /// Follows the discovery that `mutation` was applied with `capability`, although no reply said so.
+    fn recover_applied_mutation(
+        self: &Arc<Self>,
+        mutation: &Mutation,
+        capability: Capability,
+        offset: u64,
+    ) -> Outcome {
+        let (range, size) = Footprint::new(&mutation.operation).get_effect(offset);
+        self.publish_recovered_mutation(range, SizeBound { generation: capability.generation, size });
+        Outcome::Applied { offset }
+    }
+
+    /// The session has expired during `mutation`, so no layout lock has kept its replaced object.
+    async fn find_freed_outcome(
+        self: &Arc<Self>,
+        mutation: &Mutation,
+        id: WriteId,
+        capability: Capability,
+    ) -> Result<Outcome> {
+        let (file, object) = (self.id, mutation.object);
+        match self.context.call_metadata(FindFreedWrite { file, object, id }).await? {
+            FreedWrite::Applied { offset } => Ok(self.recover_applied_mutation(mutation, capability, offset)),
+            FreedWrite::NotApplied => Ok(Outcome::Refused),
+            FreedWrite::Forgotten => Err(Error::ObjectFreed { file, object }),
         }
     }
 

@@ -9,8 +9,7 @@ use stripefs_protocol::metadata::LayoutGrant;
 use stripefs_protocol::storage::Operation;
 use stripefs_protocol::{AccessMode, CapabilityKey, Payload};
 
-use super::append::Overflow;
-use super::mutate::{Mutation, Outcome};
+use super::mutate::Mutation;
 use super::write::slice_payload;
 use super::{LockEpoch, OpenFile};
 use crate::Result;
@@ -84,7 +83,6 @@ impl OpenFile {
             kind: MutationKind::Append { minimum_offset, is_exact, unit_end, .. },
             object,
             capability,
-            stripe,
             ..
         }) = list_recovered_mutations(self.id).into_iter().find(is_same)
         else {
@@ -92,20 +90,7 @@ impl OpenFile {
         };
         let operation = Operation::Append { minimum_offset, is_exact, unit_end, data: data.clone() };
         let mutation = Mutation { object, operation, capability: Some(capability), lock_epoch };
-        let Outcome::Applied { offset } = self.apply_mutation(mutation).await? else { return Ok(None) };
-        if offset + data_length > unit_end {
-            let data = data.data.slice(unit_end.saturating_sub(offset) as usize..);
-            let mut overflow = Overflow { origin: object, offset: unit_end, data, is_appender: true };
-            let snapshot = self.query_snapshot().await?;
-            if snapshot.view.is_replaced(object) {
-                self.finish_frozen_overflow(stripe, capability.generation, overflow, lock_epoch).await?;
-            } else {
-                let limit = snapshot.get_truncate_offset_since(capability.generation);
-                overflow.data.truncate(limit.saturating_sub(unit_end) as usize);
-                self.finish_overflow(snapshot.view.clone(), overflow, lock_epoch).await?;
-            }
-        }
-        Ok(Some(offset))
+        self.apply_append(mutation).await
     }
 
     /// Returns once the predecessor's mutation was applied or never is. An empty one with its ID makes its

@@ -93,7 +93,9 @@ impl OpenFile {
         let mutation = Mutation { object, operation: operation.clone(), capability: None, lock_epoch };
         match self.apply_mutation(mutation).await? {
             Outcome::Applied { .. } => Ok(()),
-            Outcome::Refused => self.split_again(layout, object, operation, lock_epoch).await,
+            Outcome::Refused | Outcome::Conflict(_) => {
+                self.split_again(layout, object, operation, lock_epoch).await
+            }
         }
     }
 

@@ -2,6 +2,7 @@
 //! interleavings that random faults rarely produce.
 
 mod append;
+mod append_failures;
 mod archive;
 mod cache;
 mod cancellation;
@@ -12,6 +13,7 @@ mod files;
 mod fixture;
 mod fragmented_restore;
 mod hot_files;
+mod no_spare_domain;
 mod paths;
 mod restripe;
 mod scale;

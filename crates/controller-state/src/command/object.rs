@@ -31,11 +31,21 @@ pub struct Reconfiguration {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ObjectChange {
-    RecordActivation { complete_replicas: Vec<ReplicaId> },
+    RecordActivation {
+        complete_replicas: Vec<ReplicaId>,
+    },
     RecordCompletion(ReplicaId),
     Reconfigure(Reconfiguration),
     AddDamage(Range<u64>),
     ClearDamage(Range<u64>),
+    /// Like `Reconfigure`, which refuses a read-only write set unless the file is sealed.
+    ReconfigureReadOnly(Reconfiguration),
+}
+
+impl From<Reconfiguration> for ObjectChange {
+    fn from(plan: Reconfiguration) -> Self {
+        if plan.is_read_only { Self::ReconfigureReadOnly(plan) } else { Self::Reconfigure(plan) }
+    }
 }
 
 /// Returns the record of `object` if `epoch` is still its epoch.
@@ -55,7 +65,8 @@ pub fn apply_change(
     change: ObjectChange,
     now: Timestamp,
 ) -> Result<(), UpdateError> {
-    let is_immutable = update.record.is_immutable();
+    let permits_read_only =
+        update.record.is_immutable() || matches!(change, ObjectChange::ReconfigureReadOnly(_));
     let object = get_object_in_epoch(&mut update.record, object, epoch)?;
     match change {
         ObjectChange::RecordActivation { complete_replicas } => {
@@ -80,8 +91,8 @@ pub fn apply_change(
                 (replica.is_complete, replica.is_replacement) = (true, false);
             }
         }
-        ObjectChange::Reconfigure(plan) => {
-            check_condition(is_immutable || !plan.is_read_only, "the file is no longer sealed")?;
+        ObjectChange::Reconfigure(plan) | ObjectChange::ReconfigureReadOnly(plan) => {
+            check_condition(permits_read_only || !plan.is_read_only, "the file is no longer sealed")?;
             let mut members = Vec::new();
             for choice in plan.members {
                 members.push(match choice {

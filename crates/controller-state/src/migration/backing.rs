@@ -12,6 +12,7 @@ use super::{dequeue_migration, end_migration, update_report};
 use crate::UpdateError;
 use crate::command::file::allocate_components;
 use crate::error::check_condition;
+use crate::record::freed::{FreedObject, record_freed_object};
 use crate::record::tables::RUNNING_MIGRATIONS;
 use crate::record::{FileUpdate, Freeze, MigrationIntent, RunningMigration};
 
@@ -27,8 +28,11 @@ pub enum BackingChange {
     SetRestoreError(Option<String>),
     /// Every object of the layout has reported that it is filled.
     FinishFill,
-    /// Nothing is backed by the frozen objects, and no client can have a mutation in flight to them.
+    /// Format version 1 has this in place of `FreeObjects`. It frees all frozen objects without a record.
     FreeFrozenObjects,
+    /// Nothing is backed by these frozen objects, and no session has a mutation in flight to them. Each has
+    /// its record, unless it is lost.
+    FreeObjects(Vec<(ObjectId, Option<FreedObject>)>),
 }
 
 pub fn apply_change(
@@ -59,6 +63,15 @@ pub fn apply_change(
         }
         BackingChange::FreeFrozenObjects => {
             update.record.objects.retain(|object| object.freeze.is_none());
+            Ok(())
+        }
+        BackingChange::FreeObjects(objects) => {
+            for (id, record) in objects {
+                update.record.objects.retain(|object| object.id != id || object.freeze.is_none());
+                if let Some(record) = record {
+                    record_freed_object(update.transaction, (update.file, id), &record, now)?;
+                }
+            }
             Ok(())
         }
     }

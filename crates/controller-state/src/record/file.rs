@@ -222,9 +222,7 @@ impl FileRecord {
 
     /// Returns what a `Configure` for `object` must carry. The last entry is the resulting generation.
     pub fn list_generation_changes(&self, object: &ObjectRecord) -> Vec<GenerationChange> {
-        let (mut changes, generation) = if object.write_set.is_read_only {
-            (Vec::new(), self.confirmed_generation)
-        } else if object.freeze.is_some() {
+        let (mut changes, generation) = if object.freeze.is_some() {
             (Vec::new(), self.generation)
         } else {
             (self.pending_changes.clone(), self.generation)

@@ -3,6 +3,7 @@
 pub mod archive;
 mod backing;
 mod file;
+pub mod freed;
 mod lineage;
 mod membership;
 mod object;

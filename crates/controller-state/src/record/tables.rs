@@ -10,6 +10,7 @@ use stripefs_protocol::metadata::RebalanceStatus;
 
 use super::{FileRecord, MigrationRecord, ServerRecord, TargetRecord};
 use crate::record::archive::{ArchiveCounters, TierRecord};
+use crate::record::freed::FreedObject;
 use crate::record::rebalance::Quotas;
 
 pub const COUNTERS: Table<(), Counters> = Table::new(128);
@@ -33,6 +34,9 @@ pub const REVOKED_NAMES: Table<(), std::collections::BTreeSet<String>> = Table::
 pub const REBALANCE_STATUS: Table<(), RebalanceStatus> = Table::new(150);
 /// With a revision that each change increases.
 pub const REBALANCE_QUOTAS: Table<(), (u64, Quotas)> = Table::new(151);
+pub const FREED_OBJECTS: Table<(FileId, ObjectId), FreedObject> = Table::new(158);
+/// Keyed by the wall time at which the object was freed, in seconds.
+pub const FREED_OBJECT_TIMES: Table<(u64, (FileId, ObjectId)), ()> = Table::new(159);
 
 pub const TIER: Table<(), TierRecord> = Table::new(160);
 /// Every copy that a file record references.

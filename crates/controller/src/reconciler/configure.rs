@@ -29,6 +29,8 @@ pub struct ConfigureState {
     /// The last answer in any epoch, and the generation that was sent for it.
     pub status: Option<(Generation, ObjectStatus)>,
     pub is_primary_complete: bool,
+    /// That answer is from a read-only write set, which applies generations but does not commit them.
+    pub is_provisional: bool,
 }
 
 impl ConfigureState {
@@ -36,6 +38,7 @@ impl ConfigureState {
         *self = Self {
             status: self.status.take(),
             is_primary_complete: self.is_primary_complete,
+            is_provisional: self.is_provisional,
             ..Self::default()
         };
     }
@@ -100,6 +103,8 @@ impl Reconciler {
                     configuration: build_configuration(step, object),
                     backing,
                     generation_changes,
+                    is_provisional: object.write_set.is_read_only && !record.is_immutable(),
+                    is_frozen: object.freeze.is_some(),
                 };
                 let (object, epoch) = (object.id, object.get_epoch());
                 let reply = step.controller.call_storage(address, Lane::Control, call);
@@ -134,6 +139,7 @@ impl Reconciler {
                     if state.is_primary_complete {
                         self.space.sizes.measured_bytes.insert(object.id, status.stored_bytes);
                     }
+                    state.is_provisional = object.write_set.is_read_only;
                     state.status = Some((generation, status));
                 }
                 tracker.reports.record_activation();

@@ -226,7 +226,7 @@ impl Reconciler {
                     reports.demoted_server = Some(cluster.get_server_id(object.get_primary().target));
                 }
                 tracker.is_reconfiguring = true;
-                step.change_object(object, ObjectChange::Reconfigure(plan));
+                step.change_object(object, ObjectChange::from(plan));
             }
         }
         *self.mailbox.full_objects.lock() = full_objects;

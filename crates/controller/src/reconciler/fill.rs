@@ -6,9 +6,11 @@ use futures::FutureExt;
 use stripefs_controller_state::command::file::FileChange;
 use stripefs_controller_state::command::pause::find_pause;
 use stripefs_controller_state::migration::backing::BackingChange;
+use stripefs_controller_state::record::freed::FreedObject;
 use stripefs_controller_state::record::{FileRecord, ObjectRecord, SourceRecord};
-use stripefs_layout::{BootTime, ObjectId};
+use stripefs_layout::{BootTime, Generation, ObjectId};
 use stripefs_planning::cluster::TICK_INTERVAL;
+use stripefs_planning::failover::is_object_lost;
 use stripefs_protocol::backing::{
     Backing, BackingSource, FillObject, FillStatus, FrozenLayout, FrozenObject,
 };
@@ -20,6 +22,8 @@ use super::{Backoff, CallResult, Event, Reconciler, Step};
 /// Progress is reported, and limits apply, at this interval.
 const CALL_DURATION: Duration = Duration::from_millis(500);
 const MAX_DELAY_AFTER_CONFIGURE: Duration = Duration::from_millis(100);
+/// Bounds the size of the command that frees objects.
+const MAX_RECORDED_WRITER_COUNT: usize = 16_384;
 
 #[derive(Default)]
 pub struct FillState {
@@ -101,8 +105,35 @@ impl Reconciler {
             if step.has_frozen_lock || record.confirmed_generation < generation {
                 step.is_due(step.now + TICK_INTERVAL);
             } else {
-                step.changes.push(FileChange::Backing(BackingChange::FreeFrozenObjects));
+                self.plan_object_release(step, generation);
             }
+        }
+    }
+
+    /// Frees the frozen objects that have reported their writes in `freeze_generation` or later.
+    fn plan_object_release(&mut self, step: &mut Step, freeze_generation: Generation) {
+        let (mut objects, mut writer_count) = (Vec::new(), 0);
+        for object in step.record.objects.iter().filter(|object| object.freeze.is_some()) {
+            let state = &mut self.get_tracker(object).configure;
+            let status = state.status.as_ref().filter(|(generation, _)| *generation >= freeze_generation);
+            let record = status.and_then(|(_, status)| {
+                Some(FreedObject {
+                    writes: status.writes.clone()?,
+                    truncates: status.attributes.truncates.clone(),
+                })
+            });
+            if record.is_none() && !is_object_lost(step.cluster, object) {
+                state.is_requested = true;
+                continue;
+            }
+            writer_count += record.as_ref().map_or(0, |record| record.writes.count_writers());
+            objects.push((object.id, record));
+            if writer_count >= MAX_RECORDED_WRITER_COUNT {
+                break;
+            }
+        }
+        if !objects.is_empty() {
+            step.changes.push(FileChange::Backing(BackingChange::FreeObjects(objects)));
         }
     }
 

@@ -69,6 +69,10 @@ impl Reconciler {
     }
 
     pub(super) fn plan_generation_confirmation(&mut self, step: &mut Step) {
+        // The record must keep the changes for a history that lacks them, and the totals are not final.
+        if self.objects.values().any(|tracker| tracker.configure.is_provisional) {
+            return;
+        }
         let (record, generation) = (step.record, self.progress.committed_generation);
         let mut totals = ObjectTotals { stored_bytes: Some(0), ..ObjectTotals::default() };
         let finishes_seal = record.seal_state == SealState::Sealing && generation == record.generation;
@@ -103,7 +107,13 @@ impl Reconciler {
             }
         }
         let state = &mut self.generation;
+        let can_seal = !step.record.objects.iter().any(|object| object.write_set.is_read_only);
         if step.record.seal_state != SealState::Unsealed {
+            // Readers would wait for the seal, and the seal for another failure domain.
+            if step.record.seal_state == SealState::Sealing && !can_seal && !step.record.is_released() {
+                let (components, uses_draining_servers) = (Vec::new(), false);
+                step.changes.push(FileChange::PrepareWrite { components, uses_draining_servers });
+            }
             state.idle_since = None;
             return;
         }
@@ -117,7 +127,9 @@ impl Reconciler {
         // With writers, this polls in case a notification is lost.
         let delay = step.controller.options.seal_delay.max(TICK_INTERVAL);
         let is_demanded = step.now < state.seal_demand_end && !step.has_writers && !state.has_write_demands();
-        if is_demanded || step.is_due(idle_since + delay) {
+        if !can_seal {
+            step.is_due(step.now + delay);
+        } else if is_demanded || step.is_due(idle_since + delay) {
             step.changes.push(FileChange::BeginSeal);
         }
     }
@@ -125,8 +137,9 @@ impl Reconciler {
 
 fn plan_write(step: &Step, ranges: &[Range<u64>], seed: u64) -> Result<FileChange, MetadataError> {
     let (record, min_copies) = (step.record, step.controller.options.min_copies);
-    // Unsealing could not take effect, and would stop the file's reads too.
-    if let Some(object) = record.objects.iter().find(|object| object.write_set.is_read_only) {
+    // A sealed file is cheaper to read, and a write to that object would wait anyway.
+    let is_sealed = record.seal_state == SealState::Sealed;
+    if let Some(object) = record.objects.iter().find(|object| is_sealed && object.write_set.is_read_only) {
         let reason =
             format!("object {} has replicas in fewer than {min_copies} available failure domains", object.id);
         return Err(MetadataError::Unavailable(reason));

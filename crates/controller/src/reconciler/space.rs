@@ -41,7 +41,10 @@ fn list_new_targets(change: &FileChange) -> Vec<TargetId> {
         | FileChange::Backing(BackingChange::Restore { components, .. }) => {
             components.iter().flat_map(|(_, write_sets)| write_sets.concat()).collect()
         }
-        FileChange::Object { change: ObjectChange::Reconfigure(plan), .. } => {
+        FileChange::Object {
+            change: ObjectChange::Reconfigure(plan) | ObjectChange::ReconfigureReadOnly(plan),
+            ..
+        } => {
             let get_new_target = |member: &MemberChoice| match *member {
                 MemberChoice::Replacement(target) => Some(target),
                 MemberChoice::Existing(_) => None,

@@ -67,6 +67,8 @@ fn get_user(request: &mut MetadataRequest) -> Option<&mut User> {
             LayoutRequest::GetLayout(_)
             | LayoutRequest::GetStriping(_)
             | LayoutRequest::RestoreFile(_)
+            | LayoutRequest::FindFreedWrite(_)
+            | LayoutRequest::ListFreedTruncates(_)
             | LayoutRequest::GetArchiveState(_),
         )
         | MetadataRequest::Lease(LeaseRequest::RenewLeases(_) | LeaseRequest::RequestSeal(_))

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use stripefs_consensus::View;
+use stripefs_controller_state::record::freed::{find_freed_write, list_freed_truncates};
 use stripefs_layout::FileId;
 use stripefs_protocol::metadata::*;
 use stripefs_protocol::{Call, Frame};
@@ -105,6 +106,7 @@ impl Leader {
             )
             | MetadataRequest::Administration(
                 Administration::GetStatus(_)
+                | Administration::ListUnreadableFiles(_)
                 | Administration::GetPaths(_)
                 | Administration::GetActivity(_)
                 | Administration::ListNodes(_)
@@ -243,6 +245,16 @@ impl Leader {
                     Ok(controller.get_archive_state(file)?)
                 };
                 encode_response::<GetArchiveState>(self.read_state(read).await?)
+            }
+            LayoutRequest::FindFreedWrite(request) => {
+                self.answer_query(request, |view, &FindFreedWrite { file, object, id }| {
+                    Ok(find_freed_write(view, (file, object), id)?)
+                })
+                .await?
+            }
+            LayoutRequest::ListFreedTruncates(ListFreedTruncates { file }) => {
+                let read = self.read_applied_state(move |view| Ok(list_freed_truncates(view, file)?));
+                encode_response::<ListFreedTruncates>(self.run_with_confirmation(read).await?)
             }
             LayoutRequest::SetStriping(request) => {
                 let file = request.file;

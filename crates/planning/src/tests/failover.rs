@@ -117,7 +117,7 @@ fn a_completion_from_before_a_rollback_retires_nothing() {
 fn without_a_spare_domain_writes_wait_unless_one_copy_is_allowed() {
     let (mut fixture, primary, backup) = create_object(2);
     fixture.set_down_targets(&[backup]);
-    assert_eq!(fixture.plan_reconfiguration(&ObjectFailures::default()), None);
+    assert!(fixture.plan_reconfiguration(&ObjectFailures::default()).unwrap().is_read_only);
     fixture.min_copies = 1;
     fixture.reconfigure_object(&ObjectFailures::default());
     assert_eq!(fixture.list_member_targets(), [primary]);
@@ -125,7 +125,7 @@ fn without_a_spare_domain_writes_wait_unless_one_copy_is_allowed() {
 }
 
 #[test]
-fn a_sealed_file_stays_readable_on_one_copy_which_commits_nothing() {
+fn a_sealed_file_stays_readable_on_one_copy_which_no_later_epoch_needs() {
     let (mut fixture, primary, backup) = create_object(2);
     fixture.seal_file(100);
     let (original, sealed_generation) = (fixture.get_object().write_set, fixture.get_record().generation);
@@ -136,7 +136,7 @@ fn a_sealed_file_stays_readable_on_one_copy_which_commits_nothing() {
     let changes = fixture.get_record().list_generation_changes(&fixture.get_object());
     assert_eq!(
         (changes.len(), changes[0].generation, changes[0].truncate_offset),
-        (1, sealed_generation, None)
+        (1, sealed_generation.get_next(), Some(0))
     );
 
     // The only member's disk is replaced, and the other copy returns with the whole history.

@@ -281,7 +281,7 @@ impl Fixture {
     /// Applies the first object's next reconfiguration, which must exist.
     pub fn reconfigure_object(&mut self, failures: &ObjectFailures) {
         let plan = self.plan_reconfiguration(failures).expect("the object needs a reconfiguration");
-        self.change_object(&self.get_object(), ObjectChange::Reconfigure(plan)).unwrap();
+        self.change_object(&self.get_object(), ObjectChange::from(plan)).unwrap();
     }
 
     pub fn fail_over(&mut self, down_targets: &[TargetId]) {

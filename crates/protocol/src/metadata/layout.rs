@@ -9,6 +9,7 @@ use stripefs_layout::{
 };
 
 use super::{ArchiveState, GetArchiveState, MetadataError, MetadataRequest, RequestId, RestoreFile, User};
+use crate::history::WriteId;
 use crate::object::ReplicaLocation;
 use crate::{AccessMode, Capability, define_requests};
 
@@ -19,8 +20,36 @@ define_requests! {
         SetStriping => (),
         RestoreFile => (),
         GetArchiveState => ArchiveState,
+        FindFreedWrite => FreedWrite,
+        ListFreedTruncates => FreedTruncates,
     }
 }
+
+/// Asks about a write to an object that a restripe or a release has replaced and freed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindFreedWrite {
+    pub file: FileId,
+    pub object: ObjectId,
+    pub id: WriteId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FreedWrite {
+    Applied {
+        offset: u64,
+    },
+    NotApplied,
+    /// The object was lost, or freed over a day ago.
+    Forgotten,
+}
+
+/// Returns the [`crate::history::ObjectAttributes::truncates`] of each freed object that is not forgotten.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListFreedTruncates {
+    pub file: FileId,
+}
+
+pub type FreedTruncates = Vec<(ObjectId, Vec<(Generation, u64)>)>;
 
 /// Where a client sends its requests for an object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

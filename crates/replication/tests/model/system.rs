@@ -97,8 +97,13 @@ impl System {
             trust: vec![DiskTrust::Full; members.len()],
             members,
         }));
-        let configure =
-            Configure { configuration: configuration.clone(), generation_changes: Vec::new(), backing: None };
+        let configure = Configure {
+            configuration: configuration.clone(),
+            generation_changes: Vec::new(),
+            backing: None,
+            is_provisional: false,
+            is_frozen: false,
+        };
         let (primary, token) =
             (configuration.write_set[0].location.replica.0, Token::Configure(self.counter));
         self.update_node(primary as usize, |node| {

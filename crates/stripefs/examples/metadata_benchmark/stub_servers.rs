@@ -66,6 +66,7 @@ impl Service for StubService {
             Ok(StorageRequest::Configure(call)) => {
                 let members = call.configuration.write_set.iter();
                 responder.respond::<Configure>(Ok(ObjectStatus {
+                    writes: None,
                     committed: Default::default(),
                     attributes: Default::default(),
                     stored_bytes: 0,

@@ -1,6 +1,7 @@
 //! Files whose objects are replaced while clients use them.
 
 mod calls;
+mod expiry;
 mod fill;
 
 use std::sync::Arc;

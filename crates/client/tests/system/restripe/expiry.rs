@@ -1,0 +1,80 @@
+//! Calls whose session expires while a restripe replaces and frees their objects.
+
+use std::time::Duration;
+
+use stripefs_client::*;
+use stripefs_protocol::storage::StorageRequest;
+
+use super::{Setup, wait_until};
+use crate::fixture::*;
+
+/// Cuts off `call` at its first mutation of `mutation_index`, which arrives if `is_delivered`. Runs `other_calls`
+/// before and after a restripe, and lets `call` finish once the old objects are freed.
+async fn cut_off_during_restripe(
+    (mutation_index, is_delivered): (usize, bool),
+    call: impl AsyncFnOnce(&File),
+    other_calls: impl AsyncFn(&File, bool),
+) -> Vec<(u8, u64)> {
+    let setup = Setup::start(1).await;
+    let (client, link) = setup.cluster.start_client(WaitPolicy::Forever);
+    let (writer, mut mutation_count) = (open_striped(&client, 3).await, 0);
+    link.set_interceptor(move |request| {
+        let is_mutation = matches!(request, Request::Storage(StorageRequest::Mutate(_)));
+        mutation_count += usize::from(is_mutation);
+        match mutation_count.checked_sub(mutation_index) {
+            None | Some(0) => Fault::None,
+            Some(1) if is_mutation => {
+                Fault::LoseReply(Duration::from_secs(if is_delivered { 0 } else { 1000 }))
+            }
+            Some(_) => Fault::Refuse,
+        }
+    });
+    let restripe = async {
+        sleep_seconds(1).await;
+        other_calls(&setup.file, false).await;
+        setup.finish_restripe().await;
+        other_calls(&setup.file, true).await;
+        sleep_seconds(40).await;
+        wait_until("the old objects are freed", async || setup.list_objects().await.len() == 2).await;
+        link.clear_interceptor();
+    };
+    tokio::join!(call(&writer), restripe);
+    read_runs(&setup.file).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_takes_effect_once() {
+    for (is_delivered, expected) in [(true, 3), (false, 2)] {
+        let runs = cut_off_during_restripe(
+            (0, is_delivered),
+            async |file| file.write_at(0, create_data(2, 10)).await.unwrap(),
+            async |file, _| file.write_at(0, create_data(3, 10)).await.unwrap(),
+        );
+        assert_eq!(runs.await, [(expected, 10), (1, UNIT - 10)]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_append_takes_effect_once() {
+    for is_delivered in [true, false] {
+        let runs = cut_off_during_restripe(
+            (0, is_delivered),
+            async |file| assert_eq!(file.append_data(create_data(2, 10)).await, Ok(UNIT)),
+            async |_, _| {},
+        );
+        assert_eq!(runs.await, [(1, UNIT), (2, 10)]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overflow_is_copied_up_to_a_truncate_of_the_freed_objects() {
+    // One space check precedes the append.
+    let runs = cut_off_during_restripe(
+        (1, true),
+        async |file| assert_eq!(file.append_data(create_data(2, 3 * UNIT / 2)).await, Ok(UNIT)),
+        async |file, is_restriped| {
+            file.set_size(if is_restriped { 3 * UNIT } else { 2 * UNIT + 10 }).await.unwrap();
+        },
+    );
+    assert_eq!(runs.await, [(1, UNIT), (2, UNIT + 10), (0, UNIT - 10)]);
+}

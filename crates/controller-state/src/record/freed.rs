@@ -1,0 +1,62 @@
+//! What is kept of the objects that a restripe or a release has replaced and freed.
+//!
+//! A client's layout lock keeps such objects until its writes to them have answers. If its session expires
+//! first, only this record can tell it whether a write was applied.
+
+use serde::{Deserialize, Serialize};
+use stripefs_consensus::{StoreError, Transaction, View};
+use stripefs_layout::{FileId, Generation, ObjectId, Timestamp};
+use stripefs_protocol::history::{WriteId, WriteStatus, WriteTable};
+use stripefs_protocol::metadata::{FreedTruncates, FreedWrite};
+
+use super::tables::{FREED_OBJECT_TIMES, FREED_OBJECTS};
+
+/// As long as the results of metadata changes are kept.
+const RETENTION_SECONDS: u64 = 24 * 3600;
+/// Each new record deletes up to this many expired ones.
+const DELETION_COUNT: usize = 4;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FreedObject {
+    pub writes: WriteTable,
+    /// See [`stripefs_protocol::history::ObjectAttributes::truncates`].
+    pub truncates: Vec<(Generation, u64)>,
+}
+
+pub(crate) fn record_freed_object(
+    transaction: &mut dyn Transaction,
+    key: (FileId, ObjectId),
+    record: &FreedObject,
+    now: Timestamp,
+) -> Result<(), StoreError> {
+    let now = u64::try_from(now.seconds).unwrap_or_default();
+    for (time_key @ (time, old_key), ()) in
+        FREED_OBJECT_TIMES.scan_rows(transaction, &(), None, DELETION_COUNT)?
+    {
+        if now.saturating_sub(time) > RETENTION_SECONDS {
+            FREED_OBJECT_TIMES.delete_row(transaction, &time_key);
+            FREED_OBJECTS.delete_row(transaction, &old_key);
+        }
+    }
+    FREED_OBJECTS.put_row(transaction, &key, record);
+    FREED_OBJECT_TIMES.put_row(transaction, &(now, key), &());
+    Ok(())
+}
+
+pub fn find_freed_write(
+    view: &dyn View,
+    key: (FileId, ObjectId),
+    id: WriteId,
+) -> Result<FreedWrite, StoreError> {
+    Ok(match FREED_OBJECTS.get_row(view, &key)?.map(|record| record.writes.get_status(id)) {
+        Some(WriteStatus::Applied(write)) => FreedWrite::Applied { offset: write.offset },
+        Some(WriteStatus::Unknown) => FreedWrite::NotApplied,
+        Some(WriteStatus::Obsolete) | None => FreedWrite::Forgotten,
+    })
+}
+
+/// Returns the truncates that the file's freed objects have applied, by object.
+pub fn list_freed_truncates(view: &dyn View, file: FileId) -> Result<FreedTruncates, StoreError> {
+    let rows = FREED_OBJECTS.scan_rows(view, &file, None, usize::MAX)?;
+    Ok(rows.into_iter().map(|((_, object), record)| (object, record.truncates)).collect())
+}
