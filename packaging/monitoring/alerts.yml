@@ -102,7 +102,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Less than 5% of a target is available.
+          summary: Less than 5% of a target, or of what a pool offers, is available.
           action: Rebalance, delete files or add servers.
       - alert: StripefsDrainBlocked
         expr: max by (job, code) (stripefs_health_check_failing{code="DRAIN_BLOCKED"}) == 1

@@ -173,6 +173,11 @@ impl PoolSpace {
         self.headroom_bytes > 0 && self.spare_bytes == 0
     }
 
+    /// Returns whether less than 5% remain below the headroom, which no single target's usage shows.
+    pub fn is_near_limit(&self) -> bool {
+        self.headroom_bytes > 0 && self.spare_bytes < self.limit_bytes / 20
+    }
+
     /// Returns what new files can use now.
     pub fn get_available_bytes(&self) -> u64 {
         self.spare_bytes.min(self.unreserved_bytes)
@@ -242,6 +247,8 @@ mod tests {
         assert_eq!(get_budget(&[[100, 100]; 2]), None);
         assert_eq!(get_budget(&[[100, 35]; 4]), Some(10 * GIB));
         assert_eq!(get_budget(&[[100, 75]; 4]), Some(0));
+        let is_near_limit = |stored| PoolSpace::new(create_members(&[[100, stored]; 4])).is_near_limit();
+        assert_eq!([71, 72].map(is_near_limit), [false, true]);
     }
 
     #[test]

@@ -46,6 +46,8 @@ impl Controller {
     pub async fn get_data_status(self: &Arc<Self>) -> Result<DataStatus, MetadataError> {
         let (survey, are_counts_current) = self.get_survey().await?;
         let (suspension, shared_domain_servers) = (self.get_suspension(), self.list_shared_domain_servers());
+        let mut pools = self.cluster.read().pools.clone();
+        pools.retain(|_, pool| pool.space.is_near_limit());
         self.read_state_in_background(move |view, counters| {
             let damaged_files =
                 DAMAGED_FILES.scan_rows(view, &(), None, DataStatus::MAX_LISTED_FILE_COUNT)?;
@@ -60,6 +62,7 @@ impl Controller {
                 are_migrations_paused: counters.are_migrations_paused,
                 suspension,
                 shared_domain_servers,
+                nearly_full_pools: pools.into_keys().collect(),
                 damaged_file_count: match damaged_files.len() {
                     count @ ..DataStatus::MAX_LISTED_FILE_COUNT => count as u64,
                     count => survey.damaged_file_count.max(count as u64),

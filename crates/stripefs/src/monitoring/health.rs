@@ -108,6 +108,10 @@ pub fn evaluate_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
             targets.map(|target| format!("target {} on {}", target.id, escape_text(&server.name)))
         })
     };
+    let nearly_full_pools = status.data.nearly_full_pools.iter().map(|pool| match pool {
+        Some(name) => format!("pool {}", escape_text(name)),
+        None => "the default pool".into(),
+    });
     let omitted_targets = list_needed_servers().flat_map(|server| {
         server.omitted_targets.iter().map(|path| escape_text(format!("{path} on {}", server.name)))
     });
@@ -219,7 +223,7 @@ pub fn evaluate_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
     add_check(
         Severity::Warning,
         "TARGET_NEARLY_FULL",
-        summarize_subjects(find_targets(is_nearly_full)),
+        summarize_subjects(nearly_full_pools.chain(find_targets(is_nearly_full))),
         "run `df -h`; then `rebalance` if other targets have space, or else delete files or add servers",
     );
     add_check(
@@ -316,6 +320,7 @@ pub mod tests {
             list_codes(|status| status.servers[0].targets[0].usage.available_bytes = 9),
             ["TARGET_NEARLY_FULL"]
         );
+        assert_eq!(list_codes(|status| status.data.nearly_full_pools.push(None)), ["TARGET_NEARLY_FULL"]);
     }
 
     #[test]
