@@ -1,6 +1,5 @@
 //! Attributes requests to users and Slurm jobs, and measures their duration.
 
-use std::path::PathBuf;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
@@ -8,6 +7,8 @@ use parking_lot::Mutex;
 use prometheus::{Histogram, HistogramOpts, HistogramVec, IntGauge};
 use rustc_hash::FxHashMap;
 use stripefs_client::{Account, Client, find_slurm_job};
+
+use crate::inspection::Thread;
 
 /// A thread's job is looked up again after this time, because its ID may have been reused.
 const ACCOUNT_LIFETIME: Duration = Duration::from_secs(10);
@@ -53,7 +54,7 @@ impl Accounting {
         // A lookup can block until the caller's request is answered, so no request waits for one.
         std::thread::Builder::new().name("job-lookup".into()).spawn(move || {
             for (thread_id, account) in receiver {
-                if let Some(job) = find_slurm_job(&PathBuf::from(format!("/proc/{thread_id}"))) {
+                if let Some(job) = Thread(thread_id).find_directory().and_then(|path| find_slurm_job(&path)) {
                     account.set_job(job);
                 }
             }

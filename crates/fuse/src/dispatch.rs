@@ -11,10 +11,10 @@ use stripefs_client::{Bytes, ExtendedAttributeChange, LockFamily, LockRequest, N
 
 use crate::accounting::RequestClass;
 use crate::convert::*;
+use crate::kernel_inode::LOCK_ATTRIBUTE;
 use crate::operations::{FileSystem, WriteRequest, to_lock_range};
 use crate::reply::{ExtendedAttributeReply, Respond};
 use crate::request::RequestRunner;
-use crate::size_changes::SizeChangeGuard;
 
 /// The kernel lowers this to `fs.fuse.max_pages_limit`, which is 1 MiB unless an administrator raises it.
 const MAX_REQUEST_SIZE: u32 = 8 << 20;
@@ -37,15 +37,14 @@ pub(crate) fn configure_kernel(config: &mut KernelConfig) -> io::Result<()> {
     let required = InitFlags::FUSE_POSIX_LOCKS
         | InitFlags::FUSE_FLOCK_LOCKS
         | InitFlags::FUSE_PARALLEL_DIROPS
-        | InitFlags::FUSE_AUTO_INVAL_DATA
+        | InitFlags::FUSE_EXPLICIT_INVAL_DATA
+        // Without it, `io_uring` fills the rest of a short read with the same bytes again.
+        | InitFlags::FUSE_ASYNC_DIO
         | InitFlags::FUSE_HANDLE_KILLPRIV_V2;
     let optional = InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP | InitFlags::FUSE_CACHE_SYMLINKS;
     config.add_capabilities(required | (optional & config.capabilities())).map_err(|missing| {
         io::Error::other(format!("the kernel lacks {missing:?}; stripefs needs Linux 5.11 or later"))
     })?;
-    // With these, writes outlive the inode lock and short reads complete out of order. Either can leave
-    // an inflated size visible; see `kernel_inode`.
-    config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO | InitFlags::FUSE_ASYNC_READ);
     config.set_max_write(MAX_REQUEST_SIZE).map_err(|_| io::ErrorKind::InvalidInput)?;
     config.set_max_background(MAX_BACKGROUND_REQUEST_COUNT).map_err(|_| io::ErrorKind::InvalidInput)?;
     Ok(())
@@ -70,11 +69,6 @@ fn copy_name(name: impl AsRef<OsStr>) -> Bytes {
 }
 
 impl Dispatcher {
-    /// Precedes the request's task, because the kernel has already begun the change.
-    fn begin_size_change(&self, request: &Request, node: INodeNo) -> SizeChangeGuard {
-        self.file_system.size_changes.begin_change(to_file_id(node), request.pid())
-    }
-
     fn create_entry(
         &self,
         request: &Request,
@@ -88,7 +82,7 @@ impl Dispatcher {
             let user = caller.get_user();
             let result =
                 file_system.client.create_entry(&user, to_file_id(parent), &name, mode, new_file).await;
-            file_system.report_attributes(result)
+            file_system.report_attributes(result).await
         });
     }
 
@@ -141,9 +135,7 @@ impl Filesystem for Dispatcher {
         clears_privileges: bool, reply: ReplyAttr,
     ) {
         let changes = to_attribute_changes(changes, clears_privileges);
-        let size_change = changes.size.map(|_| self.begin_size_change(request, node));
         run!(self, request, reply, |file_system, caller| {
-            let _size_change = size_change;
             file_system.set_attributes(caller, to_file_id(node), changes, handle).await
         });
     }
@@ -209,9 +201,7 @@ impl Filesystem for Dispatcher {
     fn link(&self, request: &Request, node: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = copy_name(name);
         run!(self, request, reply, |file_system, caller| {
-            let user = caller.get_user();
-            let result = file_system.client.create_link(&user, to_file_id(node), to_file_id(parent), &name).await;
-            file_system.report_attributes(result)
+            file_system.create_link(caller, to_file_id(node), to_file_id(parent), &name).await
         });
     }
 
@@ -254,7 +244,7 @@ impl Filesystem for Dispatcher {
     }
 
     fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
-        run!(self, request, reply, |file_system, _| file_system.flush(handle, owner).await);
+        run!(self, request, reply, |file_system, caller| file_system.flush(caller, handle, owner).await);
     }
 
     fn release(
@@ -306,6 +296,12 @@ impl Filesystem for Dispatcher {
     }
 
     fn removexattr(&self, request: &Request, node: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        if name == LOCK_ATTRIBUTE {
+            return run!(self, request, reply, |file_system, _| {
+                file_system.hold_inode_lock(to_file_id(node)).await;
+                Ok(())
+            });
+        }
         self.change_extended_attribute(request, node, name, ExtendedAttributeChange::Remove, reply);
     }
 
@@ -313,7 +309,7 @@ impl Filesystem for Dispatcher {
         let name = copy_name(name);
         run!(self, request, ExtendedAttributeReply { reply, buffer_size }, |file_system, caller| {
             if buffer_size == 0 {
-                file_system.record_attribute_probe(caller, to_file_id(node), &name);
+                file_system.handle_attribute_probe(to_file_id(node), &name).await?;
             }
             file_system.get_extended_attribute(&caller.get_user(), to_file_id(node), &name).await
         });
@@ -358,14 +354,22 @@ impl Filesystem for Dispatcher {
     }
 
     fn fallocate(
-        &self, request: &Request, node: INodeNo, handle: FileHandle, offset: u64, length: u64,
+        &self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, length: u64,
         mode: FallocateFlags, reply: ReplyEmpty,
     ) {
-        let size_change = self.begin_size_change(request, node);
         run!(self, request, reply, RequestClass::Write, |file_system, caller| {
-            let _size_change = size_change;
             file_system.allocate(caller, handle, offset..offset.saturating_add(length), mode).await
         });
+    }
+
+    fn ioctl(&self, _: &Request, _: INodeNo, _: FileHandle, _: IoctlFlags, _: u32, _: &[u8], _: u32, reply: ReplyIoctl) {
+        // Programs ask every file whether it is a terminal.
+        reply.error(Errno::ENOTTY);
+    }
+
+    fn poll(&self, _: &Request, _: INodeNo, _: FileHandle, _: PollEvents, _: Option<PollNotifier>, reply: ReplyPoll) {
+        // The kernel then treats every file as ready, and asks no more.
+        reply.error(Errno::ENOSYS);
     }
 
     fn lseek(
@@ -375,13 +379,11 @@ impl Filesystem for Dispatcher {
     }
 
     fn copy_file_range(
-        &self, request: &Request, _: INodeNo, source: FileHandle, source_offset: u64, node: INodeNo,
+        &self, request: &Request, _: INodeNo, source: FileHandle, source_offset: u64, _: INodeNo,
         destination: FileHandle, destination_offset: u64, length: u64, _: CopyFileRangeFlags,
         reply: ReplyCopyFileRange,
     ) {
-        let size_change = self.begin_size_change(request, node);
         run!(self, request, reply, RequestClass::Write, |file_system, caller| {
-            let _size_change = size_change;
             file_system.copy_range(caller, (source, source_offset), (destination, destination_offset), length).await
         });
     }

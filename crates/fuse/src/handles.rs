@@ -11,7 +11,8 @@ use stripefs_client::File;
 use stripefs_handover::{Persistent, Record, RecordKind};
 
 use crate::kernel_inode::{HandleUse, KernelInode};
-use crate::short_reads::ShortReads;
+use crate::operations::TransferHistory;
+use crate::ring_position::RingPosition;
 
 /// Each handle's state `T`, and the record `R` from which the next worker rebuilds it.
 ///
@@ -66,7 +67,8 @@ pub(crate) struct OpenFile {
     pub(crate) inode: Arc<KernelInode>,
     pub(crate) access_mode: OpenAccMode,
     pub(crate) usage: HandleUse,
-    pub(crate) short_reads: ShortReads,
+    pub(crate) transfers: TransferHistory,
+    pub(crate) position: Arc<RingPosition>,
     /// A write on this handle has already looked for file capabilities.
     pub(crate) has_checked_capabilities: AtomicBool,
 }

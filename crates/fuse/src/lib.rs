@@ -6,31 +6,25 @@
 //!
 //! A request passes through `dispatch` (FUSE arguments), `request` (tasks and interrupts), `operations`
 //! (library calls) and `reply`. `kernel_inode` handles the size and the pages that the kernel caches
-//! despite direct I/O.
+//! despite direct I/O, and `inspection` reads from `/proc` what a request omits.
 
 mod accounting;
 pub mod control;
 mod convert;
-mod descriptor;
 mod device;
 mod dispatch;
-mod freshness;
 mod handles;
-mod inode_table;
+mod inspection;
 mod kernel_inode;
 mod lock_waits;
 mod mount;
 mod operations;
 mod options;
-mod process;
 mod reply;
 mod request;
+mod ring_position;
 mod session_threads;
-mod short_reads;
-mod size_changes;
-mod system_call;
 mod task;
-mod truncate_origin;
 mod worker;
 
 pub use accounting::RequestMetrics;

@@ -22,6 +22,10 @@ pub struct MountOptions {
     pub allows_execution: bool,
     pub allows_set_id: bool,
     pub allows_devices: bool,
+    /// Processes whose descriptors the mount cannot read in `/proc` may open files. Their `io_uring` requests at the
+    /// offset -1 then repeat or overwrite data unnoticed, so it is off by default. Turn it on where the mount cannot
+    /// run as root in their PID namespace and no program uses that offset. See `journal/kernel-cache.md`.
+    pub allows_uninspectable_callers: bool,
     /// `noresend` clears it, to test on any kernel how a worker is replaced before Linux 6.9.
     pub uses_resend: bool,
 }
@@ -29,7 +33,7 @@ pub struct MountOptions {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "unknown mount option {0:?}; expected soft, hard, ro, rw, exec, noexec, suid, nosuid, dev, nodev, \
-     allow_other, noallow_other, noresend or fsname=NAME"
+     allow_other, noallow_other, allow_uninspectable, noresend or fsname=NAME"
 )]
 pub struct UnknownMountOption(pub String);
 
@@ -43,6 +47,7 @@ impl Default for MountOptions {
             allows_execution: true,
             allows_set_id: false,
             allows_devices: false,
+            allows_uninspectable_callers: false,
             uses_resend: true,
         }
     }
@@ -63,6 +68,7 @@ impl FromStr for MountOptions {
                 "dev" | "nodev" => options.allows_devices = option == "dev",
                 "allow_other" | "noallow_other" => options.allows_other_users = option == "allow_other",
                 "noresend" => options.uses_resend = false,
+                "allow_uninspectable" => options.allows_uninspectable_callers = true,
                 // Every mount already behaves as these request.
                 "" | "defaults" | "default_permissions" | "noatime" | "nodiratime" | "sync" | "dirsync" => {}
                 // These are addressed to mount(8), or only permit a weaker behaviour.

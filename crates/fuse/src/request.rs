@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::{Errno, Request, RequestId};
+use fuser::{Errno, FileHandle, Request, RequestId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefs_client::{Client, User};
@@ -12,7 +12,8 @@ use tokio::sync::SetOnce;
 use tokio::time::sleep;
 
 use crate::accounting::{Accounting, RequestClass};
-use crate::process::ThreadStatus;
+use crate::inspection::Thread;
+use crate::kernel_inode::Writer;
 use crate::reply::Respond;
 use crate::session_threads::SessionThreads;
 use crate::task::start_task;
@@ -38,11 +39,19 @@ pub(crate) struct Caller {
 }
 
 impl Caller {
+    pub(crate) fn get_thread(&self) -> Thread {
+        Thread(self.thread_id)
+    }
+
+    pub(crate) fn to_writer(&self, handle: FileHandle) -> Writer {
+        Writer::new(self.thread_id, handle.0)
+    }
+
     pub(crate) fn get_user(&self) -> User {
         // Groups decide nothing for root, whether or not it is squashed.
         let supplementary_groups = match self.uid {
             0 => Vec::new(),
-            uid => ThreadStatus::read(self.thread_id).list_supplementary_groups(uid),
+            uid => self.get_thread().list_supplementary_groups(uid).unwrap_or_default(),
         };
         User { uid: self.uid, gid: self.gid, supplementary_groups }
     }
@@ -58,7 +67,7 @@ impl Caller {
 
     async fn wait_for_kill(&self) {
         self.wait_for_interrupt().await;
-        while !ThreadStatus::read(self.thread_id).has_fatal_signal() {
+        while self.get_thread().has_fatal_signal() != Some(true) {
             sleep(SIGNAL_POLL_INTERVAL).await;
         }
         sleep(KILL_GRACE_PERIOD).await;

@@ -13,9 +13,9 @@ use tokio::sync::SetOnce;
 use tokio::time::sleep;
 
 use crate::accounting::{Accounting, RequestMetrics};
-use crate::descriptor::get_device;
 use crate::device::{KernelFeatures, Negotiator, SocketSession};
 use crate::dispatch::Dispatcher;
+use crate::kernel_inode::{Connection, Context, close_descriptors};
 use crate::lock_waits::LockWait;
 use crate::operations::FileSystem;
 use crate::request::RequestRunner;
@@ -75,9 +75,11 @@ impl Worker {
             session.notifier()
         };
         let accounting = Arc::new(Accounting::start(client.clone())?);
-        let file_system =
-            Arc::new(FileSystem::new(client.clone(), cluster_id, accounting.clone(), store.clone()));
-        file_system.set_connection(notifier.clone(), get_device(mount_point)?);
+        let connection =
+            Connection::new(notifier.clone(), devices.notifications, std::path::absolute(mount_point)?);
+        let context =
+            Context { client: client.clone(), store: store.clone(), connection: Arc::new(connection) };
+        let file_system = Arc::new(FileSystem::new(context, cluster_id, accounting.clone(), options));
         let runner = Arc::new(RequestRunner::new(client.clone(), accounting, config.n_threads.unwrap_or(1)));
         let SocketSession { session, socket, .. } =
             SocketSession::new(Dispatcher::new(file_system.clone(), runner.clone()), features, &config)?;
@@ -163,9 +165,7 @@ impl Worker {
 /// Sends a request, because nothing else ends an idle session thread's `read`.
 fn start_probe(mount_point: PathBuf) -> io::Result<std::thread::JoinHandle<()>> {
     std::thread::Builder::new().name("fuse-probe".into()).spawn(move || {
-        // If this process were killed, a thread that shared the device would keep its own request from failing.
-        // SAFETY: the descriptors stay open in all other threads, and this one uses none.
-        if unsafe { libc::syscall(libc::SYS_close_range, 0, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } == 0 {
+        if close_descriptors().is_ok() {
             _ = rustix::fs::statfs(&mount_point);
         }
     })

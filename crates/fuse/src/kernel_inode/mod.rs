@@ -1,309 +1,359 @@
 //! The size and the pages that the kernel caches for an open file, despite direct I/O.
 //!
-//! `read` ignores the cached size. But the kernel serializes writes that end past it, appends at it, and ends
-//! asynchronous reads and `copy_file_range` there without a request. So the mount can *inflate* that size, by
-//! storing one byte far past the largest file size:
+//! `read` ignores both. But mappings and `splice` use the pages, and appends, faults, asynchronous reads and
+//! `copy_file_range` use the size, all without a request. So when a change returns on any mount, this kernel holds no
+//! older page and no older size: the mount has a lease on them, and updates the kernel before it answers a recall.
 //!
-//! - `writers` inflates it while several threads extend the file.
-//! - `readers` keeps it inflated while another client could extend the file unnoticed.
-//! - `deflation` restores the true size for the calls that would expose an inflated one.
-//!
-//! An attribute reply replaces the cached size, unless a write completed or a notification arrived during the
-//! request. `stat` reports the reply in either case, whereas `lseek(SEEK_END)` reports the cached size.
+//! `state` decides what to do, `updates` and `pages` do it through `connection`, and this module is the interface of
+//! the requests. `users` has the one exception, the inflated size of a file that concurrent writers extend.
 
-mod deflation;
-mod readers;
-mod writers;
+mod connection;
+mod page_copies;
+mod pages;
+mod state;
+mod table;
+mod updates;
+mod users;
 
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use fuser::{INodeNo, Notifier};
+use fuser::Errno;
 use parking_lot::Mutex;
-use stripefs_client::{Attributes, FileId};
-use stripefs_layout::MAX_FILE_SIZE;
-use tokio::sync::{Notify, OwnedRwLockWriteGuard, RwLock, oneshot, watch};
+use stripefs_client::{Attributes, Client, File, FileId, PageLease};
+use stripefs_handover::Store;
+use tokio::sync::{Notify, watch};
 
-pub(crate) use self::readers::HandleUse;
-use self::readers::Readers;
-use self::writers::{OpenBurst, Writer};
-use crate::freshness::Freshness;
-use crate::truncate_origin::TruncateOrigin;
+pub(crate) use self::connection::{Connection, LOCK_ATTRIBUTE, close_descriptors};
+pub(crate) use self::page_copies::PageCopy;
+use self::pages::Pages;
+use self::state::{CacheState, INFLATED_SIZE, LOCK_TIMEOUT, ReplyCondition, Version};
+pub(crate) use self::state::{LockHolder, WritePosition};
+pub(crate) use self::table::InodeTable;
+use self::updates::RecallHandler;
+pub(crate) use self::users::{HandleUse, Writer};
+use crate::convert::to_errno;
 
-/// An inflated size is this plus the true size, which leaves the 32 bits of `FIONREAD` correct. It is not a round
-/// number, because programs lock bytes at those.
-const INFLATED_BASE: u64 = 0x4aaa << 48;
-/// Bounds the time between the requests of one `open`.
-pub(crate) const MAX_OPEN_DURATION: Duration = Duration::from_secs(10);
+type Result<T> = std::result::Result<T, Errno>;
+
 /// Bounds the distance between the end of a file and a lock that is relative to it.
-const MAX_LOCK_DISTANCE: u64 = 1 << 40;
+const MAX_LOCK_DISTANCE: u64 = 1 << 44;
+/// Bounds the time by which session threads reorder the requests of one asynchronous call.
+const REORDER_TIMEOUT: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
-struct State {
-    /// The kernel's size, were it not inflated.
-    size: u64,
-    /// `None` until an attribute reply.
-    mode: Option<u16>,
-    /// The mode, owner, group and link count in the latest attribute reply.
-    checked_attributes: Option<(u16, u32, u32, u32)>,
-    /// The bounds of the kernel's size, unless it is inflated. They differ because it can discard any reply.
-    min_size: u64,
-    max_size: Option<u64>,
-    /// The writer and the end of the latest write, until only read-only handles remain.
-    last_write: Option<(Writer, u64)>,
-    has_concurrent_writers: bool,
-    /// A reply has raised `size` since the first write, so the kernel may have discarded it.
-    has_unconfirmed_growth: bool,
-    /// `None` if an attribute reply followed.
-    inflation_time: Option<Instant>,
-    /// The value of `size` at the latest inflation.
-    inflated_size: Option<u64>,
-    /// No reply that the kernel could apply has been sent since the latest inflation.
-    is_inflated: bool,
-    /// A write has held the inode lock since `is_inflated` became true, so no append from before is still running.
-    has_write_since_inflation: bool,
-    readers: Readers,
-    /// The direct writes that await their reply. Each holds the kernel's inode lock.
-    pending_write_count: usize,
-    open_burst: Option<OpenBurst>,
-    /// False once the kernel has been given the true size during a pause.
-    may_be_inflated: bool,
-    /// When a short read of one page last corrected an inflated size.
-    end_report_time: Option<Instant>,
-    append_handle_count: usize,
-    has_had_locks: bool,
-    uses_page_cache: bool,
-    /// A handle has had `O_DIRECT`, as programs that use asynchronous I/O set it.
-    uses_direct_flag: bool,
-    /// Writes are paused until this is dropped, or its receiver times out.
-    write_pause: Option<oneshot::Sender<()>>,
-    /// The threads that are repeating an `O_APPEND` open, unless their receivers have timed out.
-    reopening_threads: Vec<(u32, oneshot::Sender<()>)>,
+/// What all inodes of a mount share.
+pub(crate) struct Context {
+    pub(crate) client: Client,
+    pub(crate) store: Store,
+    pub(crate) connection: Arc<Connection>,
 }
 
-impl State {
-    fn are_writes_paused(&self) -> bool {
-        self.write_pause.as_ref().is_some_and(|pause| !pause.is_closed())
-    }
-
-    /// The file position after an append, and the end of a cached page, come from the kernel's size.
-    fn can_inflate(&self) -> bool {
-        self.append_handle_count == 0
-            && self.reopening_threads.iter().all(|(_, repetition)| repetition.is_closed())
-            && !self.uses_page_cache
-            && !self.are_writes_paused()
-    }
-
-    /// Records that the kernel may get `size`.
-    fn widen_size_bounds(&mut self, size: u64) {
-        self.min_size = self.min_size.min(size);
-        self.max_size = self.max_size.map(|max_size| max_size.max(size));
-    }
-}
-
-/// Exists while the file is open on this mount.
+/// Exists while the file is open on this mount, or a request replaces its attributes.
 pub(crate) struct KernelInode {
-    node: INodeNo,
-    notifier: Notifier,
-    state: Mutex<State>,
-    /// Held shared by each direct write, and exclusively by a pause.
-    write_gate: Arc<RwLock<()>>,
-    first_write: Notify,
+    file: FileId,
+    context: Arc<Context>,
+    state: Mutex<CacheState>,
+    state_change: Notify,
+    /// The first handle creates it.
+    lease: OnceLock<PageLease>,
+    pages: Mutex<Pages>,
+    /// A task runs the steps of `state`. It changes only under the lock of `state`.
+    has_update_task: AtomicBool,
+    has_lock_call: AtomicBool,
+    /// The number of failed steps, and the latest error.
+    failures: Mutex<(u64, Errno)>,
+    /// The attributes of the latest reply.
+    attributes: Mutex<Option<Attributes>>,
+    /// The thread that has created the file, until its next attribute request.
+    creator: Mutex<Option<u32>>,
+    pub(crate) has_had_locks: AtomicBool,
     /// The number of lock releases that are still running although their `close` has returned.
     pub(crate) pending_release_count: watch::Sender<usize>,
-    pub(crate) freshness: Freshness,
-    pub(crate) truncate_origin: TruncateOrigin,
 }
 
 impl KernelInode {
-    /// `may_be_inflated` is true if the file's previous handles may have left an inflated size.
-    pub(crate) fn new(file: FileId, notifier: Notifier, may_be_inflated: bool) -> Self {
+    fn new(file: FileId, context: Arc<Context>, state: CacheState) -> Self {
         Self {
-            node: INodeNo(file.0),
-            notifier,
-            state: Mutex::new(State { may_be_inflated, ..State::default() }),
-            write_gate: Arc::default(),
-            first_write: Notify::new(),
+            file,
+            context,
+            state: Mutex::new(state),
+            state_change: Notify::new(),
+            lease: OnceLock::new(),
+            pages: Mutex::new(Pages::new(file)),
+            has_update_task: AtomicBool::new(false),
+            has_lock_call: AtomicBool::new(false),
+            failures: Mutex::new((0, Errno::EIO)),
+            attributes: Mutex::default(),
+            creator: Mutex::default(),
+            has_had_locks: AtomicBool::new(false),
             pending_release_count: watch::Sender::new(0),
-            freshness: Freshness::default(),
-            truncate_origin: TruncateOrigin::default(),
         }
     }
 
-    /// Records attributes that are about to be sent to the kernel.
-    pub(crate) fn record_attributes(&self, attributes: &Attributes) {
-        self.freshness.record_attributes(attributes);
-        self.record_size_and_mode(attributes);
-    }
-
-    pub(crate) fn record_size_and_mode(&self, attributes: &Attributes) {
-        let Attributes { size, mode, uid, gid, link_count, .. } = *attributes;
-        let mut state = self.state.lock();
-        let previous_attributes = state.checked_attributes.replace((mode, uid, gid, link_count));
-        // `stat` reports the reply itself, but the kernel's own checks need these, and no store lowers its size.
-        let must_be_applied = previous_attributes != state.checked_attributes || size < state.size;
-        if previous_attributes.is_none() && state.last_write.is_none() {
-            state.max_size = Some(size);
-        }
-        state.widen_size_bounds(size);
-        state.has_unconfirmed_growth |= size > state.size && state.last_write.is_some();
-        (state.size, state.mode, state.is_inflated) = (size, Some(mode), false);
-        (state.inflation_time, state.end_report_time) = (None, None);
-        if must_be_applied {
-            if previous_attributes.is_some() {
-                state.readers.suspension_time = Some(Instant::now());
+    /// Waits for `condition`, unless a step fails meanwhile.
+    async fn wait_until(&self, condition: impl Fn(&CacheState) -> bool) -> Result<()> {
+        let (failure_count, _) = *self.failures.lock();
+        loop {
+            let state_change = self.state_change.notified();
+            if condition(&self.state.lock()) {
+                return Ok(());
             }
-        } else if state.is_in_open_burst() {
-            self.inflate_size(&mut state);
-        } else {
-            self.inflate_for_readers(&mut state);
-        }
-    }
-
-    /// Records a completed request with which the kernel may raise its size to `end`.
-    pub(crate) fn record_extension(&self, end: u64) {
-        self.extend_size(&mut self.state.lock(), end);
-    }
-
-    /// Records an append that has ended at `end`, and after which the kernel's size is at least `kernel_end`.
-    pub(crate) fn record_append(&self, end: u64, kernel_end: u64) {
-        let mut state = self.state.lock();
-        if kernel_end < INFLATED_BASE {
-            state.widen_size_bounds(kernel_end);
-        }
-        self.extend_size(&mut state, end);
-    }
-
-    fn extend_size(&self, state: &mut State, end: u64) {
-        state.max_size = state.max_size.map(|max_size| max_size.max(end));
-        if end > state.size {
-            state.size = end;
-            if state.readers.has_read_only_handles() {
-                // Keeps `FIONREAD` correct.
-                self.inflate_for_readers(state);
+            if let (count, errno) = *self.failures.lock()
+                && count != failure_count
+            {
+                return Err(errno);
             }
+            state_change.await;
         }
     }
 
-    /// Inflates the size, and makes the kernel discard the attribute replies in flight.
-    ///
-    /// No `lseek(SEEK_END)` may lie between its reply and its return. A pending write proves that, because both
-    /// hold the kernel's inode lock; `state` delays the write's reply.
-    fn inflate_size(&self, state: &mut State) {
-        state.has_write_since_inflation &= state.is_inflated;
-        (state.may_be_inflated, state.inflated_size) = (true, Some(state.size));
-        // The invalidation also frees the page of the previous store.
-        let result = self
-            .notifier
-            .inval_inode(self.node, INFLATED_BASE as i64 - 1, 0)
-            .and_then(|()| self.notifier.store(self.node, INFLATED_BASE + state.size - 1, &[0]));
-        state.is_inflated = result.is_ok();
-        if let Err(error) = result {
-            tracing::warn!(file = self.node.0, "cannot inflate the kernel's size: {error}");
+    async fn wait_for_version(&self, version: Version) -> Result<()> {
+        self.wait_until(|state| state.is_applied(version) || !state.has_handles()).await
+    }
+
+    /// Waits until the kernel's cache reflects everything that the mount knows now.
+    pub(crate) async fn wait_until_current(&self) -> Result<()> {
+        let version = self.state.lock().get_version();
+        self.wait_for_version(version).await
+    }
+
+    async fn wait_for_true_size(&self) -> Result<()> {
+        self.wait_until(|state| !state.may_be_inflated() || !state.has_handles()).await
+    }
+
+    /// An open must then [`Self::wait_until_current`].
+    pub(crate) fn add_handle(self: &Arc<Self>, file: &File, usage: HandleUse, opener: Writer) {
+        // It fails only for a closed handle, and the first step then reports `EBADF`.
+        if self.lease.get().is_none()
+            && let Ok(lease) = file.create_page_lease(Arc::new(RecallHandler(Arc::downgrade(self))))
+        {
+            self.lease.get_or_init(|| lease);
         }
+        self.change_state(|state| state.add_handle(usage, opener));
     }
 
-    /// Returns whether the kernel took `offset` from an inflated size, as it does for `RWF_APPEND`.
-    pub(crate) fn is_inflated_offset(&self, offset: u64) -> bool {
-        let state = self.state.lock();
-        (INFLATED_BASE..=INFLATED_BASE + MAX_FILE_SIZE).contains(&offset)
-            && (state.may_be_inflated || state.inflated_size.is_some())
+    /// Drops the pages and replaces the size that an earlier worker has left. It must precede the first handle.
+    pub(crate) fn reset_kernel_cache(self: &Arc<Self>) {
+        self.change_state(CacheState::forget_kernel_state);
+        let inode = self.clone();
+        tokio::spawn(async move { inode.invalidate_unlocked_pages().await });
     }
 
-    /// Converts a lock's offset that the kernel has computed from an inflated size, as it does for `SEEK_END`.
-    pub(crate) fn deflate_offset(&self, offset: u64) -> u64 {
-        let state = self.state.lock();
-        match state.inflated_size {
-            Some(size) if offset.abs_diff(INFLATED_BASE + size) <= MAX_LOCK_DISTANCE => {
-                (offset + state.size).saturating_sub(INFLATED_BASE + size)
+    /// The next open drops the pages that remain after the last handle.
+    pub(crate) fn remove_handle(self: &Arc<Self>, usage: HandleUse) {
+        self.change_state(|state| {
+            state.remove_handle(usage);
+            if !state.has_handles() {
+                self.release_lease();
+                self.pages.lock().remove_copies();
             }
-            _ => offset,
+        });
+    }
+
+    fn release_lease(&self) {
+        if let Some(lease) = self.lease.get() {
+            lease.release();
         }
-    }
-
-    pub(crate) fn is_inflated(&self) -> bool {
-        self.state.lock().is_inflated
-    }
-
-    pub(crate) fn has_been_inflated(&self) -> bool {
-        self.state.lock().inflated_size.is_some()
-    }
-
-    pub(crate) fn may_be_inflated(&self) -> bool {
-        self.state.lock().may_be_inflated
-    }
-
-    pub(crate) fn record_lock(&self) {
-        self.state.lock().has_had_locks = true;
-    }
-
-    pub(crate) fn has_had_locks(&self) -> bool {
-        self.state.lock().has_had_locks
-    }
-
-    pub(crate) fn record_mode(&self, mode: u16) {
-        self.state.lock().mode = Some(mode);
     }
 
     pub(crate) fn get_mode(&self) -> Option<u16> {
-        self.state.lock().mode
+        self.state.lock().get_permissions().map(|permissions| permissions.mode)
     }
 
-    /// Returns whether programs read the file in a way that depends on the kernel's cache.
-    pub(crate) fn has_cache_dependent_readers(&self) -> bool {
-        let state = self.state.lock();
-        state.uses_page_cache || state.uses_direct_flag
+    /// Records attributes that the mount has changed without a reply that carries them.
+    pub(crate) fn record_attributes(self: &Arc<Self>, attributes: &Attributes) {
+        self.change_state(|state| state.prepare_reply(attributes.size, attributes.into()));
     }
 
-    /// Writes back and drops the file's cached pages.
-    pub(crate) async fn invalidate_pages(&self) {
-        if self.state.lock().uses_page_cache {
-            self.notify(|notifier, node| notifier.inval_inode(node, 0, 0)).await;
+    /// Records any request of a thread, whose previous call has therefore returned.
+    pub(crate) fn record_request(self: &Arc<Self>, thread_id: u32) {
+        self.change_state(|state| state.record_request(thread_id));
+    }
+
+    /// Precedes the reply to `GETATTR` or `LOOKUP`.
+    pub(crate) async fn prepare_reply(self: &Arc<Self>, attributes: &Attributes) -> Result<()> {
+        *self.attributes.lock() = Some(attributes.clone());
+        match self.change_state(|state| state.prepare_reply(attributes.size, attributes.into())) {
+            ReplyCondition::None => return Ok(()),
+            ReplyCondition::Displace => {}
+            ReplyCondition::Update(version) => self.wait_for_version(version).await?,
         }
+        // It fails only if the kernel has no such inode, and so nothing to keep.
+        _ = self.context.connection.displace_replies(self.file);
+        Ok(())
     }
 
-    /// Returns the kernel's size, were it not inflated.
-    pub(crate) fn get_size(&self) -> u64 {
-        self.state.lock().size
+    /// Precedes the reply to `CREATE`, before which the kernel has no inode that an update could reach.
+    pub(crate) fn record_creation(&self, thread_id: u32, attributes: Attributes) {
+        self.state.lock().record_creation(attributes.size);
+        *self.attributes.lock() = Some(attributes);
+        *self.creator.lock() = Some(thread_id).filter(|id| *id != 0);
     }
 
-    /// Returns the thread of the latest write, if writes may have kept the kernel's size below `get_size`.
-    pub(crate) fn find_size_displacer(&self) -> Option<u32> {
-        let state = self.state.lock();
-        state.last_write.filter(|_| state.has_unconfirmed_growth).map(|((_, thread_id), _)| thread_id)
+    /// Returns the answer to the attribute request with which the kernel ends an `open` that created the file.
+    /// It belongs to the same call, so the attributes of the creation are recent enough.
+    pub(crate) async fn take_creation_attributes(&self, thread_id: u32) -> Option<Attributes> {
+        self.creator.lock().take_if(|creator| *creator == thread_id)?;
+        self.wait_until_current().await.ok()?;
+        let attributes = self.attributes.lock().clone()?;
+        self.state.lock().has_size(attributes.size).then_some(attributes)
     }
 
-    /// Records that the kernel's size has reached `size`.
-    pub(crate) fn confirm_size(&self, size: u64) {
-        let mut state = self.state.lock();
-        state.has_unconfirmed_growth &= state.size > size;
+    /// Precedes the reply to a probe of the file's capabilities, with which the kernel begins a size change.
+    pub(crate) async fn prepare_size_change(self: &Arc<Self>) -> Result<()> {
+        self.change_state(|state| state.record_probe(Instant::now()));
+        self.wait_for_true_size().await
     }
 
-    /// Waits for running writes, and holds back new ones until the result is dropped.
-    pub(crate) async fn exclude_writes(&self) -> OwnedRwLockWriteGuard<()> {
-        self.write_gate.clone().write_owned().await
+    /// Records a request whose caller holds the inode lock exclusively.
+    pub(crate) fn begin_locked_request(self: &Arc<Self>, holder: LockHolder) -> LockedRequest {
+        let start_version = self.change_state(|state| {
+            state.add_lock_holder(holder);
+            state.get_version()
+        });
+        LockedRequest { inode: self.clone(), holder, start_version }
     }
 
-    /// Raises the kernel's size to `size`. That stores a byte in the page cache, so it must be the true one.
-    pub(crate) async fn push_size(&self, size: u64, last_byte: u8) {
-        {
-            let mut state = self.state.lock();
-            if state.size >= size {
-                return;
+    /// Answers the mount's own request for the inode lock. No write can displace a refresh meanwhile.
+    pub(crate) async fn hold_inode_lock(self: &Arc<Self>) {
+        let _request = self.begin_locked_request(LockHolder::Other);
+        // The update continues without the lock.
+        _ = tokio::time::timeout(LOCK_TIMEOUT, self.wait_until_current()).await;
+    }
+
+    pub(crate) fn begin_write(self: &Arc<Self>, writer: Writer, range: Range<u64>) -> PendingWrite<'_> {
+        let offset = range.start;
+        let (id, position) = self.change_state(|state| state.begin_write(writer, range));
+        PendingWrite { inode: self, id: Some(id), offset, position }
+    }
+
+    /// Returns whether the kernel may have taken `size` from its cache.
+    pub(crate) fn may_be_kernel_size(&self, size: u64) -> bool {
+        self.state.lock().may_be_kernel_size(size)
+    }
+}
+
+/// Returns the distance of `offset` from an inflated size, if the kernel has computed it from one.
+pub(crate) fn find_distance_from_end(offset: u64) -> Option<i64> {
+    (offset.abs_diff(INFLATED_SIZE) <= MAX_LOCK_DISTANCE).then(|| offset.wrapping_sub(INFLATED_SIZE) as i64)
+}
+
+/// A request whose caller holds the inode lock exclusively, until it is dropped.
+pub(crate) struct LockedRequest {
+    inode: Arc<KernelInode>,
+    holder: LockHolder,
+    start_version: Version,
+}
+
+impl LockedRequest {
+    /// Precedes the reply to `lseek(SEEK_END)`, which returns the cached size and not that of the reply.
+    pub(crate) async fn prepare_seek_reply(self, caller: Writer, attributes: &Attributes) -> Result<()> {
+        self.inode.prepare_reply(attributes).await?;
+        self.inode.wait_for_true_size().await?;
+        self.inode.change_state(|state| state.record_seek_reply(caller, Instant::now()));
+        Ok(())
+    }
+
+    /// Returns the attributes for the reply to `SETATTR` or `LINK`, which replaces the size at an unknown time.
+    pub(crate) async fn prepare_forced_reply(
+        self,
+        thread_id: u32,
+        mut attributes: Attributes,
+    ) -> Result<Attributes> {
+        let inode = &self.inode;
+        let version = inode.change_state(|state| {
+            state.freeze();
+            state.get_version()
+        });
+        if version != self.start_version {
+            attributes = inode.context.client.get_attributes(inode.file).await.map_err(to_errno)?;
+        }
+        *inode.attributes.lock() = Some(attributes.clone());
+        let (reply, caller) =
+            ((attributes.size, (&attributes).into()), (thread_id != 0).then_some(thread_id));
+        inode.change_state(|state| {
+            state.record_forced_reply(reply, version, caller.map(Writer::Thread), Instant::now())
+        });
+        Ok(attributes)
+    }
+
+    /// Precedes the reply to `fallocate` or `copy_file_range`, which has changed `range` and may have extended the file.
+    pub(crate) async fn complete_change(&self, range: Range<u64>, extends: bool) {
+        let end = if extends { range.end } else { 0 };
+        self.inode.change_state(|state| state.record_allocation(end, self.start_version, Instant::now()));
+        self.inode.invalidate_pages(range).await;
+    }
+
+    /// Records a change after which the kernel's size is unknown.
+    pub(crate) fn record_unknown_size(&self) {
+        self.inode.change_state(|state| state.record_unknown_size(Instant::now()));
+    }
+}
+
+impl Drop for LockedRequest {
+    fn drop(&mut self) {
+        self.inode.change_state(|state| state.remove_lock_holder(self.holder));
+    }
+}
+
+/// A direct write that awaits its reply. Dropping it records a failure.
+pub(crate) struct PendingWrite<'a> {
+    inode: &'a Arc<KernelInode>,
+    id: Option<u64>,
+    offset: u64,
+    pub(crate) position: WritePosition,
+}
+
+impl PendingWrite<'_> {
+    /// Records that the write is no append.
+    pub(crate) fn record_positional_write(&self) {
+        self.inode.change_state(|state| self.id.map(|id| state.record_positional_write(id)));
+    }
+
+    /// Records that the write appends, although its descriptor was opened without `O_APPEND`.
+    pub(crate) fn record_unannounced_append(&self) {
+        self.inode.change_state(CacheState::record_unannounced_append);
+    }
+
+    /// Waits for the earlier requests of the same append, and returns whether this one continues them.
+    /// `has_predecessor` is true if there must be one, although it may not have arrived.
+    pub(crate) async fn wait_for_predecessors(&self, has_predecessor: bool) -> Result<bool> {
+        let (inode, offset) = (self.inode, self.offset);
+        loop {
+            inode.wait_until(|state| !state.has_append_before(offset)).await?;
+            let continues = inode.state.lock().continues_append(offset);
+            let arrival =
+                inode.wait_until(|state| state.continues_append(offset) || state.has_append_before(offset));
+            if continues
+                || !has_predecessor
+                || offset == INFLATED_SIZE
+                || tokio::time::timeout(REORDER_TIMEOUT, arrival).await.is_err()
+            {
+                return Ok(continues);
             }
-            state.size = size;
-            // The kernel takes a page that holds only this byte for valid.
-            state.uses_page_cache |= (size - 1).is_multiple_of(rustix::param::page_size() as u64);
         }
-        self.notify(move |notifier, node| notifier.store(node, size - 1, &[last_byte])).await;
     }
 
-    /// Sends a notification that may wait for a page, and thus for another request of this mount.
-    async fn notify(&self, send: impl FnOnce(Notifier, INodeNo) -> std::io::Result<()> + Send + 'static) {
-        let (notifier, node) = (self.notifier.clone(), self.node);
-        self.freshness.record_notification();
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || send(notifier, node)).await {
-            tracing::warn!(file = node.0, "cannot update the kernel's cache: {error}");
+    /// Precedes the reply to a write that has stored its data in `range`.
+    pub(crate) async fn complete_write(mut self, range: Range<u64>) {
+        let (inode, id) = (self.inode, self.id);
+        // The kernel drops only the pages at its own offset, and before Linux 6.12 only before the write.
+        inode.invalidate_pages(range.clone()).await;
+        self.id = None;
+        let version = inode.change_state(|state| state.end_write(id?, Some(range.end), Instant::now()));
+        if let Some(version) = version {
+            // The data is stored, and the update is repeated.
+            _ = inode.wait_for_version(version).await;
+        }
+    }
+}
+
+impl Drop for PendingWrite<'_> {
+    fn drop(&mut self) {
+        if let Some(id) = self.id {
+            self.inode.change_state(|state| state.end_write(id, None, Instant::now()));
         }
     }
 }

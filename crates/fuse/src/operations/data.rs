@@ -3,13 +3,16 @@
 use std::ops::Range;
 
 use fuser::{Errno, FallocateFlags, FileHandle, Whence, WriteFlags};
-use stripefs_client::Bytes;
+use stripefs_client::{Bytes, Journal};
 
-use super::append::{Placement, append_data, find_placement};
+use super::append::{Placement, find_placement, try_ambiguous_write};
 use super::{FileSystem, Result};
 use crate::convert::to_errno;
 use crate::handles::OpenFile;
+use crate::inspection::Direction;
+use crate::kernel_inode::{HandleUse, LockHolder, find_distance_from_end};
 use crate::request::Caller;
+use crate::ring_position::POSITION_QUERY_OFFSET;
 
 /// The memory of one `copy_file_range` call. A chunk spans several stripe units, which are copied in parallel.
 const COPY_CHUNK_SIZE: u64 = 32 << 20;
@@ -34,47 +37,62 @@ impl FileSystem {
     ) -> Result<Bytes> {
         let open_file = self.files.get(handle)?;
         if fills_page_cache {
-            return self.read_pages(caller, &open_file, offset, length).await;
+            return Box::pin(open_file.inode.read_pages(&open_file.file, offset, length)).await;
         }
-        open_file.inode.record_request(caller.thread_id);
-        let range = offset..offset.saturating_add(length as u64);
-        if open_file.short_reads.is_repetition(caller.thread_id, &range).await {
-            // `io_uring` then completes the read with the bytes that it has.
-            return Err(Errno::EINTR);
-        }
-        let data = open_file.file.read_at(offset, length).await.map_err(to_errno)?;
-        open_file.short_reads.record_read(caller.thread_id, range, data.len() as u64).await;
+        let transfer = open_file.describe_transfer(Direction::Read, offset, length as u64);
+        let location = self.locate_transfer(caller, &open_file, transfer).await?;
+        let data = open_file.file.read_at(location.offset, length).await.map_err(to_errno)?;
+        location.complete_transfer(&open_file, data.len() as u64).await?;
         Ok(data)
     }
 
     pub(crate) async fn write(&self, caller: &Caller, request: WriteRequest) -> Result<()> {
         let WriteRequest { handle, offset, data, flags, appends } = request;
         let open_file = self.files.get(handle)?;
+        let OpenFile { file, inode, .. } = &*open_file;
         if flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
-            return write_back_pages(&open_file, offset, data).await;
+            return Box::pin(inode.write_back_pages(file, offset, data)).await;
         }
+        let length = data.len() as u64;
+        let write = inode.begin_write(caller.to_writer(handle), offset..offset.saturating_add(length));
         if flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {
             self.clear_privileges(caller, &open_file).await?;
         }
-        let end = offset.saturating_add(data.len() as u64);
-        match find_placement(caller, &open_file.inode, offset, appends).await {
-            Placement::AtOffset => {}
-            Placement::AtEnd => return append_data(&open_file, end, data).await,
-            Placement::Ambiguous => {
-                if Box::pin(self.try_ambiguous_write(caller, &open_file, offset, &data)).await? {
-                    return Ok(());
-                }
-            }
+        let transfer = open_file.describe_transfer(Direction::Write, offset, length);
+        let mut placement = find_placement(caller, transfer, &write, appends).await?;
+        match Journal::is_repeated_append(file.get_id()) {
+            Some(true) if placement != Placement::Ambiguous => placement = Placement::AtEnd,
+            Some(false) => placement = Placement::AtOffset,
+            _ => {}
         }
-        let pending_write = open_file.inode.begin_write((handle, caller.thread_id), offset..end).await;
-        open_file.file.write_at(offset, data).await.map_err(to_errno)?;
-        pending_write.complete_write(end);
-        Ok(())
+        if placement == Placement::AtEnd {
+            if open_file.usage != HandleUse::Append {
+                write.record_unannounced_append();
+            }
+            let start = file.append_data(data).await.map_err(to_errno)?;
+            write.complete_write(start..start + length).await;
+            return Ok(());
+        }
+        let location = self.locate_transfer(caller, &open_file, transfer).await?;
+        let start = location.offset;
+        if start != offset {
+            file.write_at(start, data).await.map_err(to_errno)?;
+        } else if placement == Placement::AtOffset
+            || !Box::pin(try_ambiguous_write(file, offset, &data)).await?
+        {
+            write.record_positional_write();
+            file.write_at(offset, data).await.map_err(to_errno)?;
+        }
+        write.complete_write(start..start + length).await;
+        location.complete_transfer(&open_file, length).await
     }
 
-    /// Every write is durable when it returns, so this only reports earlier failures.
+    /// Every write is durable when it returns, so this only waits until other mounts have dropped the pages that
+    /// write-backs have changed, and reports earlier failures.
     pub(crate) async fn sync(&self, handle: FileHandle) -> Result<()> {
-        self.files.get(handle)?.file.sync_data().await.map_err(to_errno)
+        let open_file = self.files.get(handle)?;
+        let _request = open_file.inode.begin_locked_request(LockHolder::Other);
+        open_file.file.sync_data().await.map_err(to_errno)
     }
 
     pub(crate) async fn allocate(
@@ -85,25 +103,30 @@ impl FileSystem {
         mode: FallocateFlags,
     ) -> Result<()> {
         let open_file = self.files.get(handle)?;
-        open_file.inode.truncate_origin.record_cached_probe(caller.thread_id);
+        let request = open_file.inode.begin_locked_request(LockHolder::SizeChange);
         if caller.uid != 0 {
             self.clear_privileges(caller, &open_file).await?;
         }
-        if !mode.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE) {
-            let extends = !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE);
-            open_file.file.allocate_range(range.clone(), extends).await.map_err(to_errno)?;
-            if extends {
-                open_file.inode.record_extension(range.end);
+        let extends = !mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE);
+        let change_range = async {
+            if !mode.contains(FallocateFlags::FALLOC_FL_PUNCH_HOLE) {
+                open_file.file.allocate_range(range.clone(), extends).await?;
             }
-        }
-        if mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE) {
-            open_file.file.punch_hole(range).await.map_err(to_errno)?;
-        }
+            if mode.intersects(FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE) {
+                open_file.file.punch_hole(range.clone()).await?;
+            }
+            Ok(())
+        };
+        change_range.await.map_err(to_errno).inspect_err(|_| request.record_unknown_size())?;
+        request.complete_change(range, extends).await;
         Ok(())
     }
 
     pub(crate) async fn seek(&self, handle: FileHandle, offset: u64, whence: Whence) -> Result<u64> {
         let open_file = self.files.get(handle)?;
+        if offset == POSITION_QUERY_OFFSET {
+            return open_file.position.answer_query().await.ok_or(Errno::ENXIO);
+        }
         let result = match whence {
             Whence::Data => open_file.file.seek_data(offset).await,
             Whence::Hole => open_file.file.seek_hole(offset).await,
@@ -120,12 +143,15 @@ impl FileSystem {
         length: u64,
     ) -> Result<u64> {
         let (source, destination) = (self.files.get(source)?, self.files.get(destination)?);
-        destination.inode.truncate_origin.record_cached_probe(caller.thread_id);
+        let request = destination.inode.begin_locked_request(LockHolder::SizeChange);
         if caller.uid != 0 {
             self.clear_privileges(caller, &destination).await?;
         }
         // An append can leave the descriptor's position at an inflated size.
-        let appends = destination.inode.is_inflated_offset(destination_offset);
+        let appends = find_distance_from_end(destination_offset).is_some();
+        if appends {
+            request.record_unknown_size();
+        }
         let mut copied_length = 0;
         while copied_length < length {
             let chunk_length = (length - copied_length).min(COPY_CHUNK_SIZE);
@@ -139,36 +165,17 @@ impl FileSystem {
                     } else {
                         destination.file.write_at(offset, data).await?;
                     }
-                    destination.inode.record_extension(offset + length);
+                    request.complete_change(offset..offset + length, true).await;
                 }
                 Ok(length)
             };
-            match copy_chunk.await.map_err(to_errno) {
+            match copy_chunk.await.map_err(to_errno).inspect_err(|_| request.record_unknown_size()) {
                 Ok(length) if length == chunk_length => copied_length += length,
                 Ok(length) => return Ok(copied_length + length),
                 Err(errno) if copied_length == 0 => return Err(errno),
                 Err(_) => return Ok(copied_length),
             }
         }
-        // The kernel has cut `length` at its size, where it would end the next call without a request.
-        let file = source.file.get_id();
-        if file != destination.file.get_id()
-            && let Ok(size) = source.file.get_size().await
-            && size > source_offset + length
-        {
-            self.get_descriptor_owner(caller).raise_size(file, &source.inode, size).await;
-        }
         Ok(copied_length)
     }
-}
-
-/// Writes the dirty pages of a mapping. The kernel sends them up to its own size, which may be inflated or
-/// predate another client's truncate, but a mapping never extends a file.
-async fn write_back_pages(open_file: &OpenFile, offset: u64, mut data: Bytes) -> Result<()> {
-    let size = open_file.file.get_size().await.map_err(to_errno)?;
-    data.truncate(usize::try_from(size.saturating_sub(offset)).unwrap_or(usize::MAX));
-    if data.is_empty() {
-        return Ok(());
-    }
-    open_file.file.write_at(offset, data).await.map_err(to_errno)
 }

@@ -1,14 +1,15 @@
 //! Cluster-wide `fcntl` and `flock` locks.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 
 use fuser::{Errno, FileHandle};
 use stripefs_client::{FileLock, LockKind, LockRequest};
 
-use super::refresh::{DescriptorOwner, refresh_kernel_cache};
 use super::{FileSystem, Result};
 use crate::convert::to_errno;
 use crate::handles::OpenFile;
+use crate::kernel_inode::find_distance_from_end;
 use crate::lock_waits::LockWait;
 use crate::request::Caller;
 
@@ -31,10 +32,16 @@ async fn wait_for_pending_releases(open_file: &OpenFile) {
 }
 
 /// Converts a range that the kernel has computed from an inflated size.
-fn deflate_range(open_file: &OpenFile, request: LockRequest) -> LockRequest {
-    let [start, end] =
-        [request.range.start, request.range.end].map(|offset| open_file.inode.deflate_offset(offset));
-    LockRequest { range: start..end, ..request }
+async fn deflate_range(open_file: &OpenFile, request: LockRequest) -> Result<LockRequest> {
+    let offsets = [request.range.start, request.range.end];
+    if offsets.iter().all(|offset| find_distance_from_end(*offset).is_none()) {
+        return Ok(request);
+    }
+    let size = open_file.file.get_size().await.map_err(|_| Errno::ENOLCK)?;
+    let [start, end] = offsets.map(|offset| {
+        find_distance_from_end(offset).map_or(Some(offset), |distance| size.checked_add_signed(distance))
+    });
+    Ok(LockRequest { range: start.ok_or(Errno::EINVAL)?..end.ok_or(Errno::EINVAL)?, ..request })
 }
 
 impl FileSystem {
@@ -45,7 +52,7 @@ impl FileSystem {
     ) -> Result<Option<FileLock>> {
         let open_file = self.files.get(handle)?;
         wait_for_pending_releases(&open_file).await;
-        open_file.file.test_lock(deflate_range(&open_file, request)).await.map_err(to_errno)
+        open_file.file.test_lock(deflate_range(&open_file, request).await?).await.map_err(to_errno)
     }
 
     /// Any signal ends a wait with `EINTR`, as on a local file system.
@@ -58,12 +65,12 @@ impl FileSystem {
     ) -> Result<()> {
         let open_file = self.files.get(handle)?;
         wait_for_pending_releases(&open_file).await;
-        open_file.inode.record_lock();
-        let request = deflate_range(&open_file, request);
+        open_file.inode.has_had_locks.store(true, Ordering::SeqCst);
+        let request = deflate_range(&open_file, request).await?;
         let is_unlock = request.kind == LockKind::Unlock;
         if is_unlock {
             // The next holder must see the stores through this mount's mappings.
-            open_file.inode.invalidate_pages().await;
+            open_file.inode.write_back_stores().await;
         }
         let result = if waits && !is_unlock {
             let wait = LockWait::new(caller, open_file.file.get_id(), handle.0, &request);
@@ -76,25 +83,8 @@ impl FileSystem {
             // `EAGAIN` would claim a conflict.
             stripefs_client::Error::Unreachable { .. } => Errno::ENOLCK,
             error => to_errno(error),
-        })?;
-        if !is_unlock
-            && let Err(error) = refresh_for_holder(&open_file, self.get_descriptor_owner(caller)).await
-        {
-            tracing::warn!(file = %open_file.file.get_id(), "the kernel's size may be stale under a lock: {error}");
-        }
-        Ok(())
+        })
     }
-}
-
-/// Lets mappings, `sendfile`, `copy_file_range` and asynchronous reads see what the lock's previous holder wrote.
-async fn refresh_for_holder(open_file: &OpenFile, holder: DescriptorOwner) -> stripefs_client::Result<()> {
-    let OpenFile { file, inode, .. } = open_file;
-    let size = file.get_size().await?;
-    if inode.has_cache_dependent_readers() {
-        refresh_kernel_cache(open_file, size, holder).await;
-    }
-    holder.raise_size(file.get_id(), inode, size).await;
-    Ok(())
 }
 
 #[cfg(test)]

@@ -7,13 +7,13 @@ mod extended_attributes;
 mod locks;
 mod namespace;
 mod open;
+mod position;
 mod privileges;
 mod recovery;
-mod refresh;
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
-use fuser::{Errno, FileAttr, Notifier};
+use fuser::{Errno, FileAttr, FileHandle};
 use parking_lot::Mutex;
 use stripefs_client::{Attributes, Client, FileId};
 use stripefs_handover::Store;
@@ -21,15 +21,14 @@ use stripefs_handover::Store;
 pub(crate) use self::data::WriteRequest;
 pub(crate) use self::directory::Listing;
 pub(crate) use self::locks::{to_fuse_lock_range, to_lock_range};
+pub(crate) use self::position::TransferHistory;
+use crate::MountOptions;
 use crate::accounting::Accounting;
 use crate::convert::{to_errno, to_fuse_attributes};
-use crate::descriptor::Device;
 use crate::handles::{FileRecord, HandleTable, OpenFile};
-use crate::inode_table::InodeTable;
-use crate::kernel_inode::KernelInode;
+use crate::kernel_inode::{Context, InodeTable, KernelInode, LockHolder};
 use crate::lock_waits::LockWaits;
 use crate::request::Caller;
-use crate::size_changes::SizeChanges;
 
 type Result<T> = std::result::Result<T, Errno>;
 
@@ -37,38 +36,37 @@ pub(crate) struct FileSystem {
     pub(crate) client: Client,
     cluster_id: String,
     pub(crate) accounting: Arc<Accounting>,
-    pub(crate) size_changes: SizeChanges,
     /// The state that outlives this worker.
     pub(crate) store: Store,
     pub(crate) lock_waits: LockWaits,
-    notifier: OnceLock<Notifier>,
-    device: OnceLock<Device>,
+    context: Arc<Context>,
+    admits_uninspectable_callers: bool,
+    refusal_log: position::RefusalLog,
     files: HandleTable<OpenFile, FileRecord>,
     directories: HandleTable<directory::OpenDirectory, directory::DirectoryRecord>,
     inodes: Mutex<InodeTable>,
 }
 
 impl FileSystem {
-    pub(crate) fn new(client: Client, cluster_id: String, accounting: Arc<Accounting>, store: Store) -> Self {
+    pub(crate) fn new(
+        context: Context,
+        cluster_id: String,
+        accounting: Arc<Accounting>,
+        options: &MountOptions,
+    ) -> Self {
         Self {
-            client,
+            client: context.client.clone(),
             cluster_id,
             accounting,
-            size_changes: SizeChanges::default(),
-            store,
+            store: context.store.clone(),
             lock_waits: LockWaits::default(),
-            notifier: OnceLock::new(),
-            device: OnceLock::new(),
+            context: Arc::new(context),
+            admits_uninspectable_callers: options.allows_uninspectable_callers,
+            refusal_log: Default::default(),
             files: HandleTable::default(),
             directories: HandleTable::default(),
             inodes: Mutex::default(),
         }
-    }
-
-    /// Must precede the first request.
-    pub(crate) fn set_connection(&self, notifier: Notifier, device: Device) {
-        self.device.get_or_init(|| device);
-        self.notifier.get_or_init(|| notifier);
     }
 
     fn find_inode(&self, file: FileId) -> Option<Arc<KernelInode>> {
@@ -76,30 +74,49 @@ impl FileSystem {
     }
 
     fn acquire_inode(&self, file: FileId) -> Arc<KernelInode> {
-        self.inodes.lock().acquire_inode(file, self.notifier.wait())
+        self.inodes.lock().acquire_inode(file, &self.context)
     }
 
     pub(crate) async fn get_attributes(&self, caller: &Caller, file: FileId) -> Result<FileAttr> {
         if let Some(inode) = self.find_inode(file) {
             inode.record_request(caller.thread_id);
-            if let Some(attributes) = inode.freshness.take_creation_attributes(caller.thread_id) {
-                inode.repeat_inflation();
-                return Ok(to_fuse_attributes(&attributes));
+            if let Some(attributes) = inode.take_creation_attributes(caller.thread_id).await {
+                return self.report_attributes(Ok(attributes)).await;
             }
         }
-        let result = self.report_attributes(self.client.get_attributes(file).await);
-        self.size_changes.wait_until_settled(file, caller.thread_id).await;
-        result
+        self.report_attributes(self.client.get_attributes(file).await).await
     }
 
-    /// Converts attributes for a reply. Every reply with attributes replaces the kernel's size.
-    pub(crate) fn report_attributes(&self, result: stripefs_client::Result<Attributes>) -> Result<FileAttr> {
+    /// Answers the attribute request of `lseek(SEEK_END)`, the only one with a handle.
+    pub(crate) async fn get_attributes_for_seek(
+        &self,
+        caller: &Caller,
+        handle: FileHandle,
+    ) -> Result<FileAttr> {
+        let OpenFile { file, inode, .. } = &*self.files.get(handle)?;
+        let request = inode.begin_locked_request(LockHolder::SizeUser);
+        let attributes = file.get_attributes().await.map_err(to_errno)?;
+        request.prepare_seek_reply(caller.to_writer(handle), &attributes).await?;
+        Ok(to_fuse_attributes(&attributes))
+    }
+
+    /// Converts attributes for a reply, which may replace the kernel's size.
+    pub(crate) async fn report_attributes(
+        &self,
+        result: stripefs_client::Result<Attributes>,
+    ) -> Result<FileAttr> {
         let attributes = result.map_err(to_errno)?;
-        // The inode may send notifications, which must not delay the replies about other files.
         let inode = self.inodes.lock().record_attributes(&attributes);
         if let Some(inode) = inode {
-            inode.record_attributes(&attributes);
+            inode.prepare_reply(&attributes).await?;
         }
         Ok(to_fuse_attributes(&attributes))
+    }
+
+    /// Answers the mount's own request for the kernel's inode lock.
+    pub(crate) async fn hold_inode_lock(&self, file: FileId) {
+        if let Some(inode) = self.find_inode(file) {
+            inode.hold_inode_lock().await;
+        }
     }
 }

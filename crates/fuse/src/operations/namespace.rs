@@ -1,11 +1,12 @@
 //! Changes of names and attributes that need more than one library call's arguments.
 
 use fuser::{Errno, FileAttr, FileHandle, RenameFlags};
-use stripefs_client::{AttributeChanges, Attributes, FileId, RenameMode, User};
+use stripefs_client::{AttributeChanges, Attributes, FileId, RenameMode, TimeChange, User};
 use stripefs_layout::MAX_FILE_SIZE;
 
 use super::{FileSystem, Result};
-use crate::convert::to_errno;
+use crate::convert::{to_errno, to_fuse_attributes};
+use crate::kernel_inode::{LockHolder, LockedRequest};
 use crate::request::Caller;
 
 impl FileSystem {
@@ -15,53 +16,80 @@ impl FileSystem {
         parent: FileId,
         name: &[u8],
     ) -> Result<FileAttr> {
+        if parent == FileId::ROOT
+            && let Some(attributes) = self.context.connection.resolve_own_name(name)
+        {
+            return Ok(to_fuse_attributes(&attributes));
+        }
         // The kernel has just checked the search permission, with the caller's groups.
-        self.report_attributes(match self.client.find_cached_name((caller.uid, caller.gid), parent, name) {
+        let result = match self.client.find_cached_name((caller.uid, caller.gid), parent, name) {
             Some(result) => result,
             None => self.client.look_up_name(&caller.get_user(), parent, name).await,
-        })
+        };
+        self.report_attributes(result).await
     }
 
     pub(crate) async fn set_attributes(
         &self,
         caller: &Caller,
         file: FileId,
-        changes: AttributeChanges,
+        mut changes: AttributeChanges,
         handle: Option<FileHandle>,
     ) -> Result<FileAttr> {
         let open_file = handle.and_then(|handle| self.files.get(handle).ok());
+        let inode = self.acquire_inode(file);
+        let holder = if changes.size.is_some() { LockHolder::SizeChange } else { LockHolder::SizeUser };
+        let request = inode.begin_locked_request(holder);
         if changes.size.is_some_and(|size| size > MAX_FILE_SIZE) {
             // This also ends the kernel's own truncate to an inflated size.
             return Err(Errno::EFBIG);
         }
-        let has_probed =
-            self.find_inode(file).is_some_and(|inode| inode.truncate_origin.take_probe(caller.thread_id));
-        if let (Some(inode), Some(size)) =
-            (open_file.as_ref().map(|open_file| &open_file.inode), changes.size)
-            && !has_probed
-            && !inode.truncate_origin.is_from_program(caller.thread_id, size == inode.get_size()).await
+        // After a failed asynchronous write the kernel truncates the file to its cached size, which would remove
+        // concurrent writes of other mounts. That request has the fields of `ftruncate`.
+        if let (Some(open_file), Some(size)) = (&open_file, changes.size)
+            && !caller.get_thread().is_in_ftruncate().await.unwrap_or_else(|| !inode.may_be_kernel_size(size))
         {
-            // The kernel ignores the error. A program's own `ftruncate` learns that it had no effect.
-            let attributes = self.client.get_attributes(file).await.map_err(to_errno)?;
-            if attributes.size != size {
-                tracing::warn!(%file, size, attributes.size, "refused the truncate that follows a failed write");
+            let file_size = open_file.file.get_size().await.map_err(to_errno)?;
+            if file_size != size {
+                // The kernel ignores the error. A program's own `ftruncate` learns that it had no effect.
+                tracing::warn!(%file, size, file_size, "refused a truncate that may follow a failed write");
                 return Err(Errno::EIO);
             }
-            return self.report_changed_attributes(Ok(attributes));
+            (changes.size, changes.modification_time) = (None, Some(TimeChange::Now));
         }
-        let user = caller.get_user();
-        self.report_changed_attributes(match open_file {
+        let (user, changes_size) = (caller.get_user(), changes.size.is_some());
+        let result = match open_file {
             Some(open_file) => open_file.file.set_attributes(&user, changes).await,
             None => self.client.set_attributes(&user, file, changes, false).await,
-        })
+        };
+        if result.is_err() && changes_size {
+            request.record_unknown_size();
+        }
+        self.report_forced_attributes(caller, request, result).await
     }
 
-    /// Converts attributes for a reply to `SETATTR`, which the kernel never discards.
-    fn report_changed_attributes(&self, result: stripefs_client::Result<Attributes>) -> Result<FileAttr> {
-        if let Some(inode) = result.as_ref().ok().and_then(|attributes| self.find_inode(attributes.file)) {
-            inode.suspend_inflation();
-        }
-        self.report_attributes(result)
+    pub(crate) async fn create_link(
+        &self,
+        caller: &Caller,
+        file: FileId,
+        parent: FileId,
+        name: &[u8],
+    ) -> Result<FileAttr> {
+        let request = self.acquire_inode(file).begin_locked_request(LockHolder::SizeUser);
+        let result = self.client.create_link(&caller.get_user(), file, parent, name).await;
+        self.report_forced_attributes(caller, request, result).await
+    }
+
+    /// Converts attributes for a reply that the kernel never discards.
+    async fn report_forced_attributes(
+        &self,
+        caller: &Caller,
+        request: LockedRequest,
+        result: stripefs_client::Result<Attributes>,
+    ) -> Result<FileAttr> {
+        let attributes = request.prepare_forced_reply(caller.thread_id, result.map_err(to_errno)?).await?;
+        self.inodes.lock().record_attributes(&attributes);
+        Ok(to_fuse_attributes(&attributes))
     }
 
     pub(crate) async fn rename(

@@ -11,11 +11,10 @@ use stripefs_client::{
 use stripefs_handover::Record;
 use tokio::runtime::Handle;
 
-use super::refresh::{poll_for_changes, watch_lease};
 use super::{FileSystem, Result};
-use crate::convert::to_errno;
+use crate::convert::{to_errno, to_fuse_attributes};
 use crate::handles::{FileRecord, OpenFile};
-use crate::kernel_inode::{HandleUse, KernelInode};
+use crate::kernel_inode::{HandleUse, KernelInode, Writer};
 use crate::request::Caller;
 use crate::task::start_task;
 
@@ -28,8 +27,12 @@ fn is_writable(flags: OpenFlags) -> bool {
     flags.acc_mode() != OpenAccMode::O_RDONLY
 }
 
-fn is_appending(flags: OpenFlags) -> bool {
-    is_writable(flags) && flags.0 & libc::O_APPEND != 0
+fn get_handle_use(flags: OpenFlags) -> HandleUse {
+    match (is_writable(flags), flags.0 & libc::O_APPEND != 0) {
+        (false, _) => HandleUse::Read,
+        (true, true) => HandleUse::Append,
+        (true, false) => HandleUse::Write,
+    }
 }
 
 fn get_access_mask(flags: OpenFlags) -> u8 {
@@ -58,30 +61,31 @@ impl Drop for PendingRelease {
     }
 }
 
+/// Releases a new handle unless its open completes.
+struct PendingOpen<'a>(&'a FileSystem, FileHandle);
+
+impl Drop for PendingOpen<'_> {
+    fn drop(&mut self) {
+        // The handle exists.
+        _ = self.0.release(self.1);
+    }
+}
+
 impl FileSystem {
     /// The kernel implements `O_TRUNC` with a separate request, under its inode lock.
     pub(crate) async fn open(&self, caller: &Caller, file: FileId, flags: OpenFlags) -> Result<FileHandle> {
+        self.check_caller(caller)?;
         let file = self
             .client
             .open_file(&caller.get_user(), file, get_access_mask(flags))
             .await
             .map_err(to_errno)?;
         let inode = self.acquire_inode(file.get_id());
-        let _append_open = if is_appending(flags) {
-            // The kernel repeats the whole `open` once after this error.
-            Some(inode.prepare_append_open(caller.thread_id).await.ok_or(Errno::ESTALE)?)
-        } else {
-            None
-        };
-        if is_writable(flags) && !is_appending(flags) {
-            inode.prepare_write_open(caller.thread_id).await;
-        }
-        // A refresh would end the inflation that the writers of a checkpoint rely on.
-        if !is_writable(flags) || flags.acc_mode() == OpenAccMode::O_RDWR && !inode.is_inflated_for_writers()
-        {
-            self.confirm_size_for_open(file.get_id(), &inode).await;
-        }
-        self.insert_file(caller, file, flags)
+        let handle = self.insert_file(caller, file, flags)?;
+        let pending_open = PendingOpen(self, handle);
+        inode.wait_until_current().await?;
+        std::mem::forget(pending_open);
+        Ok(handle)
     }
 
     pub(crate) async fn create_file(
@@ -93,6 +97,7 @@ impl FileSystem {
         flags: OpenFlags,
         clears_privileges: bool,
     ) -> Result<(FileAttr, FileHandle)> {
+        self.check_caller(caller)?;
         let user = &caller.get_user();
         let access = if is_writable(flags) { AccessMode::ReadWrite } else { AccessMode::Read };
         let (file, attributes) = loop {
@@ -109,9 +114,9 @@ impl FileSystem {
                 Err(error) => return Err(to_errno(error)),
             }
         };
-        let inode = self.acquire_inode(attributes.file);
-        let reply = self.report_attributes(Ok(attributes.clone()))?;
-        inode.freshness.record_creation(caller.thread_id, attributes);
+        self.inodes.lock().record_attributes(&attributes);
+        let (inode, reply) = (self.acquire_inode(attributes.file), to_fuse_attributes(&attributes));
+        inode.record_creation(caller.thread_id, attributes);
         Ok((reply, self.insert_file(caller, file, flags)?))
     }
 
@@ -151,40 +156,24 @@ impl FileSystem {
     pub(super) fn register_file(&self, file: File, record: Record<FileRecord>, value: &FileRecord) {
         let (thread_id, uid) = value.opener;
         file.set_opener(&self.accounting.get_account(thread_id, uid));
-        let open_file = Arc::new(self.build_open_file(file, OpenFlags(value.flags), thread_id));
-        let poll = poll_for_changes(Arc::downgrade(&open_file), self.get_thread_descriptor_owner(thread_id));
-        start_task(&Handle::current(), Box::pin(poll));
-        if open_file.access_mode != OpenAccMode::O_WRONLY {
+        let (inode, flags) = (self.acquire_inode(file.get_id()), OpenFlags(value.flags));
+        let (access_mode, usage) = (flags.acc_mode(), get_handle_use(flags));
+        inode.count_writable_mapping((access_mode == OpenAccMode::O_RDWR).into());
+        inode.add_handle(&file, usage, Writer::new(thread_id, value.handle));
+        if access_mode != OpenAccMode::O_WRONLY {
             self.store.get_header().readable_handle_count.fetch_add(1, Ordering::SeqCst);
         }
-        self.files.insert(FileHandle(value.handle), open_file, record);
-    }
-
-    fn build_open_file(&self, file: File, flags: OpenFlags, thread_id: u32) -> OpenFile {
-        let inode = self.acquire_inode(file.get_id());
-        let usage = HandleUse {
-            appends: is_appending(flags),
-            only_reads: !is_writable(flags) && flags.0 & EXECUTE_FLAG == 0,
-            only_writes: flags.acc_mode() == OpenAccMode::O_WRONLY,
-            has_direct_flag: flags.0 & libc::O_DIRECT != 0,
-            may_be_stacked: flags.0 & libc::O_NOATIME != 0,
-        };
-        inode.record_open(usage, thread_id);
-        watch_lease(&file, &inode);
-        OpenFile {
-            file,
-            inode,
-            access_mode: flags.acc_mode(),
-            usage,
-            short_reads: Default::default(),
-            has_checked_capabilities: Default::default(),
-        }
+        let (transfers, position, has_checked_capabilities) = Default::default();
+        let open_file =
+            OpenFile { file, inode, access_mode, usage, transfers, position, has_checked_capabilities };
+        self.files.insert(FileHandle(value.handle), Arc::new(open_file), record);
     }
 
     /// Handles each `close(2)`, which releases the process's `fcntl` locks and reports a failed write.
-    pub(crate) async fn flush(&self, handle: FileHandle, owner: LockOwner) -> Result<()> {
+    pub(crate) async fn flush(&self, caller: &Caller, handle: FileHandle, owner: LockOwner) -> Result<()> {
         let open_file = self.files.get(handle)?;
-        if open_file.inode.has_had_locks() {
+        open_file.inode.record_request(caller.thread_id);
+        if open_file.inode.has_had_locks.load(Ordering::SeqCst) {
             let (open_file, pending_release) = (open_file.clone(), PendingRelease::new(&open_file.inode));
             let release = tokio::spawn(async move {
                 let _pending_release = pending_release;
@@ -204,10 +193,9 @@ impl FileSystem {
         if open_file.access_mode != OpenAccMode::O_WRONLY {
             self.store.get_header().readable_handle_count.fetch_sub(1, Ordering::SeqCst);
         }
-        open_file.inode.record_close(open_file.usage);
-        if open_file.inode.has_been_inflated() {
-            self.inodes.lock().record_inflated_close(open_file.file.get_id());
-        }
+        open_file.inode.count_writable_mapping(-isize::from(open_file.access_mode == OpenAccMode::O_RDWR));
+        open_file.inode.remove_handle(open_file.usage);
+        self.inodes.lock().record_close(&open_file.inode);
         let pending_release = PendingRelease::new(&open_file.inode);
         let close = async move {
             let _pending_release = pending_release;

@@ -16,12 +16,11 @@ const EXECUTE_BITS: u16 = 0o111;
 pub(super) const CAPABILITIES_ATTRIBUTE: &[u8] = b"security.capability";
 
 impl FileSystem {
-    /// Records a request for the size of an attribute, with which the kernel looks for privileges to clear.
-    pub(crate) fn record_attribute_probe(&self, caller: &Caller, file: FileId, name: &[u8]) {
-        if name == CAPABILITIES_ATTRIBUTE
-            && let Some(inode) = self.find_inode(file)
-        {
-            inode.truncate_origin.record_probe(caller.thread_id);
+    /// Handles a request for the size of an attribute. Before a size change, the kernel looks for privileges to clear.
+    pub(crate) async fn handle_attribute_probe(&self, file: FileId, name: &[u8]) -> Result<()> {
+        match self.find_inode(file) {
+            Some(inode) if name == CAPABILITIES_ATTRIBUTE => inode.prepare_size_change().await,
+            _ => Ok(()),
         }
     }
 
@@ -30,11 +29,7 @@ impl FileSystem {
         let OpenFile { file, inode, has_checked_capabilities, .. } = open_file;
         let mode = match inode.get_mode() {
             Some(mode) => mode,
-            None => {
-                let mode = file.get_attributes().await.map_err(to_errno)?.mode;
-                inode.record_mode(mode);
-                mode
-            }
+            None => file.get_attributes().await.map_err(to_errno)?.mode,
         };
         let has_set_id = mode & SET_USER_ID != 0 || mode & EXECUTABLE_SET_GROUP_ID == EXECUTABLE_SET_GROUP_ID;
         let may_have_capabilities =
@@ -51,7 +46,7 @@ impl FileSystem {
         if is_privileged {
             let changes = AttributeChanges { clears_privileges: true, ..Default::default() };
             let result = self.client.set_attributes(&user, file.get_id(), changes, true).await;
-            inode.record_mode(result.map_err(to_errno)?.mode);
+            inode.record_attributes(&result.map_err(to_errno)?);
         }
         has_checked_capabilities.store(true, Ordering::Relaxed);
         Ok(())

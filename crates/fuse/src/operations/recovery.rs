@@ -3,11 +3,13 @@
 use std::sync::atomic::Ordering;
 
 use rustc_hash::FxHashMap;
+use stripefs_client::File;
 use stripefs_handover::StoreError;
 
 use super::FileSystem;
 use super::directory::DirectoryRecord;
 use crate::handles::FileRecord;
+use crate::kernel_inode::PageCopy;
 
 impl FileSystem {
     /// Must precede the first request.
@@ -18,6 +20,16 @@ impl FileSystem {
         let mut files: FxHashMap<_, _> =
             files.filter_map(|file| Some((file.get_handle_number().ok()?, file))).collect();
         self.store.get_header().readable_handle_count.store(0, Ordering::SeqCst);
+        let mut inodes = FxHashMap::default();
+        for file in files.values().map(File::get_id) {
+            inodes.entry(file).or_insert_with(|| self.acquire_inode(file));
+        }
+        for (record, copy) in self.store.take_records::<PageCopy>()? {
+            if let Some(inode) = inodes.get(&copy.file) {
+                inode.restore_page_copy(record, &copy);
+            }
+        }
+        inodes.values().for_each(|inode| inode.reset_kernel_cache());
         for (record, value) in file_records {
             if let Some(file) = files.remove(&value.client_handle) {
                 self.register_file(file, record, &value);
@@ -40,6 +52,7 @@ mod tests {
         stripefs_schema::Schema::default()
             .add_root::<FileRecord>("OpenFile")
             .add_root::<DirectoryRecord>("OpenDirectory")
+            .add_root::<PageCopy>("PageCopy")
             .add_root::<crate::lock_waits::LockWait>("LockWait")
             .assert_matches_file(concat!(env!("CARGO_MANIFEST_DIR"), "/handover.schema"));
     }

@@ -46,7 +46,6 @@ fn long_append_survives_a_reader_that_opens_the_file_meanwhile() {
     std::thread::scope(|scope| {
         let appender = scope.spawn(|| APPEND_CALLS[0].1(&local, &record).unwrap());
         while remote.metadata().unwrap().len() == 6 && !appender.is_finished() {}
-        // This inflates the size, but the append's later requests continue from the true one.
         let _reader = File::open(directory.get_path(0, "file")).unwrap();
         assert_eq!(appender.join().unwrap(), record.len());
     });
@@ -69,6 +68,19 @@ fn concurrent_writes_with_the_append_flag_lose_no_record() {
         content.sort();
         assert_eq!(content, Vec::from_iter(0..80), "{name}");
     }
+}
+
+#[test]
+fn long_asynchronous_append_keeps_its_order() {
+    let directory = SharedDirectory::create();
+    let path = directory.get_path(0, "file");
+    let (file, mut expected) = (open_for_appending(&path), Vec::new());
+    for seed in 0..10 {
+        let record = generate_data(seed, 4 * MIB + 10);
+        assert_eq!(write_asynchronously(&file, 0, Some(&record)).unwrap(), record.len());
+        expected.extend(record);
+    }
+    assert!(std::fs::read(path).unwrap() == expected);
 }
 
 #[test]
@@ -99,6 +111,9 @@ fn no_append_flag_overrides_an_append_descriptor() {
     match pwritev2(open_for_appending(&path), &[IoSlice::new(b"D")], 0, flags) {
         // Before Linux 6.9.
         Err(error) => assert_eq!(error, rustix::io::Errno::OPNOTSUPP),
-        Ok(_) => assert_eq!(std::fs::read(directory.get_path(1, "file")).unwrap(), b"Data"),
+        Ok(_) => {
+            assert_eq!(write_with_ring(&open_for_appending(&path), 1, b"A", libc::RWF_NOAPPEND).unwrap(), 1);
+            assert_eq!(std::fs::read(directory.get_path(1, "file")).unwrap(), b"DAta");
+        }
     }
 }

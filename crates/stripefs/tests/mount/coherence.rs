@@ -101,7 +101,7 @@ fn appends_from_two_mounts_are_atomic() {
 }
 
 #[test]
-fn open_fstat_and_append_refresh_the_cached_size_and_pages() {
+fn cached_size_and_pages_follow_local_and_remote_changes() {
     let directory = SharedDirectory::create();
     let [writer, reader] = directory.open_on_both_mounts("file");
     let assert_cached_content = |file: &File, expected: &[u8]| {
@@ -111,7 +111,6 @@ fn open_fstat_and_append_refresh_the_cached_size_and_pages() {
     writer.write_all_at(b"one", 0).unwrap();
     assert_cached_content(&open_file(&directory.get_path(1, "file")), b"one");
     writer.write_all_at(b"two", 0).unwrap();
-    reader.metadata().unwrap();
     assert_cached_content(&reader, b"two");
     let mut appender = open_for_appending(&directory.get_path(1, "file"));
     writer.write_all_at(b" three", 3).unwrap();
@@ -195,21 +194,68 @@ fn cached_size_and_pages_follow_remote_writes_without_any_call() {
     let directory = SharedDirectory::create();
     let [writer, mapped] = directory.open_on_both_mounts("mapped");
     writer.write_all_at(b"old", 0).unwrap();
-    mapped.metadata().unwrap();
     let mapping = Mapping::new(&mapped, 8192);
     assert_eq!(mapping.load_byte(0), b'o');
     writer.write_all_at(b"new", 0).unwrap();
-    wait_until("the mapping shows the overwrite", || mapping.load_byte(0) == b'n');
+    assert_eq!(mapping.load_byte(0), b'n');
     writer.write_all_at(b" end", 3).unwrap();
-    wait_until("sendfile shows the extension", || read_with_sendfile(&mapped, 0, 100) == b"new end");
+    assert_eq!(read_with_sendfile(&mapped, 0, 100), b"new end");
+    writer.write_all_at(b"page", 4096).unwrap();
+    assert_eq!(mapping.load_byte(4096), b'p');
+    writer.set_len(1).unwrap();
+    assert_eq!((mapping.load_byte(1), read_with_sendfile(&mapped, 0, 100)), (0, b"n".to_vec()));
+}
 
-    let writer = open_file(&directory.get_path(0, "followed"));
-    // The size is not inflated for a writable descriptor.
-    let follower = open_file(&directory.get_path(1, "followed"));
-    writer.write_all_at(b"data", 0).unwrap();
-    wait_until("an asynchronous read shows the extension", || {
-        read_asynchronously(&follower, 0..100) == b"data"
+#[test]
+fn store_through_a_mapping_keeps_remote_writes_to_the_same_page() {
+    let directory = SharedDirectory::create();
+    let files = directory.open_on_both_mounts("file");
+    files[0].set_len(300).unwrap();
+    let mappings = files.each_ref().map(|file| Mapping::new(file, 300));
+    // Each mount stores to every third byte, and writes fill the rest.
+    run_in_parallel(3, |rank| {
+        for offset in (rank..300).step_by(3) {
+            match mappings.get(rank) {
+                Some(mapping) => mapping.store_byte(offset, rank as u8 + 1),
+                None => files[offset % 2].write_all_at(&[3], offset as u64).unwrap(),
+            }
+            if offset % 10 == 0 {
+                mappings[rank % 2].sync_pages();
+            }
+        }
     });
+    mappings.iter().for_each(Mapping::sync_pages);
+    let expected = [1, 2, 3].repeat(100);
+    assert_eq!(read_content(&files[0]), expected);
+    for mapping in &mappings {
+        assert_eq!(Vec::from_iter((0..300).map(|offset| mapping.load_byte(offset))), expected);
+    }
+}
+
+#[test]
+fn unwritten_store_does_not_replace_a_later_remote_write() {
+    let directory = SharedDirectory::create();
+    let [local, remote] = directory.open_on_both_mounts("file");
+    local.write_all_at(b"....", 0).unwrap();
+    let mapping = Mapping::new(&local, 4);
+    (0..2).for_each(|offset| mapping.store_byte(offset, b's'));
+    remote.write_all_at(b"ww", 1).unwrap();
+    mapping.sync_pages();
+    assert_eq!(read_content(&remote), b"sww.");
+}
+
+#[test]
+fn mapping_stays_exact_and_current_across_a_killed_worker() {
+    let cluster = start_cluster(2);
+    let [local, remote] = [0, 1].map(|mount_index| open_file(&cluster.get_path(mount_index, "file")));
+    local.write_all_at(b"....", 0).unwrap();
+    let mapping = Mapping::new(&local, 4);
+    mapping.store_byte(0, b's');
+    cluster.kill_worker(stripefs::local::NodeName::for_mount(0)).unwrap();
+    remote.write_all_at(b"www", 2).unwrap();
+    assert_eq!((mapping.load_byte(2), get_cached_size(&local)), (b'w', 5));
+    mapping.sync_pages();
+    assert_eq!(read_content(&remote), b"s.www");
 }
 
 #[test]

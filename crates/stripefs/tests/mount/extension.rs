@@ -26,7 +26,7 @@ fn write_from_two_threads(file: &File) {
 fn create_inflated_file(directory: &SharedDirectory, name: &str) -> File {
     let file = open_file(&directory.get_path(0, name));
     write_from_two_threads(&file);
-    assert!(is_inflated(&file));
+    wait_until("the size is inflated", || is_inflated(&file));
     file
 }
 
@@ -38,6 +38,7 @@ fn extending_writes_reach_the_mount_in_parallel() {
     // An append handle disables the inflation, which shows that this test detects serialized writers.
     let _appender = open_for_appending(&cluster.get_path(0, "serial"));
     files.iter().for_each(|file| write_from_two_threads(file));
+    wait_until("the size is inflated", || is_inflated(&files[0]));
 
     let pause = pause_storage_servers(&cluster);
     let writers = files.each_ref().map(|file| {
@@ -57,6 +58,39 @@ fn extending_writes_reach_the_mount_in_parallel() {
     writers.into_iter().flatten().for_each(|writer| writer.handle.join().unwrap().unwrap());
     let expected: Vec<u8> = (1..=WRITER_COUNT).flat_map(|rank| generate_data(rank, 1000)).collect();
     assert!(files.iter().all(|file| read_content(file)[1000..] == expected));
+}
+
+#[test]
+fn first_writes_after_a_barrier_reach_the_mount_in_parallel() {
+    const WRITER_COUNT: usize = 32;
+    let cluster = start_cluster(1);
+    let path = cluster.get_path(0, "file");
+    let open_on_new_thread = |_| thread::scope(|scope| scope.spawn(|| open_file(&path)).join().unwrap());
+    let files = Vec::from_iter((0..WRITER_COUNT).map(open_on_new_thread));
+    assert_eq!(files[1].metadata().unwrap().len(), 0);
+
+    let pause = pause_storage_servers(&cluster);
+    let writers = Vec::from_iter(files.into_iter().enumerate().map(|(rank, file)| {
+        spawn_blocked_thread(libc::SYS_pwrite64, move || file.write_all_at(&[rank as u8], rank as u64))
+    }));
+    wait_until("all requests are sent", || {
+        writers.iter().all(|writer| get_wait_reason(writer.id, libc::SYS_pwrite64) == Some(WaitReason::Reply))
+    });
+    drop(pause);
+    writers.into_iter().for_each(|writer| writer.handle.join().unwrap().unwrap());
+    assert_eq!(std::fs::read(&path).unwrap(), Vec::from_iter(0..WRITER_COUNT as u8));
+}
+
+#[test]
+fn reader_ends_the_inflation_until_it_closes() {
+    let directory = SharedDirectory::create();
+    let file = create_inflated_file(&directory, "file");
+    let reader = File::open(directory.get_path(0, "file")).unwrap();
+    assert_eq!(get_cached_size(&reader), CONTENT.len() as u64);
+    open_file(&directory.get_path(1, "file")).write_all_at(b"x", 99).unwrap();
+    assert_eq!(get_cached_size(&reader), 100);
+    drop(reader);
+    wait_until("the size is inflated again", || is_inflated(&file));
 }
 
 #[test]

@@ -2,8 +2,8 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{Seek, SeekFrom, Write};
-use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
-use std::path::Path;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use rustix::fs::OFlags;
@@ -24,46 +24,42 @@ fn assert_growth_is_visible(directory: &SharedDirectory, writer: &File, reader: 
     assert_eq!(read_content(&copy), b"c");
 }
 
-fn open_direct(path: &Path) -> File {
-    File::options().read(true).write(true).create(true).custom_flags(libc::O_DIRECT).open(path).unwrap()
-}
-
 #[test]
-fn read_only_and_direct_descriptors_see_remote_growth() {
+fn every_descriptor_sees_remote_growth_and_truncation() {
     let directory = SharedDirectory::create();
-    let get_path = |mount_index, name| directory.get_path(mount_index, name);
-    let pairs = [
-        (open_file(&get_path(0, "read-only")), File::open(get_path(1, "read-only")).unwrap()),
-        (open_file(&get_path(0, "opened")), open_direct(&get_path(1, "opened"))),
-        {
-            let creator = open_direct(&get_path(1, "created"));
-            (open_file(&get_path(0, "created")), creator)
-        },
+    let flags = [
+        libc::O_RDONLY,
+        libc::O_NOATIME,
+        libc::O_RDWR,
+        libc::O_RDWR | libc::O_DIRECT,
+        libc::O_RDWR | libc::O_APPEND,
     ];
-    for (writer, reader) in &pairs {
-        assert_growth_is_visible(&directory, writer, reader);
-        assert_eq!(reader.metadata().unwrap().len(), 3);
-        assert_eq!(rustix::io::ioctl_fionread(reader), Ok(3));
-        assert_growth_is_visible(&directory, writer, reader);
-        assert_eq!((&*reader).seek(SeekFrom::End(0)).unwrap(), 6);
-        assert_eq!(read_content(reader), b"abcabc");
-        assert_growth_is_visible(&directory, writer, reader);
+    for flags in flags {
+        let name = flags.to_string();
+        let writer = open_file(&directory.get_path(0, &name));
+        let reader = open_with_flags(&directory.get_path(1, &name), flags);
+        assert_growth_is_visible(&directory, &writer, &reader);
+        assert_eq!((get_cached_size(&reader), rustix::io::ioctl_fionread(&reader)), (3, Ok(3)));
+        reader.set_permissions(Permissions::from_mode(0o600)).unwrap();
+        assert_growth_is_visible(&directory, &writer, &reader);
+        writer.set_len(2).unwrap();
+        assert_eq!(get_cached_size(&reader), 2);
+        assert_eq!((&reader).seek(SeekFrom::End(0)).unwrap(), 2);
+        assert_growth_is_visible(&directory, &writer, &reader);
+        assert_eq!(read_content(&reader), b"ababc");
     }
 }
 
 #[test]
-fn leased_file_keeps_its_true_size_until_another_mount_writes() {
+fn creator_and_reader_of_a_finished_file_see_remote_growth() {
     let directory = SharedDirectory::create();
-    fs::write(directory.get_path(0, "file"), "data").unwrap();
-    let mut reader = None;
-    wait_until("an open finds a lease", || {
-        // The previous handle is closed by now, and small reads ask for the seal.
-        let file = File::open(directory.get_path(1, "file")).unwrap();
-        (0..8).for_each(|_| assert_eq!(file.read_at(&mut [0], 0).unwrap(), 1));
-        reader = Some(file).filter(|file| !is_inflated(file));
-        reader.is_some()
-    });
-    assert_growth_is_visible(&directory, &open_file(&directory.get_path(0, "file")), &reader.unwrap());
+    let creator = open_file(&directory.get_path(1, "created"));
+    assert_growth_is_visible(&directory, &open_file(&directory.get_path(0, "created")), &creator);
+    fs::write(directory.get_path(0, "finished"), "data").unwrap();
+    let reader = File::open(directory.get_path(1, "finished")).unwrap();
+    // Small reads ask for the seal.
+    (0..64).for_each(|_| assert_eq!(reader.read_at(&mut [0], 0).unwrap(), 1));
+    assert_growth_is_visible(&directory, &open_file(&directory.get_path(0, "finished")), &reader);
 }
 
 #[test]
@@ -78,7 +74,6 @@ fn followed_file_keeps_its_permissions_and_local_positions() {
     assert_eq!(appender.stream_position().unwrap(), 6);
     drop(appender);
     for mode in [0o755, 0o644] {
-        wait_until("the size is inflated again", || is_inflated(&reader));
         assert_growth_is_visible(&directory, &writer, &reader);
         writer.set_permissions(Permissions::from_mode(mode)).unwrap();
         assert_eq!(rustix::fs::access(&path, rustix::fs::Access::EXEC_OK).is_ok(), mode == 0o755);
@@ -93,50 +88,62 @@ fn append_with_temporary_flag(mut file: &File, data: &[u8]) {
 }
 
 #[test]
-fn redirected_output_keeps_its_position_beside_a_reader() {
+fn position_after_an_append_follows_remote_changes() {
     let directory = SharedDirectory::create();
     let path = directory.get_path(1, "file");
-    // A writer on the other mount prevents leases.
-    let _writer = open_file(&directory.get_path(0, "file"));
-    let reader = File::open(&path).unwrap();
+    let (remote, _reader) = (open_file(&directory.get_path(0, "file")), File::open(&path).unwrap());
     let mut output = File::create(&path).unwrap();
-    output.write_all(b"first").unwrap();
-    append_with_temporary_flag(&output, b"second");
-    assert_eq!(output.stream_position().unwrap(), 11);
-    drop(output);
-    wait_until("the size is inflated again", || is_inflated(&reader));
+    for remote_size in [5, 100, 2] {
+        remote.set_len(remote_size).unwrap();
+        append_with_temporary_flag(&output, b"record");
+        assert_eq!(output.stream_position().unwrap(), remote_size + 6);
+    }
 }
 
-/// The mount finds no descriptor of such a reader, so it could not correct the size for `lseek(SEEK_END)`.
+/// Each mount's threads truncate to ever smaller sizes, so a size may never exceed one that was seen before.
 #[test]
-fn file_that_is_opened_as_by_overlayfs_keeps_its_true_size() {
+fn sizes_are_linearizable_while_both_mounts_truncate() {
+    const FIRST_SIZE: u64 = 100_000;
     let directory = SharedDirectory::create();
-    let _writer = open_file(&directory.get_path(0, "file"));
+    open_file(&directory.get_path(0, "file")).set_len(FIRST_SIZE).unwrap();
+    let (max_size, next_size) = (AtomicU64::new(FIRST_SIZE), std::sync::Mutex::new(FIRST_SIZE));
+    run_in_parallel(12, |rank| {
+        let file = open_file(&directory.get_path(rank % 2, "file"));
+        while max_size.load(Ordering::SeqCst) > FIRST_SIZE - 150 {
+            if rank < 4 {
+                let mut size = next_size.lock().unwrap();
+                *size -= 1;
+                file.set_len(*size).unwrap();
+                max_size.fetch_min(*size, Ordering::SeqCst);
+            } else if rank < 6 {
+                // This changes no size, but the kernel answers `fstat` from its cache meanwhile.
+                rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::empty(), 0, 1).unwrap();
+            }
+            let (bound, size) = (max_size.load(Ordering::SeqCst), file.metadata().unwrap().len());
+            assert!(size <= bound, "fstat returned {size} after the size had been {bound}");
+            max_size.fetch_min(size, Ordering::SeqCst);
+        }
+    });
+}
+
+#[test]
+fn terminal_queries_fail_without_a_log_entry() {
+    let directory = SharedDirectory::create();
+    let file = open_file(&directory.get_path(0, "file"));
+    let mut window = [0u16; 4];
+    // SAFETY: the request fills a `winsize`, which has four 16-bit fields.
+    let result =
+        unsafe { libc::ioctl(std::os::fd::AsRawFd::as_raw_fd(&file), libc::TIOCGWINSZ, &raw mut window) };
+    assert_eq!((result, std::io::Error::last_os_error().raw_os_error()), (-1, Some(libc::ENOTTY)));
+    let log =
+        fs::read_to_string(directory.cluster.get_log_path(stripefs::local::NodeName::for_mount(0))).unwrap();
+    assert!(!log.contains("Not Implemented"), "{log}");
+}
+
+#[test]
+fn sizes_are_true_beside_concurrent_opens() {
+    let directory = SharedDirectory::create();
     let path = directory.get_path(1, "file");
-    let reader = File::options().read(true).custom_flags(libc::O_NOATIME).open(path).unwrap();
-    reader.metadata().unwrap();
-    assert!(!is_inflated(&reader));
-}
-
-#[test]
-fn only_offsets_from_an_inflated_size_append() {
-    let directory = SharedDirectory::create();
-    let [_writer, output] = directory.open_on_both_mounts("file");
-    let reader = File::open(directory.get_path(1, "file")).unwrap();
-    wait_until("the size is inflated", || is_inflated(&reader));
-    append_with_temporary_flag(&output, b"first");
-    let source = open_file(&directory.get_path(1, "source"));
-    source.write_all_at(b"second", 0).unwrap();
-    assert_eq!(rustix::fs::copy_file_range(&source, None, &output, None, 100), Ok(6));
-    assert_eq!(get_errno(output.write_at(b"x", i64::MAX as u64 - 1)), libc::EFBIG);
-    assert_eq!(read_content(&reader), b"firstsecond");
-}
-
-#[test]
-fn inflation_for_readers_is_invisible_to_concurrent_calls() {
-    let directory = SharedDirectory::create();
-    let path = directory.get_path(1, "file");
-    // A writer on the other mount prevents leases.
     let _writer = open_file(&directory.get_path(0, "file"));
     thread::scope(|scope| {
         let append_and_read = || {
@@ -162,24 +169,4 @@ fn inflation_for_readers_is_invisible_to_concurrent_calls() {
             }
         });
     });
-}
-
-#[test]
-fn ring_read_past_the_end_returns_each_byte_once() {
-    let directory = SharedDirectory::create();
-    for (index, size) in [1, 5000, MIB, 2 * MIB + 77].into_iter().enumerate() {
-        let (name, content) = (index.to_string(), generate_data(index, size));
-        fs::write(directory.get_path(0, &name), &content).unwrap();
-        let path = directory.get_path(1, &name);
-        for open in [open_file, open_direct, |path: &Path| File::open(path).unwrap()] {
-            let file = open(&path);
-            for excess in [1, size, 3 * MIB] {
-                let data = read_with_ring(&file, 0..(size + excess) as u64);
-                assert!(data == content, "{} of {size} bytes with {excess} more requested", data.len());
-            }
-            // A plain read with the offset and length of a continuation.
-            assert_eq!(file.read_at(&mut vec![0; 2 * size], 0).unwrap(), size);
-            assert_eq!(file.read_at(&mut vec![0; size], 0).unwrap(), size);
-        }
-    }
 }

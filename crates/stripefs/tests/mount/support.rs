@@ -74,9 +74,23 @@ pub struct ExtraMount {
 
 impl ExtraMount {
     pub fn start(cluster: &TestCluster, options: &str) -> Self {
+        Self::start_with_wrapper(cluster, options, &[])
+    }
+
+    /// Starts the mount in a new PID namespace, in which it cannot see the test's threads.
+    pub fn start_in_namespace(cluster: &TestCluster, options: &str) -> Self {
+        Self::start_with_wrapper(cluster, options, &["unshare", "--pid", "--kill-child"])
+    }
+
+    fn start_with_wrapper(cluster: &TestCluster, options: &str, wrapper: &[&str]) -> Self {
         let path = cluster.get_directory().join(format!("mount-{options}"));
         fs::create_dir(&path).unwrap();
         let mut command = cluster.build_command(&format!("mount -o {options}"));
+        if let [program, arguments @ ..] = wrapper {
+            let mount_command = std::mem::replace(&mut command, std::process::Command::new(program));
+            command.args(arguments).arg(mount_command.get_program()).args(mount_command.get_args());
+            command.envs(mount_command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        }
         let log = File::create(path.with_extension("log")).unwrap();
         let mut mount = Self { process: command.arg(&path).stderr(log).spawn().unwrap(), path };
         wait_until("the mount answers", || {
@@ -108,6 +122,11 @@ impl Drop for ExtraMount {
 /// Opens a file for reading and writing, and creates it if it is missing.
 pub fn open_file(path: &Path) -> File {
     File::options().read(true).write(true).create(true).truncate(false).open(path).unwrap()
+}
+
+pub fn open_with_flags(path: &Path, flags: i32) -> File {
+    let flags = rustix::fs::OFlags::from_bits_retain((flags | libc::O_CLOEXEC) as u32);
+    rustix::fs::open(path, flags, 0o644.into()).unwrap().into()
 }
 
 pub fn open_for_appending(path: &Path) -> File {

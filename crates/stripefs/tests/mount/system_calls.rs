@@ -82,22 +82,22 @@ pub fn write_bad_buffer_with_ring(file: &File, offset: u64, uses_worker: bool) -
     run_ring_request(write.offset(offset).build(), uses_worker)
 }
 
-/// `flags` are `RWF_` flags. It repeats the write once after `EAGAIN`.
+/// `flags` are `RWF_` flags.
 pub fn write_with_ring(file: &File, offset: u64, data: &[u8], flags: i32) -> io::Result<usize> {
     let write = opcode::Write::new(types::Fd(file.as_raw_fd()), data.as_ptr(), data.len() as u32);
-    let request = write.offset(offset).rw_flags(flags).build();
-    match run_ring_request(request.clone(), false) {
-        Err(error) if error.kind() == io::ErrorKind::WouldBlock => run_ring_request(request, false),
-        result => result,
-    }
+    run_ring_request(write.offset(offset).rw_flags(flags).build(), false)
 }
 
 pub fn read_with_ring(file: &File, range: Range<u64>) -> Vec<u8> {
-    let mut data = vec![0; (range.end - range.start) as usize];
-    let read = opcode::Read::new(types::Fd(file.as_raw_fd()), data.as_mut_ptr(), data.len() as u32);
-    let length = run_ring_request(read.offset(range.start).build(), false).unwrap();
+    try_read_with_ring(file, range.start, (range.end - range.start) as usize).unwrap()
+}
+
+pub fn try_read_with_ring(file: &File, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+    let mut data = vec![0; length];
+    let read = opcode::Read::new(types::Fd(file.as_raw_fd()), data.as_mut_ptr(), length as u32);
+    let length = run_ring_request(read.offset(offset).build(), false)?;
     data.truncate(length);
-    data
+    Ok(data)
 }
 
 /// Returns whether the kernel's cached size is past the largest file size.

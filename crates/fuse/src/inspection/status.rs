@@ -1,20 +1,20 @@
-//! What `/proc` tells about the thread that sent a request.
-//!
-//! A thread outside the mount's PID namespace has the ID 0, and nothing is known about it.
+//! A thread's groups and signals.
 
 use libc::{SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH};
+
+use super::Thread;
 
 /// The signals whose default action does not end the process.
 const NON_FATAL_SIGNALS: [i32; 8] = [SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH];
 
 /// The text of `/proc/THREAD/status`.
-pub(crate) struct ThreadStatus(String);
+pub(super) struct ThreadStatus(String);
 
 impl ThreadStatus {
-    pub(crate) fn read(thread_id: u32) -> Self {
+    pub(super) fn read(thread: Thread) -> Option<Self> {
         // The thread's name need not be UTF-8. The kernel escapes line breaks in it.
-        let content = std::fs::read(format!("/proc/{thread_id}/status")).unwrap_or_default();
-        Self(String::from_utf8_lossy(&content).into_owned())
+        let content = std::fs::read(thread.find_path("status")?).ok()?;
+        Some(Self(String::from_utf8_lossy(&content).into_owned()))
     }
 
     fn get_field(&self, name: &str) -> &str {
@@ -25,26 +25,26 @@ impl ThreadStatus {
         self.get_field(name).split_whitespace().filter_map(|id| id.parse().ok()).collect()
     }
 
-    /// Returns no groups if the request carries credentials other than the thread's own, as with overlayfs.
-    pub(crate) fn list_supplementary_groups(&self, request_uid: u32) -> Vec<u32> {
-        if self.list_ids("Uid").contains(&request_uid) { self.list_ids("Groups") } else { Vec::new() }
+    /// Returns the letter of the thread's state: `R` if it runs, and `D` if it waits for a lock.
+    pub(super) fn find_state(&self) -> Option<char> {
+        self.get_field("State").chars().next()
     }
 
-    /// Returns whether a pending signal ends the process as soon as the thread leaves the kernel.
-    pub(crate) fn has_fatal_signal(&self) -> bool {
+    pub(super) fn find_process_id(&self) -> Option<i32> {
+        self.get_field("Tgid").parse().ok()
+    }
+
+    /// Returns `None` if the request carries credentials other than the thread's own, as with overlayfs.
+    pub(super) fn list_supplementary_groups(&self, request_uid: u32) -> Option<Vec<u32>> {
+        self.list_ids("Uid").contains(&request_uid).then(|| self.list_ids("Groups"))
+    }
+
+    pub(super) fn has_fatal_signal(&self) -> bool {
         let get_mask = |name| u64::from_str_radix(self.get_field(name), 16).unwrap_or(0);
         let non_fatal = NON_FATAL_SIGNALS.iter().fold(0, |mask, signal| mask | 1 << (signal - 1));
         let handled = get_mask("SigBlk") | get_mask("SigIgn") | get_mask("SigCgt");
         (get_mask("SigPnd") | get_mask("ShdPnd")) & !handled & !non_fatal != 0
     }
-}
-
-/// Returns whether the thread has an `io_uring` descriptor. Unlike its system call, that needs no right to trace.
-pub(crate) fn has_ring_descriptor(thread_id: u32) -> bool {
-    let entries = std::fs::read_dir(format!("/proc/{thread_id}/fd")).into_iter().flatten().flatten();
-    entries
-        .filter_map(|entry| std::fs::read_link(entry.path()).ok())
-        .any(|target| target.as_os_str() == "anon_inode:[io_uring]")
 }
 
 #[cfg(test)]
@@ -65,12 +65,11 @@ mod tests {
         assert!(build_status(libc::SIGQUIT, libc::SIGTERM).has_fatal_signal());
         assert!(!build_status(libc::SIGTERM, libc::SIGTERM).has_fatal_signal());
         assert!(!build_status(SIGTSTP, libc::SIGTERM).has_fatal_signal());
-        assert!(!ThreadStatus::read(0).has_fatal_signal());
     }
 
     #[test]
     fn groups_belong_to_the_uid_of_the_request() {
-        assert_eq!(build_status(1, 1).list_supplementary_groups(7), [20, 30]);
-        assert_eq!(build_status(1, 1).list_supplementary_groups(8), []);
+        assert_eq!(build_status(1, 1).list_supplementary_groups(7), Some(vec![20, 30]));
+        assert_eq!(build_status(1, 1).list_supplementary_groups(8), None);
     }
 }

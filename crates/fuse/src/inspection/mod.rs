@@ -1,0 +1,235 @@
+//! What `/proc` tells about the thread that sent a request. No other module reads a caller's state.
+//!
+//! A request omits its call's flags, its supplementary groups and the signal that interrupted it. Every answer here
+//! is `None` unless it is certain, and the caller of this module then refuses what could go wrong.
+
+mod ring;
+mod status;
+mod system_call;
+
+use std::os::fd::OwnedFd;
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use rustix::fs::{AtFlags, CWD, StatxFlags};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags};
+use stripefs_client::FileId;
+
+pub(crate) use self::ring::{RingEntry, are_rings_enabled};
+use self::status::ThreadStatus;
+use self::system_call::SystemCall;
+
+/// The major and minor number of a mount.
+pub(crate) type Device = (u32, u32);
+
+const APPEND_FLAGS: i32 = libc::RWF_APPEND | libc::RWF_NOAPPEND;
+/// A thread that runs for longer is not about to wait for its request, or gets no processor.
+const SLEEP_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// False if `/proc` belongs to another PID namespace, in which a request's thread ID names another thread.
+static IS_PROC_USABLE: LazyLock<bool> = LazyLock::new(|| {
+    std::fs::read_link("/proc/self").is_ok_and(|id| id == Path::new(&std::process::id().to_string()))
+});
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Direction {
+    Read,
+    Write,
+}
+
+/// A direct read or write request.
+#[derive(Clone, Copy)]
+pub(crate) struct Transfer {
+    pub(crate) file: FileId,
+    pub(crate) direction: Direction,
+    pub(crate) offset: u64,
+    pub(crate) length: u64,
+    /// The file position was `offset` a moment ago.
+    pub(crate) is_at_old_position: bool,
+}
+
+/// The source of a direct request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Origin {
+    Ring(RingEntry),
+    /// Anything but an `io_uring` entry with the offset -1.
+    Other,
+}
+
+/// The call behind a write request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct WriteCall {
+    /// Its `RWF_APPEND` and `RWF_NOAPPEND` flags.
+    pub(crate) flags: i32,
+    /// The kernel sends all requests of such a call at once.
+    pub(crate) is_asynchronous: bool,
+}
+
+/// A thread, by its ID in the mount's PID namespace. All threads outside that namespace have the ID 0.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Thread(pub(crate) u32);
+
+impl Thread {
+    pub(crate) fn find_directory(self) -> Option<PathBuf> {
+        (self.0 != 0 && *IS_PROC_USABLE).then(|| format!("/proc/{}", self.0).into())
+    }
+
+    fn find_path(self, name: &str) -> Option<PathBuf> {
+        Some(self.find_directory()?.join(name))
+    }
+
+    /// Returns whether the mount may list the thread's descriptors.
+    pub(crate) fn is_inspectable(self) -> bool {
+        // This link needs the same right as those in `fd`, and every thread has it.
+        self.find_path("ns/pid").is_some_and(|path| path.read_link().is_ok())
+    }
+
+    pub(crate) fn list_supplementary_groups(self, request_uid: u32) -> Option<Vec<u32>> {
+        ThreadStatus::read(self)?.list_supplementary_groups(request_uid)
+    }
+
+    /// Returns whether a pending signal ends the process as soon as the thread leaves the kernel.
+    pub(crate) fn has_fatal_signal(self) -> Option<bool> {
+        Some(ThreadStatus::read(self)?.has_fatal_signal())
+    }
+
+    pub(crate) fn is_running(self) -> Option<bool> {
+        Some(ThreadStatus::read(self)?.find_state()? == 'R')
+    }
+
+    pub(crate) fn waits_for_lock(self) -> Option<bool> {
+        Some(ThreadStatus::read(self)?.find_state()? == 'D')
+    }
+
+    pub(crate) fn find_process(self) -> Option<Pid> {
+        Pid::from_raw(ThreadStatus::read(self)?.find_process_id()?)
+    }
+
+    pub(crate) async fn is_in_ftruncate(self) -> Option<bool> {
+        Some(SystemCall::read(self, SLEEP_TIMEOUT).await? == SystemCall::Truncate)
+    }
+
+    /// Identifies the call of a write that may be an append. The thread of an append waits for the reply.
+    pub(crate) async fn find_write_call(self, transfer: Transfer) -> Option<WriteCall> {
+        // Reading another process's memory waits for its `mmap`, which can wait for a request.
+        let (flags, is_asynchronous) = match SystemCall::read(self, SLEEP_TIMEOUT).await? {
+            SystemCall::Write { flags: 0, .. } | SystemCall::Splice => (0, false),
+            SystemCall::Write { descriptor, flags } => {
+                (self.has_descriptor(descriptor, transfer).then_some(flags)?, false)
+            }
+            SystemCall::Submit(batch) => (
+                run_blocking(move || find_common_flags(batch.list_write_flags(self, transfer)?)).await?,
+                true,
+            ),
+            SystemCall::Ring => {
+                let list_flags =
+                    move || Some(ring::list_entries(self, transfer)?.into_iter().map(|entry| entry.flags));
+                (run_blocking(move || find_common_flags(list_flags()?)).await?, true)
+            }
+            SystemCall::Read { .. } | SystemCall::Truncate | SystemCall::Other => return None,
+        };
+        Some(WriteCall { flags: flags & APPEND_FLAGS, is_asynchronous })
+    }
+
+    pub(crate) async fn find_origin(self, transfer: Transfer) -> Option<Origin> {
+        let call = SystemCall::read(self, Duration::ZERO).await;
+        match (&call, transfer.direction) {
+            (Some(SystemCall::Read { descriptor }), Direction::Read)
+            | (Some(SystemCall::Write { descriptor, .. }), Direction::Write)
+                if self.has_descriptor(*descriptor, transfer) =>
+            {
+                return Some(Origin::Other);
+            }
+            _ => self.is_inspectable().then_some(())?,
+        }
+        // An asynchronous request does not block its thread, which may be in any call by now.
+        // A kernel thread without a program, such as a loop device's, has no ring.
+        let is_ring_call = call == Some(SystemCall::Ring) && self.find_path("exe")?.read_link().is_ok();
+        run_blocking(move || match ring::list_entries(self, transfer).as_deref() {
+            Some([latest_entry, ..]) => Some(Origin::Ring(*latest_entry)),
+            Some([]) if !is_ring_call => Some(Origin::Other),
+            _ => self.is_explicit_offset(transfer).then_some(Origin::Other),
+        })
+        .await
+    }
+
+    /// Returns whether the thread has descriptors of the file, none of which is positioned at the request's offset.
+    fn is_explicit_offset(self, transfer: Transfer) -> bool {
+        let descriptors = self.list_descriptors().filter(|number| self.has_descriptor(*number, transfer));
+        let positions = Vec::from_iter(descriptors.map(|descriptor| self.find_position(descriptor)));
+        !transfer.is_at_old_position
+            && !positions.is_empty()
+            && positions.iter().all(|position| position.is_some_and(|at| at != transfer.offset))
+    }
+
+    fn list_descriptors(self) -> impl Iterator<Item = i32> {
+        let entries = self.find_path("fd").and_then(|path| path.read_dir().ok()).into_iter().flatten();
+        entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
+    }
+
+    /// Returns whether `descriptor` has the inode number of the request's file. The device differs under overlayfs.
+    fn has_descriptor(self, descriptor: i32, transfer: Transfer) -> bool {
+        let identity = self.find_path(&format!("fd/{descriptor}")).and_then(|path| get_identity(&path).ok());
+        identity.is_some_and(|(_, file)| file == transfer.file)
+    }
+
+    pub(crate) fn find_position(self, descriptor: i32) -> Option<u64> {
+        let text = std::fs::read_to_string(self.find_path(&format!("fdinfo/{descriptor}"))?).ok()?;
+        text.lines().next()?.strip_prefix("pos:")?.trim().parse().ok()
+    }
+}
+
+/// Returns the append flags of the writes that a request may belong to, if they agree.
+fn find_common_flags(candidates: impl IntoIterator<Item = i32>) -> Option<i32> {
+    let mut candidates = candidates.into_iter().map(|flags| flags & APPEND_FLAGS);
+    let first = candidates.next()?;
+    candidates.all(|flags| flags == first).then_some(first)
+}
+
+async fn run_blocking<T: Send + 'static>(read: impl FnOnce() -> Option<T> + Send + 'static) -> Option<T> {
+    tokio::task::spawn_blocking(read).await.ok()?
+}
+
+/// Returns a descriptor of the open file description that `process` has as `descriptor`.
+pub(crate) fn copy_descriptor(process: Pid, descriptor: i32) -> std::io::Result<OwnedFd> {
+    let process = rustix::process::pidfd_open(process, PidfdFlags::empty())?;
+    Ok(rustix::process::pidfd_getfd(process, descriptor, PidfdGetfdFlags::empty())?)
+}
+
+/// Returns the device and the inode number of `path`, without a request for its attributes.
+pub(crate) fn get_identity(path: &Path) -> std::io::Result<(Device, FileId)> {
+    let status = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?;
+    Ok(((status.stx_dev_major, status.stx_dev_minor), FileId(status.stx_ino)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn nothing_is_known_about_a_thread_of_another_namespace() {
+        let transfer = Transfer {
+            file: FileId(2),
+            direction: Direction::Write,
+            offset: 0,
+            length: 1,
+            is_at_old_position: false,
+        };
+        assert!(Thread(std::process::id()).is_inspectable() && !Thread(0).is_inspectable());
+        assert_eq!(Thread(0).find_write_call(transfer).await, None);
+        assert_eq!(Thread(0).find_origin(transfer).await, None);
+        assert_eq!(Thread(0).is_in_ftruncate().await, None);
+        assert_eq!(Thread(0).has_fatal_signal(), None);
+    }
+
+    #[test]
+    fn candidates_must_agree_on_the_append_flags() {
+        assert_eq!(
+            find_common_flags([libc::RWF_APPEND | libc::RWF_DSYNC, libc::RWF_APPEND]),
+            Some(libc::RWF_APPEND)
+        );
+        assert_eq!(find_common_flags([libc::RWF_APPEND, 0]), None);
+        assert_eq!(find_common_flags([]), None);
+    }
+}

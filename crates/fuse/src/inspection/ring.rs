@@ -1,0 +1,170 @@
+//! The submission entries of a process's `io_uring` instances.
+//!
+//! The kernel leaves an entry in its slot after it has copied it, until the program reuses that slot.
+
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::sync::LazyLock;
+
+use rustix::mm::{MapFlags, ProtFlags};
+
+use super::{Direction, Thread, Transfer, copy_descriptor};
+
+/// `IORING_OFF_SQES`.
+const ENTRIES_OFFSET: u64 = 0x1000_0000;
+/// `IORING_MAX_ENTRIES`.
+const MAX_ENTRY_COUNT: u32 = 32_768;
+/// `IOSQE_FIXED_FILE`: the entry names a registered file in place of a descriptor.
+const FIXED_FILE_FLAG: u8 = 1;
+/// The default of `fs.fuse.max_pages_limit`.
+const REQUEST_PAGE_COUNT: u64 = 256;
+/// The offset of an entry that uses the file position.
+const POSITION_OFFSET: u64 = u64::MAX;
+
+/// `struct io_uring_sqe`, as reads and writes use it.
+#[repr(C)]
+#[derive(Clone, Copy)]
+struct RawEntry {
+    opcode: u8,
+    entry_flags: u8,
+    priority: u16,
+    descriptor: i32,
+    offset: u64,
+    address: u64,
+    length: u32,
+    flags: i32,
+    rest: [u64; 4],
+}
+
+/// An entry from which a request may come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct RingEntry {
+    /// The `RWF_` flags.
+    pub(super) flags: i32,
+    /// `None` for a registered file.
+    pub(crate) descriptor: Option<i32>,
+    /// The offset is -1.
+    pub(crate) uses_position: bool,
+    /// No later request belongs to the same entry.
+    pub(crate) ends_with_request: bool,
+}
+
+/// Where this kernel keeps the tail and the entry count in a ring's first page. `None` if it lacks `io_uring`.
+static FIELD_OFFSETS: LazyLock<Option<[usize; 2]>> = LazyLock::new(|| {
+    // `struct io_uring_params`, whose `sq_off` begins at index 10.
+    let mut parameters = [0u32; 30];
+    // SAFETY: `parameters` has the size of the structure that the kernel fills.
+    let ring = unsafe { libc::syscall(libc::SYS_io_uring_setup, 1, parameters.as_mut_ptr()) };
+    // SAFETY: nothing else owns the new descriptor.
+    (ring >= 0).then(|| drop(unsafe { OwnedFd::from_raw_fd(ring as i32) }))?;
+    Some([parameters[11], parameters[13]].map(|offset| offset as usize))
+});
+
+/// Returns false if no process of this machine can create an `io_uring` instance.
+pub(crate) fn are_rings_enabled() -> bool {
+    !std::fs::read("/proc/sys/kernel/io_uring_disabled").is_ok_and(|value| value == b"2\n")
+}
+
+/// A read-only mapping of a part of a ring.
+struct RingMapping {
+    address: *mut std::ffi::c_void,
+    length: usize,
+}
+
+impl RingMapping {
+    fn new(ring: &OwnedFd, offset: u64, length: usize) -> Option<Self> {
+        let address = std::ptr::null_mut();
+        // SAFETY: the kernel chooses the address.
+        let result =
+            unsafe { rustix::mm::mmap(address, length, ProtFlags::READ, MapFlags::SHARED, ring, offset) };
+        Some(Self { address: result.ok()?, length })
+    }
+
+    /// `T` must be valid for all bit patterns.
+    fn read_value<T: Copy>(&self, offset: usize) -> T {
+        assert!(offset + size_of::<T>() <= self.length && offset.is_multiple_of(align_of::<T>()));
+        // SAFETY: the value is aligned and within the mapping. Its owner may change it at any time.
+        unsafe { self.address.byte_add(offset).cast::<T>().read_volatile() }
+    }
+}
+
+impl Drop for RingMapping {
+    fn drop(&mut self) {
+        // SAFETY: no reference into the mapping exists. The call fails only for a wrong range.
+        let _ = unsafe { rustix::mm::munmap(self.address, self.length) };
+    }
+}
+
+impl RawEntry {
+    /// Returns the direction, and whether `length` counts buffers and not bytes.
+    fn decode_opcode(&self) -> Option<(Direction, bool)> {
+        match self.opcode {
+            // `READV` and `READV_FIXED`; `READ_FIXED` and `READ`; and the same for writes.
+            1 | 60 => Some((Direction::Read, true)),
+            4 | 22 => Some((Direction::Read, false)),
+            2 | 61 => Some((Direction::Write, true)),
+            5 | 23 => Some((Direction::Write, false)),
+            _ => None,
+        }
+    }
+
+    fn match_request(&self, thread: Thread, transfer: Transfer) -> Option<RingEntry> {
+        let (_, is_vectored) =
+            self.decode_opcode().filter(|(direction, _)| *direction == transfer.direction)?;
+        let descriptor = (self.entry_flags & FIXED_FILE_FLAG == 0).then_some(self.descriptor);
+        let contains_offset = |start: u64| {
+            transfer
+                .offset
+                .checked_sub(start)
+                .is_some_and(|distance| is_vectored || distance < self.length.into())
+        };
+        let has_offset = match self.offset {
+            _ if self.flags & libc::RWF_APPEND != 0 => true,
+            POSITION_OFFSET => {
+                transfer.is_at_old_position
+                    || descriptor.is_none_or(|descriptor| {
+                        thread.find_position(descriptor).is_some_and(contains_offset)
+                    })
+            }
+            start => contains_offset(start),
+        };
+        (has_offset && descriptor.is_none_or(|descriptor| thread.has_descriptor(descriptor, transfer)))
+            .then_some(())?;
+        // The kernel ends a request early only if it has no page left. Each buffer can have two partial pages.
+        let buffer_count = if is_vectored { self.length.into() } else { 1 };
+        let ends_with_request = transfer.length / (rustix::param::page_size() as u64) + 2 * buffer_count
+            < REQUEST_PAGE_COUNT
+            || !is_vectored && transfer.length == self.length.into();
+        Some(RingEntry {
+            flags: self.flags,
+            descriptor,
+            uses_position: self.offset == POSITION_OFFSET,
+            ends_with_request,
+        })
+    }
+}
+
+fn is_ring(thread: Thread, descriptor: i32) -> bool {
+    let target = thread.find_path(&format!("fd/{descriptor}")).and_then(|path| path.read_link().ok());
+    target.is_some_and(|target| target.as_os_str() == "anon_inode:[io_uring]")
+}
+
+/// Returns the entries that may have caused `transfer`, the latest of each ring first. Returns `None` if the
+/// process has a ring that cannot be read. It blocks.
+pub(super) fn list_entries(thread: Thread, transfer: Transfer) -> Option<Vec<RingEntry>> {
+    let mut entries = Vec::new();
+    for descriptor in thread.list_descriptors().filter(|descriptor| is_ring(thread, *descriptor)) {
+        let ring = copy_descriptor(thread.find_process()?, descriptor).ok()?;
+        // The process may have reused the number, and mapping a file of this mount would send a request.
+        is_ring(Thread(std::process::id()), ring.as_raw_fd()).then_some(())?;
+        let header = RingMapping::new(&ring, 0, rustix::param::page_size())?;
+        let [tail, entry_count] = (*FIELD_OFFSETS)?.map(|offset| header.read_value::<u32>(offset));
+        (1..=MAX_ENTRY_COUNT).contains(&entry_count).then_some(())?;
+        let slots = RingMapping::new(&ring, ENTRIES_OFFSET, entry_count as usize * size_of::<RawEntry>())?;
+        for age in 1..=entry_count {
+            let index = tail.wrapping_sub(age) % entry_count;
+            let entry: RawEntry = slots.read_value(index as usize * size_of::<RawEntry>());
+            entries.extend(entry.match_request(thread, transfer));
+        }
+    }
+    Some(entries)
+}

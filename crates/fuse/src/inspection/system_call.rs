@@ -1,0 +1,183 @@
+//! The system call in which a thread waits.
+
+use std::fs::File;
+use std::io::Read;
+use std::mem::offset_of;
+use std::os::unix::fs::FileExt;
+use std::time::{Duration, Instant};
+
+use super::{Thread, Transfer};
+
+/// The caller sleeps right after it has queued its request, unless the thread that it woke has preempted it.
+const MAX_YIELD_COUNT: usize = 16;
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// The default of `fs.aio-max-nr`.
+const MAX_BATCH_LENGTH: u64 = 65_536;
+/// `IOCB_CMD_PWRITE` and `IOCB_CMD_PWRITEV`.
+const AIO_WRITE_OPCODES: [u16; 2] = [1, 8];
+/// The kernel's `aio_rw_flags`, which `libc::iocb` does not expose.
+const AIO_FLAGS_OFFSET: usize = if cfg!(target_endian = "little") { 12 } else { 8 };
+
+/// The system call numbers of one ABI.
+struct Abi {
+    reads: [libc::c_long; 5],
+    /// Those without flags.
+    writes: [libc::c_long; 4],
+    pwritev2: libc::c_long,
+    splices: &'static [libc::c_long],
+    truncates: &'static [libc::c_long],
+    io_submit: libc::c_long,
+    pointer_size: usize,
+}
+
+/// `/proc` does not name the ABI. In the other one, none of these numbers is a call that changes a file's content.
+const ABIS: &[Abi] = &[
+    Abi {
+        reads: [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2],
+        writes: [libc::SYS_write, libc::SYS_pwrite64, libc::SYS_writev, libc::SYS_pwritev],
+        pwritev2: libc::SYS_pwritev2,
+        splices: &[libc::SYS_sendfile, libc::SYS_splice, libc::SYS_copy_file_range],
+        truncates: &[libc::SYS_ftruncate],
+        io_submit: libc::SYS_io_submit,
+        pointer_size: size_of::<usize>(),
+    },
+    #[cfg(target_arch = "x86_64")]
+    Abi {
+        reads: [3, 180, 145, 333, 378],
+        writes: [4, 181, 146, 334],
+        pwritev2: 379,
+        splices: &[187, 239, 313, 377],
+        truncates: &[93, 194],
+        io_submit: 248,
+        pointer_size: 4,
+    },
+];
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum SystemCall {
+    Read {
+        descriptor: i32,
+    },
+    Write {
+        descriptor: i32,
+        flags: i32,
+    },
+    /// `sendfile`, `splice` or `copy_file_range`.
+    Splice,
+    Truncate,
+    Submit(Batch),
+    /// `io_uring_enter`, or a kernel thread of `io_uring`.
+    Ring,
+    Other,
+}
+
+/// The arguments of `io_submit`.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Batch {
+    length: u64,
+    address: u64,
+    pointer_size: usize,
+}
+
+impl SystemCall {
+    /// Returns `None` if the mount may not trace the thread, or the thread runs for longer than `timeout`.
+    pub(super) async fn read(thread: Thread, timeout: Duration) -> Option<Self> {
+        let path = thread.find_path("syscall")?;
+        let (mut buffer, deadline) = ([0; 256], Instant::now() + timeout);
+        for attempt_index in 0.. {
+            let length = File::open(&path).ok()?.read(&mut buffer).ok()?;
+            match str::from_utf8(&buffer[..length]).ok()? {
+                "running\n" if attempt_index < MAX_YIELD_COUNT => std::thread::yield_now(),
+                "running\n" if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
+                line => return Self::parse_line(line),
+            }
+        }
+        None
+    }
+
+    /// `line` has the number, the arguments if that is not -1, the stack pointer and the program counter.
+    fn parse_line(line: &str) -> Option<Self> {
+        let mut fields = line.split_whitespace();
+        let number = fields.next()?.parse().ok()?;
+        // A kernel thread has no program counter.
+        if fields.next_back()? == "0x0" || number == libc::SYS_io_uring_enter {
+            return Some(Self::Ring);
+        }
+        let mut arguments = [0; 6];
+        for (argument, field) in arguments.iter_mut().zip(fields) {
+            *argument = u64::from_str_radix(field.strip_prefix("0x")?, 16).ok()?;
+        }
+        Some(ABIS.iter().find_map(|abi| abi.decode_call(number, arguments)).unwrap_or(Self::Other))
+    }
+}
+
+impl Abi {
+    fn decode_call(&self, number: libc::c_long, arguments: [u64; 6]) -> Option<SystemCall> {
+        let descriptor = arguments[0] as i32;
+        Some(match number {
+            _ if self.reads.contains(&number) => SystemCall::Read { descriptor },
+            _ if self.writes.contains(&number) => SystemCall::Write { descriptor, flags: 0 },
+            _ if number == self.pwritev2 => SystemCall::Write { descriptor, flags: arguments[5] as i32 },
+            _ if self.splices.contains(&number) => SystemCall::Splice,
+            _ if self.truncates.contains(&number) => SystemCall::Truncate,
+            _ if number == self.io_submit => {
+                let [_, length, address, ..] = arguments;
+                SystemCall::Submit(Batch { length, address, pointer_size: self.pointer_size })
+            }
+            _ => return None,
+        })
+    }
+}
+
+impl Batch {
+    /// Returns the flags of the batch's writes to the file of `transfer`. It blocks.
+    pub(super) fn list_write_flags(&self, thread: Thread, transfer: Transfer) -> Option<Vec<i32>> {
+        (self.length <= MAX_BATCH_LENGTH).then_some(())?;
+        let memory = File::open(thread.find_path("mem")?).ok()?;
+        let mut pointers = vec![0; self.length as usize * self.pointer_size];
+        memory.read_exact_at(&mut pointers, self.address).ok()?;
+        let mut flags = Vec::new();
+        for pointer in pointers.chunks(self.pointer_size) {
+            let address = match pointer.try_into() {
+                Ok(bytes) => u32::from_ne_bytes(bytes).into(),
+                Err(_) => u64::from_ne_bytes(pointer.try_into().ok()?),
+            };
+            let mut request = [0; size_of::<libc::iocb>()];
+            memory.read_exact_at(&mut request, address).ok()?;
+            let opcode =
+                u16::from_ne_bytes(*request[offset_of!(libc::iocb, aio_lio_opcode)..].first_chunk()?);
+            let descriptor =
+                i32::from_ne_bytes(*request[offset_of!(libc::iocb, aio_fildes)..].first_chunk()?);
+            if AIO_WRITE_OPCODES.contains(&opcode) && thread.has_descriptor(descriptor, transfer) {
+                flags.push(i32::from_ne_bytes(*request[AIO_FLAGS_OFFSET..].first_chunk()?));
+            }
+        }
+        Some(flags)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_call(number: libc::c_long, program_counter: u64) -> Option<SystemCall> {
+        SystemCall::parse_line(&format!("{number} 0x7 0x1 0x2 0x0 0x0 0x10 0x7ffc {program_counter:#x}\n"))
+    }
+
+    #[test]
+    fn only_pwritev2_has_flags() {
+        let append = Some(SystemCall::Write { descriptor: 7, flags: libc::RWF_APPEND });
+        assert_eq!(parse_call(libc::SYS_pwritev2, 1), append);
+        #[cfg(target_arch = "x86_64")]
+        assert_eq!(parse_call(379, 1), append);
+        assert_eq!(parse_call(libc::SYS_pwritev, 1), Some(SystemCall::Write { descriptor: 7, flags: 0 }));
+    }
+
+    #[test]
+    fn an_unknown_call_is_no_plain_write() {
+        assert_eq!(parse_call(0x4000_0223, 1), Some(SystemCall::Other));
+        assert_eq!(parse_call(libc::SYS_write, 0), Some(SystemCall::Ring));
+        assert_eq!(SystemCall::parse_line("-1 0x7ffc 0x1\n"), Some(SystemCall::Other));
+        assert_eq!(SystemCall::parse_line("running\n"), None);
+    }
+}

@@ -1,0 +1,193 @@
+//! Fills, writes back and drops the kernel's pages.
+
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
+
+use futures::future::join_all;
+use stripefs_client::{Bytes, File, FileId, PageLeaseLevel};
+use stripefs_handover::Record;
+
+use super::page_copies::{PageCopies, PageCopy, get_copy_count};
+use super::state::CacheState;
+use super::updates::run_blocking;
+use super::{KernelInode, Result};
+use crate::convert::to_errno;
+
+/// The kernel does not report the pages that it drops, so their copies are limited to this part of the memory.
+const MEMORY_DIVISOR: usize = 8;
+/// The number of pages that one eviction drops. A file with fewer copies is not evicted.
+const EVICTION_PAGE_COUNT: usize = 4096;
+
+static MAX_COPY_COUNT: LazyLock<usize> = LazyLock::new(|| {
+    // SAFETY: the call has no preconditions.
+    usize::try_from(unsafe { libc::sysconf(libc::_SC_PHYS_PAGES) }).unwrap_or(0) / MEMORY_DIVISOR
+});
+
+pub(super) struct Pages {
+    copies: PageCopies,
+    /// The open handles through which a program can store to a page.
+    writable_mapping_count: usize,
+    is_evicting: bool,
+    /// The reads and write-backs that await their reply, and so block an invalidation of their pages.
+    locked_ranges: Vec<Range<u64>>,
+    /// The number of running [`KernelInode::invalidate_unlocked_pages`] calls.
+    sweep_count: usize,
+}
+
+impl Pages {
+    pub(super) fn new(file: FileId) -> Self {
+        Self {
+            copies: PageCopies::new(file, rustix::param::page_size()),
+            writable_mapping_count: 0,
+            is_evicting: false,
+            locked_ranges: Vec::new(),
+            sweep_count: 0,
+        }
+    }
+
+    pub(super) fn remove_copies(&mut self) {
+        self.copies.clear();
+    }
+
+    /// Returns the range from `start` to the next locked one.
+    fn find_unlocked_range(&self, start: u64) -> Range<u64> {
+        let starts = self.locked_ranges.iter().map(|range| range.start).filter(|offset| *offset >= start);
+        start..starts.min().unwrap_or(u64::MAX)
+    }
+}
+
+/// A read or write-back that awaits its reply.
+struct LockedRange<'a>(&'a KernelInode, Range<u64>);
+
+impl Drop for LockedRange<'_> {
+    fn drop(&mut self) {
+        let ranges = &mut self.0.pages.lock().locked_ranges;
+        if let Some(index) = ranges.iter().position(|range| *range == self.1) {
+            ranges.swap_remove(index);
+        }
+    }
+}
+
+impl KernelInode {
+    /// Counts an `O_RDWR` handle. Its open drops the pages that were filled without a copy.
+    pub(crate) fn count_writable_mapping(&self, increment: isize) {
+        let count = &mut self.pages.lock().writable_mapping_count;
+        *count = count.saturating_add_signed(increment);
+    }
+
+    pub(crate) fn restore_page_copy(&self, record: Record<PageCopy>, copy: &PageCopy) {
+        self.pages.lock().copies.restore_copy(record, copy);
+    }
+
+    fn lock_range(self: &Arc<Self>, range: Range<u64>) -> LockedRange<'_> {
+        let mut pages = self.pages.lock();
+        pages.locked_ranges.push(range.clone());
+        if pages.sweep_count > 0 {
+            let (inode, rest) = (self.clone(), pages.find_unlocked_range(range.end));
+            tokio::spawn(async move { inode.send_invalidation(rest).await });
+        }
+        LockedRange(self, range)
+    }
+
+    /// Reads into the page cache. The kernel fills a short page with zeros, and returns those up to its size.
+    pub(crate) async fn read_pages(
+        self: &Arc<Self>,
+        file: &File,
+        offset: u64,
+        length: usize,
+    ) -> Result<Bytes> {
+        let range = offset..offset.saturating_add(length as u64);
+        let _locked_range = self.lock_range(range.clone());
+        self.change_state(CacheState::record_page_read);
+        self.wait_for_true_size().await?;
+        let level = match self.pages.lock().writable_mapping_count {
+            0 => PageLeaseLevel::Pages,
+            _ => PageLeaseLevel::WritablePages,
+        };
+        let lease = self.lease.get().ok_or(fuser::Errno::EBADF)?;
+        let data = lease.read_pages(file, level, offset, length).await.map_err(to_errno)?;
+        if data.len() < length {
+            self.change_state(|state| state.record_end_of_file(offset + data.len() as u64));
+        }
+        let mut pages = self.pages.lock();
+        if pages.writable_mapping_count > 0 {
+            pages.copies.record_pages(&self.context.store, range, &data);
+            if !pages.is_evicting && get_copy_count() > *MAX_COPY_COUNT {
+                pages.is_evicting = true;
+                tokio::spawn(self.clone().evict_pages());
+            }
+        }
+        Ok(data)
+    }
+
+    async fn evict_pages(self: Arc<Self>) {
+        loop {
+            let eviction = {
+                let mut pages = self.pages.lock();
+                pages.is_evicting =
+                    get_copy_count() > *MAX_COPY_COUNT && pages.copies.get_count() > EVICTION_PAGE_COUNT;
+                pages.is_evicting.then(|| pages.copies.begin_eviction(EVICTION_PAGE_COUNT)).flatten()
+            };
+            let Some(eviction) = eviction else { return };
+            self.send_invalidation(eviction.range.clone()).await;
+            self.pages.lock().copies.end_eviction(eviction);
+        }
+    }
+
+    /// Stores the bytes of dirty pages that a program has changed. The reply must not wait for other mounts, which
+    /// may be waiting for these pages.
+    pub(crate) async fn write_back_pages(
+        self: &Arc<Self>,
+        file: &File,
+        offset: u64,
+        data: Bytes,
+    ) -> Result<()> {
+        let range = offset..offset.saturating_add(data.len() as u64);
+        let _locked_range = self.lock_range(range.clone());
+        let changes = self.pages.lock().copies.list_changes(offset, &data);
+        file.write_back(offset, data.clone(), changes).await.map_err(to_errno)?;
+        self.pages.lock().copies.record_pages(&self.context.store, range, &data);
+        Ok(())
+    }
+
+    /// Writes back and drops the cached pages of `range`.
+    pub(crate) async fn invalidate_pages(&self, range: Range<u64>) {
+        if self.state.lock().has_pages() {
+            self.send_invalidation(range).await;
+        }
+    }
+
+    /// Writes back the stores through this mount's mappings.
+    pub(crate) async fn write_back_stores(&self) {
+        if self.pages.lock().copies.get_count() > 0 {
+            self.send_invalidation(0..u64::MAX).await;
+        }
+    }
+
+    /// Drops all pages, without waiting behind one whose read or write-back cannot reach the cluster.
+    pub(crate) async fn invalidate_unlocked_pages(&self) {
+        let ranges = {
+            let mut pages = self.pages.lock();
+            pages.sweep_count += 1;
+            let starts = pages.locked_ranges.iter().map(|range| range.end).chain([0]);
+            Vec::from_iter(
+                starts.map(|start| pages.find_unlocked_range(start)).chain(pages.locked_ranges.clone()),
+            )
+        };
+        join_all(ranges.into_iter().map(|range| self.send_invalidation(range))).await;
+        self.pages.lock().sweep_count -= 1;
+    }
+
+    async fn send_invalidation(&self, range: Range<u64>) {
+        if range.is_empty() {
+            return;
+        }
+        let (connection, file) = (self.context.connection.clone(), self.file);
+        match run_blocking(move || connection.invalidate_pages(file, &range)).await {
+            Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
+                tracing::warn!(%file, "cannot drop the kernel's pages: {error}");
+            }
+            _ => {}
+        }
+    }
+}

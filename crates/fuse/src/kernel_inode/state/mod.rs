@@ -1,0 +1,783 @@
+//! What the kernel has cached for one open file, and the next [`Step`] that makes it current. It does no I/O.
+//!
+//! These facts of `fs/fuse` shape it:
+//!
+//! - A notification raises the size at once, but only an attribute reply lowers it.
+//! - The kernel discards the reply to `GETATTR` or `LOOKUP` if the inode changed during the request, or if a size
+//!   change (`truncate`, `fallocate`, `copy_file_range`) is running. `stat` reports the reply even then, except that
+//!   Linux 7.3 reports the cached size during a size change.
+//! - The reply to `SETATTR` or `LINK` is *forced*: it always replaces the size.
+//! - The caller's thread applies a reply when it wakes, and then releases the inode lock. So only a later request
+//!   from that thread or under that lock shows that a reply has been applied.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use stripefs_client::Attributes;
+
+use super::users::{HandleUse, Users, Writer};
+
+/// Far past the largest file size. `FIONREAD` truncates it to -1, and no program locks bytes near it.
+pub(crate) const INFLATED_SIZE: u64 = (0x4aaa << 48) - 1;
+/// Bounds every wait for the inode lock, whose holder may be waiting for this mount or for another.
+pub(super) const LOCK_TIMEOUT: Duration = Duration::from_millis(100);
+/// Bounds the time between a capability probe and its size change. `getcap` probes too.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Counts the reasons to update the kernel. An update covers those from before its query.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Version(u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Bounds {
+    min: u64,
+    max: u64,
+}
+
+impl Bounds {
+    pub(super) fn new(value: u64) -> Self {
+        Self { min: value, max: value }
+    }
+
+    pub(super) fn include(self, other: Self) -> Self {
+        Self { min: self.min.min(other.min), max: self.max.max(other.max) }
+    }
+}
+
+/// The attributes that the kernel checks itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Permissions {
+    pub(super) mode: u16,
+    uid: u32,
+    gid: u32,
+    link_count: u32,
+}
+
+impl From<&Attributes> for Permissions {
+    fn from(&Attributes { mode, uid, gid, link_count, .. }: &Attributes) -> Self {
+        Self { mode, uid, gid, link_count }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Step {
+    /// Hold a lease on the size, and pass the size to [`CacheState::record_query`].
+    Query,
+    /// Drop the pages from `old_size` on, whose zeros would become visible, and raise the size.
+    Raise { old_size: u64, size: u64 },
+    /// Make the kernel request attributes, until [`CacheState::record_refresh`] accepts the cached ones.
+    Refresh,
+    /// Raise the size to [`INFLATED_SIZE`], and return the lease.
+    Inflate,
+    /// Wait for a change of the state, or for this time.
+    Wait(Instant),
+}
+
+/// A request whose caller holds the inode lock exclusively.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LockHolder {
+    /// `truncate`, `fallocate` or `copy_file_range`.
+    SizeChange,
+    /// `lseek(SEEK_END)`, `chmod`, `link` and the like, which read or replace the size.
+    SizeUser,
+    Other,
+}
+
+/// Where a direct write begins, relative to the sizes at which the kernel may have placed an append.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum WritePosition {
+    Inside,
+    AtEnd,
+    PastEnd,
+    /// Only an append, or the file position after one, has such an offset.
+    Inflated,
+}
+
+/// A direct write that awaits its reply.
+#[derive(Clone, Debug)]
+pub(super) struct Write {
+    pub(super) range: Range<u64>,
+    pub(super) position: WritePosition,
+    writer: Writer,
+    is_exclusive: bool,
+    is_positional: bool,
+    start_version: Version,
+}
+
+/// What the mount must do before an attribute reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ReplyCondition {
+    None,
+    /// Make the kernel discard the reply, which would replace the inflated size.
+    Displace,
+    /// The reply reveals a change that the kernel lacks. Wait for this version, and then displace the reply.
+    Update(Version),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum ReplyKind {
+    /// It can only raise the size.
+    Extension,
+    /// The caller has yet to read the size.
+    Seek,
+    Forced {
+        size: u64,
+        version: Version,
+    },
+}
+
+/// The latest reply under the exclusive inode lock, until the kernel is known to have applied it.
+#[derive(Clone, Copy)]
+struct UnappliedReply {
+    kind: ReplyKind,
+    caller: Option<Writer>,
+    deadline: Instant,
+    /// An update has not waited for it, and must be repeated.
+    is_overtaken: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Querying,
+    Raising {
+        size: u64,
+        needs_refresh: bool,
+    },
+    Refreshing,
+    /// The kernel is current, but an append may have read its previous size.
+    RetiringOffsets {
+        deadline: Instant,
+    },
+}
+
+/// One pass from a query of the size to a kernel that has it.
+#[derive(Clone, Copy)]
+struct Update {
+    version: Version,
+    phase: Phase,
+    old_max_size: u64,
+    /// The end of this mount's writes that have completed since the query began.
+    local_end: u64,
+}
+
+pub(super) struct CacheState {
+    users: Users,
+    /// The kernel's size once it has applied all replies, unless it is inflated or unknown.
+    size: Bounds,
+    permissions: Option<Permissions>,
+    is_inflated: bool,
+    can_inflate: bool,
+    /// The kernel's size may be anything, until a refresh or a forced reply.
+    is_size_unknown: bool,
+    needs_refresh: bool,
+    /// The sizes that an append may have read whose request has not arrived yet. The kernel omits `RWF_APPEND`.
+    append_offsets: Option<Bounds>,
+    /// The offset of the next request of a long append.
+    append_continuation: Option<u64>,
+    requested_version: Version,
+    /// Other mounts need not wait for it, although this mount's size change may delay its update.
+    acknowledged_version: Version,
+    applied_version: Version,
+    update: Option<Update>,
+    writes: Vec<(u64, Write)>,
+    write_count: u64,
+    lock_holders: Vec<LockHolder>,
+    /// A forced reply is being prepared, which would undo an update.
+    is_frozen: bool,
+    unapplied_reply: Option<UnappliedReply>,
+    /// The number of announced size changes, and when the latest announcement expires.
+    probes: Option<(usize, Instant)>,
+    /// The kernel caches the probe of `fallocate` and `copy_file_range` until it applies attributes.
+    is_probe_cached: bool,
+    needs_lock: bool,
+}
+
+impl CacheState {
+    /// `size` is `None` unless the replies before the first open are known.
+    pub(super) fn new(size: Option<Bounds>, permissions: Option<Permissions>) -> Self {
+        Self {
+            users: Users::default(),
+            size: size.unwrap_or(Bounds::new(0)),
+            permissions,
+            is_inflated: false,
+            can_inflate: true,
+            is_size_unknown: size.is_none(),
+            needs_refresh: false,
+            append_offsets: None,
+            append_continuation: None,
+            requested_version: Version::default(),
+            acknowledged_version: Version::default(),
+            applied_version: Version::default(),
+            update: None,
+            writes: Vec::new(),
+            write_count: 0,
+            lock_holders: Vec::new(),
+            is_frozen: false,
+            unapplied_reply: None,
+            probes: None,
+            is_probe_cached: false,
+            needs_lock: false,
+        }
+    }
+
+    /// Assumes the worst about what another process has told the kernel.
+    pub(super) fn forget_kernel_state(&mut self) {
+        (self.is_size_unknown, self.is_probe_cached) = (true, true);
+        self.append_offsets = Some(Bounds { min: 0, max: u64::MAX });
+        self.request_update();
+    }
+
+    pub(super) fn get_size(&self) -> Option<Bounds> {
+        (!self.may_be_inflated()).then_some(self.size)
+    }
+
+    pub(super) fn has_size(&self, size: u64) -> bool {
+        self.get_size() == Some(Bounds::new(size))
+    }
+
+    pub(super) fn may_be_inflated(&self) -> bool {
+        self.is_inflated || self.is_size_unknown
+    }
+
+    pub(super) fn get_permissions(&self) -> Option<Permissions> {
+        self.permissions
+    }
+
+    pub(super) fn has_handles(&self) -> bool {
+        self.users.has_handles()
+    }
+
+    pub(super) fn has_pages(&self) -> bool {
+        self.users.has_pages
+    }
+
+    pub(super) fn get_version(&self) -> Version {
+        self.requested_version
+    }
+
+    /// No open returns before the first update.
+    pub(super) fn is_first_update(&self) -> bool {
+        self.applied_version == Version::default()
+    }
+
+    pub(super) fn is_acknowledged(&self, version: Version) -> bool {
+        self.acknowledged_version >= version
+    }
+
+    pub(super) fn is_applied(&self, version: Version) -> bool {
+        self.applied_version >= version
+    }
+
+    pub(super) fn request_update(&mut self) -> Version {
+        self.requested_version.0 += 1;
+        self.requested_version
+    }
+
+    pub(super) fn add_handle(&mut self, usage: HandleUse, opener: Writer) {
+        let is_first = !self.has_handles();
+        self.users.add_handle(usage);
+        if usage == HandleUse::Write {
+            self.users.record_write_open(opener);
+        }
+        if is_first || self.is_inflated != self.wants_inflation() {
+            self.request_update();
+        }
+    }
+
+    pub(super) fn remove_handle(&mut self, usage: HandleUse) {
+        self.users.remove_handle(usage);
+        if !self.has_handles() {
+            // The attribute replies of a closed file are not displaced, so they may replace an inflated size.
+            self.is_size_unknown |= std::mem::take(&mut self.is_inflated);
+            self.update = None;
+            self.complete_version(self.requested_version);
+        }
+    }
+
+    /// Records that another mount has changed the size, or that the lease is lost.
+    pub(super) fn record_recall(&mut self, is_lost: bool) -> Version {
+        self.users.has_concurrent_writers |=
+            !is_lost && self.writes.iter().any(|(_, write)| write.is_positional);
+        self.request_update()
+    }
+
+    /// Records a read into the page cache, which must wait while [`Self::may_be_inflated`].
+    pub(super) fn record_page_read(&mut self) {
+        self.users.has_pages = true;
+    }
+
+    /// Records a short read into the page cache, with which the kernel may lower its size.
+    pub(super) fn record_end_of_file(&mut self, offset: u64) {
+        if offset < self.size.min {
+            self.widen_size(offset);
+        }
+    }
+
+    fn widen_size(&mut self, size: u64) {
+        self.size = self.size.include(Bounds::new(size));
+        self.include_append_offsets(self.size);
+    }
+
+    fn include_append_offsets(&mut self, offsets: Bounds) {
+        self.append_offsets = Some(self.append_offsets.map_or(offsets, |old| old.include(offsets)));
+    }
+
+    /// Requires that no append lies between its choice of an offset and its request.
+    fn retire_append_offsets(&mut self) {
+        if self.update.is_none() && self.is_inflated {
+            self.append_offsets = None;
+        } else if !self.may_be_inflated() {
+            self.append_offsets = Some(self.size);
+        }
+    }
+
+    pub(super) fn may_be_kernel_size(&self, size: u64) -> bool {
+        self.append_offsets.is_some_and(|offsets| (offsets.min..=offsets.max).contains(&size))
+    }
+
+    // Attribute replies.
+
+    pub(super) fn prepare_reply(&mut self, size: u64, permissions: Permissions) -> ReplyCondition {
+        let has_new_permissions = self.permissions.replace(permissions).is_some_and(|old| old != permissions);
+        if !self.has_handles() {
+            self.widen_size(size);
+            return ReplyCondition::None;
+        }
+        self.needs_refresh |= has_new_permissions;
+        // `CREATE` cannot wait for the first update, so the attribute request that follows it does.
+        if self.needs_refresh || self.is_first_update() {
+            ReplyCondition::Update(self.request_update())
+        } else if self.is_inflated && self.wants_inflation() {
+            ReplyCondition::Displace
+        } else if !self.has_size(size) {
+            ReplyCondition::Update(self.request_update())
+        } else {
+            ReplyCondition::None
+        }
+    }
+
+    /// Records the reply to `CREATE`, which is forced. Another name or thread may have opened the file before.
+    pub(super) fn record_creation(&mut self, size: u64) {
+        if self.has_handles() {
+            self.is_size_unknown |= std::mem::take(&mut self.is_inflated);
+            self.request_update();
+        }
+        self.widen_size(size);
+    }
+
+    /// Stops updates until the forced reply. Attributes from before `get_version` changed are too old for it.
+    pub(super) fn freeze(&mut self) {
+        (self.is_frozen, self.update) = (true, None);
+        self.is_size_unknown |= std::mem::take(&mut self.is_inflated);
+    }
+
+    /// `version` is the one from before the query of the attributes.
+    pub(super) fn record_forced_reply(
+        &mut self,
+        (size, permissions): (u64, Permissions),
+        version: Version,
+        caller: Option<Writer>,
+        now: Instant,
+    ) {
+        self.permissions = Some(permissions);
+        self.widen_size(size);
+        self.record_reply(ReplyKind::Forced { size, version }, caller, now);
+    }
+
+    pub(super) fn record_seek_reply(&mut self, caller: Writer, now: Instant) {
+        self.record_reply(ReplyKind::Seek, Some(caller), now);
+    }
+
+    fn record_reply(&mut self, kind: ReplyKind, caller: Option<Writer>, now: Instant) {
+        let deadline = now + LOCK_TIMEOUT;
+        self.unapplied_reply = Some(UnappliedReply { kind, caller, deadline, is_overtaken: false });
+    }
+
+    /// Records any request of a thread, whose previous call has therefore returned.
+    pub(super) fn record_request(&mut self, thread_id: u32) {
+        if self.unapplied_reply.is_some_and(|reply| reply.caller == Some(Writer::Thread(thread_id))) {
+            self.record_applied_reply();
+        }
+    }
+
+    fn record_applied_reply(&mut self) {
+        match self.unapplied_reply.take() {
+            Some(UnappliedReply { is_overtaken: true, kind, .. }) => {
+                if let ReplyKind::Forced { size, .. } = kind {
+                    self.widen_size(size);
+                }
+                self.needs_refresh = true;
+                self.request_update();
+            }
+            Some(UnappliedReply { kind: ReplyKind::Forced { size, version }, .. }) => {
+                self.size = Bounds::new(size);
+                (self.is_size_unknown, self.is_probe_cached) = (false, false);
+                self.complete_version(version);
+            }
+            _ => {}
+        }
+    }
+
+    // Requests under the inode lock.
+
+    /// Records the probe of a file's capabilities, with which the kernel begins a size change. The probe must
+    /// wait while [`Self::may_be_inflated`], because `stat` can report the cached size from then on.
+    pub(super) fn record_probe(&mut self, now: Instant) {
+        self.probes = Some((self.probes.map_or(0, |(count, _)| count) + 1, now + PROBE_TIMEOUT));
+    }
+
+    pub(super) fn add_lock_holder(&mut self, holder: LockHolder) {
+        self.record_applied_reply();
+        self.lock_holders.push(holder);
+        self.append_continuation = None;
+        if holder == LockHolder::SizeChange {
+            self.probes = self.probes.map(|(count, time)| (count - 1, time)).filter(|(count, _)| *count > 0);
+        }
+    }
+
+    pub(super) fn remove_lock_holder(&mut self, holder: LockHolder) {
+        if let Some(index) = self.lock_holders.iter().position(|other| *other == holder) {
+            self.lock_holders.swap_remove(index);
+        }
+        self.is_frozen = false;
+        self.retire_append_offsets();
+    }
+
+    /// Records `fallocate` or `copy_file_range`, after which the kernel's size is at least `end`.
+    pub(super) fn record_allocation(&mut self, end: u64, start_version: Version, now: Instant) {
+        self.is_probe_cached = true;
+        self.record_extension(end, start_version, None, now);
+    }
+
+    /// Records a reply that may raise the size to any value.
+    pub(super) fn record_unknown_size(&mut self, now: Instant) {
+        (self.is_inflated, self.is_size_unknown, self.update) = (false, true, None);
+        self.record_reply(ReplyKind::Extension, None, now);
+        self.request_update();
+    }
+
+    fn record_extension(&mut self, end: u64, start_version: Version, caller: Option<Writer>, now: Instant) {
+        if let Some(update) = &mut self.update {
+            update.local_end = update.local_end.max(end);
+        }
+        if end <= self.size.min {
+            return;
+        }
+        self.size = Bounds { min: end, max: self.size.max.max(end) };
+        if self.is_inflated {
+            return;
+        }
+        self.include_append_offsets(self.size);
+        if self.unapplied_reply.is_none() {
+            self.record_reply(ReplyKind::Extension, caller, now);
+        }
+        // Another mount's truncate may have followed the change.
+        if start_version != self.requested_version {
+            self.request_update();
+        }
+    }
+
+    // Direct writes.
+
+    /// Returns the write's ID and position.
+    pub(super) fn begin_write(&mut self, writer: Writer, range: Range<u64>) -> (u64, WritePosition) {
+        let max_size = self.append_offsets.map(|offsets| offsets.max).filter(|_| !self.may_be_inflated());
+        let position = match range.start {
+            offset if (INFLATED_SIZE..INFLATED_SIZE + stripefs_layout::MAX_FILE_SIZE).contains(&offset) => {
+                WritePosition::Inflated
+            }
+            offset if self.may_be_kernel_size(offset) || self.append_continuation == Some(offset) => {
+                WritePosition::AtEnd
+            }
+            offset if max_size.is_some_and(|size| offset > size) => WritePosition::PastEnd,
+            _ => WritePosition::Inside,
+        };
+        let is_exclusive = max_size.is_some_and(|size| range.end > size);
+        // An asynchronous write outlives its shared lock, so it shows less than an exclusive one.
+        if is_exclusive
+            || self.unapplied_reply.is_some_and(|reply| {
+                reply.kind == ReplyKind::Extension
+                    || matches!(writer, Writer::Thread(_)) && reply.caller == Some(writer)
+            })
+        {
+            self.record_applied_reply();
+        }
+        self.retire_append_offsets();
+        self.write_count += 1;
+        let start_version = self.requested_version;
+        let write = Write { range, position, writer, is_exclusive, is_positional: false, start_version };
+        self.writes.push((self.write_count, write));
+        (self.write_count, position)
+    }
+
+    /// Records that a write is no append.
+    pub(super) fn record_positional_write(&mut self, id: u64) {
+        if let Some((_, write)) = self.writes.iter_mut().rev().find(|(other, _)| *other == id) {
+            write.is_positional = true;
+            self.users.record_write(write.writer, &write.range, write.range.end > self.size.min);
+        }
+    }
+
+    /// Returns whether an earlier request of the same long append may be running.
+    pub(super) fn has_append_before(&self, offset: u64) -> bool {
+        self.writes.iter().any(|(_, write)| {
+            write.range.start < offset && write.position != WritePosition::Inside && !write.is_positional
+        })
+    }
+
+    pub(super) fn continues_append(&self, offset: u64) -> bool {
+        self.append_continuation == Some(offset)
+    }
+
+    /// `end` is where the data ends in the file, or `None` after a failure. An append can end elsewhere than the
+    /// kernel expects. Returns the version that the reply must wait for.
+    pub(super) fn end_write(&mut self, id: u64, end: Option<u64>, now: Instant) -> Option<Version> {
+        let (_, write) = self.writes.swap_remove(self.writes.iter().position(|(other, _)| *other == id)?);
+        let Some(end) = end else {
+            // A part of the call may have extended the file.
+            self.request_update();
+            return None;
+        };
+        if write.position == WritePosition::Inflated {
+            (self.users.has_appended, self.append_continuation) = (true, Some(write.range.end));
+            // The reply raises the size past the inflated one, whatever the kernel has now.
+            self.record_unknown_size(now);
+            return None;
+        }
+        self.record_extension(write.range.end, write.start_version, Some(write.writer), now);
+        if write.is_exclusive || !write.is_positional {
+            self.retire_append_offsets();
+        }
+        if write.is_positional {
+            return None;
+        }
+        self.append_continuation = Some(write.range.end);
+        let version = (end != write.range.end).then(|| self.request_update());
+        version.filter(|_| end > write.range.end)
+    }
+
+    /// Records an append through a descriptor that was opened without `O_APPEND`.
+    pub(super) fn record_unannounced_append(&mut self) {
+        self.users.has_appended = true;
+    }
+
+    // Updates.
+
+    fn has_size_change(&self) -> bool {
+        self.lock_holders.contains(&LockHolder::SizeChange)
+    }
+
+    fn wants_inflation(&self) -> bool {
+        self.can_inflate
+            && self.users.permit_inflation()
+            && !self.needs_refresh
+            && self.probes.is_none()
+            && self.lock_holders.iter().all(|holder| *holder == LockHolder::Other)
+    }
+
+    pub(super) fn has_steps(&self) -> bool {
+        self.has_handles()
+            && (self.requested_version > self.applied_version
+                || self.is_inflated != self.wants_inflation()
+                || self.is_size_unknown && !self.is_inflated
+                || self.probes.is_some() && self.can_inflate && self.users.permit_inflation())
+    }
+
+    /// Returns whether the mount should take the inode lock, and report that with [`Self::add_lock_holder`].
+    pub(super) fn take_lock_request(&mut self) -> bool {
+        std::mem::take(&mut self.needs_lock)
+    }
+
+    fn complete_version(&mut self, version: Version) {
+        self.applied_version = self.applied_version.max(version);
+        self.acknowledged_version = self.acknowledged_version.max(version);
+    }
+
+    /// Returns a wait if an update now could be undone by a reply that `is_conflict` selects.
+    fn wait_for_reply(&mut self, now: Instant, is_conflict: fn(ReplyKind) -> bool) -> Option<Step> {
+        let reply = self.unapplied_reply.as_mut().filter(|reply| is_conflict(reply.kind))?;
+        self.needs_lock = true;
+        reply.is_overtaken |= now >= reply.deadline;
+        (!reply.is_overtaken).then_some(Step::Wait(reply.deadline))
+    }
+
+    /// Returns the next step, once the previous one has ended.
+    pub(super) fn begin_step(&mut self, now: Instant) -> Option<Step> {
+        self.probes = self.probes.filter(|(_, expiry)| *expiry > now);
+        if !self.has_steps() {
+            return None;
+        }
+        let idle_wait = Step::Wait(now + LOCK_TIMEOUT);
+        if self.is_frozen {
+            return Some(idle_wait);
+        }
+        if self.wants_inflation() {
+            if self.is_inflated {
+                self.complete_version(self.requested_version);
+                return None;
+            }
+            if self.unapplied_reply.is_some_and(|reply| reply.kind != ReplyKind::Extension) {
+                self.needs_lock = true;
+            } else if self.is_probe_cached {
+                self.needs_refresh = true;
+                self.request_update();
+            } else {
+                (self.is_inflated, self.is_size_unknown) = (true, false);
+                self.update = Some(self.create_update());
+                return Some(Step::Inflate);
+            }
+        } else if std::mem::take(&mut self.is_inflated)
+            || self.is_size_unknown && self.is_applied(self.requested_version)
+        {
+            self.is_size_unknown = true;
+            self.request_update();
+        }
+        if let Some(update) = self.update {
+            return self.continue_update(update, now).or_else(|| self.begin_step(now));
+        }
+        let is_deferred = self.is_acknowledged(self.requested_version) && self.has_size_change();
+        if self.is_applied(self.requested_version) || is_deferred {
+            return Some(idle_wait);
+        }
+        self.wait_for_reply(now, |kind| matches!(kind, ReplyKind::Forced { .. })).or_else(|| {
+            self.update = Some(self.create_update());
+            Some(Step::Query)
+        })
+    }
+
+    fn create_update(&self) -> Update {
+        let (version, old_max_size) = (self.requested_version, self.size.max);
+        Update { version, phase: Phase::Querying, old_max_size, local_end: 0 }
+    }
+
+    /// Returns `None` if the update has ended.
+    fn continue_update(&mut self, update: Update, now: Instant) -> Option<Step> {
+        match update.phase {
+            Phase::Querying => return Some(Step::Query),
+            Phase::Raising { size, .. } => {
+                let old_size = self.size.min;
+                self.size.max = self.size.max.max(size);
+                self.include_append_offsets(self.size);
+                return Some(Step::Raise { old_size, size });
+            }
+            // The change may be waiting for the mount that waits for this update. `stat` waits in its place.
+            Phase::Refreshing if self.has_size_change() => {
+                self.acknowledged_version = self.acknowledged_version.max(update.version);
+                self.needs_lock = true;
+            }
+            Phase::Refreshing => {
+                return self.wait_for_reply(now, |kind| kind != ReplyKind::Seek).or(Some(Step::Refresh));
+            }
+            Phase::RetiringOffsets { deadline } => {
+                if self.is_first_update()
+                    || !self.lock_holders.is_empty()
+                    || !self.users.has_writable_handles()
+                {
+                    self.retire_append_offsets();
+                } else if self.append_offsets != Some(self.size) && self.writes.is_empty() && now < deadline {
+                    self.needs_lock = true;
+                    return Some(Step::Wait(deadline));
+                }
+                self.complete_version(update.version);
+            }
+        }
+        self.update = None;
+        None
+    }
+
+    pub(super) fn record_query(&mut self, size: u64, now: Instant) {
+        let Some(update) = &mut self.update else { return };
+        let needs_refresh = self.needs_refresh || size < update.old_max_size;
+        update.phase = if self.is_size_unknown || needs_refresh && size <= self.size.min {
+            Phase::Refreshing
+        } else if size <= self.size.min {
+            Phase::RetiringOffsets { deadline: now + LOCK_TIMEOUT }
+        } else {
+            Phase::Raising { size, needs_refresh }
+        };
+    }
+
+    pub(super) fn record_raise(&mut self, raised_size: u64, now: Instant) {
+        match &mut self.update {
+            Some(Update { phase, .. }) => {
+                self.size.min = self.size.min.max(raised_size);
+                *phase = match phase {
+                    Phase::Raising { needs_refresh: true, .. } => Phase::Refreshing,
+                    _ => Phase::RetiringOffsets { deadline: now + LOCK_TIMEOUT },
+                };
+            }
+            None => self.record_overtaken_step(raised_size),
+        }
+    }
+
+    /// Records that a step may have given the kernel `size` after a forced reply.
+    fn record_overtaken_step(&mut self, size: u64) {
+        self.widen_size(size);
+        if let Some(reply) = &mut self.unapplied_reply {
+            reply.is_overtaken = true;
+        }
+        self.request_update();
+    }
+
+    /// Returns the size for the reply of a refresh that has queried `size`, or `None` if the refresh is obsolete.
+    pub(super) fn get_refresh_size(&mut self, size: u64) -> Option<u64> {
+        let update =
+            self.update.filter(|update| update.phase == Phase::Refreshing && !self.has_size_change())?;
+        let size = size.max(update.local_end);
+        self.include_append_offsets(Bounds::new(size));
+        Some(size)
+    }
+
+    /// Returns whether the refresh has ended. `cached` is the kernel's size, and whether it has `permissions`.
+    pub(super) fn record_refresh(
+        &mut self,
+        (size, permissions): (u64, Permissions),
+        (cached_size, has_permissions): (u64, bool),
+        now: Instant,
+    ) -> bool {
+        let Some(max_size) = self.get_refresh_size(size) else { return true };
+        if !has_permissions || !(size..=max_size).contains(&cached_size) {
+            // Each write that completes displaces a reply, and the lock stops them.
+            self.needs_lock = true;
+            return false;
+        }
+        (self.size, self.permissions) = (Bounds::new(max_size), Some(permissions));
+        self.end_refresh(now);
+        true
+    }
+
+    /// Gives up a refresh because the mount cannot call itself. A size that is too large loses no data.
+    pub(super) fn abandon_refresh(&mut self, size: u64, now: Instant) {
+        self.size = Bounds::new(size);
+        self.disable_inflation();
+        self.end_refresh(now);
+    }
+
+    fn end_refresh(&mut self, now: Instant) {
+        (self.is_size_unknown, self.needs_refresh, self.is_probe_cached) = (false, false, false);
+        if let Some(update) = &mut self.update {
+            update.phase = Phase::RetiringOffsets { deadline: now + LOCK_TIMEOUT };
+        }
+    }
+
+    /// Records that the mount cannot call itself, and so could not restore the true size.
+    pub(super) fn disable_inflation(&mut self) {
+        self.can_inflate = false;
+    }
+
+    pub(super) fn record_inflation(&mut self, has_succeeded: bool) {
+        self.can_inflate = has_succeeded;
+        match self.update.take() {
+            // A caller that needs the true size may have arrived meanwhile, with a later version.
+            Some(update) if has_succeeded => self.complete_version(update.version),
+            Some(_) => {}
+            None => {
+                self.is_size_unknown = true;
+                self.record_overtaken_step(self.size.max);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,208 @@
+use super::*;
+
+const PERMISSIONS: Permissions = Permissions { mode: 0o644, uid: 1, gid: 1, link_count: 1 };
+const WRITER: Writer = Writer::Thread(1);
+
+/// Runs the steps against a kernel that applies them all.
+struct Driver {
+    state: CacheState,
+    now: Instant,
+    file_size: u64,
+}
+
+impl Driver {
+    fn open(usage: HandleUse, file_size: u64) -> Self {
+        let state = CacheState::new(Some(Bounds::new(file_size)), Some(PERMISSIONS));
+        let mut driver = Self { state, now: Instant::now(), file_size };
+        driver.state.add_handle(usage, WRITER);
+        assert_eq!(driver.run_steps(), [Step::Query]);
+        driver
+    }
+
+    fn open_inflated() -> Self {
+        let mut driver = Self::open(HandleUse::Write, 4);
+        driver.state.add_handle(HandleUse::Write, Writer::Thread(2));
+        assert_eq!(driver.run_steps(), [Step::Inflate]);
+        driver
+    }
+
+    /// Returns the steps before the first wait.
+    fn run_steps(&mut self) -> Vec<Step> {
+        let (mut steps, size) = (Vec::new(), self.file_size);
+        while let Some(step) = self.state.begin_step(self.now) {
+            match step {
+                Step::Query => self.state.record_query(size, self.now),
+                Step::Raise { size, .. } => self.state.record_raise(size, self.now),
+                Step::Refresh => {
+                    assert!(self.state.record_refresh((size, PERMISSIONS), (size, true), self.now))
+                }
+                Step::Inflate => self.state.record_inflation(true),
+                Step::Wait(_) => break,
+            }
+            steps.push(step);
+        }
+        steps
+    }
+
+    fn change_remotely(&mut self, file_size: u64) -> Version {
+        self.file_size = file_size;
+        self.state.record_recall(false)
+    }
+
+    /// Returns the steps that run while the mount holds the inode lock, which the state must have asked for.
+    fn pass_inode_lock(&mut self) -> Vec<Step> {
+        assert!(self.state.take_lock_request());
+        self.state.add_lock_holder(LockHolder::Other);
+        let steps = self.run_steps();
+        self.state.remove_lock_holder(LockHolder::Other);
+        steps
+    }
+
+    fn reply_to_truncate(&mut self, size: u64) {
+        self.file_size = size;
+        self.state.freeze();
+        self.state.record_forced_reply((size, PERMISSIONS), self.state.get_version(), Some(WRITER), self.now);
+        self.state.remove_lock_holder(LockHolder::SizeChange);
+    }
+
+    fn find_position(&mut self, offset: u64) -> WritePosition {
+        self.state.begin_write(WRITER, offset..offset + 1).1
+    }
+}
+
+#[test]
+fn recall_is_acknowledged_only_when_the_kernel_has_the_size() {
+    let mut driver = Driver::open(HandleUse::Read, 4);
+    for (size, step) in [(8, Step::Raise { old_size: 4, size: 8 }), (2, Step::Refresh)] {
+        let version = driver.change_remotely(size);
+        assert!(!driver.state.is_acknowledged(version));
+        assert_eq!(driver.run_steps(), [Step::Query, step]);
+        assert!(driver.state.is_applied(version) && driver.state.has_size(size));
+    }
+}
+
+#[test]
+fn open_refreshes_a_size_that_is_unknown() {
+    let mut driver = Driver { state: CacheState::new(None, None), now: Instant::now(), file_size: 4 };
+    driver.state.add_handle(HandleUse::Read, WRITER);
+    assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
+}
+
+#[test]
+fn reply_waits_for_a_change_that_it_reveals() {
+    let mut driver = Driver::open(HandleUse::Read, 4);
+    assert_eq!(driver.state.prepare_reply(4, PERMISSIONS), ReplyCondition::None);
+    assert!(matches!(driver.state.prepare_reply(8, PERMISSIONS), ReplyCondition::Update(_)));
+    let condition = driver.state.prepare_reply(4, Permissions { mode: 0o600, ..PERMISSIONS });
+    assert!(matches!(condition, ReplyCondition::Update(_)));
+    assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
+}
+
+#[test]
+fn previous_size_is_an_append_offset_until_the_inode_lock_is_passed() {
+    let mut driver = Driver::open(HandleUse::Write, 4);
+    let version = driver.change_remotely(8);
+    driver.run_steps();
+    assert!(driver.state.may_be_kernel_size(4) && !driver.state.is_acknowledged(version));
+    driver.pass_inode_lock();
+    assert!(driver.state.is_acknowledged(version));
+    let positions = [4, 8, 9].map(|offset| driver.find_position(offset));
+    assert_eq!(positions, [WritePosition::Inside, WritePosition::AtEnd, WritePosition::PastEnd]);
+}
+
+#[test]
+fn update_waits_for_a_forced_reply_and_is_repeated_if_it_could_not() {
+    for is_late in [false, true] {
+        let mut driver = Driver::open(HandleUse::Read, 4);
+        driver.state.add_lock_holder(LockHolder::SizeChange);
+        driver.reply_to_truncate(0);
+        let version = driver.change_remotely(8);
+        assert_eq!(driver.run_steps(), []);
+        if is_late {
+            driver.now += LOCK_TIMEOUT;
+            driver.run_steps();
+            assert!(driver.state.is_acknowledged(version));
+        }
+        assert_eq!(driver.pass_inode_lock()[..2], [Step::Query, Step::Raise { old_size: 0, size: 8 }]);
+    }
+}
+
+#[test]
+fn concurrent_truncates_delay_stat_and_not_each_other() {
+    let mut driver = Driver::open(HandleUse::Write, 4);
+    driver.state.add_lock_holder(LockHolder::SizeChange);
+    let version = driver.change_remotely(2);
+    assert_eq!(driver.run_steps(), [Step::Query]);
+    assert!(driver.state.is_acknowledged(version) && !driver.state.is_applied(version));
+    driver.reply_to_truncate(1);
+    assert!(!driver.state.is_applied(version));
+    driver.state.add_lock_holder(LockHolder::SizeChange);
+    assert!(driver.state.is_applied(version) && driver.state.has_size(1));
+}
+
+#[test]
+fn write_that_overlaps_a_remote_truncate_is_followed_by_an_update() {
+    let mut driver = Driver::open(HandleUse::Write, 4);
+    driver.state.add_handle(HandleUse::Read, WRITER);
+    let (id, _) = driver.state.begin_write(WRITER, 10..20);
+    driver.state.record_positional_write(id);
+    driver.change_remotely(4);
+    driver.run_steps();
+    driver.state.end_write(id, Some(20), driver.now);
+    assert_eq!(driver.run_steps(), [Step::Query]);
+    assert_eq!(driver.pass_inode_lock(), [Step::Refresh]);
+    assert!(driver.state.has_size(4));
+}
+
+#[test]
+fn recall_during_a_positional_write_inflates() {
+    for (is_positional, expected) in [(true, Step::Inflate), (false, Step::Query)] {
+        let mut driver = Driver::open(HandleUse::Write, 4);
+        let (id, _) = driver.state.begin_write(WRITER, 4..8);
+        if is_positional {
+            driver.state.record_positional_write(id);
+        }
+        let version = driver.change_remotely(12);
+        assert_eq!(driver.run_steps()[0], expected);
+        assert!(driver.state.is_acknowledged(version));
+    }
+}
+
+#[test]
+fn every_user_of_the_size_ends_an_inflation() {
+    let events: [fn(&mut CacheState, Instant); 5] = [
+        |state, _| state.add_handle(HandleUse::Read, WRITER),
+        |state, _| state.add_handle(HandleUse::Append, WRITER),
+        |state, _| state.record_page_read(),
+        |state, _| state.add_lock_holder(LockHolder::SizeUser),
+        |state, now| state.record_probe(now),
+    ];
+    for event in events {
+        let mut driver = Driver::open_inflated();
+        assert_eq!(driver.state.prepare_reply(9, PERMISSIONS), ReplyCondition::Displace);
+        event(&mut driver.state, driver.now);
+        assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
+        assert!(driver.state.has_size(4));
+    }
+}
+
+#[test]
+fn inflation_resumes_only_after_a_seek_has_returned() {
+    let mut driver = Driver::open_inflated();
+    driver.state.add_lock_holder(LockHolder::SizeUser);
+    driver.run_steps();
+    driver.state.record_seek_reply(WRITER, driver.now);
+    driver.state.remove_lock_holder(LockHolder::SizeUser);
+    driver.now += 10 * LOCK_TIMEOUT;
+    assert_eq!(driver.run_steps(), []);
+    assert_eq!(driver.pass_inode_lock(), [Step::Inflate]);
+}
+
+#[test]
+fn inflation_resumes_after_a_probe_that_no_size_change_follows() {
+    let mut driver = Driver::open_inflated();
+    driver.state.record_probe(driver.now);
+    driver.run_steps();
+    driver.now += PROBE_TIMEOUT;
+    assert_eq!(driver.run_steps().last(), Some(&Step::Inflate));
+}

@@ -1,0 +1,247 @@
+//! Runs the steps of a file's [`CacheState`], and answers the recalls of its lease.
+
+use std::io;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use fuser::Errno;
+use futures::future::BoxFuture;
+use futures::stream::{FuturesUnordered, StreamExt};
+use rustix::fs::Statx;
+use stripefs_client::{Attributes, PageCache, PageLeaseLevel, PageRecall};
+use tokio::runtime::Handle;
+use tokio::time::{sleep, timeout, timeout_at};
+
+use super::connection::{Connection, OwnCall};
+use super::state::{CacheState, INFLATED_SIZE, Step};
+use super::{KernelInode, Result};
+use crate::convert::to_errno;
+use crate::task::start_task;
+
+/// The pause after a reply that the kernel has discarded, and while it has not yet created an inode.
+const RETRY_INTERVAL: Duration = Duration::from_millis(1);
+const FAILURE_INTERVAL: Duration = Duration::from_millis(100);
+/// A call that has applied a size can wait for a page afterwards, so a later call reports the result in its place.
+const REFRESH_CALL_TIMEOUT: Duration = Duration::from_millis(5);
+const MAX_REFRESH_CALL_COUNT: usize = 4;
+/// What `statx` reports for an ID that has no mapping.
+const OVERFLOW_ID: u32 = 65_534;
+
+fn has_permissions(status: &Statx, attributes: &Attributes) -> bool {
+    let has_id = |cached_id, id| cached_id == id || cached_id == OVERFLOW_ID;
+    (status.stx_mode & 0o7777, status.stx_nlink) == (attributes.mode, attributes.link_count)
+        && has_id(status.stx_uid, attributes.uid)
+        && has_id(status.stx_gid, attributes.gid)
+}
+
+impl KernelInode {
+    /// Changes the state, wakes those who wait for it, and starts the steps that it needs.
+    pub(super) fn change_state<T>(self: &Arc<Self>, change: impl FnOnce(&mut CacheState) -> T) -> T {
+        let mut state = self.state.lock();
+        let result = change(&mut state);
+        let starts_task = state.has_steps() && !self.has_update_task.swap(true, Ordering::Relaxed);
+        drop(state);
+        self.state_change.notify_waiters();
+        if starts_task {
+            start_task(&Handle::current(), Box::pin(self.clone().run_steps()));
+        }
+        result
+    }
+
+    async fn run_steps(self: Arc<Self>) {
+        loop {
+            let step = {
+                let mut state = self.state.lock();
+                let step = state.begin_step(Instant::now());
+                self.has_update_task.store(step.is_some(), Ordering::Relaxed);
+                self.state_change.notify_waiters();
+                step.map(|step| (step, self.state_change.notified()))
+            };
+            let Some((step, state_change)) = step else { return };
+            self.start_lock_call();
+            let result = match step {
+                Step::Query => self.query_size().await,
+                Step::Raise { old_size, size } => self.raise_size(old_size, size).await,
+                Step::Refresh => self.refresh_attributes().await,
+                Step::Inflate => self.inflate_size().await,
+                Step::Wait(deadline) => {
+                    _ = timeout_at(deadline.into(), state_change).await;
+                    Ok(())
+                }
+            };
+            if let Err(errno) = result {
+                {
+                    let mut failures = self.failures.lock();
+                    *failures = (failures.0 + 1, errno);
+                }
+                self.state_change.notify_waiters();
+                sleep(FAILURE_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn query_size(&self) -> Result<()> {
+        let lease = self.lease.get().ok_or(Errno::EBADF)?;
+        lease.acquire(PageLeaseLevel::Size).await.map_err(to_errno)?;
+        // The lease often knows the size without a request, but it lacks running changes that `stat` may have seen.
+        let is_first_update = self.state.lock().is_first_update();
+        let size = if is_first_update {
+            lease.get_size().await.map_err(to_errno)?
+        } else {
+            self.query_attributes().await?.size
+        };
+        self.state.lock().record_query(size, Instant::now());
+        Ok(())
+    }
+
+    async fn raise_size(&self, old_size: u64, size: u64) -> Result<()> {
+        self.invalidate_pages(old_size..u64::MAX).await;
+        let (connection, file) = (self.context.connection.clone(), self.file);
+        let raise =
+            move || connection.displace_replies(file).and_then(|()| connection.raise_size(file, size));
+        match run_blocking(raise).await {
+            Ok(()) => self.state.lock().record_raise(size, Instant::now()),
+            // The reply to `CREATE` has not been applied yet.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => sleep(RETRY_INTERVAL).await,
+            Err(error) => {
+                tracing::warn!(%file, size, "cannot raise the kernel's size: {error}");
+                return Err(Errno::EIO);
+            }
+        }
+        Ok(())
+    }
+
+    async fn query_attributes(&self) -> Result<Attributes> {
+        let attributes = self.context.client.get_attributes(self.file).await.map_err(to_errno)?;
+        *self.attributes.lock() = Some(attributes.clone());
+        Ok(attributes)
+    }
+
+    async fn refresh_attributes(self: &Arc<Self>) -> Result<()> {
+        let attributes = self.query_attributes().await?;
+        let call = OwnCall { inode: Arc::downgrade(self), attributes: attributes.clone(), is_refresh: true };
+        // An older reply could be applied after the refresh, if that finds nothing to change.
+        _ = self.context.connection.displace_replies(self.file);
+        let mut calls = FuturesUnordered::new();
+        while self.state.lock().get_refresh_size(attributes.size).is_some() {
+            if calls.len() < MAX_REFRESH_CALL_COUNT {
+                calls.push(self.context.connection.query_cached_status(call.clone()));
+            }
+            match timeout(REFRESH_CALL_TIMEOUT, calls.next()).await {
+                Ok(Some(Ok(status))) => {
+                    let reply = (attributes.size, (&attributes).into());
+                    let cached = (status.stx_size, has_permissions(&status, &attributes));
+                    if self.state.lock().record_refresh(reply, cached, Instant::now()) {
+                        break;
+                    }
+                    self.start_lock_call();
+                    sleep(RETRY_INTERVAL).await;
+                }
+                Ok(Some(Err(error))) => {
+                    tracing::warn!(file = %self.file, "cannot refresh the kernel's attributes: {error}");
+                    self.state.lock().abandon_refresh(attributes.size, Instant::now());
+                }
+                Ok(None) | Err(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    async fn build_passive_call(self: &Arc<Self>) -> Result<OwnCall> {
+        let attributes = self.attributes.lock().clone();
+        let attributes = match attributes {
+            Some(attributes) => attributes,
+            None => self.query_attributes().await?,
+        };
+        Ok(OwnCall { inode: Arc::downgrade(self), attributes, is_refresh: false })
+    }
+
+    async fn inflate_size(self: &Arc<Self>) -> Result<()> {
+        let connection = &self.context.connection;
+        // Only a call on the mount itself can restore the true size.
+        let result = match self.build_passive_call().await {
+            Ok(call) => connection.query_cached_status(call).await.map(drop),
+            Err(errno) => Err(io::Error::from_raw_os_error(errno.code())),
+        };
+        // No read can lock that page.
+        let result = result.and_then(|()| connection.raise_size(self.file, INFLATED_SIZE));
+        match &result {
+            Ok(()) => self.release_lease(),
+            Err(error) => tracing::warn!(file = %self.file, "extending writes are serialized: {error}"),
+        }
+        self.state.lock().record_inflation(result.is_ok());
+        Ok(())
+    }
+
+    /// Takes the inode lock in the background, if the state asks for that.
+    fn start_lock_call(self: &Arc<Self>) {
+        if !self.state.lock().take_lock_request() || self.has_lock_call.swap(true, Ordering::SeqCst) {
+            return;
+        }
+        let inode = self.clone();
+        tokio::spawn(async move {
+            if let Ok(call) = inode.build_passive_call().await
+                && let Err(error) = inode.context.connection.pass_inode_lock(call).await
+            {
+                tracing::debug!(file = %inode.file, "cannot take the inode lock: {error}");
+                inode.state.lock().disable_inflation();
+                sleep(FAILURE_INTERVAL).await;
+            }
+            inode.has_lock_call.store(false, Ordering::SeqCst);
+            inode.change_state(|_| ());
+        });
+    }
+
+    async fn answer_recall(self: Arc<Self>, recall: PageRecall) {
+        if recall.is_lost {
+            self.invalidate_unlocked_pages().await;
+        } else {
+            for range in recall.ranges {
+                self.invalidate_pages(range).await;
+            }
+        }
+        if recall.is_lost || recall.size.is_some() || recall.truncate_offset.is_some() {
+            // A query replaces the size in the recall, which a later truncate may have overtaken.
+            let version = self.change_state(|state| state.record_recall(recall.is_lost));
+            let is_done =
+                |state: &CacheState| recall.is_lost || state.is_acknowledged(version) || !state.has_handles();
+            while self.wait_until(is_done).await == Err(Errno::EAGAIN) {}
+        }
+    }
+}
+
+impl Connection {
+    /// Returns the reply to the `LOOKUP` of `name` in the root directory, if that is a secret name.
+    pub(crate) fn resolve_own_name(&self, name: &[u8]) -> Option<Attributes> {
+        let OwnCall { inode, mut attributes, is_refresh } = self.find_own_call(name)?;
+        let size = inode
+            .upgrade()
+            .filter(|_| is_refresh)
+            .and_then(|inode| inode.state.lock().get_refresh_size(attributes.size));
+        match size {
+            Some(size) => attributes.size = size,
+            // It fails only if the kernel has no such inode, and so nothing to keep.
+            None => _ = self.displace_replies(attributes.file),
+        }
+        Some(attributes)
+    }
+}
+
+/// Runs a notification that may wait for a page, and thus for another request of this mount.
+pub(super) async fn run_blocking(notify: impl FnOnce() -> io::Result<()> + Send + 'static) -> io::Result<()> {
+    tokio::task::spawn_blocking(notify).await?
+}
+
+pub(super) struct RecallHandler(pub(super) Weak<KernelInode>);
+
+impl PageCache for RecallHandler {
+    fn invalidate(&self, recall: PageRecall) -> BoxFuture<'static, ()> {
+        let inode = self.0.upgrade();
+        Box::pin(async move {
+            if let Some(inode) = inode {
+                inode.answer_recall(recall).await;
+            }
+        })
+    }
+}

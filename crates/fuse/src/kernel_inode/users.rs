@@ -1,0 +1,134 @@
+//! Decides from a file's users whether the kernel has its true size or an inflated one.
+//!
+//! The kernel serializes the writes that end past its size, and keeping that size true makes each extending write
+//! wait for every other mount that has the file open. So a file that concurrent writers extend gets an inflated size,
+//! for as long as nobody on this mount reads, maps or appends to it through a descriptor that would show the size.
+
+use std::ops::Range;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum HandleUse {
+    Read,
+    /// Opened for writing with `O_APPEND`.
+    Append,
+    Write,
+}
+
+/// A thread. A handle stands in for it if its ID is unknown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Writer {
+    Thread(u32),
+    Handle(u64),
+}
+
+impl Writer {
+    pub(crate) fn new(thread_id: u32, handle: u64) -> Self {
+        if thread_id == 0 { Self::Handle(handle) } else { Self::Thread(thread_id) }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Users {
+    reader_count: usize,
+    appender_count: usize,
+    writer_count: usize,
+    last_opener: Option<Writer>,
+    /// The writer and the end of the latest write.
+    last_write: Option<(Writer, u64)>,
+    pub(super) has_concurrent_writers: bool,
+    /// The kernel has read pages. It does not report when it has dropped the last one.
+    pub(super) has_pages: bool,
+    /// A write has appended, although its descriptor was opened without `O_APPEND`.
+    pub(super) has_appended: bool,
+}
+
+impl Users {
+    fn get_count(&mut self, usage: HandleUse) -> &mut usize {
+        match usage {
+            HandleUse::Read => &mut self.reader_count,
+            HandleUse::Append => &mut self.appender_count,
+            HandleUse::Write => &mut self.writer_count,
+        }
+    }
+
+    pub(super) fn add_handle(&mut self, usage: HandleUse) {
+        *self.get_count(usage) += 1;
+    }
+
+    /// Each writer chooses its lock before the mount sees its first write, so the opens must decide.
+    pub(super) fn record_write_open(&mut self, opener: Writer) {
+        let previous_opener = self.last_opener.replace(opener);
+        self.has_concurrent_writers |= self.writer_count > 1 && previous_opener != Some(opener);
+    }
+
+    pub(super) fn remove_handle(&mut self, usage: HandleUse) {
+        *self.get_count(usage) -= 1;
+        if !self.has_handles() {
+            *self = Self::default();
+        } else if usage == HandleUse::Write && self.writer_count <= 1 {
+            (self.has_concurrent_writers, self.last_write) = (false, None);
+        }
+    }
+
+    pub(super) fn record_write(&mut self, writer: Writer, range: &Range<u64>, extends: bool) {
+        // Threads that continue each other's writes share a file position, which serializes them anyway.
+        let previous_write = self.last_write.replace((writer, range.end));
+        self.has_concurrent_writers |=
+            extends && previous_write.is_some_and(|(previous, end)| previous != writer && end != range.start);
+    }
+
+    pub(super) fn has_handles(&self) -> bool {
+        self.reader_count > 0 || self.has_writable_handles()
+    }
+
+    pub(super) fn has_writable_handles(&self) -> bool {
+        self.appender_count + self.writer_count > 0
+    }
+
+    pub(super) fn permit_inflation(&self) -> bool {
+        self.has_concurrent_writers
+            && self.reader_count + self.appender_count == 0
+            && !self.has_pages
+            && !self.has_appended
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn open_for_writing(thread_ids: &[u32]) -> Users {
+        let mut users = Users::default();
+        for thread_id in thread_ids {
+            users.add_handle(HandleUse::Write);
+            users.record_write_open(Writer::Thread(*thread_id));
+        }
+        users
+    }
+
+    #[test]
+    fn opens_by_two_threads_inflate_until_one_closes() {
+        assert!(!open_for_writing(&[1]).permit_inflation() && !open_for_writing(&[1, 1]).permit_inflation());
+        let mut users = open_for_writing(&[1, 2]);
+        for usage in [HandleUse::Read, HandleUse::Append] {
+            assert!(users.permit_inflation());
+            users.add_handle(usage);
+            assert!(!users.permit_inflation());
+            users.remove_handle(usage);
+        }
+        users.remove_handle(HandleUse::Write);
+        assert!(!users.permit_inflation());
+    }
+
+    #[test]
+    fn only_threads_that_extend_at_their_own_offsets_inflate() {
+        let inflates = |thread_id, range, extends| {
+            let mut users = open_for_writing(&[1]);
+            users.record_write(Writer::Thread(1), &(0..10), true);
+            users.record_write(Writer::Thread(thread_id), &range, extends);
+            users.permit_inflation()
+        };
+        assert!(inflates(2, 20..30, true));
+        assert!(!inflates(1, 20..30, true) && !inflates(2, 10..20, true) && !inflates(2, 0..5, false));
+    }
+}
