@@ -58,3 +58,50 @@ pub fn record_rollback(transaction: &mut dyn Transaction, witness: &Witness) -> 
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use stripefs_consensus::{MemoryView, StateMachine};
+    use stripefs_layout::ReplicaId;
+    use stripefs_protocol::metadata::MetadataPosition;
+
+    use super::*;
+    use crate::command::{Command, apply_command};
+
+    struct Machine;
+
+    impl StateMachine for Machine {
+        fn apply_command(
+            &self,
+            transaction: &mut dyn Transaction,
+            command: &[u8],
+        ) -> Result<Vec<u8>, StoreError> {
+            apply_command(transaction, command)
+        }
+    }
+
+    /// Applies one mark for each of `timelines`, and returns whether `evidence` then proves a rollback.
+    fn is_rollback_recorded(timelines: &[u64], evidence: MetadataEvidence) -> bool {
+        let mut view = MemoryView::default();
+        let report = Command::RecordRollback(Witness::Server { name: "server".into(), evidence });
+        for command in timelines.iter().copied().map(Command::AdvanceTimeline).chain([report]) {
+            view.apply_command(&Machine, &command.encode_command()).unwrap();
+        }
+        ROLLBACK_REASON.get_row(&view, &()).unwrap().is_some()
+    }
+
+    #[test]
+    fn restored_state_cannot_catch_up_with_a_position() {
+        let position = Some(MetadataPosition { cluster: 0, timeline: 7, mark: 2 });
+        let evidence = MetadataEvidence { position, ..MetadataEvidence::default() };
+        assert!(!is_rollback_recorded(&[7, 7, 8], evidence));
+        assert!(is_rollback_recorded(&[7, 8, 8, 8], evidence));
+        assert!(is_rollback_recorded(&[8, 8, 8], evidence));
+    }
+
+    #[test]
+    fn an_unallocated_replica_proves_a_rollback_without_a_position() {
+        assert!(!is_rollback_recorded(&[7], MetadataEvidence::default()));
+        assert!(is_rollback_recorded(&[7], MetadataEvidence { position: None, last_replica: ReplicaId(1) }));
+    }
+}
