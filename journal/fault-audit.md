@@ -143,10 +143,10 @@ The cause is unconfirmed. The saturating threads keep 96 MiB in flight, which is
 Rotated rows let writers collect in that way ([direct-writes.md](direct-writes.md#rotated-rows)), and only the disk shares its time among objects: a
 connection carries many objects in one order. Next to try: compare this load with and without the rotation, and share connections among objects.
 
-**17. A cut-off client's write failed on a waiting mount** (open). In run 21 a client was cut off for 45 s with a write in flight. Its session expired, and a
+**17. A cut-off client's write failed on a waiting mount.** In run 21 a client was cut off for 45 s with a write in flight. Its session expired, and a
 restripe freed the old object, which alone could tell whether the write had been applied. The client reports that as `EIO` by design, rather than
 risk applying it twice. The guarantees did not state this, and the harness does not permit it; its check is unchanged. To remove the error, the record of
-applied writes would have to outlive the object.
+applied writes has to outlive the object, which it now does; see [late-writes.md](late-writes.md).
 
 ## Can the checks fail?
 
