@@ -128,7 +128,7 @@ pub fn plan_move(
     let object =
         record.list_current_objects().find(|object| object.list_copies().any(|copy| copy.id == source))?;
     let replica =
-        object.find_replica(source).filter(|replica| !replica.is_leaving && find_move(source).is_none())?;
+        object.find_replica(source).filter(|replica| !replica.is_leaving() && find_move(source).is_none())?;
     let others = || object.list_copies().filter(|copy| copy.id != source);
     // The moves may happen in any order, so both positions of a moving peer count.
     let mut peers: Vec<_> = others().map(get_final_target).collect();

@@ -159,7 +159,7 @@ impl FailoverPlanner<'_> {
 
     fn is_usable(&self, draft: &Draft, replica: &Replica) -> bool {
         let (cluster, failures) = (self.cluster, draft.failures);
-        !replica.is_abandoned
+        !replica.is_abandoned()
             && (cluster.is_available(replica.target)
                 || (draft.includes_slow_targets && cluster.is_working(replica.target)))
             && !failures.unreachable.contains(&replica.id)
@@ -181,7 +181,7 @@ impl FailoverPlanner<'_> {
     /// Lets a migration destination take over from its failed source.
     fn promote_destinations(&self, draft: &mut Draft) {
         for destination in draft.object.list_destinations() {
-            if let Some(source) = destination.replaces.filter(|&source| !draft.is_kept(source))
+            if let Some(source) = destination.get_source().filter(|&source| !draft.is_kept(source))
                 && self.is_usable(draft, destination)
                 && self.is_compatible(destination.target, &draft.list_targets(), LINK_FAILURE_TTL_TICKS)
             {
@@ -196,7 +196,7 @@ impl FailoverPlanner<'_> {
         let (object, copy_count) = (draft.object, self.record.get_copy_count().into());
         if draft.kept.len() > copy_count {
             draft.kept.sort_by_key(|replica| {
-                let is_leaving = replica.is_leaving || self.cluster.is_draining(replica.target);
+                let is_leaving = replica.is_leaving() || self.cluster.is_draining(replica.target);
                 (!self.cluster.is_complete(object, replica), !object.is_member(replica.id), is_leaving)
             });
             draft.abandoned.extend(draft.kept.drain(copy_count..).map(|replica| replica.id));
@@ -352,7 +352,7 @@ impl FailoverPlanner<'_> {
             if draft.is_kept(destination.id) {
                 promoted.push(destination.id);
             } else if !is_read_only
-                && destination.replaces.is_some_and(|source| draft.is_kept(source))
+                && destination.get_source().is_some_and(|source| draft.is_kept(source))
                 && self.is_usable(&draft, destination)
                 && !draft.failures.unfit.contains(&destination.id)
                 && !self.cluster.is_draining(destination.target)

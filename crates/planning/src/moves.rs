@@ -4,9 +4,8 @@ use std::cell::Cell;
 
 use stripefs_controller_state::migration::begin::Move;
 use stripefs_controller_state::migration::swap::{ObjectSwap, is_moving, list_final_members};
-use stripefs_controller_state::record::{FileRecord, MigrationIntent, ObjectRecord, Replica};
-use stripefs_layout::{MIB, Placement, TargetId};
-use stripefs_protocol::storage::CopyPriority;
+use stripefs_controller_state::record::{FileRecord, MigrationIntent, MigrationKind, ObjectRecord, Replica};
+use stripefs_layout::{MIB, TargetId};
 
 use crate::cluster::{ClusterMap, LINK_FAILURE_TTL_TICKS};
 use crate::object_sizes::ObjectSizes;
@@ -38,27 +37,27 @@ pub fn plan_moves(
     seed: u64,
     slow_targets: &[TargetId],
 ) -> MovePlan {
-    let is_explicit = intent.placement != Placement::default();
-    let placement = if is_explicit { intent.placement.clone() } else { record.get_placement() };
-    let is_drain = intent.priority == CopyPriority::Drain;
+    let is_explicit = intent.get_placement().is_some();
+    let placement = intent.get_placement().cloned().unwrap_or_else(|| record.get_placement());
+    let is_drain = intent.kind == MigrationKind::Drain;
     let is_misplaced = |target| {
         let is_listed =
             placement.servers.is_empty() || placement.servers.contains(&cluster.get_server_id(target));
         let is_in_pool = placement.pool.is_none() || placement.pool == cluster.get_server(target).record.pool;
         is_explicit && !(is_listed && is_in_pool)
     };
-    let find_planned = |id| intent.moves.iter().find(|planned| planned.source == id);
+    let find_planned = |id| intent.get_planned_moves().iter().find(|planned| planned.source == id);
     // `Some(true)` must move; `Some(false)` moves if it can.
     let classify_replica = |object: &ObjectRecord, replica: &Replica| match record.migration {
-        Some(_) => (replica.is_leaving && object.find_destination(replica.id).is_none()).then_some(true),
+        Some(_) => (replica.is_leaving() && object.find_destination(replica.id).is_none()).then_some(true),
         None if is_drain => cluster.is_draining(replica.target).then_some(true),
-        None if !intent.moves.is_empty() => find_planned(replica.id).map(|_| false),
+        None if !intent.get_planned_moves().is_empty() => find_planned(replica.id).map(|_| false),
         None => Some(is_misplaced(replica.target)),
     };
     let list_staying = |object| {
         let copies = ObjectRecord::list_copies(object);
-        let staying =
-            copies.filter(move |replica| !replica.is_leaving && classify_replica(object, replica).is_none());
+        let staying = copies
+            .filter(move |replica| !replica.is_leaving() && classify_replica(object, replica).is_none());
         staying.chain(object.list_destinations()).map(|replica| replica.target)
     };
     let mut load = Load::new(cluster, record.objects.iter().flat_map(list_staying));
@@ -141,11 +140,11 @@ pub fn plan_moves(
 /// Gives each object whose primary leaves the new member whose server has the fewest of the file's primaries.
 pub fn plan_swap(cluster: &ClusterMap, record: &FileRecord) -> Vec<ObjectSwap> {
     let staying_primaries =
-        record.objects.iter().map(ObjectRecord::get_primary).filter(|primary| !primary.is_leaving);
+        record.objects.iter().map(ObjectRecord::get_primary).filter(|primary| !primary.is_leaving());
     let mut load = Load::new(cluster, staying_primaries.map(|primary| primary.target));
     let plan_object = |object: &ObjectRecord| {
         let mut primary = object.get_primary();
-        if primary.is_leaving {
+        if primary.is_leaving() {
             let members = list_final_members(object);
             primary = members.min_by_key(|member| {
                 (!member.is_complete && !member.is_destination(), load.get_counts(cluster, member.target))

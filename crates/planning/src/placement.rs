@@ -38,7 +38,7 @@ impl Load {
     /// Counts the replicas that `objects` have once their migration has swapped.
     pub fn from_objects(cluster: &ClusterMap, objects: &[ObjectRecord]) -> Self {
         let replicas = objects.iter().flat_map(|object| {
-            object.list_copies().filter(|replica| !replica.is_leaving).chain(object.list_destinations())
+            object.list_copies().filter(|replica| !replica.is_leaving()).chain(object.list_destinations())
         });
         Self::new(cluster, replicas.map(|replica| replica.target))
     }

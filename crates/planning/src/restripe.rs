@@ -2,8 +2,8 @@
 
 use stripefs_controller_state::migration::restripe::RestripePlan;
 use stripefs_controller_state::record::rebalance::scale_bytes;
-use stripefs_controller_state::record::{FileRecord, MigrationIntent};
-use stripefs_layout::{Layout, Placement, TargetId, intersect_ranges};
+use stripefs_controller_state::record::{FileRecord, MigrationIntent, MigrationKind};
+use stripefs_layout::{Layout, TargetId, intersect_ranges};
 use stripefs_protocol::metadata::MetadataError;
 
 use crate::allocation::{has_draining_target, plan_filled_component};
@@ -56,11 +56,12 @@ pub fn plan_restripe(
     seed: u64,
 ) -> Result<(RestripePlan, Reservations), RestripeBlocker> {
     use RestripeBlocker::{Abort, AwaitsSpace};
-    let changes = intent.restriping.as_deref().unwrap_or_default();
-    let mut striping =
-        record.get_striping().change_components(changes).map_err(|error| Abort(error.to_string()))?;
-    if intent.placement != Placement::default() {
-        striping.placement = intent.placement.clone();
+    let mut striping = record.get_striping().into_owned();
+    if let MigrationKind::Restripe { changes, .. } = &intent.kind {
+        striping = striping.change_components(changes).map_err(|error| Abort(error.to_string()))?;
+    }
+    if let Some(placement) = intent.get_placement() {
+        striping.placement = placement.clone();
     }
     let new_record = FileRecord::new(&striping, record.change_time);
     let sizes = if record.objects.is_empty() { (0, 0) } else { sizes };

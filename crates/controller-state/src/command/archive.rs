@@ -5,7 +5,6 @@ use stripefs_consensus::Transaction;
 use stripefs_layout::{ArchiveCopyId, FileId, MigrationId, Sequence, Timestamp};
 use stripefs_protocol::archive::{ArchiveCopy, ChunkRun, FileDescription};
 use stripefs_protocol::metadata::{ArchiveAction, MetadataError, MigrationPhase, StartArchiveAction};
-use stripefs_protocol::storage::CopyPriority;
 
 use crate::UpdateError;
 use crate::error::check_condition;
@@ -14,7 +13,7 @@ use crate::migration::queue::queue_intent;
 use crate::migration::{end_migration, update_report};
 use crate::record::archive::{ArchiveCounters, ArchiveJob, StoredCopy, Upload};
 use crate::record::tables::{ARCHIVE_COUNTERS, TIER, UPLOADED_CHUNKS};
-use crate::record::{BackingRecord, FileUpdate, MigrationIntent, SealState, SourceRecord};
+use crate::record::{BackingRecord, FileUpdate, MigrationIntent, MigrationKind, SealState, SourceRecord};
 
 /// Applies only while `migration` is first in the file's queue.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -180,10 +179,6 @@ pub fn start_archive_action(
         ArchiveAction::Archive => ArchiveJob::Archive(Box::new(description)),
         ArchiveAction::Release => ArchiveJob::Release,
     };
-    let intent = MigrationIntent {
-        archive_job: Some(job),
-        bandwidth_limit: request.bandwidth_limit,
-        ..MigrationIntent::new(CopyPriority::Rebalance)
-    };
+    let intent = MigrationIntent::new(MigrationKind::Job(job), request.bandwidth_limit);
     queue_intent(transaction, request.file, intent)
 }

@@ -8,7 +8,7 @@ use stripefs_layout::{Epoch, ObjectId, ReplicaId, TargetId, Timestamp};
 
 use crate::UpdateError;
 use crate::error::check_condition;
-use crate::record::{FileRecord, FileUpdate, ObjectRecord, Replica, TargetMembership, WriteSet};
+use crate::record::{FileRecord, FileUpdate, ObjectRecord, Replica, Role, TargetMembership, WriteSet};
 
 /// Further damage in an object is found again once these ranges are repaired.
 pub const MAX_DAMAGED_RANGE_COUNT: usize = 16;
@@ -107,10 +107,15 @@ pub fn apply_change(
             }
             for replica in &mut object.replicas {
                 // A failed source must not return to a position that its migration was asked to vacate.
-                let has_left = replica.is_leaving && !members.contains(&replica.id) && !plan.is_read_only;
-                replica.is_abandoned |= has_left || plan.abandoned.contains(&replica.id);
-                replica.replaces.take_if(|_| replica.is_abandoned || plan.promoted.contains(&replica.id));
-                replica.is_leaving &= members.contains(&replica.id) || replica.is_abandoned;
+                let is_source = replica.role == Role::Source;
+                let is_outside = !members.contains(&replica.id);
+                if plan.abandoned.contains(&replica.id) || (is_source && is_outside && !plan.is_read_only) {
+                    replica.role = Role::Abandoned { was_source: replica.is_leaving() };
+                } else if (is_source && is_outside)
+                    || (replica.is_destination() && plan.promoted.contains(&replica.id))
+                {
+                    replica.role = Role::Copy;
+                }
             }
             let epoch = update.counters.allocate_epoch();
             start_epoch(
@@ -137,7 +142,7 @@ pub fn start_epoch(
     object: &mut ObjectRecord,
     write_set: WriteSet,
 ) -> Result<(), UpdateError> {
-    let eligible_count = object.list_replicas(&write_set).filter(|replica| !replica.is_abandoned).count();
+    let eligible_count = object.list_replicas(&write_set).filter(|replica| !replica.is_abandoned()).count();
     let is_valid = eligible_count > 0 && eligible_count == write_set.members.len();
     check_condition(is_valid, "a member of the new write set is retired or abandoned")?;
     let previous_epoch = object.get_epoch();

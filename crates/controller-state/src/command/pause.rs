@@ -13,7 +13,7 @@ pub fn find_pause(intent: &MigrationIntent, are_all_paused: bool) -> Option<Wait
     if intent.is_paused {
         Some(WaitReason::Paused)
     } else {
-        (are_all_paused && intent.priority >= CopyPriority::Drain).then_some(WaitReason::AllPaused)
+        (are_all_paused && intent.get_priority() >= CopyPriority::Drain).then_some(WaitReason::AllPaused)
     }
 }
 

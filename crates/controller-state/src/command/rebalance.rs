@@ -4,14 +4,13 @@ use serde::{Deserialize, Serialize};
 use stripefs_consensus::{StoreError, Transaction, View};
 use stripefs_layout::{FileId, MigrationId};
 use stripefs_protocol::metadata::{MigrationPhase, RebalanceStatus};
-use stripefs_protocol::storage::CopyPriority;
 
 use crate::UpdateError;
 use crate::error::check_condition;
 use crate::migration::queue::enqueue_migration;
 use crate::record::rebalance::{PlannedMove, Quotas};
 use crate::record::tables::{FILES, MIGRATIONS, REBALANCE_QUOTAS, REBALANCE_STATUS};
-use crate::record::{FileRecord, FileUpdate, MigrationIntent, MigrationRecord};
+use crate::record::{FileRecord, FileUpdate, MigrationIntent, MigrationKind, MigrationRecord};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RebalanceChange {
@@ -45,7 +44,9 @@ pub fn find_queued_rebalance(
     record: &FileRecord,
 ) -> Result<Option<(MigrationId, MigrationRecord)>, StoreError> {
     for id in &record.queued_migrations {
-        if let Some(report) = MIGRATIONS.get_row(view, id)?.filter(|report| !report.intent.moves.is_empty()) {
+        if let Some(report) =
+            MIGRATIONS.get_row(view, id)?.filter(|report| !report.intent.get_planned_moves().is_empty())
+        {
             return Ok(Some((*id, report)));
         }
     }
@@ -105,11 +106,11 @@ fn queue_moves(
     let queued = find_queued_rebalance(update.transaction, &update.record)?;
     let is_new = queued.is_none();
     if let Some((id, mut report)) = queued {
-        report.intent.moves.extend(moves);
+        report.intent.kind = MigrationKind::Rebalance([report.intent.get_planned_moves(), &moves].concat());
         MIGRATIONS.put_row(update.transaction, &id, &report);
         update.record.revision += 1;
     } else {
-        let intent = MigrationIntent { moves, ..MigrationIntent::new(CopyPriority::Rebalance) };
+        let intent = MigrationIntent::new(MigrationKind::Rebalance(moves), None);
         enqueue_migration(&mut update, intent);
     }
     update.store_record()?;
@@ -121,14 +122,15 @@ pub fn count_ended_migration(
     transaction: &mut dyn Transaction,
     report: &MigrationRecord,
 ) -> Result<(), StoreError> {
-    if report.intent.moves.is_empty() {
+    if report.intent.get_planned_moves().is_empty() {
         return Ok(());
     }
     let mut status = load_status(transaction)?;
     status.unfinished_migration_count -= 1;
     if report.phase == MigrationPhase::Finished {
         status.finished_migration_count += 1;
-        status.moved_bytes += report.intent.moves.iter().map(|planned| planned.stored_bytes).sum::<u64>();
+        status.moved_bytes +=
+            report.intent.get_planned_moves().iter().map(|planned| planned.stored_bytes).sum::<u64>();
     } else {
         status.aborted_migration_count += 1;
     }

@@ -9,8 +9,8 @@ use super::{end_migration, get_unswapped_migration};
 use crate::UpdateError;
 use crate::command::object::retire_standbys;
 use crate::error::check_condition;
-use crate::record::FileUpdate;
 use crate::record::tables::MIGRATIONS;
+use crate::record::{FileUpdate, Role};
 
 pub(super) fn abort_migration(
     update: &mut FileUpdate,
@@ -22,8 +22,11 @@ pub(super) fn abort_migration(
         check_condition(get_unswapped_migration(&mut update.record)?.id == id, "the migration has ended")?;
         leave_mirror(update)?;
         for replica in update.record.objects.iter_mut().flat_map(|object| &mut object.replicas) {
-            replica.is_abandoned |= replica.replaces.take().is_some();
-            replica.is_leaving &= replica.is_abandoned;
+            replica.role = match replica.role {
+                Role::Destination { .. } => Role::Abandoned { was_source: false },
+                Role::Source => Role::Copy,
+                role => role,
+            };
         }
     }
     Ok(end_migration(update, id, MigrationPhase::Aborted { reason }, now)?)

@@ -4,7 +4,6 @@ use serde::{Deserialize, Serialize};
 use stripefs_layout::{MigrationId, ObjectId, Sequence, TargetId, Timestamp};
 use stripefs_protocol::metadata::MigrationPhase;
 use stripefs_protocol::object::GenerationChange;
-use stripefs_protocol::storage::CopyPriority;
 
 use super::queue::enqueue_migration;
 use super::restripe::{Restripe, swap_objects};
@@ -14,7 +13,7 @@ use crate::command::file::allocate_components;
 use crate::error::check_condition;
 use crate::record::freed::{FreedObject, record_freed_object};
 use crate::record::tables::RUNNING_MIGRATIONS;
-use crate::record::{FileUpdate, Freeze, MigrationIntent, RunningMigration};
+use crate::record::{FileUpdate, Freeze, MigrationIntent, MigrationKind, RunningMigration};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BackingChange {
@@ -44,7 +43,7 @@ pub fn apply_change(
         BackingChange::Restripe(restripe) => swap_objects(update, *restripe),
         BackingChange::Restore { components, uses_draining_servers, bandwidth_limit } => {
             check_condition(update.record.is_released(), "the file is not released")?;
-            let intent = MigrationIntent { bandwidth_limit, ..MigrationIntent::new(CopyPriority::Restore) };
+            let intent = MigrationIntent::new(MigrationKind::Restore, bandwidth_limit);
             let id = enqueue_migration(update, intent);
             start_fill(update, id, components, uses_draining_servers)
         }

@@ -2,14 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{MigrationId, ObjectId, ReplicaId, TargetId};
-use stripefs_protocol::storage::CopyPriority;
 
 use super::{dequeue_migration, get_unswapped_migration, queue, update_report};
 use crate::UpdateError;
 use crate::command::file::place_replica;
 use crate::error::check_condition;
 use crate::record::tables::RUNNING_MIGRATIONS;
-use crate::record::{FileUpdate, MigrationIntent, Replica, RunningMigration};
+use crate::record::{FileUpdate, MigrationIntent, MigrationKind, Replica, Role, RunningMigration};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Move {
@@ -19,7 +18,7 @@ pub struct Move {
 }
 
 pub fn create_drain_intent() -> MigrationIntent {
-    MigrationIntent::new(CopyPriority::Drain)
+    MigrationIntent::new(MigrationKind::Drain, None)
 }
 
 pub(super) fn begin_migration(
@@ -51,13 +50,14 @@ pub(super) fn replace_destinations(update: &mut FileUpdate, moves: &[Move]) -> R
 
 fn add_destinations(update: &mut FileUpdate, moves: &[Move]) -> Result<(), UpdateError> {
     for &Move { object, source, destination } in moves {
-        let destination = Replica { replaces: Some(source), ..place_replica(update, destination, false)? };
+        let destination =
+            Replica { role: Role::Destination { source }, ..place_replica(update, destination, false)? };
         let object = update.record.find_object_mut(object).filter(|object| {
             object.list_copies().any(|copy| copy.id == source) && object.find_destination(source).is_none()
         });
         let object =
             object.ok_or_else(|| UpdateError::from_conflict("a source is not a member, or already moves"))?;
-        object.replicas.iter_mut().for_each(|replica| replica.is_leaving |= replica.id == source);
+        object.find_replica_mut(source).into_iter().for_each(|replica| replica.role = Role::Source);
         object.replicas.push(destination);
     }
     Ok(())

@@ -126,7 +126,7 @@ pub fn update_intent(
 fn dequeue_migration(update: &mut FileUpdate, id: MigrationId) -> Result<bool, StoreError> {
     let was_queued = update.record.queued_migrations.extract_if(.., |queued| *queued == id).count() > 0;
     if was_queued {
-        let priority = load_report(update, id)?.intent.priority;
+        let priority = load_report(update, id)?.intent.get_priority();
         QUEUED_MIGRATIONS.delete_row(update.transaction, &(priority as u8, id));
         update.counters.queued_migration_count -= 1;
     }

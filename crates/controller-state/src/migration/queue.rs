@@ -3,12 +3,11 @@
 use stripefs_consensus::Transaction;
 use stripefs_layout::{FileId, MigrationId};
 use stripefs_protocol::metadata::{MetadataError, MigrationPhase, StartMigration};
-use stripefs_protocol::storage::CopyPriority;
 
 use crate::UpdateError;
 use crate::command::namespace::check_placement;
 use crate::record::tables::{ENDED_MIGRATIONS, MIGRATIONS, QUEUED_MIGRATIONS};
-use crate::record::{FileUpdate, MigrationIntent, MigrationRecord};
+use crate::record::{FileUpdate, MigrationIntent, MigrationKind, MigrationRecord};
 
 const MAX_QUEUED_MIGRATIONS_PER_FILE: usize = 256;
 
@@ -21,13 +20,12 @@ pub fn start_migration(
     if let Some(changes) = &request.restriping {
         FileUpdate::load(transaction, request.file)?.record.get_striping().change_components(changes)?;
     }
-    let intent = MigrationIntent {
-        restriping: request.restriping.clone(),
-        placement: request.placement.clone(),
-        bandwidth_limit: request.bandwidth_limit,
-        ..MigrationIntent::new(CopyPriority::Rebalance)
+    let placement = request.placement.clone();
+    let kind = match request.restriping.clone() {
+        Some(changes) => MigrationKind::Restripe { changes, placement },
+        None => MigrationKind::Migrate(placement),
     };
-    queue_intent(transaction, request.file, intent)
+    queue_intent(transaction, request.file, MigrationIntent::new(kind, request.bandwidth_limit))
 }
 
 pub(crate) fn queue_intent(
@@ -65,7 +63,7 @@ pub(super) fn create_migration(update: &mut FileUpdate, intent: MigrationIntent)
 }
 
 pub(crate) fn enqueue_migration(update: &mut FileUpdate, intent: MigrationIntent) -> MigrationId {
-    let (priority, id) = (intent.priority, create_migration(update, intent));
+    let (priority, id) = (intent.get_priority(), create_migration(update, intent));
     QUEUED_MIGRATIONS.put_row(update.transaction, &(priority as u8, id), &update.file);
     update.record.queued_migrations.push(id);
     update.counters.queued_migration_count += 1;

@@ -1,13 +1,13 @@
 //! Removes the sources from all write sets and raises the generation, in one command.
 
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{Epoch, Generation, ObjectId, Placement, ReplicaId};
+use stripefs_layout::{Epoch, Generation, ObjectId, ReplicaId};
 
 use super::{get_unswapped_migration, update_report};
 use crate::UpdateError;
 use crate::command::object::{get_object_in_epoch, is_write_set_unchanged, start_epoch};
 use crate::error::check_condition;
-use crate::record::{FileUpdate, ObjectRecord, Replica, WriteSet};
+use crate::record::{FileUpdate, ObjectRecord, Replica, Role, WriteSet};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObjectSwap {
@@ -18,7 +18,7 @@ pub struct ObjectSwap {
 }
 
 pub fn is_moving(object: &ObjectRecord) -> bool {
-    object.list_copies().any(|replica| replica.is_leaving)
+    object.list_copies().any(|replica| replica.is_leaving())
 }
 
 pub fn list_final_members(object: &ObjectRecord) -> impl Iterator<Item = &Replica> {
@@ -27,7 +27,7 @@ pub fn list_final_members(object: &ObjectRecord) -> impl Iterator<Item = &Replic
 
 /// Returns whether every leaving member has a destination that is a complete member of an active epoch.
 pub fn is_ready_to_swap(object: &ObjectRecord) -> bool {
-    object.list_copies().filter(|copy| copy.is_leaving).all(|source| {
+    object.list_copies().filter(|copy| copy.is_leaving()).all(|source| {
         object.is_activated
             && object.find_destination(source.id).is_some_and(|destination| destination.is_complete)
     })
@@ -78,8 +78,11 @@ fn commit_swap(update: &mut FileUpdate, swaps: &[ObjectSwap], moved_bytes: u64) 
         let mut members: Vec<_> = list_final_members(object).map(|member| member.id).collect();
         members.sort_by_key(|&member| member != swap.primary);
         for replica in &mut object.replicas {
-            replica.is_abandoned |= replica.is_leaving;
-            replica.replaces = None;
+            replica.role = match replica.role {
+                Role::Source => Role::Abandoned { was_source: true },
+                Role::Destination { .. } => Role::Copy,
+                role => role,
+            };
         }
         start_epoch(update.transaction, object, WriteSet { epoch, members, is_read_only: false })?;
     }
@@ -88,9 +91,9 @@ fn commit_swap(update: &mut FileUpdate, swaps: &[ObjectSwap], moved_bytes: u64) 
     let generation = update.record.generation.get_next();
     let migration = get_unswapped_migration(&mut update.record)?;
     migration.swap_generation = Some(generation);
-    let (id, placement) = (migration.id, migration.intent.placement.clone());
+    let (id, placement) = (migration.id, migration.intent.get_placement().cloned());
     update.record.generation = generation;
-    if placement != Placement::default() {
+    if let Some(placement) = placement {
         let mut striping = update.record.get_striping().into_owned();
         striping.placement = placement;
         update.record.set_striping(striping);

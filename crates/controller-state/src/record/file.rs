@@ -5,16 +5,13 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{
-    ComponentChange, DEFAULT_COPY_COUNT, FileId, Generation, Layout, MigrationId, ObjectId, Placement,
-    Striping, Timestamp,
+    DEFAULT_COPY_COUNT, FileId, Generation, Layout, MigrationId, ObjectId, Placement, Striping, Timestamp,
 };
-use stripefs_protocol::metadata::{MigrationPhase, SlowdownBudget};
+use stripefs_protocol::metadata::MigrationPhase;
 use stripefs_protocol::object::GenerationChange;
-use stripefs_protocol::storage::CopyPriority;
 
-use super::{BackingRecord, ObjectRecord};
-use crate::record::archive::{ArchiveJob, ArchiveRecord};
-use crate::record::rebalance::PlannedMove;
+use super::{BackingRecord, MigrationIntent, ObjectRecord};
+use crate::record::archive::ArchiveRecord;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SealState {
@@ -22,37 +19,6 @@ pub enum SealState {
     /// No client gets the layout until the objects have reported their sizes and times.
     Sealing,
     Sealed,
-}
-
-/// What a migration was asked to do.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MigrationIntent {
-    /// `Drain` moves the replicas on draining servers; any other value moves `moves`, or else all replicas.
-    pub priority: CopyPriority,
-    /// What a rebalance has planned.
-    pub moves: Vec<PlannedMove>,
-    pub archive_job: Option<ArchiveJob>,
-    pub is_paused: bool,
-    pub placement: Placement,
-    /// Makes the migration a restripe.
-    pub restriping: Option<Vec<ComponentChange>>,
-    pub bandwidth_limit: Option<u64>,
-    pub slowdown_budget: Option<SlowdownBudget>,
-}
-
-impl MigrationIntent {
-    pub fn new(priority: CopyPriority) -> Self {
-        Self {
-            priority,
-            restriping: None,
-            moves: Vec::new(),
-            archive_job: None,
-            is_paused: false,
-            placement: Placement::default(),
-            bandwidth_limit: None,
-            slowdown_budget: None,
-        }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -142,13 +108,9 @@ impl FileRecord {
 
     /// Returns the constraints for new replicas: the running migration's if it has any, else the file's.
     pub fn get_placement(&self) -> Placement {
-        let requested = self.migration.as_ref().map(|migration| &migration.intent.placement);
+        let requested = self.migration.as_ref().and_then(|migration| migration.intent.get_placement());
         let stored = self.striping.as_ref().map(|striping| &striping.placement);
-        requested
-            .filter(|placement| **placement != Placement::default())
-            .or(stored)
-            .cloned()
-            .unwrap_or_default()
+        requested.or(stored).cloned().unwrap_or_default()
     }
 
     pub fn get_layout(&self) -> Layout {

@@ -3,47 +3,10 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{Epoch, FileId, ObjectId, ReplicaId, Stripe, TargetId, Timestamp};
+use stripefs_layout::{Epoch, FileId, ObjectId, ReplicaId, Stripe, Timestamp};
 use stripefs_protocol::object::ObjectIdentity;
 
-use super::Freeze;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Replica {
-    pub id: ReplicaId,
-    pub target: TargetId,
-    /// The controller has not seen the replica exist, so it may be created.
-    pub is_new: bool,
-    /// A member that holds every committed version, unless its disk was rolled back after the object's epoch.
-    pub is_complete: bool,
-    /// Stands in for a failed replica, and has never been complete.
-    pub is_replacement: bool,
-    /// Never joins a write set again. It is kept as a source until the write set is complete.
-    pub is_abandoned: bool,
-    /// A migration moves, or has moved, this replica away.
-    pub is_leaving: bool,
-    /// For a migration destination: the member whose position it takes at the swap.
-    pub replaces: Option<ReplicaId>,
-}
-
-impl Replica {
-    pub fn new(id: ReplicaId, target: TargetId) -> Self {
-        Self {
-            id,
-            target,
-            is_new: true,
-            is_complete: false,
-            is_replacement: false,
-            is_abandoned: false,
-            is_leaving: false,
-            replaces: None,
-        }
-    }
-
-    pub fn is_destination(&self) -> bool {
-        self.replaces.is_some()
-    }
-}
+use super::{Freeze, Replica};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteSet {
@@ -124,7 +87,7 @@ impl ObjectRecord {
     }
 
     pub fn find_destination(&self, source: ReplicaId) -> Option<&Replica> {
-        self.replicas.iter().find(|replica| replica.replaces == Some(source))
+        self.replicas.iter().find(|replica| replica.get_source() == Some(source))
     }
 
     /// Returns the replicas that have left the write set, or no longer are destinations.

@@ -37,7 +37,7 @@ impl IndexEntries {
             let replicas = object.replicas.iter();
             entries
                 .replicas
-                .extend(replicas.map(|replica| ((replica.target, replica.id), replica.is_leaving)));
+                .extend(replicas.map(|replica| ((replica.target, replica.id), replica.is_leaving())));
             if object.is_degraded(record.get_copy_count()) {
                 entries.degraded_object_count += 1;
             } else {

@@ -102,7 +102,10 @@ fn list_migrations(view: &dyn View) -> Result<Vec<MigrationId>, StoreError> {
     let mut ids = Vec::new();
     let mut add_migration = |id| {
         ids.extend(
-            MIGRATIONS.get_row(view, &id)?.filter(|report| !report.intent.moves.is_empty()).map(|_| id),
+            MIGRATIONS
+                .get_row(view, &id)?
+                .filter(|report| !report.intent.get_planned_moves().is_empty())
+                .map(|_| id),
         );
         Ok::<_, StoreError>(())
     };
@@ -215,7 +218,8 @@ fn plan_command(
         }
         let Some(record) = FILES.get_row(view, &identity.file)? else { continue };
         let queued = find_queued_rebalance(view, &record)?;
-        let mut earlier_moves = queued.map(|(_, report)| report.intent.moves).unwrap_or_default();
+        let mut earlier_moves =
+            queued.map(|(_, report)| report.intent.get_planned_moves().to_vec()).unwrap_or_default();
         earlier_moves.extend(moves.get(&identity.file).into_iter().flatten());
         let (cluster, seed) = (controller.cluster.read(), hash_pair(0, replica.0));
         if let Some(planned) =

@@ -147,11 +147,11 @@ impl Reconciler {
         moves: Vec<Move>,
     ) -> Option<MigrationChange> {
         let (record, admission) = (step.record, &mut self.migration.admission);
-        if admission.needs_request(intent.priority) {
+        if admission.needs_request(intent.get_priority()) {
             let targets = moves.iter().filter_map(|planned| {
                 Some([record.find_object(planned.object)?.get_primary().target, planned.destination])
             });
-            let request = build_request(record, intent.priority, targets.flatten());
+            let request = build_request(record, intent.get_priority(), targets.flatten());
             admission.request_slots(step, request, self.scan_permit.as_ref(), Event::MigrationSlots);
         }
         if let Some(reason) = admission.get_wait_reason() {
@@ -180,7 +180,7 @@ impl Reconciler {
         };
         // It was resumed, or an earlier leader admitted it.
         if !self.migration.admission.is_admitted() {
-            let request = build_request(record, migration.intent.priority, targets().flatten());
+            let request = build_request(record, migration.intent.get_priority(), targets().flatten());
             self.migration.admission = Admission::Admitted(step.controller.slots.take_slots(request));
         }
         if let Some(target) = targets().flatten().find(|&target| !cluster.is_available(target)) {

@@ -78,7 +78,7 @@ impl Reconciler {
     /// Starts the job at the head of the file's queue, and stops one that was paused or has ended.
     pub(super) fn start_archive_job(&mut self, step: &mut Step) {
         let queued = step.first_queued_migration.clone();
-        let queued = queued.and_then(|(id, intent)| Some((id, intent.archive_job.clone()?, intent)));
+        let queued = queued.and_then(|(id, intent)| Some((id, intent.get_archive_job()?.clone(), intent)));
         let id = queued.as_ref().map(|(id, ..)| *id);
         if self.job.migration != id {
             self.job = JobState { migration: id, ..JobState::default() };
@@ -110,9 +110,9 @@ impl Reconciler {
             state.admission = Admission::Unrequested;
             return Some(WaitReason::EarlierMigration(earlier.id));
         }
-        if state.admission.needs_request(intent.priority) {
+        if state.admission.needs_request(intent.get_priority()) {
             let targets = record.list_current_objects().map(|object| object.get_primary().target);
-            let mut request = build_request(record, intent.priority, targets);
+            let mut request = build_request(record, intent.get_priority(), targets);
             // A released file has no target, but the verifications of such files need a bound too.
             let ring = &step.cluster.ring;
             if request.targets.is_empty() && !ring.is_empty() {
@@ -156,7 +156,7 @@ impl Reconciler {
                 }
             }
         } else if let Some((id, intent)) = &step.first_queued_migration
-            && intent.restriping.is_some()
+            && intent.is_restripe()
         {
             let reason =
                 "the file is released; `setstripe` changes the striping that its restore uses".into();
@@ -219,10 +219,10 @@ impl Reconciler {
         let admission = &mut self.restore.admission;
         if pause.is_some() || are_all_failing {
             *admission = Admission::Unrequested;
-        } else if admission.needs_request(fill.intent.priority) {
+        } else if admission.needs_request(fill.intent.get_priority()) {
             let request = SlotRequest {
                 targets: record.list_current_objects().map(|object| object.get_primary().target).collect(),
-                priority: fill.intent.priority,
+                priority: fill.intent.get_priority(),
                 is_small: record.get_backed_bytes() <= SMALL_RESTORE_BYTES,
             };
             admission.request_slots(step, request, None, Event::RestoreSlots);

@@ -69,10 +69,10 @@ fn awaits_standby(step: &Step, object: &ObjectRecord) -> bool {
         elapsed.unwrap_or_else(|error| error.duration()) < controller.options.repair_grace_period
     });
     let may_return = |standby: &Replica| {
-        !standby.is_abandoned && !standby.is_replacement && !cluster.needs_repair(standby.target)
+        !standby.is_abandoned() && !standby.is_replacement && !cluster.needs_repair(standby.target)
     };
     // No standby is retired before the write set is complete, so waiting would hold up a drain.
-    let must_be_freed = |standby: &Replica| standby.is_leaving || cluster.is_draining(standby.target);
+    let must_be_freed = |standby: &Replica| standby.is_leaving() || cluster.is_draining(standby.target);
     let replacement_count = object.list_members().filter(|member| member.is_replacement).count();
     is_within_grace_period
         && object.list_standbys().filter(|standby| may_return(standby)).count() >= replacement_count
@@ -89,7 +89,7 @@ fn choose_priority(
     if replica.is_complete || !step.cluster.is_reachable(replica.target) {
         None
     } else if replica.is_destination() {
-        let priority = step.record.migration.as_ref().map(|migration| migration.intent.priority);
+        let priority = step.record.migration.as_ref().map(|migration| migration.intent.get_priority());
         priority.filter(|_| step.find_running_pause().is_none())
     } else if replica.id == object.get_primary().id {
         Some(CopyPriority::Blocking)

@@ -179,7 +179,7 @@ impl Reconciler {
             let call = FillObject {
                 primary,
                 generation,
-                priority: fill.intent.priority,
+                priority: fill.intent.get_priority(),
                 bandwidth_limit,
                 duration: CALL_DURATION,
             };

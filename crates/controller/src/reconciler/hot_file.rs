@@ -110,7 +110,7 @@ fn list_moves(record: &FileRecord) -> impl Iterator<Item = (&ObjectRecord, &Repl
 /// Returns the highest budget that was set for the migration, or for a drain that it serves.
 fn find_budget(step: &Step, migration: &RunningMigration) -> SlowdownBudget {
     let sources =
-        step.record.objects.iter().flat_map(ObjectRecord::list_copies).filter(|copy| copy.is_leaving);
+        step.record.objects.iter().flat_map(ObjectRecord::list_copies).filter(|copy| copy.is_leaving());
     let drain_budgets =
         sources.filter_map(|source| step.cluster.get_server(source.target).record.drain_budget);
     drain_budgets.chain(migration.intent.slowdown_budget).max().unwrap_or_default()
@@ -246,7 +246,7 @@ impl Reconciler {
         let reason =
             WaitReason::HotFile { server, slowdown_percent: (back_off.slowdown * 100.0) as u8, budget };
         let sources =
-            record.objects.iter().flat_map(ObjectRecord::list_copies).filter(|copy| copy.is_leaving);
+            record.objects.iter().flat_map(ObjectRecord::list_copies).filter(|copy| copy.is_leaving());
         let blocker = format!("migration {} waits because {reason}", migration.id);
         report_drain_blocker(step, &sources.map(|source| source.target).collect::<Vec<_>>(), &blocker);
         (self.migration.admission, self.migration.last_progress) = (Admission::Unrequested, step.now);

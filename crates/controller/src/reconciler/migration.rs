@@ -8,12 +8,11 @@ use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::migration::begin::create_drain_intent;
 use stripefs_controller_state::migration::mirror::list_unmirrored_destinations;
 use stripefs_controller_state::migration::swap::is_ready_to_swap;
-use stripefs_controller_state::record::{FileRecord, RunningMigration};
+use stripefs_controller_state::record::{FileRecord, MigrationKind, RunningMigration};
 use stripefs_layout::{BootTime, MigrationId, TargetId};
 use stripefs_planning::hash::hash_pair;
 use stripefs_planning::moves::{is_small_file, plan_moves, plan_swap};
 use stripefs_protocol::metadata::{ServerState, WaitReason};
-use stripefs_protocol::storage::CopyPriority;
 
 use super::admission::Admission;
 use super::hot_file::HotFileState;
@@ -100,7 +99,8 @@ impl Reconciler {
         }
         let queued = step.first_queued_migration.clone();
         let Some((id, intent)) = queued.filter(|(_, intent)| {
-            intent.restriping.is_none() && intent.archive_job.is_none() && !record.has_backing_work()
+            matches!(intent.kind, MigrationKind::Migrate(_) | MigrationKind::Rebalance(_))
+                && !record.has_backing_work()
         }) else {
             self.migration.admission = Admission::Unrequested;
             return None;
@@ -116,7 +116,9 @@ impl Reconciler {
             return None;
         }
         // Any other migration without a move has arrived, as far as the cluster has servers for it.
-        if (plan.moves.is_empty() && !intent.moves.is_empty()) || !plan.blocked_targets.is_empty() {
+        if (plan.moves.is_empty() && !intent.get_planned_moves().is_empty())
+            || !plan.blocked_targets.is_empty()
+        {
             // A restart must not abort the whole queue.
             if cluster.has_recent_outage(DESTINATION_TIMEOUT) {
                 self.migration.admission = Admission::Unrequested;
@@ -146,7 +148,7 @@ impl Reconciler {
         }
         let abort = |reason: &str| Some(MigrationChange::Abort { id: migration.id, reason: reason.into() });
         let lacks_destination = record.objects.iter().any(|object| {
-            object.list_copies().any(|copy| copy.is_leaving && object.find_destination(copy.id).is_none())
+            object.list_copies().any(|copy| copy.is_leaving() && object.find_destination(copy.id).is_none())
         });
         if lacks_destination {
             let seed = hash_pair(self.get_placement_seed(), migration.retry_count.into());
@@ -229,7 +231,7 @@ impl Reconciler {
 
 fn list_source_targets(record: &FileRecord) -> Vec<TargetId> {
     let copies = record.objects.iter().flat_map(|object| object.list_copies());
-    copies.filter(|copy| copy.is_leaving).map(|source| source.target).collect()
+    copies.filter(|copy| copy.is_leaving()).map(|source| source.target).collect()
 }
 
 /// Returns whether `migration` belongs to a drain, and all of its sources are back in service.
@@ -239,9 +241,9 @@ fn is_drain_cancelled(step: &Step, migration: &RunningMigration) -> bool {
         .objects
         .iter()
         .flat_map(|object| object.list_copies())
-        .filter(|copy| copy.is_leaving)
+        .filter(|copy| copy.is_leaving())
         .peekable();
-    migration.intent.priority == CopyPriority::Drain
+    migration.intent.kind == MigrationKind::Drain
         && sources.peek().is_some()
         && sources.all(|source| step.cluster.get_server(source.target).record.state == ServerState::Active)
 }

@@ -39,7 +39,7 @@ impl Reconciler {
     /// Returns whether the file must stay sealed for now.
     pub(super) fn plan_restripe(&mut self, step: &mut Step) -> bool {
         let (cluster, record) = (step.cluster, step.record);
-        let queued = step.first_queued_migration.clone().filter(|(_, intent)| intent.restriping.is_some());
+        let queued = step.first_queued_migration.clone().filter(|(_, intent)| intent.is_restripe());
         let is_ready = record.migration.is_none()
             && record.backing.is_none()
             && !record.has_backing_work()
@@ -104,12 +104,12 @@ impl Reconciler {
         }
         let state = &mut self.restripe;
         state.awaits_space = false;
-        if state.admission.needs_request(intent.priority) {
+        if state.admission.needs_request(intent.get_priority()) {
             // The size of an unsealed file is not known yet.
             let size = if record.is_immutable() { record.size } else { u64::MAX };
             let (plan, _) = create_plan((size, 0))?;
             let sources = record.objects.iter().map(|object| object.get_primary().target);
-            let request = build_request(record, intent.priority, sources.chain(plan.list_targets()));
+            let request = build_request(record, intent.get_priority(), sources.chain(plan.list_targets()));
             state.admission.request_slots(step, request, self.scan_permit.as_ref(), Event::RestripeSlots);
         }
         if let Some(reason) = state.admission.get_wait_reason() {

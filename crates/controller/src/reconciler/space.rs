@@ -140,7 +140,7 @@ impl Reconciler {
                 }
                 // A replacement that has left the write set has never held the whole object.
                 let is_whole_standby = !is_in_use && !replica.is_replacement && !replica.is_new;
-                if is_whole_standby || (is_in_use && (replica.is_leaving || object.freeze.is_some())) {
+                if is_whole_standby || (is_in_use && (replica.is_leaving() || object.freeze.is_some())) {
                     reservations.add_releasable_bytes(replica.target, required_bytes);
                 }
             }

@@ -175,7 +175,7 @@ impl Controller {
         };
         let wait_reason = self.find_wait_reason(view, counters, id, &record)?;
         let (copied_bytes, total_bytes, time_left) = match record.phase {
-            MigrationPhase::Copying if record.intent.archive_job.is_some() => {
+            MigrationPhase::Copying if record.intent.get_archive_job().is_some() => {
                 let total_bytes = FILES.get_row(view, &record.file)?.map_or(0, |file| file.stored_bytes);
                 (record.moved_bytes, total_bytes.max(record.moved_bytes), None)
             }
@@ -196,7 +196,7 @@ impl Controller {
         Ok(Ok(MigrationReport {
             id,
             file: record.file,
-            priority: record.intent.priority,
+            priority: record.intent.get_priority(),
             phase: record.phase,
             copied_bytes,
             total_bytes,
@@ -205,7 +205,7 @@ impl Controller {
             swap_time: record.swap_time,
             end_time: record.end_time,
             wait_reason,
-            archive_action: record.intent.archive_job.map(|job| job.get_action()),
+            archive_action: record.intent.get_archive_job().map(|job| job.get_action()),
             time_left,
         }))
     }

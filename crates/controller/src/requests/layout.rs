@@ -230,7 +230,7 @@ impl Controller {
                         0 => ReplicaRole::Primary,
                         _ if object.is_member(replica.id) => ReplicaRole::Backup,
                         _ if replica.is_destination() => ReplicaRole::Destination,
-                        _ if replica.is_abandoned => ReplicaRole::Retiring,
+                        _ if replica.is_abandoned() => ReplicaRole::Retiring,
                         _ => ReplicaRole::Standby,
                     },
                     is_complete: cluster.is_complete(object, replica) && !cluster.is_lost(replica.target),

@@ -9,7 +9,7 @@ use stripefs_controller_state::command::pause::find_pause;
 use stripefs_controller_state::command::rebalance::{RebalanceChange, load_status};
 use stripefs_controller_state::record::rebalance::Quotas;
 use stripefs_controller_state::record::tables::{Counters, FILES, TARGET_REPLICAS};
-use stripefs_controller_state::record::{FileRecord, MigrationRecord, ObjectRecord, Replica};
+use stripefs_controller_state::record::{FileRecord, MigrationKind, MigrationRecord, ObjectRecord, Replica};
 use stripefs_layout::{MigrationId, Placement, ReplicaId, TargetId};
 use stripefs_planning::balance::plan_balance;
 use stripefs_planning::cluster::ClusterMap;
@@ -18,7 +18,7 @@ use stripefs_planning::object_sizes::ObjectSizes;
 use stripefs_planning::placement::Candidates;
 use stripefs_planning::trust::can_fence_write_set;
 use stripefs_protocol::metadata::*;
-use stripefs_protocol::storage::{CompareReplicas, CopyPriority};
+use stripefs_protocol::storage::CompareReplicas;
 use stripefs_rpc::Lane;
 
 use super::consistency::KnownDamage;
@@ -58,11 +58,9 @@ impl Controller {
     ) -> Result<Option<WaitReason>, StoreError> {
         let get_published = || {
             let mailbox = self.mailboxes.lock().get(&report.file)?.clone();
-            match &report.intent {
-                intent if intent.archive_job.is_some() => mailbox.job_wait_reason.lock().clone(),
-                intent if intent.priority == CopyPriority::Restore => {
-                    mailbox.restore_wait_reason.lock().clone()
-                }
+            match report.intent.kind {
+                MigrationKind::Job(_) => mailbox.job_wait_reason.lock().clone(),
+                MigrationKind::Restore => mailbox.restore_wait_reason.lock().clone(),
                 _ => mailbox.wait_reason.lock().clone(),
             }
         };
@@ -76,7 +74,7 @@ impl Controller {
                     record
                         .get_fill()
                         .or(record.migration.as_ref())
-                        .filter(|_| report.intent.archive_job.is_none())
+                        .filter(|_| report.intent.get_archive_job().is_none())
                         .map(|running| running.id)
                         .or(record.queued_migrations.first().copied())
                 });

@@ -1,0 +1,160 @@
+//! What a migration was asked to do.
+
+use serde::{Deserialize, Serialize};
+use stripefs_layout::{ComponentChange, Placement};
+use stripefs_protocol::metadata::SlowdownBudget;
+use stripefs_protocol::storage::CopyPriority;
+
+use super::archive::ArchiveJob;
+use super::rebalance::PlannedMove;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MigrationKind {
+    /// Moves the replicas on draining servers.
+    Drain,
+    Rebalance(Vec<PlannedMove>),
+    /// Moves all replicas. The default placement keeps the file's.
+    Migrate(Placement),
+    Restripe {
+        changes: Vec<ComponentChange>,
+        placement: Placement,
+    },
+    /// Archives or releases the file.
+    Job(ArchiveJob),
+    Restore,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredIntent", into = "StoredIntent")]
+pub struct MigrationIntent {
+    pub kind: MigrationKind,
+    pub is_paused: bool,
+    pub bandwidth_limit: Option<u64>,
+    pub slowdown_budget: Option<SlowdownBudget>,
+}
+
+impl MigrationIntent {
+    pub fn new(kind: MigrationKind, bandwidth_limit: Option<u64>) -> Self {
+        Self { kind, is_paused: false, bandwidth_limit, slowdown_budget: None }
+    }
+
+    pub fn get_priority(&self) -> CopyPriority {
+        match self.kind {
+            MigrationKind::Drain => CopyPriority::Drain,
+            MigrationKind::Restore => CopyPriority::Restore,
+            _ => CopyPriority::Rebalance,
+        }
+    }
+
+    /// Returns the placement that replaces the file's, if there is one.
+    pub fn get_placement(&self) -> Option<&Placement> {
+        match &self.kind {
+            MigrationKind::Migrate(placement) | MigrationKind::Restripe { placement, .. } => {
+                Some(placement).filter(|placement| **placement != Placement::default())
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns nothing unless the migration belongs to a rebalance.
+    pub fn get_planned_moves(&self) -> &[PlannedMove] {
+        if let MigrationKind::Rebalance(moves) = &self.kind { moves } else { &[] }
+    }
+
+    pub fn get_archive_job(&self) -> Option<&ArchiveJob> {
+        if let MigrationKind::Job(job) = &self.kind { Some(job) } else { None }
+    }
+
+    /// Returns whether the migration replaces the file's objects.
+    pub fn is_restripe(&self) -> bool {
+        matches!(self.kind, MigrationKind::Restripe { .. })
+    }
+}
+
+/// Format version 1 starts with a [`CopyPriority`], so its variants come first.
+#[derive(Serialize, Deserialize)]
+enum StoredIntent {
+    Blocking(Version1Intent),
+    Forced(Version1Intent),
+    Repair(Version1Intent),
+    Restore(Version1Intent),
+    Drain(Version1Intent),
+    Rebalance(Version1Intent),
+    Version2 {
+        kind: MigrationKind,
+        is_paused: bool,
+        bandwidth_limit: Option<u64>,
+        slowdown_budget: Option<SlowdownBudget>,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Version1Intent {
+    moves: Vec<PlannedMove>,
+    archive_job: Option<ArchiveJob>,
+    is_paused: bool,
+    placement: Placement,
+    restriping: Option<Vec<ComponentChange>>,
+    bandwidth_limit: Option<u64>,
+    slowdown_budget: Option<SlowdownBudget>,
+}
+
+impl From<MigrationIntent> for StoredIntent {
+    fn from(MigrationIntent { kind, is_paused, bandwidth_limit, slowdown_budget }: MigrationIntent) -> Self {
+        Self::Version2 { kind, is_paused, bandwidth_limit, slowdown_budget }
+    }
+}
+
+impl From<StoredIntent> for MigrationIntent {
+    fn from(stored: StoredIntent) -> Self {
+        let (kind, old) = match stored {
+            StoredIntent::Version2 { kind, is_paused, bandwidth_limit, slowdown_budget } => {
+                return Self { kind, is_paused, bandwidth_limit, slowdown_budget };
+            }
+            StoredIntent::Drain(old) => (Some(MigrationKind::Drain), old),
+            StoredIntent::Restore(old) => (Some(MigrationKind::Restore), old),
+            StoredIntent::Blocking(old)
+            | StoredIntent::Forced(old)
+            | StoredIntent::Repair(old)
+            | StoredIntent::Rebalance(old) => (None, old),
+        };
+        let Version1Intent { is_paused, bandwidth_limit, slowdown_budget, placement, moves, .. } = old;
+        let kind = kind.unwrap_or(match (old.archive_job, old.restriping) {
+            (Some(job), _) => MigrationKind::Job(job),
+            (None, Some(changes)) => MigrationKind::Restripe { changes, placement },
+            (None, None) if moves.is_empty() => MigrationKind::Migrate(placement),
+            (None, None) => MigrationKind::Rebalance(moves),
+        });
+        Self { kind, is_paused, bandwidth_limit, slowdown_budget }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stripefs_consensus::{decode_value, encode_value};
+    use stripefs_layout::{ReplicaId, TargetId};
+
+    use super::*;
+
+    #[test]
+    fn version_1_intents_keep_their_meaning_and_their_queue() {
+        let planned = PlannedMove { source: ReplicaId(7), destination: TargetId(2), stored_bytes: 9 };
+        let placement = Placement { pool: Some("p".into()), ..Placement::default() };
+        let restripe = MigrationKind::Restripe { changes: Vec::new(), placement: placement.clone() };
+        // Each is paused, and has a bandwidth limit of 3.
+        let cases: [(&[u8], _); 6] = [
+            (&[3, 0, 0, 1, 0, 0, 0, 0, 1, 3, 0], MigrationKind::Restore),
+            (&[4, 0, 0, 1, 0, 0, 0, 0, 1, 3, 0], MigrationKind::Drain),
+            (&[5, 1, 7, 2, 9, 0, 1, 0, 0, 0, 0, 1, 3, 0], MigrationKind::Rebalance(vec![planned])),
+            (&[5, 0, 1, 1, 1, 0, 0, 0, 0, 1, 3, 0], MigrationKind::Job(ArchiveJob::Release)),
+            (&[5, 0, 0, 1, 1, 1, b'p', 0, 0, 0, 1, 3, 0], MigrationKind::Migrate(placement)),
+            (&[5, 0, 0, 1, 1, 1, b'p', 0, 0, 1, 0, 1, 3, 0], restripe),
+        ];
+        for (bytes, kind) in cases {
+            let expected = MigrationIntent { is_paused: true, ..MigrationIntent::new(kind, Some(3)) };
+            assert_eq!(decode_value(bytes), Ok(expected.clone()));
+            assert_eq!(expected.get_priority() as u8, bytes[0], "the key of `QUEUED_MIGRATIONS`");
+            assert_eq!(decode_value(&encode_value(&expected)), Ok(expected));
+        }
+    }
+}
