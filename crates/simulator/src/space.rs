@@ -154,6 +154,12 @@ impl FillRound<'_, '_> {
         let fillers = (0..random.draw_number(1..=5)).map(|index| Filler::create(client, random, index));
         let fillers = try_join_all(fillers).await.map_err(convert_error)?;
         cluster.shrink_disks(random.draw_number(5..=12) * MIB);
+        if random.draw_bool(0.5) {
+            // Both members of some objects then fill up at the same time, while other disks have room.
+            for disk in cluster.machines.lock()[..2].iter().flat_map(|machine| &machine.disks) {
+                disk.store.set_capacity(disk.get_usage().stored_bytes + 3 * MIB / 2);
+            }
+        }
         cluster.executor.sleep(REPORT_DELAY).await;
 
         let (has_ended, restarts_server) = (AtomicBool::new(false), random.draw_bool(0.3));

@@ -254,7 +254,9 @@ fn stop_and_destroy_checks_follow_the_copies() {
     cluster.run_command("server add");
     cluster.run_command("server drain --wait 0-1");
     assert_eq!(check("safe-to-destroy 0-1"), "safe to destroy\n");
-    assert_eq!(check("ok-to-stop 2-3"), "ok to stop\n");
+    assert_eq!(check("ok-to-stop 2"), "ok to stop\n");
+    // Only one other server is active, and the drained ones take no data.
+    assert_contains(&check("ok-to-stop 2-3"), "too few other failure domains");
     cluster.run_command("cluster kill storage-0 storage-1 storage-4");
     wait_until("the last copies are known", || check("ok-to-stop 2-3").contains("no other available server"));
     cluster.run_command("cluster start storage-4");
