@@ -23,6 +23,7 @@ pub enum LeaseDefect {
     SkipRecallWait,
     SkipGracePeriod,
     SkipEvictionWait,
+    SkipPageRecallWait,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

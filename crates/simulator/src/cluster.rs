@@ -18,7 +18,7 @@ use stripefs_metadata::{
 use stripefs_planning::cluster::SpaceDefect;
 use stripefs_protocol::archive::TierLocation;
 use stripefs_rpc::MetadataClient;
-use stripefs_storage::{StorageOptions, StorageServer};
+use stripefs_storage::{PageLeaseDefect, StorageOptions, StorageServer};
 
 use crate::administration::archive::HEALTHY_TIER;
 use crate::platform::{Disk, DiskObserver, Executor, Host, Network, Process, Random};
@@ -161,6 +161,7 @@ impl Cluster {
         let lease_defect = match self.defect {
             Some(Defect::SkipLeaseRecallWait) => Some(LeaseDefect::SkipRecallWait),
             Some(Defect::SkipLeaseGracePeriod) => Some(LeaseDefect::SkipGracePeriod),
+            Some(Defect::SkipLeaderPageRecallWait) => Some(LeaseDefect::SkipPageRecallWait),
             Some(Defect::SkipEvictionWait) => Some(LeaseDefect::SkipEvictionWait),
             _ => None,
         };
@@ -192,6 +193,12 @@ impl Cluster {
                 }
                 _ => None,
             },
+            page_lease_defect: match self.defect {
+                Some(Defect::SkipPageRecallWait) => Some(PageLeaseDefect::SkipRecallWait),
+                Some(Defect::SkipSubscriptionHandover) => Some(PageLeaseDefect::SkipHandover),
+                Some(Defect::SkipChangeLog) => Some(PageLeaseDefect::SkipChangeLog),
+                _ => None,
+            },
             tier_opener: TierOpener::from_tier(Arc::new(self.tier.clone())),
             ..StorageOptions::new(name, host.get_address())
         };
@@ -217,10 +224,16 @@ impl Cluster {
     }
 
     pub fn start_client(&self, host: Host, wait_policy: WaitPolicy) -> Client {
-        let process = self.start_process(host);
+        self.start_process(host);
+        self.add_client(host, wait_policy, None)
+    }
+
+    /// Starts another client in the process of `host`.
+    pub fn add_client(&self, host: Host, wait_policy: WaitPolicy, mount_point: Option<String>) -> Client {
+        let process = self.get_process(host);
         let transport = self.network.create_transport(host, &process);
         let description =
-            ClientDescription { host_name: format!("{host:?}"), ..ClientDescription::default() };
+            ClientDescription { host_name: format!("{host:?}"), mount_point, ..ClientDescription::default() };
         let options = SessionOptions { wait_policy, description, uid: Some(0), job: None };
         let client = Client::start(
             process.get_runtime(),

@@ -53,6 +53,10 @@ pub enum Defect {
     SkipChunkVerification,
     SkipOutageSurvey,
     SkipServerDiscovery,
+    SkipLeaderPageRecallWait,
+    SkipPageRecallWait,
+    SkipSubscriptionHandover,
+    SkipChangeLog,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -16,6 +16,8 @@ pub enum Violation {
     NotLinearizable(String),
     #[error("wrong size: {0}")]
     WrongSize(String),
+    #[error("a mount caches what a returned change has replaced: {0}")]
+    StalePage(String),
     #[error("stale metadata: {0}")]
     StaleMetadata(String),
     #[error("a lock did not exclude another writer: {0}")]

@@ -26,6 +26,8 @@ use crate::{Options, Violation};
 pub(crate) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(180);
 /// Copying a file of several MiB at the lowest bandwidth limit takes minutes, and such migrations queue.
 const MIGRATION_TIMEOUT: Duration = Duration::from_secs(3600);
+/// Observations of caches can all overlap, and the checker limits the number of concurrent calls.
+const OBSERVATIONS_PER_CHECK: usize = 48;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) fn start_scenario(executor: &Arc<Executor>, recorder: &Arc<Recorder>, options: Options) {
@@ -237,7 +239,14 @@ impl Scenario {
     }
 
     fn check_histories(&self) -> Result<(), Violation> {
-        self.workload.files.lock().iter().try_for_each(|file| check_history(file.id, &file.events.lock()))
+        self.workload.files.lock().iter().try_for_each(|file| {
+            let (events, observations) = (file.events.lock(), file.cache_observations.lock());
+            check_history(file.id, &events)?;
+            let mut groups = observations.chunks(OBSERVATIONS_PER_CHECK);
+            groups
+                .try_for_each(|group| check_history(file.id, &[&events[..], group].concat()))
+                .map_err(|violation| Violation::StalePage(violation.to_string()))
+        })
     }
 
     async fn wait_for_convergence(&self) -> Result<(), Violation> {

@@ -133,3 +133,23 @@ fn a_pool_that_ignores_deletions_is_found() {
         matches!(violation, Violation::FullAfterDeletion(_))
     });
 }
+
+fn is_stale_page(violation: &Violation) -> bool {
+    matches!(violation, Violation::StalePage(_))
+}
+
+#[test]
+fn a_change_that_does_not_wait_for_page_leases_leaves_stale_pages() {
+    assert_defect_is_found(Defect::SkipLeaderPageRecallWait, None, is_stale_page);
+    assert_defect_is_found(Defect::SkipPageRecallWait, None, is_stale_page);
+}
+
+#[test]
+fn a_primary_that_forgets_subscriptions_leaves_stale_pages() {
+    assert_defect_is_found(Defect::SkipSubscriptionHandover, None, is_stale_page);
+}
+
+#[test]
+fn a_change_that_only_its_writer_recalls_leaves_stale_pages() {
+    assert_defect_is_found(Defect::SkipChangeLog, Some(Fault::BrokenLink), is_stale_page);
+}

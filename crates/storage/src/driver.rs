@@ -16,7 +16,7 @@ use crate::backing::BackedObject;
 use crate::client_requests::Token;
 use crate::copy::{CatchUpProgress, Subscribers};
 use crate::io_class::RecordLoad;
-use crate::page_leases::{ServerStart, Subscriptions};
+use crate::page_leases::Subscriptions;
 use crate::target::{Slot, SlotState, Target};
 
 /// A loaded replica.
@@ -57,10 +57,11 @@ impl Driver {
             replica: Replica::new(options, state),
             conditions: Conditions::default(),
             subscribers: Subscribers::default(),
-            subscriptions: Subscriptions::new(ServerStart {
-                registration: target.node.registration,
-                time: target.node.start_time,
-            }),
+            subscriptions: Subscriptions::new(
+                &target.node.options,
+                target.node.registration,
+                target.node.start_time,
+            ),
             catch_up: None,
             backing: None,
             written_bytes: 0,

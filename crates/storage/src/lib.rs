@@ -27,6 +27,6 @@ mod target;
 mod traffic;
 mod uncommitted;
 
-pub use options::StorageOptions;
+pub use options::{PageLeaseDefect, StorageOptions};
 pub use server::{StartError, StorageServer};
 pub use stripefs_replication::Defect;

@@ -33,6 +33,18 @@ pub struct StorageOptions {
     pub tier_opener: TierOpener,
     /// For testing the checkers; see [`Defect`].
     pub defect: Option<Defect>,
+    pub page_lease_defect: Option<PageLeaseDefect>,
+}
+
+/// A rule of page leases to break, which tests the checkers. It has no effect without the feature `fault-injection`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PageLeaseDefect {
+    /// A coordinator answers a writer before the holders have acknowledged.
+    SkipRecallWait,
+    /// A new primary does not learn the subscriptions of the old one.
+    SkipHandover,
+    /// A primary does not remember the changes that a dead writer has not published.
+    SkipChangeLog,
 }
 
 impl StorageOptions {
@@ -52,6 +64,11 @@ impl StorageOptions {
             scrub_rate: 16 * MIB,
             tier_opener: TierOpener::default(),
             defect: None,
+            page_lease_defect: None,
         }
+    }
+
+    pub(crate) fn has_defect(&self, defect: PageLeaseDefect) -> bool {
+        cfg!(feature = "fault-injection") && self.page_lease_defect == Some(defect)
     }
 }

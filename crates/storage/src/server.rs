@@ -67,7 +67,7 @@ impl StorageServer {
         let coordinator = CoordinatorId { address: options.address, registration: registration.epoch };
         let node = Arc::new(Node {
             start_time,
-            coordinators: Coordinators::new(runtime.clone(), coordinator),
+            coordinators: Coordinators::new(runtime.clone(), coordinator, &options),
             runtime: runtime.clone(),
             transport,
             link: Link::start(&runtime, options.bandwidth_limit),

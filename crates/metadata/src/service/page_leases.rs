@@ -9,6 +9,7 @@ use stripefs_protocol::metadata::{AcquirePageLease, LayoutGrant, WaitForPageReca
 
 use super::Leader;
 use super::grants::build_layout_request;
+use crate::LeaseDefect;
 use crate::failure::Result;
 
 /// Most recalls take a round trip. The interval grows with the wait, so that many waiters cost little.
@@ -61,7 +62,7 @@ impl Leader {
                 table.recall_page_leases(file, generation, session);
                 table.has_pending_page_recall(file, session, now)
             });
-            if !is_pending {
+            if !is_pending || self.leases.defect == Some(LeaseDefect::SkipPageRecallWait) {
                 // A later leader may have extended a lease that has expired here.
                 return self.confirm_term().await;
             }

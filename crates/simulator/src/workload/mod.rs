@@ -1,6 +1,7 @@
 //! What the clients do. To add a kind of call, extend [`CallKind`], its weights and `run_call`.
 
 pub(crate) mod eviction;
+mod mount;
 pub(crate) mod namespace;
 
 use std::ops::Range;
@@ -61,6 +62,8 @@ pub(crate) struct TestFile {
     pub name: String,
     pub copy_count: AtomicU8,
     pub events: Mutex<Vec<Event>>,
+    /// What the kernels of mounts had cached.
+    pub cache_observations: Mutex<Vec<Event>>,
     /// Set before the unlink is sent.
     pub is_unlinked: AtomicBool,
     /// While set, clients keep their handles but start no mutation.
@@ -84,6 +87,8 @@ pub(crate) struct Workload {
     /// While set, every call must succeed within 5 s.
     pub is_single_fault: AtomicBool,
     pub is_stopping: AtomicBool,
+    /// Each client machine also runs a mount.
+    has_mounts: bool,
     /// Each worker holds a clone.
     worker_token: Arc<()>,
     next_cell: AtomicU32,
@@ -113,6 +118,7 @@ impl Workload {
     pub fn new(cluster: Arc<Cluster>) -> Arc<Self> {
         let (files, is_single_fault, is_stopping, worker_token) = Default::default();
         Arc::new(Self {
+            has_mounts: cluster.get_random().draw_bool(0.5),
             cluster,
             files,
             directory: OnceLock::new(),
@@ -163,6 +169,7 @@ impl Workload {
             name,
             copy_count: copy_count.into(),
             events: Mutex::default(),
+            cache_observations: Mutex::default(),
             is_unlinked: false.into(),
             are_mutations_paused: false.into(),
             is_read_mostly: random.draw_bool(0.3),
@@ -180,6 +187,15 @@ impl Workload {
         let wait_policy = *random.choose_item(&[WaitPolicy::Timeout, WaitPolicy::Forever]);
         let client = self.cluster.start_client(Host::Client(index), wait_policy);
         let process = self.cluster.get_process(Host::Client(index));
+        if self.has_mounts {
+            let mount = self.cluster.add_client(Host::Client(index), wait_policy, Some("/mount".into()));
+            let (workload, worker_token) = (self.clone(), self.worker_token.clone());
+            process.spawn_task(async move {
+                workload.run_mount(&mount, wait_policy).await;
+                _ = mount.close().await;
+                drop(worker_token);
+            });
+        }
         let client = Arc::new(client);
         let counter = self.counter.lock().clone();
         let last_index = random.draw_number(1..=2) + usize::from(counter.is_some());

@@ -14,7 +14,9 @@ use parking_lot::Mutex;
 use stripefs_client::{Client, Error, File, PageCache, PageLease, PageLeaseLevel, PageRecall, WaitPolicy};
 use stripefs_protocol::timing::{PAGE_LEASE_DURATION, PAGE_LEASE_MARGIN, WORKER_HEARTBEAT_INTERVAL};
 
-use super::{CELL_COUNT, READ_MASK, READ_WEIGHTS, READ_WRITE_MASK, ROOT_USER, TestFile, Workload, convert_to_bytes};
+use super::{
+    CELL_COUNT, READ_MASK, READ_WEIGHTS, READ_WRITE_MASK, ROOT_USER, TestFile, Workload, convert_to_bytes,
+};
 use crate::history::{CELL_SIZE, Cell, Event, Operation, decode_cells};
 use crate::platform::{Host, Time};
 
@@ -76,14 +78,20 @@ impl Inode {
     async fn apply_recall(&self, recall: PageRecall) {
         let cluster = &self.workload.cluster;
         tracing::info!("file {} applies {recall:?}", self.file.id);
-        cluster.recorder.count_event("page recall", format_args!("{}", if recall.is_lost { "Lost" } else { "Changed" }));
+        cluster
+            .recorder
+            .count_event("page recall", format_args!("{}", if recall.is_lost { "Lost" } else { "Changed" }));
         cluster.sleep_randomly(0.01..5.0).await;
         if recall.is_lost {
             return self.content.lock().clear_cache();
         }
         for page in 0..PAGE_COUNT {
             let Range { start, end } = get_cells(page);
-            if recall.ranges.iter().any(|range| range.start < convert_to_bytes(end) && convert_to_bytes(start) < range.end) {
+            if recall
+                .ranges
+                .iter()
+                .any(|range| range.start < convert_to_bytes(end) && convert_to_bytes(start) < range.end)
+            {
                 while self.content.lock().locked_page == Some(page) {
                     cluster.executor.sleep(PAGE_LOCK_POLL_INTERVAL).await;
                 }
@@ -98,7 +106,8 @@ impl Inode {
     async fn update_size(&self) {
         let _update = self.size_update.lock().await;
         let loss_count = self.content.lock().loss_count;
-        let size = self.get_lease().get_size().await.ok().map(|size| (self.workload.convert_to_cells(size), None));
+        let size =
+            self.get_lease().get_size().await.ok().map(|size| (self.workload.convert_to_cells(size), None));
         self.send_heartbeat();
         let mut content = self.content.lock();
         if content.loss_count == loss_count && content.supervisor_deadline.is_some() {
@@ -135,7 +144,11 @@ impl Inode {
             return;
         }
         let events = self.file.events.lock();
-        let start = events.iter().filter(|event| may_be_unrecalled(event, end)).map(|event| event.start).fold(end, Time::min);
+        let start = events
+            .iter()
+            .filter(|event| may_be_unrecalled(event, end))
+            .map(|event| event.start)
+            .fold(end, Time::min);
         let end = executor.get_unique_time();
         let mut observations = self.file.cache_observations.lock();
         // The last observation of a value is the strictest.
@@ -179,7 +192,8 @@ impl Workload {
         while !self.is_stopping.load(Relaxed) {
             let file = self.choose_file();
             let is_writable = self.cluster.get_random().draw_bool(0.4);
-            let open = client.open_file(&ROOT_USER, file.id, if is_writable { READ_WRITE_MASK } else { READ_MASK });
+            let open =
+                client.open_file(&ROOT_USER, file.id, if is_writable { READ_WRITE_MASK } else { READ_MASK });
             match self.limit_duration("Open", file.id, open).await {
                 Ok(handle) => {
                     if let Err(error) = self.map_file(client, &handle, &file, is_writable).await {
@@ -192,10 +206,23 @@ impl Workload {
         }
     }
 
-    async fn map_file(self: &Arc<Self>, client: &Client, handle: &File, file: &Arc<TestFile>, is_writable: bool) -> Result<(), Error> {
+    async fn map_file(
+        self: &Arc<Self>,
+        client: &Client,
+        handle: &File,
+        file: &Arc<TestFile>,
+        is_writable: bool,
+    ) -> Result<(), Error> {
         let (cluster, random) = (&self.cluster, self.cluster.get_random());
         let (lease, content, size_update) = Default::default();
-        let inode = Arc::new(Inode { workload: self.clone(), client: client.clone(), file: file.clone(), lease, content, size_update });
+        let inode = Arc::new(Inode {
+            workload: self.clone(),
+            client: client.clone(),
+            file: file.clone(),
+            lease,
+            content,
+            size_update,
+        });
         _ = inode.lease.set(handle.create_page_lease(Arc::new(Listener(Arc::downgrade(&inode))))?);
         let observed = Arc::downgrade(&inode);
         let observer = cluster.clone();
@@ -211,9 +238,11 @@ impl Workload {
             }
         };
         let page_level = if is_writable { PageLeaseLevel::WritablePages } else { PageLeaseLevel::Pages };
-        let (fault_rate, change_rate) = (*random.choose_item(&[0.0, 0.1, 0.8]), *random.choose_item(&[0.0, 0.2]));
+        let (fault_rate, change_rate) =
+            (*random.choose_item(&[0.0, 0.1, 0.8]), *random.choose_item(&[0.0, 0.2]));
         let use_mapping = async {
-            self.limit_duration("AcquireSize", file.id, inode.get_lease().acquire(PageLeaseLevel::Size)).await?;
+            self.limit_duration("AcquireSize", file.id, inode.get_lease().acquire(PageLeaseLevel::Size))
+                .await?;
             inode.update_size().await;
             for _ in 0..random.draw_number(1..100) {
                 if self.is_stopping.load(Relaxed) {
@@ -222,12 +251,17 @@ impl Workload {
                     let hot_page = file.hot_offset / CELLS_PER_PAGE;
                     let page = *random.choose_item(&[hot_page, random.draw_number(0..PAGE_COUNT)]);
                     if !inode.content.lock().pages.contains_key(&page) {
-                        self.limit_duration("FillPage", file.id, inode.fill_page(handle, page_level, page)).await?;
+                        self.limit_duration("FillPage", file.id, inode.fill_page(handle, page_level, page))
+                            .await?;
                     }
-                } else if is_writable && random.draw_bool(change_rate) && !file.are_mutations_paused.load(Relaxed) {
+                } else if is_writable
+                    && random.draw_bool(change_rate)
+                    && !file.are_mutations_paused.load(Relaxed)
+                {
                     let kind = random.choose_weighted(&file.weights[READ_WEIGHTS.len()..]);
                     inode.content.lock().is_changing = true;
-                    self.limit_duration("MappedChange", file.id, self.run_call(client, handle, file, kind)).await?;
+                    self.limit_duration("MappedChange", file.id, self.run_call(client, handle, file, kind))
+                        .await?;
                     inode.content.lock().pages.clear();
                     inode.update_size().await;
                     inode.content.lock().is_changing = false;

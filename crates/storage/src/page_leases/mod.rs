@@ -14,9 +14,10 @@ use stripefs_protocol::page_lease::*;
 use stripefs_protocol::storage::StorageError;
 use stripefs_rpc::{Responder, batch_sends};
 use stripefs_runtime::Runtime;
-pub(crate) use subscriptions::{ServerStart, Subscriptions};
+pub(crate) use subscriptions::Subscriptions;
 
 use crate::client_requests::respond_with_error;
+use crate::{PageLeaseDefect, StorageOptions};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -24,6 +25,7 @@ const TICK_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct Coordinators {
     runtime: Runtime,
     id: CoordinatorId,
+    skips_recall_wait: bool,
     files: Mutex<BTreeMap<FileId, Coordinator<Responder>>>,
 }
 
@@ -39,8 +41,9 @@ fn send_outputs(outputs: Vec<Output<Responder>>) {
 }
 
 impl Coordinators {
-    pub fn new(runtime: Runtime, id: CoordinatorId) -> Arc<Self> {
-        Arc::new(Self { runtime, id, files: Mutex::default() })
+    pub fn new(runtime: Runtime, id: CoordinatorId, options: &StorageOptions) -> Arc<Self> {
+        let skips_recall_wait = options.has_defect(PageLeaseDefect::SkipRecallWait);
+        Arc::new(Self { runtime, id, skips_recall_wait, files: Mutex::default() })
     }
 
     fn run_action(
@@ -91,7 +94,11 @@ impl Coordinators {
         responder.respond::<ReleasePageLease>(Ok(()));
     }
 
-    pub fn publish_change(self: &Arc<Self>, change: PublishChange, responder: Responder) {
+    pub fn publish_change(self: &Arc<Self>, change: PublishChange, mut responder: Responder) {
+        if self.skips_recall_wait {
+            std::mem::replace(&mut responder, Responder::new(drop))
+                .respond::<PublishChange>(Ok(SizeBound::default()));
+        }
         let reason = if change.coordinator != self.id {
             format!("coordinator {:?} was replaced by {:?}", change.coordinator, self.id)
         } else if change.ranges.len() > MAX_RECALLED_RANGE_COUNT {

@@ -10,15 +10,10 @@ use stripefs_protocol::page_lease::*;
 use stripefs_protocol::peer::{MemberMessage, PeerBody, PeerMessage, PrimaryMessage};
 use stripefs_protocol::timing::PAGE_LEASE_DURATION;
 
+use crate::{PageLeaseDefect, StorageOptions};
+
 /// A holder whose cursor is older than this many changes drops all of its pages.
 const MAX_LOGGED_CHANGE_COUNT: usize = 4096;
-
-/// When this server last started.
-#[derive(Clone, Copy)]
-pub(crate) struct ServerStart {
-    pub registration: Epoch,
-    pub time: BootTime,
-}
 
 /// The changes that this replica has acknowledged as the primary of one epoch.
 struct ChangeLog {
@@ -29,7 +24,11 @@ struct ChangeLog {
 }
 
 pub(crate) struct Subscriptions {
-    start: ServerStart,
+    registration: Epoch,
+    /// The subscriptions that this server forgot at its start have expired by then.
+    forgotten_expiry: BootTime,
+    skips_handover: bool,
+    skips_change_log: bool,
     expiries: BTreeMap<Option<Subscriber>, BootTime>,
     /// The epoch that this replica was last told to activate.
     configured_epoch: Epoch,
@@ -40,9 +39,18 @@ pub(crate) struct Subscriptions {
 }
 
 impl Subscriptions {
-    pub fn new(start: ServerStart) -> Self {
+    pub fn new(options: &StorageOptions, registration: Epoch, start_time: BootTime) -> Self {
         let (expiries, configured_epoch, prior_write_sets, log) = Default::default();
-        Self { start, expiries, configured_epoch, prior_write_sets, log }
+        Self {
+            registration,
+            forgotten_expiry: start_time + PAGE_LEASE_DURATION,
+            skips_handover: options.has_defect(PageLeaseDefect::SkipHandover),
+            skips_change_log: options.has_defect(PageLeaseDefect::SkipChangeLog),
+            expiries,
+            configured_epoch,
+            prior_write_sets,
+            log,
+        }
     }
 
     fn extend_expiry(&mut self, subscriber: Option<Subscriber>, expiry: BootTime) {
@@ -50,14 +58,14 @@ impl Subscriptions {
         *known_expiry = expiry.max(*known_expiry);
     }
 
-    fn get_forgotten_expiry(&self) -> BootTime {
+    fn get_unknown_expiry(&self) -> BootTime {
         self.prior_write_sets.iter().filter_map(|(_, expiry)| *expiry).max().unwrap_or_default()
     }
 
     pub fn list_unexpired(&self, now: BootTime) -> Vec<Subscription> {
         let known = self.expiries.iter().map(|(&subscriber, &expiry)| (subscriber, expiry));
         known
-            .chain([(None, self.get_forgotten_expiry())])
+            .chain([(None, self.get_unknown_expiry())])
             .filter(|(_, expiry)| now < *expiry)
             .map(|(subscriber, expiry)| Subscription { subscriber, remaining_time: expiry - now })
             .collect()
@@ -74,13 +82,12 @@ impl Subscriptions {
         if configuration.epoch <= self.configured_epoch {
             return;
         }
-        self.extend_expiry(None, self.get_forgotten_expiry());
+        self.extend_expiry(None, self.get_unknown_expiry());
         self.configured_epoch = configuration.epoch;
         self.prior_write_sets =
             configuration.prior_write_sets.iter().map(|set| (set.clone(), None)).collect();
         if let Some(primary) = configuration.write_set.first() {
-            let forgotten_expiry = self.start.time + PAGE_LEASE_DURATION;
-            self.record_witness(primary.location.replica, self.start.registration, forgotten_expiry);
+            self.record_witness(primary.location.replica, self.registration, self.forgotten_expiry);
         }
     }
 
@@ -102,7 +109,7 @@ impl Subscriptions {
             }
             PeerBody::ToPrimary(MemberMessage::Fenced(_)) => SubscriptionHandover {
                 subscriptions: self.list_unexpired(now),
-                restart: Some((self.start.registration, self.start.time + PAGE_LEASE_DURATION - now)),
+                restart: Some((self.registration, self.forgotten_expiry - now)),
             },
             _ => SubscriptionHandover::default(),
         }
@@ -110,7 +117,9 @@ impl Subscriptions {
 
     /// Precedes the handling of `message`.
     pub fn apply_handover(&mut self, message: &PeerMessage, handover: SubscriptionHandover, now: BootTime) {
-        if !handover.subscriptions.is_empty() {
+        if self.skips_handover {
+            return;
+        } else if !handover.subscriptions.is_empty() {
             self.expiries.retain(|_, expiry| now < *expiry);
         }
         for Subscription { subscriber, remaining_time } in handover.subscriptions {
@@ -129,7 +138,7 @@ impl Subscriptions {
 
     /// Precedes the reply to a mutation.
     pub fn record_change(&mut self, client: ClientId, range: Range<u64>, now: BootTime) {
-        let Some(log) = &mut self.log else { return };
+        let Some(log) = self.log.as_mut().filter(|_| !self.skips_change_log) else { return };
         let has_pages = |subscriber: Subscriber| subscriber.level >= PageLeaseLevel::Pages;
         if !self
             .expiries
