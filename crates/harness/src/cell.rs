@@ -19,7 +19,8 @@ pub enum Content {
         origin: i64,
     },
     OtherFile(FileNumber),
-    Corrupt,
+    /// The bytes of one cell that no write produced as a whole.
+    Corrupt(u128),
 }
 
 /// `length` consecutive bytes of a read.
@@ -29,7 +30,7 @@ pub struct Run {
     pub content: Content,
 }
 
-fn encode_cell(file: FileNumber, id: WriteId, index: u32) -> u128 {
+pub fn encode_cell(file: FileNumber, id: WriteId, index: u32) -> u128 {
     let name = u64::from(file) << 32 | u64::from(id);
     let mixed =
         (name ^ u64::from(index).wrapping_mul(0xbf58_476d_1ce4_e5b9)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
@@ -51,7 +52,7 @@ pub fn decode_runs(bytes: &[u8], file: FileNumber, offset: u64) -> Vec<Run> {
         let (id, cell_file, index) = (cell as u32, (cell >> 32) as u32, (cell >> 64) as u32);
         let content = match cell {
             0 => Content::Zeros,
-            _ if cell != encode_cell(cell_file, id, index) => Content::Corrupt,
+            _ if cell != encode_cell(cell_file, id, index) => Content::Corrupt(cell),
             _ if cell_file != file => Content::OtherFile(cell_file),
             _ => Content::Written { id, origin: cell_offset as i64 - i64::from(index) * CELL_SIZE as i64 },
         };
@@ -61,7 +62,7 @@ pub fn decode_runs(bytes: &[u8], file: FileNumber, offset: u64) -> Vec<Run> {
         }
     }
     if !remainder.is_empty() {
-        runs.push(Run { length: remainder.len() as u64, content: Content::Corrupt });
+        runs.push(Run { length: remainder.len() as u64, content: Content::Corrupt(u128::MAX) });
     }
     runs
 }
@@ -84,7 +85,7 @@ mod tests {
             (16, Content::Zeros),
             (16, Content::Written { id: 7, origin: 224 }),
             (16, Content::OtherFile(2)),
-            (16, Content::Corrupt),
+            (16, Content::Corrupt(encode_cell(1, 9, 0) ^ 1 << 32)),
         ];
         assert_eq!(runs, expected);
     }

@@ -22,7 +22,10 @@ pub struct Fault {
     /// The indices of the mounts for which alone this is an outage.
     #[serde(default)]
     pub paused_mounts: Vec<usize>,
-    /// The indices of the mounts whose process was killed: their calls may fail.
+    /// The indices of the mounts whose supervisor and worker were both stopped for longer than a page lease.
+    #[serde(default)]
+    pub stopped_mounts: Vec<usize>,
+    /// The indices of the mounts whose supervisor was killed: their calls may fail.
     #[serde(default)]
     pub killed_mounts: Vec<usize>,
     /// The indices of the mounts that lost their session, and with it their locks and their unlinked files.

@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::cell::{FileNumber, Run, WriteId};
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
+pub const PAGE_SIZE: u64 = 4096;
 pub const NANOSECONDS_PER_SECOND: f64 = 1e9;
 
 /// Nanoseconds since the history began.
@@ -54,12 +55,32 @@ pub enum Operation {
     Other(String),
 }
 
+/// How a call reaches the kernel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Interface {
+    /// A synchronous call such as `pread` or `ftruncate`.
+    SystemCall,
+    Aio,
+    IoUring,
+    Sendfile,
+    /// Loads from a shared mapping, or stores to it followed by `msync`.
+    Mapping,
+}
+
+impl Interface {
+    /// Such calls are not atomic.
+    pub fn uses_pages(self) -> bool {
+        matches!(self, Self::Sendfile | Self::Mapping)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Call {
     pub start: Time,
     pub end: Time,
     pub mount_index: usize,
     pub file: FileNumber,
+    pub interface: Interface,
     pub operation: Operation,
     pub errno: Option<i32>,
 }

@@ -249,6 +249,7 @@ impl Injector<'_> {
             end: get_unix_time(),
             is_outage: matches!(kind, PauseAllStorage | KillAllServers | KillEverything | CutAllPower),
             paused_mounts: list_mounts(&[PauseMount, PauseMountRepeatedly, ExpireMount]),
+            stopped_mounts: list_mounts(&[PauseMount, ExpireMount]),
             killed_mounts: list_mounts(&[KillMount, KillEverything]),
             expired_mounts: list_mounts(&[ExpireMount, EvictMount]),
         })?;

@@ -29,11 +29,14 @@ const PRODUCT_COMMANDS: [&str; 5] = ["metadata", "server", "mount", "wait", "fsc
 enum Command {
     Run(local_run::RunArguments),
     Workload(workload::WorkloadArguments),
+    /// The child process of a workload
+    #[command(hide = true)]
+    Caller,
     /// Check a workload's history, and print the stall of each kind of fault
     Check {
         history: PathBuf,
         /// One JSON object per fault, with kind, start and end (Unix seconds), and optionally target,
-        /// is_outage, paused_mounts, killed_mounts and expired_mounts
+        /// is_outage, paused_mounts, stopped_mounts, killed_mounts and expired_mounts
         #[arg(long, value_name = "FILE")]
         faults: Option<PathBuf>,
     },
@@ -58,6 +61,7 @@ fn run_command(command: Command) -> Result<()> {
     match command {
         Command::Run(arguments) => arguments.run(),
         Command::Workload(arguments) => arguments.run(),
+        Command::Caller => workload::serve_requests(),
         Command::Check { history, faults } => check_files(&history, faults.as_deref()),
         Command::Settle { cluster, mount_point } => {
             Administrator::connect(&cluster)?.settle_cluster(&mount_point)

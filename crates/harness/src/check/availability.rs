@@ -7,7 +7,7 @@ use std::{fmt, io};
 use super::{Violation, ViolationKind};
 use crate::cell::FileNumber;
 use crate::fault::Fault;
-use crate::history::{Call, Event, History, Operation, Time};
+use crate::history::{Call, Event, History, Interface, Operation, Time};
 
 /// The guarantee for a migration or a single failure.
 const STALL_LIMIT_SECONDS: f64 = 5.0;
@@ -19,6 +19,8 @@ const LOCK_WAIT_LIMIT_SECONDS: f64 = 90.0;
 const SOFT_FAILURE_SECONDS: Range<f64> = 4.5..11.0;
 /// Calls that start this soon after a fault is undone count as that fault's.
 const RECOVERY_WINDOW_SECONDS: f64 = 3.0;
+/// How long a resumed mount may take to update the kernel's cache.
+const CACHE_RECOVERY_SECONDS: f64 = 2.0;
 /// The error of the fault times, which may come from another machine's clock.
 const FAULT_TIME_TOLERANCE_SECONDS: f64 = 0.25;
 
@@ -124,12 +126,26 @@ pub fn is_mount_killed(call: &Call, history: &History, faults: &[Fault]) -> bool
     TimedCall::new(call, history, faults).is_mount_killed()
 }
 
+/// Returns whether the kernel may have answered `call` from its pages or its size while neither the supervisor nor the
+/// worker ran to update them.
+pub fn is_read_without_mount(call: &Call, history: &History, faults: &[Fault]) -> bool {
+    let Operation::Read { length, runs, .. } = &call.operation else { return false };
+    let uses_cache = match call.interface {
+        Interface::SystemCall => false,
+        Interface::Aio | Interface::IoUring => runs.iter().map(|run| run.length).sum::<u64>() < *length,
+        Interface::Sendfile | Interface::Mapping => true,
+    };
+    let timed = TimedCall::new(call, history, faults);
+    let is_stopped = |fault: &Fault| fault.stopped_mounts.contains(&call.mount_index);
+    uses_cache && (timed.is_mount_killed() || timed.find_fault(CACHE_RECOVERY_SECONDS, is_stopped).is_some())
+}
+
 fn describe_call(call: &Call) -> String {
     let operation = match &call.operation {
         Operation::Read { offset, length, .. } => format!("Read {{ offset: {offset}, length: {length} }}"),
         operation => format!("{operation:?}"),
     };
-    format!("{operation} of file {} on mount {}", call.file, call.mount_index)
+    format!("{:?} {operation} of file {} on mount {}", call.interface, call.file, call.mount_index)
 }
 
 pub fn check_availability(history: &History, faults: &[Fault], violations: &mut Vec<Violation>) -> Stalls {

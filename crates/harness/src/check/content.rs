@@ -1,13 +1,14 @@
 //! Turns one file's calls into accesses to its stripe units and to its size, and checks those.
 
 use std::collections::{BTreeMap, HashMap};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
+use super::freshness::{Store, check_freshness};
 use super::linearizability::{Access, Effect, ZEROS, check_unit};
 use super::size::{SizeAccess, SizeEffect, check_size};
 use super::{BoundedCall, Violation, ViolationKind};
 use crate::cell::{Content, Run, WriteId};
-use crate::history::{Call, Operation};
+use crate::history::{Call, Interface, Operation, PAGE_SIZE};
 
 /// The kernel splits a call with a page-aligned buffer at multiples of this size, at the most.
 pub const REQUEST_SIZE: u64 = 1 << 20;
@@ -53,7 +54,7 @@ fn find_origins(calls: &[BoundedCall]) -> HashMap<WriteId, u64> {
     origins
 }
 
-fn list_observations(call: &Call) -> impl Iterator<Item = (Range<u64>, Content)> {
+pub fn list_observations(call: &Call) -> impl Iterator<Item = (Range<u64>, Content)> {
     match &call.operation {
         Operation::Read { offset, runs, .. } => list_run_ranges(*offset, runs),
         _ => list_run_ranges(0, &[]),
@@ -68,7 +69,7 @@ fn find_impossible_content(
 ) -> Option<Violation> {
     list_observations(call).find_map(|(range, content)| {
         let kind = match content {
-            Content::Corrupt => ViolationKind::Corrupt,
+            Content::Corrupt(_) => ViolationKind::Corrupt,
             Content::OtherFile(_) => ViolationKind::Misplaced,
             Content::Written { id, origin } if origins.get(&id) != Some(&(origin as u64)) => {
                 ViolationKind::Misplaced
@@ -96,6 +97,15 @@ fn clip_observations(call: &Call, piece: &Range<u64>) -> Vec<(u64, WriteId)> {
     values
 }
 
+/// Returns the sizes at which a read of `range` returns as many bytes as `runs` has.
+fn infer_sizes(interface: Interface, range: Range<u64>, runs: &[Run]) -> RangeInclusive<u64> {
+    let end = range.start + runs.iter().map(|run| run.length).sum::<u64>();
+    // A mapping shows the whole page that holds the last byte.
+    let granularity = if interface == Interface::Mapping { PAGE_SIZE } else { 1 };
+    let minimum = if runs.is_empty() { 0 } else { (end - 1) / granularity * granularity + 1 };
+    minimum..=if end < range.end { end / granularity * granularity } else { u64::MAX }
+}
+
 pub fn check_file(calls: &[BoundedCall], stripe_size: u64) -> Vec<Violation> {
     let origins = find_origins(calls);
     let is_append_only =
@@ -104,6 +114,11 @@ pub fn check_file(calls: &[BoundedCall], stripe_size: u64) -> Vec<Violation> {
     let mut units: BTreeMap<u64, Vec<Access>> = BTreeMap::new();
     let mut size_accesses = Vec::new();
     let mut truncates = Vec::new();
+    // Any read can see a part of the stores to a mapping.
+    let has_mapped_stores = calls.iter().any(|BoundedCall { call, .. }| {
+        call.interface.uses_pages() && matches!(call.operation, Operation::Write { .. })
+    });
+    let (mut stores, mut nonatomic_reads, mut cached_size_accesses) = (Vec::new(), Vec::new(), Vec::new());
     for &bounded in calls {
         let call = bounded.call;
         let mut add_accesses = |range, get_effect: &dyn Fn(&Range<u64>) -> Effect| {
@@ -118,6 +133,7 @@ pub fn check_file(calls: &[BoundedCall], stripe_size: u64) -> Vec<Violation> {
                 match origins.get(&id) {
                     Some(&offset) => {
                         add_accesses(offset..offset + length, &|_| Effect::Store(id));
+                        stores.push(Store { bounded, range: offset..offset + length, value: id });
                         add_size_access(SizeEffect::Extend(offset + length));
                         if is_append_only {
                             add_size_access(SizeEffect::Observe(0..=offset));
@@ -136,25 +152,35 @@ pub fn check_file(calls: &[BoundedCall], stripe_size: u64) -> Vec<Violation> {
                 }
             }
             Operation::Punch { offset, length } => {
-                add_accesses(offset..offset + length, &|_| Effect::Store(ZEROS))
+                add_accesses(offset..offset + length, &|_| Effect::Store(ZEROS));
+                stores.push(Store { bounded, range: offset..offset + length, value: ZEROS });
             }
             Operation::Truncate { size } => {
                 truncates.push((bounded, size));
+                stores.push(Store { bounded, range: size..u64::MAX, value: ZEROS });
                 add_size_access(SizeEffect::Truncate(size));
             }
             _ if call.errno.is_some() => {}
             Operation::Stat { size } => add_size_access(SizeEffect::Observe(size..=size)),
+            Operation::Read { offset, length, ref runs }
+                if has_mapped_stores || call.interface.uses_pages() =>
+            {
+                nonatomic_reads.push(bounded);
+                let effect =
+                    SizeEffect::ObserveCached(infer_sizes(call.interface, offset..offset + length, runs));
+                cached_size_accesses.push(SizeAccess { bounded, effect });
+            }
             Operation::Read { offset, length, ref runs } => {
                 if let Some(violation) = find_impossible_content(call, &origins, is_append_only) {
                     violations.push(violation);
                     continue;
                 }
                 add_accesses(offset..offset + length, &|piece| Effect::Load(clip_observations(call, piece)));
-                let end = offset + runs.iter().map(|run| run.length).sum::<u64>();
-                let minimum = if runs.is_empty() { 0 } else { end };
-                add_size_access(SizeEffect::Observe(
-                    minimum..=if end < offset + length { end } else { u64::MAX },
-                ));
+                add_size_access(SizeEffect::Observe(infer_sizes(
+                    call.interface,
+                    offset..offset + length,
+                    runs,
+                )));
             }
             Operation::WaitForLock | Operation::Other(_) => {}
         }
@@ -171,5 +197,11 @@ pub fn check_file(calls: &[BoundedCall], stripe_size: u64) -> Vec<Violation> {
         violations.extend(check_unit(&accesses));
     }
     violations.extend(check_size(&size_accesses));
+    if !nonatomic_reads.is_empty() {
+        violations.extend(check_freshness(&stores, &nonatomic_reads));
+        size_accesses.retain(|access| !matches!(access.effect, SizeEffect::Observe(_)));
+        size_accesses.extend(cached_size_accesses);
+        violations.extend(check_size(&size_accesses));
+    }
     violations
 }

@@ -3,6 +3,7 @@
 mod availability;
 mod content;
 mod failovers;
+mod freshness;
 mod linearizability;
 mod size;
 #[cfg(test)]
@@ -14,7 +15,7 @@ use std::fmt;
 use self::availability::Stalls;
 use crate::cell::FileNumber;
 use crate::fault::Fault;
-use crate::history::{Call, Event, History, NANOSECONDS_PER_SECOND, Operation, Time};
+use crate::history::{Call, Event, History, Interface, NANOSECONDS_PER_SECOND, Operation, Time};
 
 /// A write whose mount was killed may take effect until its last attempt has timed out.
 const FAILED_MUTATION_LIFETIME_SECONDS: f64 = 7.0;
@@ -105,8 +106,12 @@ fn describe_context<'a>(
     {
         let [start, end] = [call.start, *deadline].map(|time| (time as i64 - wrong_call.start as i64) / 1000);
         let marker = if std::ptr::eq(*call, wrong_call) { '*' } else { ' ' };
-        text +=
-            &format!("\n   {marker}{start}..{end} mount {} {:.200}", call.mount_index, format!("{effect:?}"));
+        text += &format!(
+            "\n   {marker}{start}..{end} mount {} {:?} {:.200}",
+            call.mount_index,
+            call.interface,
+            format!("{effect:?}")
+        );
     }
     text
 }
@@ -116,6 +121,13 @@ fn count_events(history: &History) -> BTreeMap<String, u64> {
     let mut add_count = |name: &'static str, count| *counters.entry(name).or_default() += count;
     for call in history.list_calls() {
         add_count("calls", 1);
+        match call.interface {
+            Interface::SystemCall => {}
+            Interface::Aio => add_count("calls through AIO", 1),
+            Interface::IoUring => add_count("calls through io_uring", 1),
+            Interface::Sendfile => add_count("calls through sendfile", 1),
+            Interface::Mapping => add_count("calls through mappings", 1),
+        }
         match &call.operation {
             _ if call.errno.is_some() => add_count("failed calls", 1),
             Operation::Write { length, .. } | Operation::Append { length, .. } => {
@@ -146,6 +158,10 @@ pub fn check_history(history: &History, faults: &[Fault]) -> Report {
     counters.insert("failovers without a fault".into(), false_failover_count as u64);
     let mut calls_by_file: BTreeMap<FileNumber, Vec<BoundedCall>> = BTreeMap::new();
     for call in history.list_calls() {
+        if availability::is_read_without_mount(call, history, faults) {
+            *counters.entry("unchecked reads from the cache of a stopped mount".into()).or_default() += 1;
+            continue;
+        }
         calls_by_file.entry(call.file).or_default().push(BoundedCall::new(call, history, faults));
     }
     for event in &history.events {

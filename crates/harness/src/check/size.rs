@@ -12,6 +12,8 @@ pub enum SizeEffect {
     Truncate(u64),
     /// The size was at least the range's start, and at most its end, at some times during the call.
     Observe(RangeInclusive<u64>),
+    /// Like `Observe`, for a read that is not atomic: a later call may miss a mutation in progress that it saw.
+    ObserveCached(RangeInclusive<u64>),
 }
 
 pub struct SizeAccess<'a> {
@@ -35,7 +37,7 @@ impl Bounds {
             SizeEffect::Truncate(size) => {
                 *self = Self { minimum: self.minimum.min(size), maximum: self.maximum.max(size) }
             }
-            SizeEffect::Observe(_) => {}
+            SizeEffect::Observe(_) | SizeEffect::ObserveCached(_) => {}
         }
     }
 }
@@ -58,7 +60,7 @@ pub fn check_size(accesses: &[SizeAccess]) -> Option<Violation> {
         }
         let (initial, concurrent) = pending.remove(&index)?;
         let established_size = match effect {
-            SizeEffect::Observe(sizes) => {
+            SizeEffect::Observe(sizes) | SizeEffect::ObserveCached(sizes) => {
                 let possible =
                     initial.minimum.min(concurrent.minimum)..=initial.maximum.max(concurrent.maximum);
                 if sizes.end() < possible.start() || sizes.start() > possible.end() {
@@ -69,7 +71,7 @@ pub fn check_size(accesses: &[SizeAccess]) -> Option<Violation> {
                     );
                     return Some(Violation { kind: ViolationKind::WrongSize, time: call.start, description });
                 }
-                *sizes.start()
+                if matches!(effect, SizeEffect::Observe(_)) { *sizes.start() } else { 0 }
             }
             _ if call.errno.is_some() => continue,
             SizeEffect::Extend(size) => *size,

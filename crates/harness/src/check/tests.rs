@@ -2,13 +2,13 @@
 
 use super::ViolationKind::*;
 use super::*;
-use crate::cell::{Content, Run, WriteId};
+use crate::cell::{Content, Run, WriteId, encode_cell};
 
 const UNIT: u64 = 64;
 const SECOND: Time = 1_000_000_000;
 
 fn build_call(start: Time, end: Time, operation: Operation) -> Call {
-    Call { start, end, mount_index: 0, file: 1, operation, errno: None }
+    Call { start, end, mount_index: 0, file: 1, interface: Interface::SystemCall, operation, errno: None }
 }
 
 fn build_write(start: Time, end: Time, id: WriteId, offset: u64, length: u64) -> Call {
@@ -51,7 +51,7 @@ fn a_read_must_return_the_last_acknowledged_write() {
     assert_eq!(check_read(&[(32, build_content(1, 0))]), [Stale]);
     assert_eq!(check_read(&[(32, Content::Zeros)]), [Zeros]);
     assert_eq!(check_read(&[(16, build_content(2, 0))]), [Zeros, WrongSize]);
-    assert_eq!(check_read(&[(32, Content::Corrupt)]), [Corrupt]);
+    assert_eq!(check_read(&[(32, Content::Corrupt(1))]), [Corrupt]);
     assert_eq!(check_read(&[(32, build_content(2, 16))]), [Misplaced]);
     assert_eq!(check_read(&[(32, Content::OtherFile(2))]), [Misplaced]);
 }
@@ -219,4 +219,102 @@ fn a_mismatch_and_an_unfinished_workload_are_violations() {
         Vec::from_iter(report.violations.iter().map(|violation| violation.kind)),
         [Mismatch, Inconclusive]
     );
+}
+
+fn use_interface(interface: Interface, call: Call) -> Call {
+    Call { interface, ..call }
+}
+
+#[test]
+fn a_page_read_must_return_the_last_acknowledged_write() {
+    let check_read = |runs: &[_]| {
+        let read = use_interface(Interface::Sendfile, build_read(5, 6, runs));
+        list_violations(&[
+            build_write(1, 2, 1, 0, 32),
+            build_write(3, 4, 2, 0, 32),
+            read,
+            build_write(7, 8, 3, 0, 32),
+        ])
+    };
+    assert_eq!(check_read(&[(32, build_content(2, 0))]), []);
+    assert_eq!(check_read(&[(16, build_content(2, 0)), (16, build_content(1, 0))]), [Stale]);
+    assert_eq!(check_read(&[(32, build_content(3, 0))]), [Stale]);
+    assert_eq!(check_read(&[(32, Content::Zeros)]), [Zeros]);
+    assert_eq!(check_read(&[(16, build_content(2, 0))]), [WrongSize]);
+    assert_eq!(check_read(&[(32, build_content(2, 0)), (16, Content::Zeros)]), [WrongSize]);
+    assert_eq!(check_read(&[(32, Content::Corrupt(1))]), [Corrupt]);
+    assert_eq!(check_read(&[(32, build_content(2, 16))]), [Misplaced]);
+    assert_eq!(check_read(&[(32, Content::OtherFile(2))]), [Misplaced]);
+}
+
+#[test]
+fn only_a_page_read_may_see_a_part_of_a_running_write() {
+    let mix = encode_cell(1, 1, 0) >> 64 << 64 | encode_cell(1, 2, 0) << 64 >> 64;
+    let check_read = |interface, time, first_cell| {
+        let read = build_read(time, time + 1, &[(16, first_cell), (16, build_content(2, 0))]);
+        list_violations(&[
+            build_write(1, 2, 1, 0, 32),
+            build_write(3, 6, 2, 0, 32),
+            use_interface(interface, read),
+        ])
+    };
+    assert_eq!(check_read(Interface::Sendfile, 4, build_content(1, 0)), []);
+    assert_eq!(check_read(Interface::Sendfile, 4, Content::Corrupt(mix)), []);
+    assert_eq!(check_read(Interface::Sendfile, 7, Content::Corrupt(mix)), [Corrupt]);
+    for interface in [Interface::Aio, Interface::IoUring] {
+        assert_eq!(check_read(interface, 4, build_content(1, 0)), [NotLinearizable]);
+        assert_eq!(check_read(interface, 4, Content::Corrupt(mix)), [Corrupt]);
+    }
+}
+
+#[test]
+fn a_mapping_must_follow_extensions_and_erasures() {
+    let check_read = |operation, runs: &[_]| {
+        let read = use_interface(Interface::Mapping, build_read(5, 6, runs));
+        list_violations(&[build_write(1, 2, 1, 0, 32), build_call(3, 4, operation), read])
+    };
+    let old_page = [(32, build_content(1, 0)), (96, Content::Zeros)];
+    let zero_page = [(128, Content::Zeros)];
+    assert_eq!(check_read(Operation::Truncate { size: 32 }, &old_page), []);
+    assert_eq!(check_read(Operation::Truncate { size: 32 }, &[]), [WrongSize]);
+    assert_eq!(check_read(Operation::Truncate { size: 16 }, &old_page), [Stale]);
+    assert_eq!(check_read(Operation::Truncate { size: 0 }, &[]), []);
+    assert_eq!(check_read(Operation::Truncate { size: 0 }, &zero_page), [WrongSize]);
+    assert_eq!(check_read(Operation::Punch { offset: 0, length: 32 }, &zero_page), []);
+    assert_eq!(check_read(Operation::Punch { offset: 0, length: 32 }, &old_page), [Stale]);
+    assert_eq!(check_read(Operation::Write { id: 2, offset: 32, length: 16 }, &old_page), [Zeros]);
+}
+
+#[test]
+fn a_store_to_a_mapping_must_keep_the_other_bytes_of_its_page() {
+    let check_read = |runs: &[_]| {
+        let build_store = |id, offset| use_interface(Interface::Mapping, build_write(3, 4, id, offset, 16));
+        list_violations(&[
+            build_write(1, 2, 1, 0, 32),
+            build_store(2, 0),
+            build_store(3, 16),
+            build_read(5, 6, runs),
+        ])
+    };
+    assert_eq!(check_read(&[(16, build_content(2, 0)), (16, build_content(3, 16))]), []);
+    assert_eq!(check_read(&[(16, build_content(2, 0)), (16, build_content(1, 0))]), [Stale]);
+}
+
+#[test]
+fn only_a_stopped_or_killed_supervisor_excuses_a_stale_cache() {
+    let check_read = |interface, fault: &Fault, seconds| {
+        let read = use_interface(interface, build_read(seconds * SECOND, seconds * SECOND, &[]));
+        !list_violations_under(std::slice::from_ref(fault), &[build_write(1, 2, 1, 0, 32), read]).is_empty()
+    };
+    let worker_fault = Fault { start: 1.0, end: 5.0, ..Fault::default() };
+    let stop = Fault { stopped_mounts: vec![0], ..worker_fault.clone() };
+    let kill = Fault { killed_mounts: vec![0], ..worker_fault.clone() };
+    let other_stop = Fault { stopped_mounts: vec![1], ..worker_fault.clone() };
+    for interface in [Interface::Mapping, Interface::Sendfile, Interface::Aio, Interface::IoUring] {
+        let is_rejected =
+            [&stop, &kill, &worker_fault, &other_stop].map(|fault| check_read(interface, fault, 3));
+        assert_eq!(is_rejected, [false, false, true, true]);
+        assert!(check_read(interface, &stop, 8));
+    }
+    assert!(check_read(Interface::SystemCall, &stop, 3));
 }

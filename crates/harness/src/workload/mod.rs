@@ -3,7 +3,10 @@
 //! To add a scenario, write a function that runs one round on a [`Worker`], and list it in [`SCENARIOS`].
 
 mod archive;
+mod caller;
 mod exchange;
+mod interfaces;
+mod kernel_cache;
 mod locks;
 mod models;
 mod movement;
@@ -23,6 +26,8 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use stripefs_layout::FileId;
 
+use self::caller::Caller;
+pub use self::caller::serve_requests;
 use self::worker::Worker;
 use crate::administrator::Administrator;
 use crate::cell::FileNumber;
@@ -66,6 +71,9 @@ const SCENARIOS: &[Scenario] = &[
     ("saturate", saturation::saturate_cluster),
     ("watch", saturation::watch_failovers),
     ("idle", shared_files::keep_idle_files),
+    ("pages", kernel_cache::read_changed_pages),
+    ("mapped", kernel_cache::store_to_shared_pages),
+    ("append-flag", kernel_cache::append_with_flag),
 ];
 
 /// The options that `run` passes on to its workload.
@@ -139,6 +147,7 @@ pub struct Workload {
     saturated_file: AtomicU32,
     last_number: AtomicU32,
     live_files: Mutex<BTreeMap<FileNumber, LiveFile>>,
+    idle_callers: Mutex<Vec<Caller>>,
     administrator: Option<Administrator>,
 }
 
@@ -179,6 +188,8 @@ impl WorkloadArguments {
         let build_mount =
             |(index, path)| Mount { path, is_soft: index >= hard_mount_count, generation: 0.into() };
         let mounts = self.mount_points.into_iter().enumerate().map(build_mount).collect();
+        let callers =
+            (0..kernel_cache::CALLER_COUNT).map(|_| Caller::start_process()).collect::<Result<_>>()?;
         let workload = Arc::new(Workload {
             index: self.index,
             mounts,
@@ -190,6 +201,7 @@ impl WorkloadArguments {
             saturated_file: 0.into(),
             last_number: 0.into(),
             live_files: Mutex::default(),
+            idle_callers: Mutex::new(callers),
             administrator: self.cluster.as_deref().map(Administrator::connect).transpose()?,
         });
         for mount_index in hard_mount_count..workload.mounts.len() {

@@ -11,7 +11,7 @@ use stripefs_layout::{KIB, MIB};
 use super::worker::{CallResult, Handle, TestFile, Worker};
 use crate::cell::CELL_SIZE;
 
-const ROUND_DURATION: Duration = Duration::from_secs(20);
+pub const ROUND_DURATION: Duration = Duration::from_secs(20);
 const RANK_COUNT: usize = 6;
 const MAX_RANK_SIZE: u64 = 8 * MIB;
 const MAX_RECORD_COUNT: u64 = 400;

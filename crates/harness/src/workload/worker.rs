@@ -14,13 +14,13 @@ use rustix::fs::FallocateFlags;
 use stripefs_fuse::control::{self, ControlError};
 use stripefs_layout::{KIB, MIB, StripeCount, Striping};
 
+use super::caller::{Caller, Request};
 use super::{LiveFile, Workload};
 use crate::cell::{CELL_SIZE, FileNumber, Run, decode_runs, fill_cells};
-use crate::history::{Call, Event, Operation, get_unix_time};
+use crate::history::{Call, Event, Interface, Operation, PAGE_SIZE, get_unix_time};
 
 /// What a small call costs under the rate limit.
 const MIN_CALL_COST: u64 = 16 * KIB;
-const PAGE_SIZE: usize = 4096;
 const FAILURE_DELAY: Duration = Duration::from_millis(50);
 const LOGGED_CALL_DURATION: Duration = Duration::from_millis(2500);
 /// The file number of calls that concern no declared file.
@@ -43,6 +43,14 @@ pub struct TestFile {
 pub struct Handle {
     pub descriptor: File,
     pub mount_index: usize,
+    number: FileNumber,
+    mount_generation: u32,
+}
+
+/// A file that a [`Caller`] has open on one mount.
+pub struct CallerHandle {
+    caller: Caller,
+    mount_index: usize,
     number: FileNumber,
     mount_generation: u32,
 }
@@ -87,6 +95,10 @@ impl<'a> Worker<'a> {
 
     pub fn choose_mount(&mut self) -> usize {
         self.random.random_range(0..self.workload.mounts.len())
+    }
+
+    pub fn choose_item<T: Copy>(&mut self, items: &[T]) -> T {
+        items[self.random.random_range(0..items.len())]
     }
 
     /// Returns a multiple of the cell size up to `maximum`, with every order of magnitude equally likely.
@@ -135,7 +147,17 @@ impl<'a> Worker<'a> {
     /// Times `call`, and records it as the operation that `describe` builds from its output.
     fn record_call<T>(
         &self,
+        subject: (usize, FileNumber),
+        call: impl FnOnce() -> io::Result<T>,
+        describe: impl FnOnce(Option<&T>) -> Operation,
+    ) -> CallResult<T> {
+        self.record_interface_call(subject, Interface::SystemCall, call, describe)
+    }
+
+    fn record_interface_call<T>(
+        &self,
         (mount_index, file): (usize, FileNumber),
+        interface: Interface,
         call: impl FnOnce() -> io::Result<T>,
         describe: impl FnOnce(Option<&T>) -> Operation,
     ) -> CallResult<T> {
@@ -144,14 +166,22 @@ impl<'a> Worker<'a> {
         let result = call();
         let end = recorder.get_time();
         let errno = result.as_ref().err().map(|error| error.raw_os_error().unwrap_or(libc::EIO));
-        let call = Call { start, end, mount_index, file, operation: describe(result.as_ref().ok()), errno };
+        let call = Call {
+            start,
+            end,
+            mount_index,
+            file,
+            interface,
+            operation: describe(result.as_ref().ok()),
+            errno,
+        };
         let duration = Duration::from_nanos(end - start);
         let is_disconnected = matches!(errno, Some(libc::ENOTCONN | libc::ECONNABORTED));
         let is_slow = duration > LOGGED_CALL_DURATION && call.operation != Operation::WaitForLock;
         if is_slow || (errno.is_some() && !is_disconnected) {
             let operation = format!("{:?}", call.operation);
             eprintln!(
-                "{:.3} mount {mount_index} file {file} {operation:.70}: {duration:.2?}, errno {errno:?}",
+                "{:.3} mount {mount_index} file {file} {interface:?} {operation:.70}: {duration:.2?}, errno {errno:?}",
                 get_unix_time()
             );
         }
@@ -197,12 +227,58 @@ impl<'a> Worker<'a> {
         self.record_call(self.get_subject(handle)?, || call(&handle.descriptor), |_| operation)
     }
 
-    /// Fails without a call if the handle's mount has been killed.
+    /// Fails if the mount has been killed since it had `generation`.
+    fn check_generation(&self, mount_index: usize, generation: u32) -> CallResult {
+        let is_current = self.workload.mounts[mount_index].generation.load(Ordering::Relaxed) == generation;
+        is_current.then_some(()).ok_or(CallFailed)
+    }
+
     fn get_subject(&self, handle: &Handle) -> CallResult<(usize, FileNumber)> {
-        let generation = self.workload.mounts[handle.mount_index].generation.load(Ordering::Relaxed);
-        (generation == handle.mount_generation)
-            .then_some((handle.mount_index, handle.number))
-            .ok_or(CallFailed)
+        self.check_generation(handle.mount_index, handle.mount_generation)?;
+        Ok((handle.mount_index, handle.number))
+    }
+
+    /// Runs `task` while a child process has `file` open with `flags`. `mount_index` wraps around the hard mounts.
+    pub fn use_caller(
+        &mut self,
+        file: &TestFile,
+        mount_index: usize,
+        flags: i32,
+        task: impl FnOnce(&mut Self, &mut CallerHandle) -> CallResult,
+    ) -> CallResult {
+        let hard_mount_count = self.workload.mounts.iter().filter(|mount| !mount.is_soft).count();
+        let mount_index = mount_index % hard_mount_count.max(1);
+        let mount_generation = self.workload.mounts[mount_index].generation.load(Ordering::Relaxed);
+        let caller = self.workload.idle_callers.lock().pop().expect("CALLER_COUNT is too small");
+        let mut handle = CallerHandle { caller, mount_index, number: file.number, mount_generation };
+        let result = self
+            .call_on_mount(mount_index, "open", |root| {
+                handle.caller.run_request(&Request::Open { path: root.join(&file.path), flags })
+            })
+            .and_then(|_| task(self, &mut handle));
+        let _ = self.call_on_mount(mount_index, "close", |_| handle.caller.run_request(&Request::Close));
+        self.workload.idle_callers.lock().push(handle.caller);
+        result
+    }
+
+    /// Runs and records `operation`, without the rate limit. The `runs` of a read are filled in.
+    pub fn run_operation(
+        &mut self,
+        handle: &mut CallerHandle,
+        interface: Interface,
+        mut operation: Operation,
+    ) -> CallResult {
+        self.check_generation(handle.mount_index, handle.mount_generation)?;
+        let request = Request::Call { file: handle.number, interface, operation: operation.clone() };
+        let describe = |content: Option<&Vec<Run>>| {
+            if let Operation::Read { runs, .. } = &mut operation {
+                *runs = content.cloned().unwrap_or_default();
+            }
+            operation
+        };
+        let subject = (handle.mount_index, handle.number);
+        self.record_interface_call(subject, interface, || handle.caller.run_request(&request), describe)
+            .map(drop)
     }
 
     pub fn choose_striping(&mut self) -> Striping {
@@ -286,8 +362,8 @@ impl<'a> Worker<'a> {
     fn use_buffer<T>(&mut self, length: u64, task: impl FnOnce(&Self, &mut [u8]) -> T) -> T {
         self.wait_for_rate_limit(length);
         let mut buffer = std::mem::take(&mut self.buffer);
-        buffer.resize(buffer.len().max(length as usize + PAGE_SIZE), 0);
-        let start = buffer.as_ptr().align_offset(PAGE_SIZE);
+        buffer.resize(buffer.len().max((length + PAGE_SIZE) as usize), 0);
+        let start = buffer.as_ptr().align_offset(PAGE_SIZE as usize);
         let output = task(self, &mut buffer[start..][..length as usize]);
         self.buffer = buffer;
         output
