@@ -1,5 +1,7 @@
 # Calls that end at the kernel's size
 
+This describes 0.1.0. [kernel-cache.md](kernel-cache.md) has the design that replaced it.
+
 **Problem.** Through a descriptor that was opened before another mount's write, `RWF_APPEND` overwrote that write, and
 asynchronous reads and `copy_file_range` stopped at the old end of file. The source that was read is Linux 6.12.124, and
 the runs were on 6.18.44. The tests are `append_flag.rs` and `followers.rs` in `crates/stripefs/tests/mount`.

@@ -62,6 +62,8 @@ pub(crate) struct KernelInode {
     /// A task runs the steps of `state`. It changes only under the lock of `state`.
     has_update_task: AtomicBool,
     has_lock_call: AtomicBool,
+    /// A refresh has reached the file through the mount point.
+    has_called_itself: AtomicBool,
     /// The number of failed steps, and the latest error.
     failures: Mutex<(u64, Errno)>,
     /// The attributes of the latest reply.
@@ -84,6 +86,7 @@ impl KernelInode {
             pages: Mutex::new(Pages::new(file)),
             has_update_task: AtomicBool::new(false),
             has_lock_call: AtomicBool::new(false),
+            has_called_itself: AtomicBool::new(false),
             failures: Mutex::new((0, Errno::EIO)),
             attributes: Mutex::default(),
             creator: Mutex::default(),

@@ -9,7 +9,7 @@ use fuser::Errno;
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use rustix::fs::Statx;
-use stripefs_client::{Attributes, PageCache, PageLeaseLevel, PageRecall};
+use stripefs_client::{Attributes, Error, PageCache, PageLeaseLevel, PageRecall};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout, timeout_at};
 
@@ -70,7 +70,9 @@ impl KernelInode {
                     Ok(())
                 }
             };
-            if let Err(errno) = result {
+            if let Err(errno) = result
+                && self.state.lock().has_update()
+            {
                 {
                     let mut failures = self.failures.lock();
                     *failures = (failures.0 + 1, errno);
@@ -81,13 +83,18 @@ impl KernelInode {
         }
     }
 
+    /// Logs nothing if the file's last handle was closed during the step.
+    fn convert_error(&self, error: Error) -> Errno {
+        if self.state.lock().has_update() { to_errno(error) } else { Errno::EBADF }
+    }
+
     async fn query_size(&self) -> Result<()> {
         let lease = self.lease.get().ok_or(Errno::EBADF)?;
-        lease.acquire(PageLeaseLevel::Size).await.map_err(to_errno)?;
+        lease.acquire(PageLeaseLevel::Size).await.map_err(|error| self.convert_error(error))?;
         // The lease often knows the size without a request, but it lacks running changes that `stat` may have seen.
         let is_first_update = self.state.lock().is_first_update();
         let size = if is_first_update {
-            lease.get_size().await.map_err(to_errno)?
+            lease.get_size().await.map_err(|error| self.convert_error(error))?
         } else {
             self.query_attributes().await?.size
         };
@@ -130,6 +137,7 @@ impl KernelInode {
             }
             match timeout(REFRESH_CALL_TIMEOUT, calls.next()).await {
                 Ok(Some(Ok(status))) => {
+                    self.has_called_itself.store(true, Ordering::Relaxed);
                     let reply = (attributes.size, (&attributes).into());
                     let cached = (status.stx_size, has_permissions(&status, &attributes));
                     if self.state.lock().record_refresh(reply, cached, Instant::now()) {
@@ -161,6 +169,8 @@ impl KernelInode {
         let connection = &self.context.connection;
         // Only a call on the mount itself can restore the true size.
         let result = match self.build_passive_call().await {
+            // Until the size is inflated, each writer that starts chooses the exclusive lock.
+            Ok(_) if self.has_called_itself.load(Ordering::Relaxed) => Ok(()),
             Ok(call) => connection.query_cached_status(call).await.map(drop),
             Err(errno) => Err(io::Error::from_raw_os_error(errno.code())),
         };

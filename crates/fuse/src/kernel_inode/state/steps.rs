@@ -1,0 +1,265 @@
+//! Chooses the steps of an update, and records their results.
+
+use std::time::Instant;
+
+use super::{Bounds, CacheState, LOCK_TIMEOUT, LockHolder, Permissions, ReplyKind, Version};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Step {
+    /// Hold a lease on the size, and pass the size to [`CacheState::record_query`].
+    Query,
+    /// Drop the pages from `old_size` on, whose zeros would become visible, and raise the size.
+    Raise { old_size: u64, size: u64 },
+    /// Make the kernel request attributes, until [`CacheState::record_refresh`] accepts the cached ones.
+    Refresh,
+    /// Raise the size to [`super::INFLATED_SIZE`], and return the lease.
+    Inflate,
+    /// Wait for a change of the state, or for this time.
+    Wait(Instant),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Querying,
+    Raising {
+        size: u64,
+        needs_refresh: bool,
+    },
+    Refreshing,
+    /// The kernel is current, but an append may have read its previous size.
+    RetiringOffsets {
+        deadline: Instant,
+    },
+}
+
+/// One pass from a query of the size to a kernel that has it.
+#[derive(Clone, Copy)]
+pub(super) struct Update {
+    version: Version,
+    phase: Phase,
+    old_max_size: u64,
+    /// The end of this mount's writes that have completed since the query began.
+    pub(super) local_end: u64,
+}
+
+impl CacheState {
+    fn has_size_change(&self) -> bool {
+        self.lock_holders.contains(&LockHolder::SizeChange)
+    }
+
+    pub(super) fn wants_inflation(&self) -> bool {
+        self.can_inflate
+            && self.users.permit_inflation()
+            && !self.needs_refresh
+            && self.probes.is_none()
+            && self.lock_holders.iter().all(|holder| *holder == LockHolder::Other)
+    }
+
+    pub(crate) fn has_steps(&self) -> bool {
+        self.has_handles()
+            && (self.requested_version > self.applied_version
+                || self.is_inflated != self.wants_inflation()
+                || self.is_size_unknown && !self.is_inflated
+                || self.probes.is_some() && self.can_inflate && self.users.permit_inflation())
+    }
+
+    /// Returns false if the running step has become obsolete.
+    pub(crate) fn has_update(&self) -> bool {
+        self.update.is_some()
+    }
+
+    /// Returns whether the mount should take the inode lock, and report that with [`Self::add_lock_holder`].
+    pub(crate) fn take_lock_request(&mut self) -> bool {
+        std::mem::take(&mut self.needs_lock)
+    }
+
+    pub(super) fn complete_version(&mut self, version: Version) {
+        self.applied_version = self.applied_version.max(version);
+        self.acknowledged_version = self.acknowledged_version.max(version);
+    }
+
+    /// Returns a wait if an update now could be undone by a reply that `is_conflict` selects.
+    fn wait_for_reply(&mut self, now: Instant, is_conflict: fn(ReplyKind) -> bool) -> Option<Step> {
+        let reply = self.unapplied_reply.as_mut().filter(|reply| is_conflict(reply.kind))?;
+        self.needs_lock = true;
+        reply.is_overtaken |= now >= reply.deadline;
+        (!reply.is_overtaken).then_some(Step::Wait(reply.deadline))
+    }
+
+    /// Returns the next step, once the previous one has ended.
+    pub(crate) fn begin_step(&mut self, now: Instant) -> Option<Step> {
+        self.probes = self.probes.filter(|(_, expiry)| *expiry > now);
+        if !self.has_steps() {
+            return None;
+        }
+        let idle_wait = Step::Wait(now + LOCK_TIMEOUT);
+        if self.is_frozen {
+            return Some(idle_wait);
+        }
+        if self.wants_inflation() {
+            if self.is_inflated {
+                self.complete_version(self.requested_version);
+                return None;
+            }
+            if self.unapplied_reply.is_some_and(|reply| reply.kind != ReplyKind::Extension) {
+                self.needs_lock = true;
+            } else if self.is_probe_cached {
+                self.needs_refresh = true;
+                self.request_update();
+            } else {
+                (self.is_inflated, self.is_size_unknown) = (true, false);
+                self.update = Some(self.create_update());
+                return Some(Step::Inflate);
+            }
+        } else if std::mem::take(&mut self.is_inflated)
+            || self.is_size_unknown && self.is_applied(self.requested_version)
+        {
+            self.is_size_unknown = true;
+            self.request_update();
+        }
+        if let Some(update) = self.update {
+            return self.continue_update(update, now).or_else(|| self.begin_step(now));
+        }
+        let is_deferred = self.is_acknowledged(self.requested_version) && self.has_size_change();
+        if self.is_applied(self.requested_version) || is_deferred {
+            return Some(idle_wait);
+        }
+        self.wait_for_reply(now, |kind| matches!(kind, ReplyKind::Forced { .. })).or_else(|| {
+            self.update = Some(self.create_update());
+            Some(Step::Query)
+        })
+    }
+
+    fn create_update(&self) -> Update {
+        let (version, old_max_size) = (self.requested_version, self.size.max);
+        Update { version, phase: Phase::Querying, old_max_size, local_end: 0 }
+    }
+
+    /// Returns `None` if the update has ended.
+    fn continue_update(&mut self, update: Update, now: Instant) -> Option<Step> {
+        match update.phase {
+            Phase::Querying => return Some(Step::Query),
+            Phase::Raising { size, .. } => {
+                let old_size = self.size.min;
+                self.size.max = self.size.max.max(size);
+                self.include_append_offsets(self.size);
+                return Some(Step::Raise { old_size, size });
+            }
+            // The change may be waiting for the mount that waits for this update. `stat` waits in its place.
+            Phase::Refreshing if self.has_size_change() => {
+                self.acknowledged_version = self.acknowledged_version.max(update.version);
+                self.needs_lock = true;
+            }
+            Phase::Refreshing => {
+                return self.wait_for_reply(now, |kind| kind != ReplyKind::Seek).or(Some(Step::Refresh));
+            }
+            Phase::RetiringOffsets { deadline } => {
+                if self.is_first_update()
+                    || !self.lock_holders.is_empty()
+                    || !self.users.has_writable_handles()
+                {
+                    self.retire_append_offsets();
+                } else if self.append_offsets != Some(self.size) && self.writes.is_empty() && now < deadline {
+                    self.needs_lock = true;
+                    return Some(Step::Wait(deadline));
+                }
+                self.complete_version(update.version);
+            }
+        }
+        self.update = None;
+        None
+    }
+
+    pub(crate) fn record_query(&mut self, size: u64, now: Instant) {
+        let Some(update) = &mut self.update else { return };
+        let needs_refresh = self.needs_refresh || size < update.old_max_size;
+        update.phase = if self.is_size_unknown || needs_refresh && size <= self.size.min {
+            Phase::Refreshing
+        } else if size <= self.size.min {
+            Phase::RetiringOffsets { deadline: now + LOCK_TIMEOUT }
+        } else {
+            Phase::Raising { size, needs_refresh }
+        };
+    }
+
+    pub(crate) fn record_raise(&mut self, raised_size: u64, now: Instant) {
+        match &mut self.update {
+            Some(Update { phase, .. }) => {
+                self.size.min = self.size.min.max(raised_size);
+                *phase = match phase {
+                    Phase::Raising { needs_refresh: true, .. } => Phase::Refreshing,
+                    _ => Phase::RetiringOffsets { deadline: now + LOCK_TIMEOUT },
+                };
+            }
+            None => self.record_overtaken_step(raised_size),
+        }
+    }
+
+    /// Records that a step may have given the kernel `size` after a forced reply.
+    fn record_overtaken_step(&mut self, size: u64) {
+        self.widen_size(size);
+        if let Some(reply) = &mut self.unapplied_reply {
+            reply.is_overtaken = true;
+        }
+        self.request_update();
+    }
+
+    /// Returns the size for the reply of a refresh that has queried `size`, or `None` if the refresh is obsolete.
+    pub(crate) fn get_refresh_size(&mut self, size: u64) -> Option<u64> {
+        let update =
+            self.update.filter(|update| update.phase == Phase::Refreshing && !self.has_size_change())?;
+        let size = size.max(update.local_end);
+        self.include_append_offsets(Bounds::new(size));
+        Some(size)
+    }
+
+    /// Returns whether the refresh has ended. `cached` is the kernel's size, and whether it has `permissions`.
+    pub(crate) fn record_refresh(
+        &mut self,
+        (size, permissions): (u64, Permissions),
+        (cached_size, has_permissions): (u64, bool),
+        now: Instant,
+    ) -> bool {
+        let Some(max_size) = self.get_refresh_size(size) else { return true };
+        if !has_permissions || !(size..=max_size).contains(&cached_size) {
+            // Each write that completes displaces a reply, and the lock stops them.
+            self.needs_lock = true;
+            return false;
+        }
+        (self.size, self.permissions) = (Bounds::new(max_size), Some(permissions));
+        self.end_refresh(now);
+        true
+    }
+
+    /// Gives up a refresh because the mount cannot call itself. A size that is too large loses no data.
+    pub(crate) fn abandon_refresh(&mut self, size: u64, now: Instant) {
+        self.size = Bounds::new(size);
+        self.disable_inflation();
+        self.end_refresh(now);
+    }
+
+    fn end_refresh(&mut self, now: Instant) {
+        (self.is_size_unknown, self.needs_refresh, self.is_probe_cached) = (false, false, false);
+        if let Some(update) = &mut self.update {
+            update.phase = Phase::RetiringOffsets { deadline: now + LOCK_TIMEOUT };
+        }
+    }
+
+    /// Records that the mount cannot call itself, and so could not restore the true size.
+    pub(crate) fn disable_inflation(&mut self) {
+        self.can_inflate = false;
+    }
+
+    pub(crate) fn record_inflation(&mut self, has_succeeded: bool) {
+        self.can_inflate = has_succeeded;
+        match self.update.take() {
+            // A caller that needs the true size may have arrived meanwhile, with a later version.
+            Some(update) if has_succeeded => self.complete_version(update.version),
+            Some(_) => {}
+            None => {
+                self.is_size_unknown = true;
+                self.record_overtaken_step(self.size.max);
+            }
+        }
+    }
+}

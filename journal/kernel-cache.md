@@ -1,0 +1,78 @@
+# The kernel's size and pages
+
+**Conclusion.** A mount holds a lease on each open file's size and pages, and updates its kernel before it acknowledges a
+recall. A file that concurrent writers extend has an inflated size and no lease. Of 88 cases that compare two mounts with one
+local directory, 47 failed before. Now 84 pass, 3 lack a program on the test machine, and `ETXTBSY` stays local to a mount.
+
+**Problem.** The mount guessed what a caller did and repaired the kernel afterwards, with polls, pauses and `stat` calls through
+other processes' descriptors. Node.js stored 512 KiB of 2 MiB, write-backs erased other mounts' bytes, and `ftell` returned 5e18.
+
+Line numbers are those of Linux 6.12.124. The runs were on 7.3, in debug builds on a loaded machine.
+
+## Reaching the kernel
+
+| Need | Chosen | Rejected from the source, without a run |
+|---|---|---|
+| Raise the size | `NOTIFY_STORE` of one byte from a null pointer. The size rises first, and the copy then fails. | The true last byte: it costs a read, and can overwrite a store through a mapping. A store of 0 bytes raises nothing. |
+| Lower the size | The mount calls `statx(AT_STATX_DONT_SYNC)` on a secret name. Its `LOOKUP` sets the size, and the result shows whether that was applied. | `chown(-1, -1)`: it needs the inode lock, which `lseek(SEEK_END)` holds while it waits for the true size. |
+| Know that a reply was applied | Any later request under the inode lock, or the mount's own `removexattr`. | A delay, as before. |
+
+No acknowledgement waits for the inode lock for more than 100 ms, because its holder may wait for the recalling mount. The update is
+then repeated when the lock is free.
+
+**`stat` during a truncate** returns the cached size on 7.3, and the kernel refuses to lower it meanwhile. Two mounts that truncate at
+once would deadlock. So the recall is acknowledged, and `stat` replies wait in its place. The capability probe that precedes every size
+change ends an inflation first. Six processes on each of four mounts truncated and called `fstat` and `lseek`: 95,170 calls with 1,900
+truncates had no history that was not linearizable.
+
+## The inflated size stays for concurrent writers
+
+A true size would make each extending write of a checkpoint wait for all other mounts, and the kernel would serialize a mount's
+writers (`file.c:1357`). A node ID for each opener avoids only the second, and a size that is too small ends reads silently. A size
+that is too large loses no data. Neither alternative was built.
+
+The inflation starts when a second thread opens the file for writing, because each writer chooses its lock before the mount sees it.
+Attribute replies are displaced by an invalidation, so `stat` no longer ends it. `drain-mpi` with 2 GiB on tmpfs, alternating:
+
+| File | MiB/s | Slowest write, ms |
+|---|---|---|
+| Empty | 1,836, 2,418 | 567, 456 |
+| Presized | 2,380, 2,200 | 516, 505 |
+
+## `io_uring` at the offset -1
+
+`fuse_direct_IO` advances a local copy of the position (`file.c:3070`, `3127`), and `io_uring` stores the old one (`rw.c:586`).
+
+| Option | Outcome |
+|---|---|
+| Cached handles for processes with a ring | Not built. They split an unaligned write, and miss a ring that is created after the open. |
+| Refuse with `EOPNOTSUPP` | Built first, in the hope that libuv would fall back to its threads. Node.js 20.20 failed every `readFile` and `writeFile`. |
+| Find the submission entry, and call `lseek` on a copy of the descriptor | Chosen; see `ring_position.rs`. The entry also has the append flags. |
+
+Reading `/proc` for every request would add several system calls to each cached read. So only a handle's new threads, repeated
+offsets, and requests at the position of a descriptor that a ring has used are inspected. The first test of a split write found that
+its later requests passed while the first was being inspected.
+
+`FUSE_ASYNC_DIO` is on, which removed the repeated bytes after a short read. The requests of a long asynchronous append now arrive
+together, and wait for each other in the order of their offsets.
+
+## Callers without `/proc`
+
+With `allow_uninspectable`, a mount in its own PID namespace passed 75 of 83 cases, and one of `nobody` that served root 76. The four
+cases at the offset -1 were silently wrong, and the rest were errors. Nothing in such a request shows the fault, so the default refuses the open. Refusing
+only repeated offsets was rejected: a job that rewrites a header would fail after hours. A mount of `nobody` passed all 75 cases
+that its own user could run, except `ETXTBSY`.
+
+## What the kernel does not permit
+
+| Case | Source | Effect |
+|---|---|---|
+| The position after an append that races with another mount's, or meets an inflated size | `read_write.c:1778` takes it from the cached size, and the reply has only a length. | A wrong position. The data is at the end. |
+| `AT_STATX_DONT_SYNC` and `FIONREAD` while the size is inflated | `dir.c:1325` and the generic `ioctl` send no request. | A wrong size |
+| `RWF_APPEND` and `RWF_NOAPPEND` without `/proc` | `file.c:1103` sends the descriptor's flags only. | A conditional append, or an error |
+| The truncate after a failed asynchronous write | `file.c:3153` sends the fields of `ftruncate`. | Refused unless it changes nothing |
+| A store before its write-back | `file.c:2591` sends no request. | Invisible to other mounts until then |
+| `ETXTBSY` | `open.c:881` counts writers in the local inode. | Local to a mount. A cluster-wide lock was not built. |
+
+Not solved: if two mounts truncate a file at once while both have dirty mapped pages of it, each invalidation waits for a write-back
+that the kernel holds until the truncate returns. The leases then expire. This is from the source, and was not run.
