@@ -161,6 +161,7 @@ impl FillRound<'_, '_> {
             }
         }
         cluster.executor.sleep(REPORT_DELAY).await;
+        let offered_bytes = client.get_capacity().await.map_err(convert_error)?.available_bytes;
 
         let (has_ended, restarts_server) = (AtomicBool::new(false), random.draw_bool(0.3));
         let writes = async {
@@ -191,7 +192,7 @@ impl FillRound<'_, '_> {
             }
         }
         check_drained_servers(cluster, &drained_names)?;
-        self.check_deletion(fillers).await
+        self.check_deletion(fillers, offered_bytes).await
     }
 
     /// Drains one server or none, unless one is drained already. Returns the names of the drained servers.
@@ -243,7 +244,8 @@ impl FillRound<'_, '_> {
     }
 
     /// Deletes `fillers`, after which a new file must take data without any change of the capacities.
-    async fn check_deletion(&self, fillers: Vec<Filler>) -> Result<(), Violation> {
+    /// `offered_bytes` were available before the fill; the workload's own files can leave a small pool none.
+    async fn check_deletion(&self, fillers: Vec<Filler>, offered_bytes: u64) -> Result<(), Violation> {
         let (cluster, client) = (self.cluster, self.administrator.client);
         let next_index = fillers.len() as u32;
         let files: Vec<_> = fillers.iter().map(|filler| filler.handle.get_id()).collect();
@@ -254,7 +256,7 @@ impl FillRound<'_, '_> {
             cluster.executor.sleep(POLL_INTERVAL).await;
         }
         let filler = Filler::create(client, cluster.get_random(), next_index).await.map_err(convert_error)?;
-        for _ in 0..4 {
+        for _ in 0..(offered_bytes / RECORD_BYTES).min(4) {
             filler
                 .append_record()
                 .await
