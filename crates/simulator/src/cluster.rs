@@ -50,7 +50,7 @@ pub(crate) struct Cluster {
     pub machines: Mutex<Vec<StorageMachine>>,
     pub controller_options: ControllerOptions,
     processes: Mutex<FxHashMap<Host, Arc<Process>>>,
-    defect: Option<Defect>,
+    pub defect: Option<Defect>,
 }
 
 impl Cluster {

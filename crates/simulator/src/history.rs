@@ -53,6 +53,8 @@ pub(crate) struct Event {
     pub end: Time,
     /// An operation that failed, or whose client crashed, may take effect in any of its stripe units.
     pub has_succeeded: bool,
+    /// The call returned or was cancelled, so an append is whole or absent even if it failed.
+    pub has_returned: bool,
 }
 
 pub(crate) fn encode_cells(cells: Range<Cell>) -> Bytes {

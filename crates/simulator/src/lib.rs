@@ -47,6 +47,8 @@ pub enum Defect {
     SkipLeaseRecallWait,
     SkipLeaseGracePeriod,
     SkipEvictionWait,
+    /// A cancelled caller waits for the lifetime of a first attempt, instead of the real expiry.
+    FixedCancellationWait,
     ReplaceLastCompleteMember,
     UseDrainedTargets,
     KeepPoolFull,

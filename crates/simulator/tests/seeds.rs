@@ -14,9 +14,15 @@ fn the_fixed_seeds_keep_every_guarantee() {
         ControlFlow::Continue(())
     });
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    for kind in
-        ["migration Finished", "migration Aborted", "fault EmptyDisk", "lock Lost", "expected error in Write"]
-    {
+    for kind in [
+        "migration Finished",
+        "migration Aborted",
+        "fault EmptyDisk",
+        "fault SlowLink",
+        "mutation Cancelled",
+        "lock Lost",
+        "expected error in Write",
+    ] {
         assert!(event_kinds.contains(kind), "no seed had the event {kind:?}");
     }
 }
@@ -152,4 +158,9 @@ fn a_primary_that_forgets_subscriptions_leaves_stale_pages() {
 #[test]
 fn a_change_that_only_its_writer_recalls_leaves_stale_pages() {
     assert_defect_is_found(Defect::SkipChangeLog, Some(Fault::BrokenLink), is_stale_page);
+}
+
+#[test]
+fn a_cancellation_with_a_fixed_wait_lets_a_write_land_later() {
+    assert_defect_is_found(Defect::FixedCancellationWait, Some(Fault::SlowLink), is_wrong_answer);
 }

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use rustc_hash::FxHashSet;
 
-use super::size::{get_produced_size, list_concurrent_sizes, list_size_causes};
+use super::size::{get_produced_size, list_size_causes};
 use crate::history::{CELLS_PER_UNIT, Cell, Event, Operation};
 use crate::platform::Time;
 
@@ -20,6 +20,8 @@ struct Piece<'a> {
     event: &'a Event,
     interval: Range<Time>,
     cells: [Option<Cell>; CELLS_PER_UNIT],
+    /// The piece of an append after its first unit, which replaces only holes.
+    is_overflow: bool,
 }
 
 impl Piece<'_> {
@@ -28,7 +30,14 @@ impl Piece<'_> {
     }
 
     fn apply_to(&self, content: &Content) -> Content {
-        std::array::from_fn(|index| self.cells[index].unwrap_or(content[index]))
+        let get_cell = |index: usize| self.cells[index].filter(|_| !self.is_overflow || content[index] == 0);
+        std::array::from_fn(|index| get_cell(index).unwrap_or(content[index]))
+    }
+
+    /// A failed append has pieces only if a read has seen one of them, and must then have applied all.
+    fn is_required(&self) -> bool {
+        let Event { operation, has_succeeded, has_returned, .. } = self.event;
+        *has_succeeded || *has_returned && matches!(operation, Operation::Append { .. })
     }
 }
 
@@ -44,8 +53,12 @@ pub(super) fn check_units(events: &[Event]) -> Result<(), String> {
         for unit in offset / CELLS_PER_UNIT..(offset + cells.len()).div_ceil(CELLS_PER_UNIT) {
             let get_cell =
                 |index: usize| cells.get((unit * CELLS_PER_UNIT + index).checked_sub(offset)?).copied();
-            let mut piece =
-                Piece { event, interval: event.start..event.end, cells: std::array::from_fn(get_cell) };
+            let mut piece = Piece {
+                event,
+                interval: event.start..event.end,
+                cells: std::array::from_fn(get_cell),
+                is_overflow: false,
+            };
             let mut boundaries = BTreeSet::from([0, CELLS_PER_UNIT]);
             match &event.operation {
                 // A hole is returned only while the file extends past it.
@@ -54,11 +67,12 @@ pub(super) fn check_units(events: &[Event]) -> Result<(), String> {
                 {
                     piece.interval.start = find_earliest_read_time(events, event, offset, cells, unit);
                 }
-                Operation::Append { offset: returned, .. } if unit > offset / CELLS_PER_UNIT => {
-                    // The next appender copies the overflow of an append that did not finish.
-                    piece.interval.end = if returned.is_some() { event.end } else { Time::MAX };
-                    // It starts at the end of the file, so a write that ends inside the overflow splits it.
-                    for size in list_concurrent_sizes(events, piece.interval.clone()) {
+                Operation::Append { .. } if unit > offset / CELLS_PER_UNIT => {
+                    piece.is_overflow = true;
+                    // The next appender copies the overflow of a client that has crashed.
+                    piece.interval.end = if event.has_returned { event.end } else { Time::MAX };
+                    // Each hole between concurrent changes is copied by itself.
+                    for size in list_concurrent_boundaries(events, piece.interval.clone()) {
                         let index =
                             size.checked_sub(unit * CELLS_PER_UNIT).filter(|index| *index < CELLS_PER_UNIT);
                         boundaries.extend(index);
@@ -70,12 +84,28 @@ pub(super) fn check_units(events: &[Event]) -> Result<(), String> {
                 let cells = std::array::from_fn(|index| {
                     piece.cells[index].filter(|_| (*start..*end).contains(&index))
                 });
-                units.entry(unit).or_default().push(Piece { event, interval: piece.interval.clone(), cells });
+                units.entry(unit).or_default().push(Piece {
+                    interval: piece.interval.clone(),
+                    cells,
+                    ..piece
+                });
             }
         }
     }
     units.iter().try_for_each(|(unit, pieces)| {
         check_unit(pieces).map_err(|reason| format!("stripe unit {unit}: {reason}"))
+    })
+}
+
+/// Returns the offsets at which calls other than appends start or end a change during `interval`.
+fn list_concurrent_boundaries(events: &[Event], interval: Range<Time>) -> impl Iterator<Item = usize> {
+    let concurrent =
+        events.iter().filter(move |event| event.end > interval.start && event.start < interval.end);
+    concurrent.flat_map(|event| match &event.operation {
+        Operation::Write { offset, cells } => vec![*offset, offset + cells.len()],
+        Operation::Punch { range } => vec![range.start, range.end],
+        Operation::Truncate { size } | Operation::Extend { size } => vec![*size],
+        Operation::Append { .. } | Operation::Read { .. } | Operation::GetSize { .. } => Vec::new(),
     })
 }
 
@@ -188,7 +218,7 @@ fn finish_call(
         if !visited.insert((content, applied)) {
             continue;
         }
-        if applied & slot != 0 || !piece.event.has_succeeded {
+        if applied & slot != 0 || !piece.is_required() {
             finished.insert((content, applied & !slot));
         }
         if applied & slot == 0 {

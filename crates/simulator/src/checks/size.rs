@@ -53,15 +53,6 @@ pub(super) fn list_size_causes<'a>(
     events.iter().filter(is_cause)
 }
 
-/// Returns the sizes that calls other than appends produce during `interval`.
-pub(super) fn list_concurrent_sizes(events: &[Event], interval: Range<Time>) -> impl Iterator<Item = usize> {
-    let concurrent =
-        events.iter().filter(move |event| event.end > interval.start && event.start < interval.end);
-    concurrent
-        .filter(|event| !matches!(event.operation, Operation::Append { .. }))
-        .filter_map(|event| get_produced_size(&event.operation))
-}
-
 fn may_be_truncated_below(events: &[Event], limit: usize, interval: Range<Time>) -> bool {
     list_truncates_below(events, limit).any(|event| event.end > interval.start && event.start < interval.end)
 }

@@ -16,6 +16,7 @@ fn create_event(seconds: Range<u64>, operation: Operation) -> Event {
         start: Time::from_secs(seconds.start),
         end: Time::from_secs(seconds.end),
         has_succeeded: true,
+        has_returned: true,
     }
 }
 
@@ -120,4 +121,32 @@ fn a_torn_cell_is_detected() {
     assert_eq!(decode_cells(&data), Some(vec![1, 2]));
     data[100] = 0;
     assert_eq!(decode_cells(&data), None);
+}
+
+#[test]
+fn an_overflow_does_not_overwrite_a_concurrent_write() {
+    let create_history = |cell| {
+        let append = create_append(3..6, 7, 11..13);
+        [
+            create_write(1..2, 0, 1..8),
+            append,
+            create_write(4..5, 8, 20..21),
+            create_read(7..8, 7..9, &[11, cell]),
+        ]
+    };
+    assert_eq!(check_history(&create_history(20)), Ok(()));
+    assert!(is_not_linearizable(&create_history(12)));
+}
+
+#[test]
+fn a_failed_append_is_whole_or_absent_unless_its_client_crashed() {
+    let create_history = |has_returned, cells: &[Cell]| {
+        let append = create_event(3..4, Operation::Append { offset: None, cells: 11..13 });
+        let append = Event { has_succeeded: false, has_returned, ..append };
+        [create_write(1..2, 0, 1..8), append, create_read(5..6, 7..9, cells)]
+    };
+    assert_eq!(check_history(&create_history(true, &[])), Ok(()));
+    assert_eq!(check_history(&create_history(true, &[11, 12])), Ok(()));
+    assert_eq!(check_history(&create_history(false, &[11])), Ok(()));
+    assert!(is_not_linearizable(&create_history(true, &[11])));
 }

@@ -15,7 +15,6 @@ use stripefs_layout::{ComponentStriping, StripeCount, Striping};
 use stripefs_protocol::storage::StorageError;
 use stripefs_protocol::timing::{MAX_CLOCK_RATE_ERROR, UNREACHABLE_TIMEOUT, WRITE_ATTEMPT_LIFETIME};
 
-use crate::Violation;
 use crate::cluster::Cluster;
 use crate::history::{
     CELL_SIZE, CELLS_PER_UNIT, Cell, Event, Operation, STRIPE_SIZE, decode_cells, encode_cells,
@@ -23,6 +22,7 @@ use crate::history::{
 use crate::platform::{Host, Time};
 use crate::workload::eviction::LockedCounter;
 use crate::workload::namespace::TestDirectory;
+use crate::{Defect, Violation};
 
 pub(crate) static ROOT_USER: User = User { uid: 0, gid: 0, supplementary_groups: Vec::new() };
 /// Calls other than appends stay below this offset.
@@ -302,8 +302,6 @@ impl Workload {
             Error::Storage { error: StorageError::NoSpace, .. } | Error::File(FileError::NoSpace) => {
                 has_multiple_faults
             }
-            // Only a session keeps the objects that a restripe has replaced.
-            Error::ObjectFreed { .. } => has_multiple_faults,
             // A handle keeps an unlinked file only while its session lasts.
             Error::File(FileError::StaleHandle | FileError::NotFound) => {
                 file.is_unlinked.load(Relaxed) && (has_multiple_faults || !is_open)
@@ -429,8 +427,13 @@ impl Workload {
     }
 
     fn record_observation(&self, file: &TestFile, operation: Operation, start: Time) {
-        let event =
-            Event { operation, start, end: self.cluster.executor.get_unique_time(), has_succeeded: true };
+        let event = Event {
+            operation,
+            start,
+            end: self.cluster.executor.get_unique_time(),
+            has_succeeded: true,
+            has_returned: true,
+        };
         tracing::info!("file {} returns {event:?}", file.id);
         self.cluster.executor.update_digest(&event);
         file.events.lock().push(event);
@@ -446,6 +449,15 @@ impl Workload {
             return Some(call.await);
         }
         let kill = cluster.sleep_randomly(if is_slow { 5000.0..90_000.0 } else { 0.1..5000.0 });
+        if cluster.defect == Some(Defect::FixedCancellationWait) {
+            tokio::select! {
+                biased;
+                result = call => return Some(result),
+                () = kill => {}
+            }
+            cluster.executor.sleep(WRITE_ATTEMPT_LIFETIME.mul_f64(1.0 + 2.0 * MAX_CLOCK_RATE_ERROR)).await;
+            return None;
+        }
         let result = client.run_until_cancelled(call, kill).await;
         if result.is_none() {
             cluster.recorder.count_event("mutation", format_args!("Cancelled"));
@@ -462,11 +474,17 @@ impl Workload {
     ) -> Result<(), Error> {
         let start = self.start_call(file, &operation);
         let running = RunningMutation { workload: self, file, index: file.events.lock().len() };
-        file.events.lock().push(Event { operation, start, end: Time::MAX, has_succeeded: false });
+        file.events.lock().push(Event {
+            operation,
+            start,
+            end: Time::MAX,
+            has_succeeded: false,
+            has_returned: false,
+        });
         let result = self.run_or_cancel(client, call).await;
         let mut events = file.events.lock();
         let event = &mut events[running.index];
-        event.has_succeeded = matches!(result, Some(Ok(_)));
+        (event.has_succeeded, event.has_returned) = (matches!(result, Some(Ok(_))), true);
         if !matches!((&result, &event.operation), (Some(Err(_)), Operation::Truncate { .. })) {
             event.end = self.cluster.executor.get_unique_time();
         }

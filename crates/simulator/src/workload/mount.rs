@@ -153,7 +153,7 @@ impl Inode {
         let mut observations = self.file.cache_observations.lock();
         // The last observation of a value is the strictest.
         let mut record = |index: &mut Option<usize>, operation| {
-            let event = Event { operation, start, end, has_succeeded: true };
+            let event = Event { operation, start, end, has_succeeded: true, has_returned: true };
             match *index {
                 Some(index) => observations[index] = event,
                 None => {
