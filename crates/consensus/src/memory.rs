@@ -198,6 +198,15 @@ impl MemoryCluster {
         Arc::new(self.state.lock().view.clone())
     }
 
+    pub fn take_snapshot(&self) -> MemoryView {
+        self.state.lock().view.clone()
+    }
+
+    /// Restores all replicas from `snapshot`, and returns their previous state. There must be no leader.
+    pub fn replace_state(&self, snapshot: MemoryView) -> MemoryView {
+        std::mem::replace(&mut self.state.lock().view, snapshot)
+    }
+
     /// Commits in proposal order, even if the latency changed between two proposals.
     fn commit_proposals(&self, last_sequence: u64) {
         let state = &mut *self.state.lock();

@@ -23,4 +23,6 @@ pub use state::MetadataStateMachine;
 pub use stripefs_controller::ControllerOptions;
 #[cfg(feature = "fault-injection")]
 pub use stripefs_controller::RollbackDefect;
+#[cfg(feature = "fault-injection")]
+pub use stripefs_controller_state::command::timeline::get_last_mark;
 pub use stripefs_controller_state::list_revoked_names;

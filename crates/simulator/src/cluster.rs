@@ -1,5 +1,6 @@
 //! The simulated machines, and how their processes start and crash.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
 use std::sync::Arc;
@@ -13,10 +14,11 @@ use stripefs_consensus::MemoryCluster;
 use stripefs_engine::{MemoryStore, Store};
 use stripefs_layout::MIB;
 use stripefs_metadata::{
-    ControllerOptions, LeaseDefect, MetadataOptions, MetadataService, MetadataStateMachine,
+    ControllerOptions, LeaseDefect, MetadataOptions, MetadataService, MetadataStateMachine, RollbackDefect,
 };
 use stripefs_planning::cluster::SpaceDefect;
 use stripefs_protocol::archive::TierLocation;
+use stripefs_protocol::metadata::FinalCounter;
 use stripefs_rpc::MetadataClient;
 use stripefs_storage::{PageLeaseDefect, StorageOptions, StorageServer};
 
@@ -49,6 +51,11 @@ pub(crate) struct Cluster {
     pub client_count: usize,
     pub machines: Mutex<Vec<StorageMachine>>,
     pub controller_options: ControllerOptions,
+    /// The storage servers that have registered since they started.
+    pub serving_hosts: Mutex<BTreeSet<Host>>,
+    /// The storage servers that a running fault may get refused or evicted.
+    pub refusable_hosts: Mutex<BTreeSet<Host>>,
+    pub final_counters: Mutex<Vec<FinalCounter>>,
     processes: Mutex<FxHashMap<Host, Arc<Process>>>,
     pub defect: Option<Defect>,
 }
@@ -97,8 +104,17 @@ impl Cluster {
                     Some(Defect::KeepPoolFull) => Some(SpaceDefect::KeepPoolFull),
                     _ => None,
                 },
+                rollback_defect: match defect {
+                    Some(Defect::SkipMetadataCheck) => Some(RollbackDefect::SkipMetadataCheck),
+                    Some(Defect::SkipCloneCheck) => Some(RollbackDefect::SkipCloneCheck),
+                    Some(Defect::TrustRestartedDisk) => Some(RollbackDefect::TrustRestartedDisk),
+                    _ => None,
+                },
                 ..ControllerOptions::default()
             },
+            serving_hosts: Mutex::default(),
+            refusable_hosts: Mutex::default(),
+            final_counters: Mutex::default(),
             processes: Mutex::default(),
             defect,
         });
@@ -148,6 +164,7 @@ impl Cluster {
             self.forget_leadership(index);
         }
         if let Host::Storage(index) = host {
+            self.record_final_counters(index);
             for disk in &mut self.machines.lock()[index].disks {
                 *disk = disk.recover_from_crash(self.get_random());
             }
@@ -176,9 +193,12 @@ impl Cluster {
     }
 
     pub fn start_storage(self: &Arc<Self>, index: usize) {
-        let host = Host::Storage(index);
-        let (process, StorageMachine { name, disks }) =
-            (self.start_process(host), self.machines.lock()[index].clone());
+        let machine = self.machines.lock()[index].clone();
+        self.start_machine(Host::Storage(index), machine);
+    }
+
+    pub fn start_machine(self: &Arc<Self>, host: Host, StorageMachine { name, disks }: StorageMachine) {
+        let process = self.start_process(host);
         disks.iter().for_each(|disk| process.spawn_task(disk.clone().flush_continuously(process.clone())));
         let options = StorageOptions {
             bandwidth_limit: NonZeroU64::new(self.get_random().draw_number(1..=16) * MIB)
@@ -199,6 +219,7 @@ impl Cluster {
                 Some(Defect::SkipChangeLog) => Some(PageLeaseDefect::SkipChangeLog),
                 _ => None,
             },
+            final_counters: self.final_counters.lock().clone(),
             tier_opener: TierOpener::from_tier(Arc::new(self.tier.clone())),
             ..StorageOptions::new(name, host.get_address())
         };
@@ -212,11 +233,15 @@ impl Cluster {
             let reason = match StorageServer::start(runtime, transport, metadata, options, stores).await {
                 Ok(server) => {
                     cluster.network.start_listener(host, &process, server.clone());
+                    cluster.serving_hosts.lock().insert(host);
                     server.wait_for_shutdown().await;
                     "the controller rejects its registration".to_owned()
                 }
-                Err(error) => error.to_string(),
+                Err(error) => format!("{error:?}"),
             };
+            if cluster.refusable_hosts.lock().contains(&host) {
+                return;
+            }
             cluster
                 .recorder
                 .report_violation(Violation::UnexpectedError(format!("{host:?} exited: {reason}")));

@@ -13,7 +13,7 @@ use stripefs_client::Client;
 use stripefs_engine::{Store, StoreError};
 use stripefs_layout::MAX_FILE_SIZE;
 use stripefs_protocol::metadata::{DiskHealth, ServerState};
-use stripefs_protocol::timing::{HEARTBEAT_INTERVAL, SESSION_TIMEOUT};
+use stripefs_protocol::timing::SESSION_TIMEOUT;
 
 use crate::Violation;
 use crate::administration::archive::HEALTHY_TIER;
@@ -54,12 +54,18 @@ pub enum Fault {
     ClusterPowerLoss,
     /// The archive tier is slow, or fails some or all requests.
     FailingTier,
+    /// An old copy of a machine starts at another address.
+    ClonedServer,
+    /// A machine is rolled back to after its last heartbeat, and another is cut off.
+    UnnoticedRollback,
+    /// All metadata replicas run on an old state, until the newest one is put back.
+    RolledBackMetadata,
     /// A client's requests take seconds to arrive, so its attempts need extended deadlines.
     SlowLink,
 }
 
 /// Each of these is a single failure, which must cause no error and no stall over 5 s.
-const SINGLE_FAULT_WEIGHTS: [(Fault, u32); 16] = [
+const SINGLE_FAULT_WEIGHTS: [(Fault, u32); 17] = [
     (Fault::Crash, 10),
     (Fault::PowerLoss, 6),
     (Fault::Pause, 10),
@@ -76,13 +82,16 @@ const SINGLE_FAULT_WEIGHTS: [(Fault, u32); 16] = [
     (Fault::RolledBackDisk, 4),
     (Fault::CorruptData, 2),
     (Fault::RemovedServer, 2),
+    (Fault::ClonedServer, 3),
 ];
-const MULTIPLE_FAULT_WEIGHTS: [(Fault, u32); 6] = [
+const MULTIPLE_FAULT_WEIGHTS: [(Fault, u32); 8] = [
     (Fault::Partition, 15),
     (Fault::StaleRoute, 15),
     (Fault::LossyNetwork, 10),
     (Fault::ClusterPowerLoss, 2),
     (Fault::FailingTier, 8),
+    (Fault::UnnoticedRollback, 4),
+    (Fault::RolledBackMetadata, 4),
     (Fault::SlowLink, 5),
 ];
 /// How long after a single fault the next may begin, once the cluster reports that it has recovered.
@@ -90,7 +99,15 @@ const RECOVERY_MARGIN: Duration = Duration::from_secs(3);
 
 impl Fault {
     fn destroys_data(self) -> bool {
-        matches!(self, Self::EmptyDisk | Self::RolledBackDisk | Self::CorruptData | Self::RemovedServer)
+        matches!(
+            self,
+            Self::EmptyDisk
+                | Self::RolledBackDisk
+                | Self::CorruptData
+                | Self::RemovedServer
+                | Self::ClonedServer
+                | Self::UnnoticedRollback
+        )
     }
 
     fn needs_storage_server(self) -> bool {
@@ -109,9 +126,9 @@ impl Fault {
 /// Injects the faults of one round, which starts with a fully redundant cluster.
 pub(crate) struct FaultInjector<'a> {
     workload: &'a Arc<Workload>,
-    cluster: &'a Arc<Cluster>,
+    pub cluster: &'a Arc<Cluster>,
     administrator: &'a Client,
-    is_single_fault: bool,
+    pub is_single_fault: bool,
     weights: Vec<(Fault, u32)>,
     /// The hosts whose process or disks a running fault controls.
     reserved_hosts: Mutex<BTreeSet<Host>>,
@@ -147,7 +164,7 @@ impl<'a> FaultInjector<'a> {
             let fault = random.choose_weighted(&self.weights);
             let host = self.choose_host(fault).await;
             let hosts = match fault {
-                Fault::ClusterPowerLoss => cluster.list_servers(),
+                Fault::RolledBackMetadata | Fault::ClusterPowerLoss => cluster.list_servers(),
                 Fault::BrokenLink
                 | Fault::IsolatedLeader
                 | Fault::LeaderChange
@@ -279,6 +296,7 @@ impl<'a> FaultInjector<'a> {
                 cluster.executor.sleep(delay * random.draw_number(1..=8)).await;
                 cluster.network.set_slow_uplink(host, SlowUplink::default());
             }
+            Fault::RolledBackMetadata => self.roll_back_metadata().await,
             Fault::LeaderChange => {
                 cluster.depose_leader();
                 cluster.elect_leader();
@@ -326,11 +344,10 @@ impl<'a> FaultInjector<'a> {
             Fault::RolledBackDisk => {
                 let snapshot = Disk::new(disk.store.take_snapshot(), host, cluster.observer.clone());
                 self.sleep_for_fault().await;
-                if !self.is_single_fault && !self.is_rollback_detectable(index, disk, &snapshot).await {
-                    return Ok(());
-                }
                 self.crash_hosts(&[host], replace_disk(snapshot)).await;
             }
+            Fault::ClonedServer => self.run_clone(index).await?,
+            Fault::UnnoticedRollback => self.roll_back_unnoticed(index).await,
             Fault::CorruptData => {
                 for stored in disk.list_replicas(None, usize::MAX).unwrap_or_default() {
                     let start = random.draw_number(0..32) * CELL_SIZE as u64;
@@ -355,29 +372,8 @@ impl<'a> FaultInjector<'a> {
         Ok(())
     }
 
-    /// A rollback to within the last heartbeat is covered only while the other copy is available.
-    async fn is_rollback_detectable(&self, index: usize, disk: &Disk, snapshot: &Disk) -> bool {
-        let cluster = self.cluster;
-        if disk.get_identity() == snapshot.get_identity() {
-            return false;
-        }
-        let is_heard = || {
-            let leader = cluster.consensus.get_leader_index();
-            let host = Host::Storage(index);
-            leader.is_some_and(|leader| cluster.network.is_connected(Host::Metadata(leader), host))
-                && cluster.network.is_reliable(host)
-        };
-        for _ in 0..12 {
-            if !is_heard() {
-                return false;
-            }
-            cluster.executor.sleep(HEARTBEAT_INTERVAL).await;
-        }
-        true
-    }
-
     /// Crashes `hosts`, and restarts them after `downtime`.
-    async fn crash_hosts(&self, hosts: &[Host], downtime: impl Future<Output = ()>) {
+    pub async fn crash_hosts(&self, hosts: &[Host], downtime: impl Future<Output = ()>) {
         hosts.iter().for_each(|host| self.cluster.crash_host(*host));
         downtime.await;
         for host in hosts {
@@ -390,7 +386,7 @@ impl<'a> FaultInjector<'a> {
         }
     }
 
-    async fn block_links(&self, mut links: Vec<(Host, Host)>) {
+    pub async fn block_links(&self, mut links: Vec<(Host, Host)>) {
         if self.cluster.get_random().draw_bool(0.5) {
             links.iter_mut().for_each(|link| *link = (link.1, link.0));
         }
@@ -403,7 +399,7 @@ impl<'a> FaultInjector<'a> {
     }
 
     /// Most faults last about as long as the timeouts that detect them, and a few outlast a session.
-    async fn sleep_for_fault(&self) {
+    pub async fn sleep_for_fault(&self) {
         let session_milliseconds = SESSION_TIMEOUT.as_millis() as f64;
         let ranges = [
             ((10.0, 1000.0), 30),
@@ -456,7 +452,7 @@ impl Cluster {
 }
 
 /// Returns the links from `near` to `far`, and unless `is_one_way` those back.
-fn list_links(near: &[Host], far: &[Host], is_one_way: bool) -> Vec<(Host, Host)> {
+pub(crate) fn list_links(near: &[Host], far: &[Host], is_one_way: bool) -> Vec<(Host, Host)> {
     let links = near.iter().flat_map(|near| far.iter().map(move |far| (*near, *far)));
     links
         .flat_map(|(near, far)| [(near, far), (far, near)].into_iter().take(if is_one_way { 1 } else { 2 }))

@@ -9,7 +9,7 @@
 //! | `platform` | The executor, the network and the disks |
 //! | `cluster`, `election` | The servers, and a model of Raft's elections |
 //! | `workload`, `administration` | What clients and administrators do |
-//! | `faults` | What goes wrong |
+//! | `faults`, `old_state` | What goes wrong |
 //! | `space` | Disks that fill up |
 //! | `scenario` | The phases of a run |
 //! | `history`, `checks` | What clients saw, and whether it is allowed |
@@ -20,6 +20,7 @@ mod cluster;
 mod election;
 mod faults;
 mod history;
+mod old_state;
 mod platform;
 mod report;
 mod scenario;
@@ -47,6 +48,9 @@ pub enum Defect {
     SkipLeaseRecallWait,
     SkipLeaseGracePeriod,
     SkipEvictionWait,
+    SkipMetadataCheck,
+    SkipCloneCheck,
+    TrustRestartedDisk,
     /// A cancelled caller waits for the lifetime of a first attempt, instead of the real expiry.
     FixedCancellationWait,
     ReplaceLastCompleteMember,

@@ -38,6 +38,8 @@ pub enum Violation {
     DrainedServerHasData(String),
     #[error("a write failed after a deletion had returned space: {0}")]
     FullAfterDeletion(String),
+    #[error("a clone has replaced the running server {0}")]
+    CloneAdmitted(String),
     #[error("unexpected error: {0}")]
     UnexpectedError(String),
     #[error("a single fault stalled a call for over 5 s: {0}")]

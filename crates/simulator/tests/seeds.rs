@@ -164,3 +164,20 @@ fn a_change_that_only_its_writer_recalls_leaves_stale_pages() {
 fn a_cancellation_with_a_fixed_wait_lets_a_write_land_later() {
     assert_defect_is_found(Defect::FixedCancellationWait, Some(Fault::SlowLink), is_wrong_answer);
 }
+
+#[test]
+fn metadata_that_ignores_newer_disks_gives_wrong_answers() {
+    assert_defect_is_found(Defect::SkipMetadataCheck, Some(Fault::RolledBackMetadata), is_stale_metadata);
+}
+
+#[test]
+fn a_missing_clone_check_evicts_a_running_server() {
+    assert_defect_is_found(Defect::SkipCloneCheck, None, |violation| {
+        matches!(violation, Violation::CloneAdmitted(_))
+    });
+}
+
+#[test]
+fn relying_on_a_restarted_disk_alone_gives_a_wrong_answer() {
+    assert_defect_is_found(Defect::TrustRestartedDisk, Some(Fault::UnnoticedRollback), is_wrong_answer);
+}

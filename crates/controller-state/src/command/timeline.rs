@@ -42,8 +42,12 @@ impl Witness {
     }
 }
 
+pub fn get_last_mark(view: &dyn View) -> Result<u64, StoreError> {
+    Ok(LAST_MARK.get_row(view, &())?.unwrap_or_default())
+}
+
 pub fn advance_timeline(transaction: &mut dyn Transaction, timeline: u64) -> Result<(), UpdateError> {
-    let mark = LAST_MARK.get_row(transaction, &())?.unwrap_or_default() + 1;
+    let mark = get_last_mark(transaction)? + 1;
     LAST_MARK.put_row(transaction, &(), &mark);
     TIMELINES.put_row(transaction, &timeline, &mark);
     Ok(())

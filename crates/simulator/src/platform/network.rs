@@ -166,12 +166,6 @@ impl Network {
         !self.is_blocked(first, second) && !self.is_blocked(second, first)
     }
 
-    /// Returns whether `host` serves, and no frame is lost or delayed.
-    pub fn is_reliable(&self, host: Host) -> bool {
-        let faults = self.state.lock().faults;
-        faults.loss == 0.0 && faults.delay == 0.0 && self.find_listener(host).is_some()
-    }
-
     fn is_blocked(&self, source: Host, destination: Host) -> bool {
         self.state.lock().blocked_links.get(&(source, destination)).is_some_and(|count| *count > 0)
     }
