@@ -89,6 +89,12 @@ pub fn is_object_lost(cluster: &ClusterMap, object: &ObjectRecord) -> bool {
     })
 }
 
+/// Returns whether a read-only write set has lost all members. It committed nothing, so new replicas can take the
+/// history from an abandoned one, such as a replica whose disk failed and returned.
+fn is_write_set_lost(cluster: &ClusterMap, object: &ObjectRecord) -> bool {
+    object.write_set.is_read_only && object.list_members().all(|member| cluster.is_lost(member.target))
+}
+
 impl FailoverPlanner<'_> {
     /// Returns `None` if the write set is right, or no better one could be activated.
     pub fn plan_reconfiguration(
@@ -123,7 +129,9 @@ impl FailoverPlanner<'_> {
         if is_read_only && !self.has_whole_history(&draft) {
             return None;
         }
-        self.choose_primary(&mut draft)?;
+        if draft.replacements.is_empty() || !draft.kept.is_empty() {
+            self.choose_primary(&mut draft)?;
+        }
         let plan = self.finish_plan(draft, is_read_only);
         let current_members = object.write_set.members.iter().map(|&id| MemberChoice::Existing(id));
         let has_changed = !plan.members.iter().copied().eq(current_members)
@@ -252,8 +260,10 @@ impl FailoverPlanner<'_> {
                 .list_destinations()
                 .any(|destination| cluster.get_domain(destination.target) == cluster.get_domain(target));
             let penalty = (list_residents().count(), displaces_destination, load.get_counts(cluster, target));
-            (!is_excluded && !peers.is_empty() && self.is_compatible(target, peers, link_memory_ticks))
-                .then_some(penalty)
+            (!is_excluded
+                && (!peers.is_empty() || is_write_set_lost(cluster, object))
+                && self.is_compatible(target, peers, link_memory_ticks))
+            .then_some(penalty)
         });
         if let Some(target) = target {
             load.add_target(cluster, target);

@@ -213,3 +213,20 @@ fn a_draining_server_takes_a_replacement_only_as_a_last_resort() {
         assert_eq!(fixture.list_member_targets().contains(&draining), expects_draining_member);
     }
 }
+
+#[test]
+fn an_abandoned_replica_is_the_source_after_the_loss_of_a_read_only_write_set() {
+    let (mut fixture, primary, backup) = create_object(4);
+    fixture.seal_file(100);
+    let others: Vec<_> = (0..4).map(TargetId).filter(|&target| target != primary).collect();
+    fixture.set_down_targets(&others);
+    let missing = vec![fixture.get_object().write_set.members[1]];
+    fixture.reconfigure_object(&ObjectFailures { missing, ..ObjectFailures::default() });
+    fixture.activate_objects();
+    assert_eq!(fixture.list_member_targets(), [primary]);
+    fixture.set_server_state(primary, ServerState::Removed);
+    fixture.fail_over(&[primary]);
+    let object = fixture.get_object();
+    assert!(!object.write_set.is_read_only && object.list_members().all(|member| member.is_replacement));
+    assert!(object.list_standbys().any(|standby| standby.target == backup));
+}
