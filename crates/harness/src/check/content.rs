@@ -163,7 +163,7 @@ pub fn check_file(calls: &[BoundedCall], stripe_size: u64) -> Vec<Violation> {
             _ if call.errno.is_some() => {}
             Operation::Stat { size } => add_size_access(SizeEffect::Observe(size..=size)),
             Operation::Read { offset, length, ref runs }
-                if has_mapped_stores || call.interface.uses_pages() =>
+                if has_mapped_stores || call.interface.uses_pages() || is_empty_asynchronous_read(call) =>
             {
                 nonatomic_reads.push(bounded);
                 let effect =
@@ -196,12 +196,30 @@ pub fn check_file(calls: &[BoundedCall], stripe_size: u64) -> Vec<Violation> {
         }
         violations.extend(check_unit(&accesses));
     }
-    violations.extend(check_size(&size_accesses));
-    if !nonatomic_reads.is_empty() {
-        violations.extend(check_freshness(&stores, &nonatomic_reads));
-        size_accesses.retain(|access| !matches!(access.effect, SizeEffect::Observe(_)));
-        size_accesses.extend(cached_size_accesses);
-        violations.extend(check_size(&size_accesses));
-    }
+    violations.extend(check_freshness(&stores, &nonatomic_reads));
+    violations.extend(check_sizes(size_accesses, cached_size_accesses));
     violations
+}
+
+/// `cached_accesses` are the observations that the kernel can answer from its own size.
+fn check_sizes<'a>(
+    mut accesses: Vec<SizeAccess<'a>>,
+    cached_accesses: Vec<SizeAccess<'a>>,
+) -> Option<Violation> {
+    let mutations = accesses.iter().filter(|access| !matches!(access.effect, SizeEffect::Observe(_)));
+    check_size(&accesses)
+        .or_else(|| check_size(&Vec::from_iter(mutations.chain(&cached_accesses).cloned())))
+        .or_else(|| {
+            accesses.extend(
+                cached_accesses.into_iter().filter(|access| is_empty_asynchronous_read(access.bounded.call)),
+            );
+            check_size(&accesses)
+                .map(|violation| Violation { kind: ViolationKind::NonmonotonicEnd, ..violation })
+        })
+}
+
+/// The kernel sends no request for such a read if it starts at or after the kernel's size.
+fn is_empty_asynchronous_read(call: &Call) -> bool {
+    matches!(call.interface, Interface::Aio | Interface::IoUring)
+        && matches!(&call.operation, Operation::Read { runs, .. } if runs.is_empty())
 }

@@ -35,6 +35,8 @@ pub enum ViolationKind {
     /// No order of the calls in one stripe unit explains the reads, as with a torn write.
     NotLinearizable,
     WrongSize,
+    /// An AIO or `io_uring` read returned the end of the file, although an earlier call had seen a running write there.
+    NonmonotonicEnd,
     LostAppend,
     /// A scenario found a wrong result by itself.
     Mismatch,

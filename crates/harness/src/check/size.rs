@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use super::{BoundedCall, Violation, ViolationKind, describe_context, sort_endpoints};
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum SizeEffect {
     Extend(u64),
     Truncate(u64),
@@ -16,6 +16,7 @@ pub enum SizeEffect {
     ObserveCached(RangeInclusive<u64>),
 }
 
+#[derive(Clone)]
 pub struct SizeAccess<'a> {
     pub bounded: BoundedCall<'a>,
     pub effect: SizeEffect,

@@ -318,3 +318,19 @@ fn only_a_stopped_or_killed_supervisor_excuses_a_stale_cache() {
     }
     assert!(check_read(Interface::SystemCall, &stop, 3));
 }
+
+#[test]
+fn an_asynchronous_read_must_not_end_before_bytes_that_were_seen() {
+    let check_read = |interface, time| {
+        let first_read = build_read(4, 5, &[(32, build_content(1, 0))]);
+        list_violations(&[
+            build_write(1, 8, 1, 0, 32),
+            first_read,
+            use_interface(interface, build_read(time, time, &[])),
+        ])
+    };
+    assert_eq!(check_read(Interface::Aio, 2), []);
+    assert_eq!(check_read(Interface::Aio, 6), [NonmonotonicEnd]);
+    assert_eq!(check_read(Interface::Sendfile, 6), []);
+    assert_eq!(check_read(Interface::IoUring, 9), [WrongSize]);
+}
