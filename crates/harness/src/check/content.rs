@@ -1,6 +1,6 @@
 //! Turns one file's calls into accesses to its stripe units and to its size, and checks those.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::{Range, RangeInclusive};
 
 use super::freshness::{Store, check_freshness};
@@ -197,25 +197,29 @@ pub fn check_file(calls: &[BoundedCall], stripe_size: u64) -> Vec<Violation> {
         violations.extend(check_unit(&accesses));
     }
     violations.extend(check_freshness(&stores, &nonatomic_reads));
-    violations.extend(check_sizes(size_accesses, cached_size_accesses));
+    violations.extend(check_sizes(&size_accesses, &cached_size_accesses));
     violations
 }
 
-/// `cached_accesses` are the observations that the kernel can answer from its own size.
-fn check_sizes<'a>(
-    mut accesses: Vec<SizeAccess<'a>>,
-    cached_accesses: Vec<SizeAccess<'a>>,
-) -> Option<Violation> {
-    let mutations = accesses.iter().filter(|access| !matches!(access.effect, SizeEffect::Observe(_)));
-    check_size(&accesses)
-        .or_else(|| check_size(&Vec::from_iter(mutations.chain(&cached_accesses).cloned())))
+/// `cached_accesses` are the observations that a kernel can answer from its own size. Those may miss a running write that
+/// only another mount has seen.
+fn check_sizes(accesses: &[SizeAccess], cached_accesses: &[SizeAccess]) -> Option<Violation> {
+    let is_mutation = |access: &&SizeAccess| !matches!(access.effect, SizeEffect::Observe(_));
+    let check_mount = |mount_index| {
+        let is_local = |access: &&SizeAccess| access.bounded.call.mount_index == mount_index;
+        let empty_reads =
+            cached_accesses.iter().filter(|access| is_empty_asynchronous_read(access.bounded.call));
+        let others = accesses.iter().filter(|access| is_mutation(access) || is_local(access));
+        let violation = check_size(&Vec::from_iter(others.chain(empty_reads.filter(is_local)).cloned()))?;
+        Some(Violation { kind: ViolationKind::NonmonotonicEnd, ..violation })
+    };
+    let mount_indices =
+        BTreeSet::from_iter(cached_accesses.iter().map(|access| access.bounded.call.mount_index));
+    check_size(accesses)
         .or_else(|| {
-            accesses.extend(
-                cached_accesses.into_iter().filter(|access| is_empty_asynchronous_read(access.bounded.call)),
-            );
-            check_size(&accesses)
-                .map(|violation| Violation { kind: ViolationKind::NonmonotonicEnd, ..violation })
+            check_size(&Vec::from_iter(accesses.iter().filter(is_mutation).chain(cached_accesses).cloned()))
         })
+        .or_else(|| mount_indices.into_iter().find_map(check_mount))
 }
 
 /// The kernel sends no request for such a read if it starts at or after the kernel's size.

@@ -35,7 +35,7 @@ pub enum ViolationKind {
     /// No order of the calls in one stripe unit explains the reads, as with a torn write.
     NotLinearizable,
     WrongSize,
-    /// An AIO or `io_uring` read returned the end of the file, although an earlier call had seen a running write there.
+    /// An AIO or `io_uring` read returned the end of the file, although an earlier call on its mount had seen a running write there.
     NonmonotonicEnd,
     LostAppend,
     /// A scenario found a wrong result by itself.

@@ -320,17 +320,15 @@ fn only_a_stopped_or_killed_supervisor_excuses_a_stale_cache() {
 }
 
 #[test]
-fn an_asynchronous_read_must_not_end_before_bytes_that_were_seen() {
-    let check_read = |interface, time| {
+fn an_asynchronous_read_must_not_end_before_bytes_that_its_mount_has_seen() {
+    let check_read = |interface, mount_index, time| {
         let first_read = build_read(4, 5, &[(32, build_content(1, 0))]);
-        list_violations(&[
-            build_write(1, 8, 1, 0, 32),
-            first_read,
-            use_interface(interface, build_read(time, time, &[])),
-        ])
+        let empty_read = Call { interface, mount_index, ..build_read(time, time, &[]) };
+        list_violations(&[build_write(1, 8, 1, 0, 32), first_read, empty_read])
     };
-    assert_eq!(check_read(Interface::Aio, 2), []);
-    assert_eq!(check_read(Interface::Aio, 6), [NonmonotonicEnd]);
-    assert_eq!(check_read(Interface::Sendfile, 6), []);
-    assert_eq!(check_read(Interface::IoUring, 9), [WrongSize]);
+    assert_eq!(check_read(Interface::Aio, 0, 2), []);
+    assert_eq!(check_read(Interface::Aio, 0, 6), [NonmonotonicEnd]);
+    assert_eq!(check_read(Interface::Aio, 1, 6), []);
+    assert_eq!(check_read(Interface::Sendfile, 0, 6), []);
+    assert_eq!(check_read(Interface::IoUring, 1, 9), [WrongSize]);
 }

@@ -376,11 +376,18 @@ impl<'a> Worker<'a> {
             fill_cells(buffer, handle.number, id);
             let subject = worker.get_subject(handle)?;
             match offset {
-                Some(offset) => worker.record_call(
-                    subject,
-                    || handle.descriptor.write_all_at(buffer, offset),
-                    |_| Operation::Write { id, offset, length },
-                ),
+                Some(offset) => {
+                    let write = || {
+                        let count = handle.descriptor.write_at(buffer, offset)?;
+                        handle.descriptor.write_all_at(&buffer[count..], offset + count as u64)?;
+                        Ok(count < buffer.len())
+                    };
+                    let is_short =
+                        worker.record_call(subject, write, |_| Operation::Write { id, offset, length })?;
+                    // A soft mount has timed out after the first request, so `fsync` of this handle must fail.
+                    let needs_reopening = is_short && worker.workload.mounts[handle.mount_index].is_soft;
+                    if needs_reopening { Err(CallFailed) } else { Ok(()) }
+                }
                 None => worker.record_call(
                     subject,
                     || (&handle.descriptor).write_all(buffer),
