@@ -18,6 +18,8 @@ use serde::{Deserialize, Serialize};
 use crate::dispatch::configure_kernel;
 
 const INIT_OPCODE: u32 = 26;
+/// The protocol version that has introduced `FOPEN_PARALLEL_DIRECT_WRITES`.
+const PARALLEL_WRITES_VERSION: (u32, u32) = (7, 38);
 /// It affects only the reply to the repeated `INIT`, which the kernel never sees.
 const MAX_READAHEAD: u32 = 128 << 10;
 /// The offsets of `flags` and `flags2` in the reply to `INIT`.
@@ -39,6 +41,28 @@ impl KernelFeatures {
     /// Returns whether the kernel can repeat the requests that a dead worker has read (Linux 6.9).
     pub fn can_resend(&self) -> bool {
         self.offered_flags & InitFlags::FUSE_HAS_RESEND.bits() != 0
+    }
+
+    /// Describes each feature that the kernel lacks, and its effect.
+    pub fn list_missing_features(&self) -> Vec<&'static str> {
+        let allows_mappings = self.offered_flags & InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP.bits() != 0;
+        let features = [
+            // No flag announces this one, and a backport need not raise the version.
+            (
+                self.version >= PARALLEL_WRITES_VERSION,
+                "parallel writes (Linux 6.2), unless they are backported: writes to one file run one at a time",
+            ),
+            (allows_mappings, "shared mappings of direct handles (Linux 6.6): MAP_SHARED fails with ENODEV"),
+            (
+                self.can_resend(),
+                "resending of requests (Linux 6.9): a crash of the worker fails the calls in flight",
+            ),
+        ];
+        features
+            .into_iter()
+            .filter(|(is_present, _)| !is_present)
+            .map(|(_, description)| description)
+            .collect()
     }
 
     /// Fails if this build would negotiate other flags, which only a new mount can change.
@@ -189,5 +213,33 @@ impl SessionSocket {
         // Closing the peer would end the session's threads that still wait on the socket.
         std::mem::forget(peer);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The flags of protocol 7.33, which Linux 5.11 has.
+    const OLD_KERNEL: KernelFeatures =
+        KernelFeatures { version: (7, 33), offered_flags: (1 << 29) - 1, negotiated_flags: 0 };
+
+    #[test]
+    fn each_missing_feature_is_named() {
+        assert_eq!(OLD_KERNEL.list_missing_features().len(), 3);
+        let offered_flags = OLD_KERNEL.offered_flags | InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP.bits();
+        let missing =
+            KernelFeatures { version: (7, 39), offered_flags, ..OLD_KERNEL }.list_missing_features();
+        assert!(matches!(missing[..], [description] if description.starts_with("resending")));
+    }
+
+    #[test]
+    fn a_worker_accepts_only_the_flags_that_it_would_negotiate() {
+        let config = crate::MountOptions::default().build_session_config();
+        let negotiator = Negotiator(Arc::new(OLD_KERNEL.into()));
+        let mut features = negotiator.get_features(&config, InitFlags::empty()).unwrap();
+        features.check_compatibility(&config).unwrap();
+        features.negotiated_flags ^= InitFlags::FUSE_POSIX_LOCKS.bits();
+        assert!(features.check_compatibility(&config).unwrap_err().to_string().contains("FUSE flags"));
     }
 }

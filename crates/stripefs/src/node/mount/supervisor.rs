@@ -69,10 +69,8 @@ pub fn run_supervisor(configuration: &Configuration) -> Result<()> {
         }
         let mount = Mount::create(&mount_point, &options)?;
         description.features = Some(mount.get_features());
-        if !mount.get_features().can_resend() {
-            tracing::warn!(
-                "the kernel cannot resend requests (Linux 6.9): a crash of the worker fails the calls in flight"
-            );
+        for feature in mount.get_features().list_missing_features() {
+            tracing::warn!("the kernel lacks {feature}");
         }
         let mut supervisor = Supervisor {
             device: mount.create_request_device()?,

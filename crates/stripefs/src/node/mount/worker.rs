@@ -76,7 +76,7 @@ async fn serve_mount(configuration: &Configuration, context: &NodeContext, chann
     };
     let [requests, notifications] = take_descriptors(descriptors)?;
     let store = Store::recover(memory)?;
-    context.runtime.spawn(send_heartbeats(context.runtime.clone(), store.clone()));
+    context.runtime.spawn(send_heartbeats(context.runtime.clone(), client.clone(), store.clone()));
     let worker = Worker::start(
         (client.clone(), mount.cluster_id.clone()),
         (&mount.get_mount_point(), &options),
@@ -180,10 +180,12 @@ async fn check_credential(client: &Client) -> Result<()> {
 }
 
 /// It is a task, so that it also stops if the runtime is blocked.
-async fn send_heartbeats(runtime: Runtime, store: Store) {
+async fn send_heartbeats(runtime: Runtime, client: Client, store: Store) {
     let header = store.get_header();
     loop {
-        let deadline = runtime.get_boot_time() + WORKER_SILENCE_TIMEOUT;
+        // A lease that is acquired before the next heartbeat lasts longer than this default.
+        let deadline =
+            runtime.get_boot_time() + client.get_page_lease_timeout().unwrap_or(WORKER_SILENCE_TIMEOUT);
         header.lease_deadline.store(deadline.0, Ordering::SeqCst);
         header.heartbeat_count.fetch_add(1, Ordering::SeqCst);
         sleep(WORKER_HEARTBEAT_INTERVAL).await;
