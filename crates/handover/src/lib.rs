@@ -46,9 +46,8 @@ pub enum RecordKind {
     OpenFile = 6,
     OpenDirectory = 7,
     LockWait = 8,
-    KernelInode = 9,
-    PageCopy = 10,
-    Leases = 11,
+    PageCopy = 9,
+    PageLease = 10,
 }
 
 /// A value that a [`Record`] can hold. Its encoding has at most [`MAX_RECORD_SIZE`] bytes.

@@ -3,6 +3,7 @@
 //! The successor has a new client ID and empty caches. It uses the old ID only to repeat what was in flight.
 
 mod journal;
+mod page_leases;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,11 +13,13 @@ use futures::future::join_all;
 pub use journal::Journal;
 pub(crate) use journal::{ChangeKind, MutationKind, MutationRecord, MutationStep, list_recovered_mutations};
 use journal::{ChangeRecord, RecoveredMutation, Steps};
+use page_leases::PageLeaseRecord;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stripefs_handover::{Persistent, Record, RecordKind, Store, StoreError};
 use stripefs_layout::{BootTime, FileId, SessionId};
 use stripefs_protocol::metadata::{FileLock, LockFamily, LockKind, RequestId, SetFileLock};
+use stripefs_protocol::page_lease::HolderId;
 
 use crate::context::Context;
 use crate::file::HandleRecord;
@@ -43,6 +46,7 @@ impl Persistent for SessionRecord {
 pub(crate) struct Handover {
     store: Store,
     session: Mutex<Option<Record<SessionRecord>>>,
+    page_leases: Mutex<BTreeMap<HolderId, Record<PageLeaseRecord>>>,
     /// The predecessor's calls that have not been repeated, by their ID.
     recovered_calls: Mutex<BTreeMap<u64, Steps>>,
 }
@@ -164,9 +168,11 @@ impl Client {
             *context.sessions.recovered.lock() =
                 Some(context.sessions.set_current(Session::recover(id, lease_end)));
         }
+        let page_leases = store.take_records::<PageLeaseRecord>()?.into_iter();
         let handover = context.handover.get_or_init(|| Handover {
             store: store.clone(),
             session: Mutex::new(record),
+            page_leases: Mutex::new(page_leases.map(|(record, value)| (value.holder, record)).collect()),
             recovered_calls: Mutex::default(),
         });
         let files = context.recover_files(store)?;
@@ -184,10 +190,12 @@ impl Client {
         handover.map(|handover| std::mem::take(&mut *handover.recovered_calls.lock())).unwrap_or_default()
     }
 
-    /// Starts to renew the predecessor's session, and tells the leader which layout locks it still needs.
+    /// Starts to renew the predecessor's session, and releases its page leases. So the kernel must have dropped
+    /// what they protect.
     #[doc(hidden)]
     pub fn resume_session(&self) {
         self.context.resume_session();
+        self.context.release_recovered_page_leases();
     }
 
     /// Returns once none of the predecessor's calls can take effect any more. None may be repeated.
@@ -225,6 +233,7 @@ mod tests {
             .add_root::<LockTableRecord>("FileLocks")
             .add_root::<ChangeRecord>("MetadataChange")
             .add_root::<MutationRecord>("ObjectMutation")
+            .add_root::<PageLeaseRecord>("PageLease")
             .assert_matches_file(concat!(env!("CARGO_MANIFEST_DIR"), "/handover.schema"));
     }
 }

@@ -151,10 +151,7 @@ impl LeaseHolder {
             Protection::Leader(lease) => drop(lease),
             Protection::Coordinator(address, holder) => {
                 let call = ReleasePageLease { capability: self.file.get_view().capability, holder };
-                let context = self.file.context.clone();
-                // If this fails, the lease expires.
-                let release = async move { _ = context.transport.call(address, Lane::Control, call).await };
-                self.file.context.runtime.spawn(release);
+                self.file.context.release_page_lease(address, call);
             }
         }
     }
@@ -349,8 +346,11 @@ impl LeaseHolder {
                 if shared.coordinator.is_some_and(|(current, _)| current != address) {
                     shared.leave_coordinator();
                 }
-                let create_id =
-                    || (address, HolderId { client: context.id, number: context.runtime.get_random() });
+                let create_id = || {
+                    let holder = HolderId { client: context.id, number: context.runtime.get_random() };
+                    context.record_page_lease(address, view.capability, holder);
+                    (address, holder)
+                };
                 let level = shared.lease.requested_level.filter(|_| !shared.is_released)?;
                 let holder = shared.coordinator.get_or_insert_with(create_id).1;
                 Some(PollRecalls {
