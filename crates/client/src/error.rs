@@ -52,6 +52,9 @@ pub enum Error {
     ObjectFreed { file: FileId, object: ObjectId },
     #[error("the wait for the lock was cancelled")]
     Cancelled,
+    /// An error that a mount's previous worker has recorded.
+    #[error("{message}")]
+    Recovered { errno: i32, message: String },
 }
 
 impl Error {
@@ -75,6 +78,7 @@ impl Error {
             Self::EarlierWriteFailed(error) if error.is_retryable() => libc::EIO,
             Self::EarlierWriteFailed(error) => error.get_errno(),
             Self::Cancelled => libc::EINTR,
+            Self::Recovered { errno, .. } => *errno,
         }
     }
 }

@@ -113,8 +113,7 @@ impl File {
         let account = Account::new(&file.context.meter, user.uid, file.context.options.job, Some(id));
         let (read_pattern, record) = (ReadPattern::default(), Mutex::new(record));
         let handle = Arc::new(Handle { file, number, layout_lock, lock_epoch, read_pattern, record });
-        let write_error = write_error
-            .map(|(_, message)| crate::retry::create_unreachable_error("a previous worker", message));
+        let write_error = write_error.map(|(errno, message)| Error::Recovered { errno, message });
         let write_error = write_error.map_or_else(OnceLock::new, OnceLock::from);
         Self { id, user, state: RwLock::new(State::Open(handle)), write_error, account }
     }

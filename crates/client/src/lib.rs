@@ -64,7 +64,7 @@ pub use client::Client;
 pub use error::{Error, Result};
 pub use file::{File, MAX_APPEND_SIZE};
 pub use file_system::FileSystem;
-pub use handover::Journal;
+pub use handover::{Journal, RecoveredPageLeases};
 pub use job::find_slurm_job;
 pub use open_file::LockRequest;
 pub use options::{ClientOptions, OpenOptions, SessionOptions, WaitPolicy, get_current_user};

@@ -14,6 +14,7 @@ pub use journal::Journal;
 pub(crate) use journal::{ChangeKind, MutationKind, MutationRecord, MutationStep, list_recovered_mutations};
 use journal::{ChangeRecord, RecoveredMutation, Steps};
 use page_leases::PageLeaseRecord;
+pub use page_leases::RecoveredPageLeases;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stripefs_handover::{Persistent, Record, RecordKind, Store, StoreError};
@@ -190,12 +191,10 @@ impl Client {
         handover.map(|handover| std::mem::take(&mut *handover.recovered_calls.lock())).unwrap_or_default()
     }
 
-    /// Starts to renew the predecessor's session, and releases its page leases. So the kernel must have dropped
-    /// what they protect.
+    /// Starts to renew the predecessor's session, and tells the leader which layout locks it still needs.
     #[doc(hidden)]
     pub fn resume_session(&self) {
         self.context.resume_session();
-        self.context.release_recovered_page_leases();
     }
 
     /// Returns once none of the predecessor's calls can take effect any more. None may be repeated.

@@ -1,15 +1,20 @@
-//! Releases a predecessor's page leases at storage servers, so that no writer waits for their expiry.
+//! Releases a predecessor's page leases once the kernel has dropped what they protect, so that no writer waits
+//! for their expiry.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stripefs_handover::{Persistent, Record, RecordKind};
+use stripefs_layout::FileId;
 use stripefs_protocol::Capability;
 use stripefs_protocol::page_lease::{HolderId, ReleasePageLease};
 use stripefs_rpc::Lane;
 
+use crate::Client;
 use crate::context::Context;
+use crate::session::LeaderLease;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct PageLeaseRecord {
@@ -20,6 +25,13 @@ pub(super) struct PageLeaseRecord {
 
 impl Persistent for PageLeaseRecord {
     const KIND: RecordKind = RecordKind::PageLease;
+}
+
+impl PageLeaseRecord {
+    fn release_lease(&self, context: &Arc<Context>) {
+        let Self { coordinator, capability, holder } = *self;
+        context.release_page_lease(coordinator, ReleasePageLease { capability, holder });
+    }
 }
 
 impl Context {
@@ -45,14 +57,46 @@ impl Context {
             context.handover.get().and_then(|handover| handover.page_leases.lock().remove(&holder));
         });
     }
+}
 
-    pub(super) fn release_recovered_page_leases(self: &Arc<Self>) {
-        let Some(handover) = self.handover.get() else { return };
-        let records: Vec<_> = handover.page_leases.lock().values().map(Record::read).collect();
-        for PageLeaseRecord { coordinator, capability, holder } in records {
-            if holder.client != self.id {
-                self.release_page_lease(coordinator, ReleasePageLease { capability, holder });
+/// Keeps other clients' changes of a file waiting for the predecessor's page leases. Dropping it releases those.
+#[doc(hidden)]
+pub struct RecoveredPageLeases {
+    context: Arc<Context>,
+    _leader_lease: Option<LeaderLease>,
+    records: Vec<PageLeaseRecord>,
+}
+
+impl Client {
+    /// Returns the leases on each of `files`, which are recovered. It must precede [`Self::resume_session`].
+    #[doc(hidden)]
+    pub fn recover_page_leases(
+        &self,
+        files: impl Iterator<Item = FileId>,
+    ) -> BTreeMap<FileId, RecoveredPageLeases> {
+        let context = &self.context;
+        let create_leases = |file| RecoveredPageLeases {
+            context: context.clone(),
+            _leader_lease: LeaderLease::recover(context, file),
+            records: Vec::new(),
+        };
+        let mut leases: BTreeMap<_, _> = files.map(|file| (file, create_leases(file))).collect();
+        let records = context
+            .handover
+            .get()
+            .map(|handover| Vec::from_iter(handover.page_leases.lock().values().map(Record::read)));
+        for record in records.into_iter().flatten().filter(|record| record.holder.client != context.id) {
+            match leases.get_mut(&record.capability.file) {
+                Some(leases) => leases.records.push(record),
+                None => record.release_lease(context),
             }
         }
+        leases
+    }
+}
+
+impl Drop for RecoveredPageLeases {
+    fn drop(&mut self) {
+        self.records.iter().for_each(|record| record.release_lease(&self.context));
     }
 }

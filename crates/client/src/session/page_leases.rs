@@ -162,12 +162,28 @@ impl LeaderLease {
     /// Returns the lease on `file` that is granted and not recalled.
     pub(crate) fn find_available(context: &Arc<Context>, file: FileId) -> Option<Self> {
         let table = &mut *context.sessions.layout_locks.lock();
+        let size = table.entries.get(&file)?.page_leases.available?;
+        Self::add_reference(context, table, file, size, None)
+    }
+
+    /// Stands for any lease that a predecessor may have had on `file`, as if it were recalled.
+    pub(crate) fn recover(context: &Arc<Context>, file: FileId) -> Option<Self> {
+        let table = &mut *context.sessions.layout_locks.lock();
+        Self::add_reference(context, table, file, SizeBound::default(), Some(BootTime::default()))
+    }
+
+    fn add_reference(
+        context: &Arc<Context>,
+        table: &mut LayoutLockTable,
+        file: FileId,
+        size: SizeBound,
+        final_deadline: Option<BootTime>,
+    ) -> Option<Self> {
         let entry = &mut table.entries.get_mut(&file)?.page_leases;
-        let size = entry.available?;
         table.page_leases.reference_count += 1;
         table.page_leases.last_reference_number += 1;
         let number = table.page_leases.last_reference_number;
-        entry.references.push(Reference { number, generation: size.generation, final_deadline: None });
+        entry.references.push(Reference { number, generation: size.generation, final_deadline });
         Some(Self { context: context.clone(), file, number, size })
     }
 
