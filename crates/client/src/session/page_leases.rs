@@ -115,7 +115,8 @@ impl LayoutLockTable {
         let hold_time =
             if self.uses_page_leases() { PAGE_LEASE_POLL_INTERVAL } else { SESSION_POLL_INTERVAL };
         self.page_leases.deadline = get_deadline(send_time, PAGE_LEASE_DURATION);
-        self.page_leases.overdue_time = now + hold_time + RENEWAL_SLACK;
+        // A renewal can return after the deadline that it grants.
+        self.page_leases.overdue_time = self.page_leases.deadline.min(now + hold_time + RENEWAL_SLACK);
         has_acknowledgement
     }
 }
