@@ -15,6 +15,7 @@ use crate::kernel_inode::LOCK_ATTRIBUTE;
 use crate::operations::{FileSystem, WriteRequest, to_lock_range};
 use crate::reply::{ExtendedAttributeReply, Respond};
 use crate::request::RequestRunner;
+use crate::request_buffers::RequestBuffers;
 
 /// The kernel lowers this to `fs.fuse.max_pages_limit`, which is 1 MiB unless an administrator raises it.
 const MAX_REQUEST_SIZE: u32 = 8 << 20;
@@ -24,11 +25,16 @@ const MAX_BACKGROUND_REQUEST_COUNT: u16 = 256;
 pub(crate) struct Dispatcher {
     file_system: Arc<FileSystem>,
     runner: Arc<RequestRunner>,
+    buffers: RequestBuffers,
 }
 
 impl Dispatcher {
-    pub(crate) fn new(file_system: Arc<FileSystem>, runner: Arc<RequestRunner>) -> Self {
-        Self { file_system, runner }
+    pub(crate) fn new(
+        file_system: Arc<FileSystem>,
+        runner: Arc<RequestRunner>,
+        buffers: RequestBuffers,
+    ) -> Self {
+        Self { file_system, runner, buffers }
     }
 }
 
@@ -106,6 +112,10 @@ impl Dispatcher {
 impl Filesystem for Dispatcher {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         configure_kernel(config)
+    }
+
+    fn forget(&self, request: &Request, _: INodeNo, _: u64) {
+        self.buffers.handle_forget(request);
     }
 
     fn interrupt(&self, _: &Request, id: RequestId) -> Result<(), Errno> {

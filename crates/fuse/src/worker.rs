@@ -1,7 +1,7 @@
 //! Serves a mount's requests, from where the previous worker process has stopped.
 
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -19,6 +19,7 @@ use crate::kernel_inode::{Connection, Context, close_descriptors};
 use crate::lock_waits::LockWait;
 use crate::operations::FileSystem;
 use crate::request::RequestRunner;
+use crate::request_buffers::RequestBuffers;
 use crate::{MountError, MountOptions};
 
 /// The longest time for which one attempt to drain delays new requests.
@@ -68,26 +69,35 @@ impl Worker {
         predecessor: Predecessor,
     ) -> Result<Self, MountError> {
         let config = options.build_session_config();
-        let notifier = {
+        let (notifier, notifier_descriptor) = {
             let SocketSession { session, socket, .. } =
                 SocketSession::new(Negotiator::default(), features, &config)?;
             socket.switch_to_device(devices.notifications.as_fd(), &[])?;
-            session.notifier()
+            (session.notifier(), session.as_fd().as_raw_fd())
         };
         let accounting = Arc::new(Accounting::start(client.clone())?);
-        let connection =
-            Connection::new(notifier.clone(), devices.notifications, std::path::absolute(mount_point)?);
+        let connection = Connection::new(
+            (notifier.clone(), notifier_descriptor),
+            devices.notifications,
+            std::path::absolute(mount_point)?,
+        );
         let context =
             Context { client: client.clone(), store: store.clone(), connection: Arc::new(connection) };
         let file_system = Arc::new(FileSystem::new(context, cluster_id, accounting.clone(), options));
-        let runner = Arc::new(RequestRunner::new(client.clone(), accounting, config.n_threads.unwrap_or(1)));
-        let SocketSession { session, socket, .. } =
-            SocketSession::new(Dispatcher::new(file_system.clone(), runner.clone()), features, &config)?;
+        let thread_count = config.n_threads.unwrap_or(1);
+        let runner = Arc::new(RequestRunner::new(client.clone(), accounting, thread_count));
+        let buffers = RequestBuffers::new(thread_count);
+        let mut requests = buffers.list_initial_requests();
+        let SocketSession { session, socket, .. } = SocketSession::new(
+            Dispatcher::new(file_system.clone(), runner.clone(), buffers),
+            features,
+            &config,
+        )?;
         client.enable_cache();
         file_system.restore_handles()?;
         let lock_waits = store.take_records::<LockWait>()?.into_iter();
         let lock_waits = lock_waits.filter(|_| predecessor == Predecessor::Drained);
-        let requests: Vec<_> = lock_waits.map(|(_, wait)| wait.encode_request()).collect();
+        requests.extend(lock_waits.map(|(_, wait)| wait.encode_request()));
         // The records must outlive this process even if it ends with an error.
         std::mem::forget(file_system.clone());
         store.finish_recovery();

@@ -80,7 +80,8 @@ impl Client {
             _leader_lease: LeaderLease::recover(context, file),
             records: Vec::new(),
         };
-        let mut leases: BTreeMap<_, _> = files.map(|file| (file, create_leases(file))).collect();
+        let mut leases = BTreeMap::new();
+        files.for_each(|file| _ = leases.entry(file).or_insert_with(|| create_leases(file)));
         let records = context
             .handover
             .get()

@@ -6,7 +6,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::ops::Range;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
@@ -17,6 +17,7 @@ use stripefs_client::{Attributes, FileId};
 
 use super::KernelInode;
 use crate::inspection::{Device, get_identity};
+use crate::notification_thread::run_notification;
 
 /// The kernel checks no permission for a name in `system.`, and sends the request under the inode lock.
 pub(crate) const LOCK_ATTRIBUTE: &str = "system.stripefs.lock";
@@ -46,6 +47,7 @@ pub(super) struct OwnCall {
 
 pub(crate) struct Connection {
     notifier: Notifier,
+    notifier_descriptor: RawFd,
     fuse_device: OwnedFd,
     mount_point: PathBuf,
     device: Device,
@@ -55,7 +57,11 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub(crate) fn new(notifier: Notifier, fuse_device: OwnedFd, mount_point: PathBuf) -> Self {
+    pub(crate) fn new(
+        (notifier, notifier_descriptor): (Notifier, RawFd),
+        fuse_device: OwnedFd,
+        mount_point: PathBuf,
+    ) -> Self {
         let device = get_identity(&mount_point).map(|(device, _)| device).unwrap_or_else(|error| {
             tracing::warn!(
                 "cannot reach the mount point {mount_point:?}, so extending writes are serialized: {error}"
@@ -63,7 +69,23 @@ impl Connection {
             Device::default()
         });
         let name_prefix = format!(".stripefs-{:016x}-", RandomState::new().hash_one(()));
-        Self { notifier, fuse_device, mount_point, device, name_prefix, own_calls: Mutex::default() }
+        Self {
+            notifier,
+            notifier_descriptor,
+            fuse_device,
+            mount_point,
+            device,
+            name_prefix,
+            own_calls: Mutex::default(),
+        }
+    }
+
+    /// Runs a notification that may wait for a page, and thus for another request of this mount.
+    pub(super) async fn run_blocking(
+        &self,
+        notify: impl FnOnce() -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        run_notification([self.notifier_descriptor, self.fuse_device.as_raw_fd()], notify).await
     }
 
     /// Makes the kernel discard the attribute replies in flight. It does not block.

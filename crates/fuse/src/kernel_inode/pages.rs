@@ -9,7 +9,6 @@ use stripefs_handover::Record;
 
 use super::page_copies::{PageCopies, PageCopy, get_copy_count};
 use super::state::CacheState;
-use super::updates::run_blocking;
 use super::{KernelInode, Result};
 use crate::convert::to_errno;
 
@@ -183,7 +182,7 @@ impl KernelInode {
             return;
         }
         let (connection, file) = (self.context.connection.clone(), self.file);
-        match run_blocking(move || connection.invalidate_pages(file, &range)).await {
+        match self.context.connection.run_blocking(move || connection.invalidate_pages(file, &range)).await {
             Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
                 tracing::warn!(%file, "cannot drop the kernel's pages: {error}");
             }

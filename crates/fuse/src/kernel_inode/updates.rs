@@ -107,7 +107,7 @@ impl KernelInode {
         let (connection, file) = (self.context.connection.clone(), self.file);
         let raise =
             move || connection.displace_replies(file).and_then(|()| connection.raise_size(file, size));
-        match run_blocking(raise).await {
+        match self.context.connection.run_blocking(raise).await {
             Ok(()) => self.state.lock().record_raise(size, Instant::now()),
             // The reply to `CREATE` has not been applied yet.
             Err(error) if error.kind() == io::ErrorKind::NotFound => sleep(RETRY_INTERVAL).await,
@@ -236,11 +236,6 @@ impl Connection {
         }
         Some(attributes)
     }
-}
-
-/// Runs a notification that may wait for a page, and thus for another request of this mount.
-pub(super) async fn run_blocking(notify: impl FnOnce() -> io::Result<()> + Send + 'static) -> io::Result<()> {
-    tokio::task::spawn_blocking(notify).await?
 }
 
 pub(super) struct RecallHandler(pub(super) Weak<KernelInode>);

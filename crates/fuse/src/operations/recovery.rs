@@ -20,6 +20,7 @@ impl FileSystem {
         let mut files: FxHashMap<_, _> =
             files.filter_map(|file| Some((file.get_handle_number().ok()?, file))).collect();
         self.store.get_header().readable_handle_count.store(0, Ordering::SeqCst);
+        let page_leases = self.client.recover_page_leases(files.values().map(File::get_id));
         let mut inodes = FxHashMap::default();
         for file in files.values().map(File::get_id) {
             inodes.entry(file).or_insert_with(|| self.acquire_inode(file));
@@ -36,6 +37,15 @@ impl FileSystem {
             }
         }
         files.into_values().for_each(|file| self.close_orphaned_file(file));
+        for (file, leases) in page_leases {
+            let inode = self.acquire_inode(file);
+            tokio::spawn(async move {
+                inode.invalidate_unlocked_pages().await;
+                // After an error, the kernel's size is as outdated as after any loss of a lease.
+                _ = inode.wait_until_current().await;
+                drop(leases);
+            });
+        }
         for (record, value) in directory_records {
             self.insert_directory(record, value);
         }

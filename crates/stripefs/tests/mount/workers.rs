@@ -5,6 +5,7 @@ use std::io::Write;
 use std::os::unix::fs::{FileExt, symlink};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread;
+use std::time::Duration;
 
 use libc::{EAGAIN, F_OFD_SETLK, F_OFD_SETLKW, F_RDLCK, F_SETLK, F_UNLCK, F_WRLCK};
 use rustix::fs::{FlockOperation, flock};
@@ -295,7 +296,13 @@ fn resent_append_takes_effect_once_after_a_restripe() {
             run_in_parallel(1, |_| {
                 // SAFETY: this thread is new, and has no descriptors yet.
                 unsafe { isolate_descriptors() };
-                cluster.run_command(&format!("migrate -c {} -S 64K stripefs:/log", 2 + index % 2));
+                // The migration does not end while the paused mount keeps the old objects.
+                let stripe_count = 2 + index % 2;
+                cluster.run_command(&format!("migrate --detach -c {stripe_count} -S 64K stripefs:/log"));
+                wait_until("the layout is swapped", || {
+                    let report = cluster.query_json("getstripe stripefs:/log");
+                    report["components"][0]["stripe_count"] == stripe_count
+                });
             });
             cluster.kill_worker(MOUNT).unwrap();
             cluster.resume_node(MOUNT).unwrap();
@@ -320,6 +327,71 @@ fn crash_without_resending_fails_the_calls_in_flight_and_keeps_the_descriptors()
         assert_eq!(fs::read(cluster.get_path(1, "file")).unwrap(), b"first");
         file.write_all_at(b"later", 0).unwrap();
         assert_eq!(fs::read(cluster.get_path(1, "file")).unwrap(), b"later");
+    });
+}
+
+#[test]
+fn kills_during_the_first_requests_of_a_worker_fail_no_write() {
+    run_with_cluster("defaults", |cluster| {
+        let (file, data) = (File::create(cluster.get_path(0, "file")).unwrap(), generate_data(1, MIB));
+        file.set_len(MIB as u64).unwrap();
+        let write = |_| file.write_all_at(&data, 0).unwrap();
+        let steps: [&(dyn Fn(u64) + Sync); 4] = [&write; 4];
+        run_under_faults(&steps, 1, |_| {
+            for index in 0..60 {
+                let old_id = cluster.get_worker_id(MOUNT).unwrap();
+                while find_thread_state(old_id, "fuser-0").is_none()
+                    && cluster.get_worker_id(MOUNT).unwrap() == old_id
+                {}
+                thread::sleep(Duration::from_micros(100 * index));
+                _ = kill_process(Pid::from_raw(old_id).unwrap(), Signal::KILL);
+                while cluster.get_worker_id(MOUNT).unwrap() == old_id {}
+            }
+        });
+    });
+}
+
+/// Returns the lowest state letter of the threads of `process_id` that have this `name`. That of a blocked one is D.
+fn find_thread_state(process_id: i32, name: &str) -> Option<char> {
+    let threads = fs::read_dir(format!("/proc/{process_id}/task")).ok()?.flatten();
+    let statuses = threads.filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok());
+    statuses.filter_map(|status| status.split_once(&format!("({name}) "))?.1.chars().next()).min()
+}
+
+#[test]
+fn crash_during_an_invalidation_that_waits_for_a_read_leaves_no_caller_waiting() {
+    run_with_cluster("noresend", |cluster| {
+        let file = cluster.open_file(0, "file");
+        file.write_all_at(b"data", 0).unwrap();
+        let _pause = pause_storage_servers(cluster);
+        let reader = spawn_blocked_thread(libc::SYS_sendfile, move || {
+            let _ = rustix::fs::sendfile(tempfile::tempfile().unwrap(), &file, Some(&mut 0), 4);
+        });
+        let worker_id = cluster.get_worker_id(MOUNT).unwrap();
+        // The lease expires, and the read has locked the page.
+        wait_until("an invalidation is blocked", || find_thread_state(worker_id, "fuse-notify") == Some('D'));
+        cluster.kill_node(MOUNT).unwrap();
+        reader.handle.join().unwrap();
+    });
+}
+
+#[test]
+fn mappings_stay_coherent_across_each_kind_of_replacement() {
+    run_with_cluster("defaults", |cluster| {
+        let [local, remote] = [0, 1].map(|mount_index| cluster.open_file(mount_index, "file"));
+        local.write_all_at(&[0; PAGE_SIZE], 0).unwrap();
+        let mapping = Mapping::new(&local, PAGE_SIZE);
+        for (value, fault) in (1..).zip([PAUSE, KILL, REPLACE].repeat(3)) {
+            mapping.store_byte(0, value);
+            let old_id = cluster.get_worker_id(MOUNT).unwrap();
+            fault(cluster, MOUNT).unwrap();
+            remote.write_all_at(&[value], 1).unwrap();
+            assert_eq!([mapping.load_byte(0), mapping.load_byte(1)], [value, value]);
+            mapping.store_byte(2, value);
+            mapping.sync_pages();
+            assert_eq!(read_content(&remote)[..3], [value; 3]);
+            wait_until("another worker runs", || cluster.get_worker_id(MOUNT).unwrap() != old_id);
+        }
     });
 }
 
