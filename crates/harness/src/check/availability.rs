@@ -77,10 +77,29 @@ impl<'a> TimedCall<'a> {
         })
     }
 
+    fn is_outage(&self, fault: &Fault) -> bool {
+        fault.is_outage || fault.paused_mounts.contains(&self.call.mount_index)
+    }
+
     fn find_outage(&self) -> Option<(usize, &'a Fault)> {
-        self.find_fault(RECOVERY_WINDOW_SECONDS, |fault| {
-            fault.is_outage || fault.paused_mounts.contains(&self.call.mount_index)
-        })
+        self.find_fault(RECOVERY_WINDOW_SECONDS, |fault| self.is_outage(fault))
+    }
+
+    /// Returns the call up to the start of `outage`, if it had begun by then.
+    fn cut_before(&self, outage_index: usize) -> Option<Self> {
+        let end = self.faults[outage_index].start - FAULT_TIME_TOLERANCE_SECONDS;
+        (self.start < end).then_some(Self { end, faults: &self.faults[..outage_index], ..*self })
+    }
+
+    /// Returns the stall and its limit, in seconds. An outage does not excuse a stall that preceded it.
+    fn measure_stall(&self) -> (f64, f64) {
+        let Some((index, outage)) = self.find_outage() else {
+            return (self.end - self.start, STALL_LIMIT_SECONDS);
+        };
+        let earlier_stall = self.cut_before(index).map(|earlier| earlier.measure_stall());
+        earlier_stall
+            .filter(|(stall, limit)| stall > limit)
+            .unwrap_or((self.end - self.start.max(outage.end), RECOVERY_LIMIT_SECONDS))
     }
 
     fn is_mount_killed(&self) -> bool {
@@ -155,12 +174,9 @@ pub fn check_availability(history: &History, faults: &[Fault], violations: &mut 
         let timed = TimedCall::new(call, history, faults);
         let (outage, duration) = (timed.find_outage(), timed.end - timed.start);
         let cause = outage.or_else(|| timed.find_fault(RECOVERY_WINDOW_SECONDS, |_| true));
-        let (stall, limit) = match outage {
-            _ if call.operation == Operation::WaitForLock => {
-                (timed.measure_lock_wait(), LOCK_WAIT_LIMIT_SECONDS)
-            }
-            Some((_, outage)) => (timed.end - timed.start.max(outage.end), RECOVERY_LIMIT_SECONDS),
-            None => (duration, STALL_LIMIT_SECONDS),
+        let (stall, limit) = match call.operation {
+            Operation::WaitForLock => (timed.measure_lock_wait(), LOCK_WAIT_LIMIT_SECONDS),
+            _ => timed.measure_stall(),
         };
         if call.operation != Operation::WaitForLock {
             let is_saturated = declarations

@@ -160,6 +160,16 @@ fn only_an_outage_excuses_a_stall() {
 }
 
 #[test]
+fn an_outage_does_not_excuse_the_stall_before_it() {
+    let check_stall = |start_seconds| {
+        let faults = [Fault { start: 10.0, end: 11.0, is_outage: true, ..Fault::default() }];
+        list_violations_under(&faults, &[build_write(start_seconds * SECOND, 12 * SECOND, 1, 0, 32)])
+    };
+    assert_eq!(check_stall(6), []);
+    assert_eq!(check_stall(4), [Stall]);
+}
+
+#[test]
 fn a_soft_mount_fails_only_in_an_outage_and_a_failed_write_never_applies_later() {
     let check_write = |is_outage, failure_seconds, calls: &[Call]| {
         let write =
