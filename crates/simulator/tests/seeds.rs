@@ -162,7 +162,7 @@ fn a_change_that_only_its_writer_recalls_leaves_stale_pages() {
 
 #[test]
 fn a_cancellation_with_a_fixed_wait_lets_a_write_land_later() {
-    assert_defect_is_found(Defect::FixedCancellationWait, Some(Fault::SlowLink), is_wrong_answer);
+    assert_defect_is_found(Defect::FixedCancellationWait, Some(Fault::LeaderChange), is_wrong_answer);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! What the clients do. To add a kind of call, extend [`CallKind`], its weights and `run_call`.
 
+mod cancellation;
 pub(crate) mod eviction;
 mod mount;
 pub(crate) mod namespace;
@@ -15,6 +16,7 @@ use stripefs_layout::{ComponentStriping, StripeCount, Striping};
 use stripefs_protocol::storage::StorageError;
 use stripefs_protocol::timing::{MAX_CLOCK_RATE_ERROR, UNREACHABLE_TIMEOUT, WRITE_ATTEMPT_LIFETIME};
 
+use crate::Violation;
 use crate::cluster::Cluster;
 use crate::history::{
     CELL_SIZE, CELLS_PER_UNIT, Cell, Event, Operation, STRIPE_SIZE, decode_cells, encode_cells,
@@ -22,7 +24,6 @@ use crate::history::{
 use crate::platform::{Host, Time};
 use crate::workload::eviction::LockedCounter;
 use crate::workload::namespace::TestDirectory;
-use crate::{Defect, Violation};
 
 pub(crate) static ROOT_USER: User = User { uid: 0, gid: 0, supplementary_groups: Vec::new() };
 /// Calls other than appends stay below this offset.
@@ -208,6 +209,15 @@ impl Workload {
                 }
                 if let Some(counter) = counter {
                     counter.run_writer(&workload, &client).await;
+                }
+                let has_multiple_faults =
+                    !workload.is_single_fault.load(Relaxed) && !workload.is_stopping.load(Relaxed);
+                if worker_index == 1 && has_multiple_faults && workload.cluster.get_random().draw_bool(0.04) {
+                    let file = workload.choose_file();
+                    if let Err(error) = workload.cancel_slow_write(Host::Client(index), &client, &file).await
+                    {
+                        workload.check_error("SlowWrite", &file, &error, wait_policy, false);
+                    }
                 }
                 while !workload.is_stopping.load(Relaxed) {
                     workload.use_file(&client, &workload.choose_file(), wait_policy).await;
@@ -439,38 +449,23 @@ impl Workload {
         file.events.lock().push(event);
     }
 
-    /// Runs `call`, and sometimes cancels it as the mount does for a killed process.
-    async fn run_or_cancel<T>(&self, client: &Client, call: impl Future<Output = T>) -> Option<T> {
-        let (cluster, (_, is_slow)) = (&self.cluster, self.cluster.network.get_slow_uplink_state());
-        if self.is_single_fault.load(Relaxed)
-            || self.is_stopping.load(Relaxed)
-            || !cluster.get_random().draw_bool(if is_slow { 0.7 } else { 0.1 })
-        {
-            return Some(call.await);
-        }
-        let kill = cluster.sleep_randomly(if is_slow { 5000.0..90_000.0 } else { 0.1..5000.0 });
-        if cluster.defect == Some(Defect::FixedCancellationWait) {
-            tokio::select! {
-                biased;
-                result = call => return Some(result),
-                () = kill => {}
-            }
-            cluster.executor.sleep(WRITE_ATTEMPT_LIFETIME.mul_f64(1.0 + 2.0 * MAX_CLOCK_RATE_ERROR)).await;
-            return None;
-        }
-        let result = client.run_until_cancelled(call, kill).await;
-        if result.is_none() {
-            cluster.recorder.count_event("mutation", format_args!("Cancelled"));
-        }
-        result
-    }
-
     async fn run_mutation(
         &self,
         client: &Client,
         file: &TestFile,
         operation: Operation,
         call: impl Future<Output = Result<impl MutationOutput, Error>>,
+    ) -> Result<(), Error> {
+        self.run_mutation_until(client, file, operation, call, self.draw_kill_delay()).await
+    }
+
+    async fn run_mutation_until(
+        &self,
+        client: &Client,
+        file: &TestFile,
+        operation: Operation,
+        call: impl Future<Output = Result<impl MutationOutput, Error>>,
+        kill_delay: Option<Duration>,
     ) -> Result<(), Error> {
         let start = self.start_call(file, &operation);
         let running = RunningMutation { workload: self, file, index: file.events.lock().len() };
@@ -481,7 +476,7 @@ impl Workload {
             has_succeeded: false,
             has_returned: false,
         });
-        let result = self.run_or_cancel(client, call).await;
+        let result = self.run_or_cancel(client, call, kill_delay).await;
         let mut events = file.events.lock();
         let event = &mut events[running.index];
         (event.has_succeeded, event.has_returned) = (matches!(result, Some(Ok(_))), true);
