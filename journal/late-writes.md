@@ -21,6 +21,9 @@ Reading the code for the same kind of fault found five more:
 
 The release of an expired session's locks was right already: an attempt under a lock expires with the session's lease.
 
+Random slow links alone did not expose the fixed wait: 0 of 64 seeds failed, because a run rarely had over three expired attempts. With
+a writer that slows its own link for one write, and reads the range twice after its cancellation, 6 of 400 seeds fail.
+
 ## Options that were not built
 
 - **Cancel an attempt with an empty mutation of the same ID.** That shortens the wait only on a slow link that still works, and needs
