@@ -229,8 +229,8 @@ impl File {
 
     /// Writes `data` at the end of the file, atomically across clients, and returns its offset.
     ///
-    /// `data` has at most [`MAX_APPEND_SIZE`] bytes. If the call fails or is dropped after it has stored a
-    /// record that crosses a stripe unit's end, the record's rest appears with the next append.
+    /// `data` has at most [`MAX_APPEND_SIZE`] bytes. A record that crosses a stripe unit's end is stored in
+    /// several steps. Once the first is sent, the call has no timeout and continues even if it is dropped.
     pub async fn append_data(&self, data: Bytes) -> Result<u64> {
         if data.is_empty() {
             return self.get_writable_handle()?.file.query_size().await;
