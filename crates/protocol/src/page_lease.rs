@@ -85,14 +85,16 @@ pub enum Footprint {
 impl Footprint {
     pub fn new(operation: &Operation) -> Self {
         match operation {
-            Operation::Write { offset, data } | Operation::CopyOverflow { offset, data, .. } => {
+            Operation::Write { offset, data }
+            | Operation::WriteBack { offset, data, .. }
+            | Operation::CopyOverflow { offset, data, .. } => {
                 let end = offset.saturating_add(data.get_length());
                 Self::Fixed { range: *offset..end, size: end }
             }
             Operation::Append { unit_end, data, .. } => {
                 Self::Append { length: data.get_length(), unit_end: *unit_end }
             }
-            Operation::CheckSpace => Self::Fixed { range: 0..0, size: 0 },
+            Operation::CheckSpace | Operation::WatchRange { .. } => Self::Fixed { range: 0..0, size: 0 },
             Operation::Punch { range } => Self::Fixed { range: range.clone(), size: 0 },
             Operation::Extend { size } => Self::Fixed { range: 0..0, size: *size },
         }

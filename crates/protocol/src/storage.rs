@@ -71,9 +71,12 @@ pub enum StorageError {
     ObsoleteWrite,
     #[error("the stripe unit has no space for an append: the file has at least {size} bytes")]
     UnitFull { size: u64 },
-    /// The client maps the range, and copies its holes with this version.
-    #[error("the range of the overflow may have newer data")]
-    OverflowConflict(Version),
+    /// The primary now watches the range. The client examines it, and repeats the mutation with this version.
+    #[error("the range of a conditional mutation may have newer data")]
+    RangeConflict(Version),
+    /// The client recalls the range from these subscribers, and repeats the mutation.
+    #[error("another client may have dirty pages of the file")]
+    WritablePagesHeld(Vec<Subscription>),
     #[error("epoch is too old for target {0}, which registered or deleted a replica since")]
     EpochTooOld(TargetId),
     #[error("replica {0} does not exist")]
@@ -142,7 +145,7 @@ pub enum Operation {
         data: Payload,
         /// The append has not returned yet. Another client's copy is dropped once a later append has passed it.
         is_appender: bool,
-        /// From an `OverflowConflict`, after which the client has found the range to be a hole.
+        /// From a `RangeConflict`, after which the client has found the range to be a hole.
         mapped_version: Option<Version>,
     },
     /// May span stripe units of other objects, which is harmless.
@@ -154,9 +157,29 @@ pub enum Operation {
     },
     /// Changes nothing, but is refused for lack of space as a write is. It precedes an append that overflows.
     CheckSpace,
+    /// A `Write` of dirty pages, which does not wait for other clients' dirty pages.
+    WriteBack {
+        offset: u64,
+        data: Payload,
+        /// From a `RangeConflict`, after which the client has read the range. Any later change refuses the write.
+        read_version: Option<Version>,
+    },
+    /// Changes nothing, and is always refused with a `RangeConflict`.
+    WatchRange {
+        range: Range<u64>,
+    },
 }
 
 impl Operation {
+    /// Returns the bytes that other clients must write back first, since their stores there are older.
+    pub fn get_overwritten_range(&self) -> Option<Range<u64>> {
+        match self {
+            Self::Write { offset, data } => Some(*offset..offset.saturating_add(data.data.len() as u64)),
+            Self::Punch { range } => Some(range.clone()),
+            _ => None,
+        }
+    }
+
     /// Returns whether this is an append that, if it is applied, crosses the end of its stripe unit.
     pub fn can_overflow(&self) -> bool {
         matches!(self, Self::Append { minimum_offset, unit_end, data, .. }
@@ -173,6 +196,8 @@ pub struct Mutate {
     pub deadline: ServerClock,
     /// An earlier attempt has waited past its deadline, so this one passes the others in the primary's queue.
     pub is_overdue: bool,
+    /// An earlier attempt was refused with `WritablePagesHeld`, so this one is not.
+    pub has_recalled_pages: bool,
     pub modification_time: Timestamp,
     pub operation: Operation,
 }

@@ -2,7 +2,8 @@
 //!
 //! The file ended before the overflow when its append took effect, so any write there is newer. A primary has
 //! no index of the written ranges. It therefore refuses a copy below the object's size and starts to watch that
-//! range, and its client then maps the holes and copies only those.
+//! range, and its client then maps the holes and copies only those. The write-back of scattered bytes uses the
+//! same watch to read, merge and write a range atomically.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -22,9 +23,9 @@ struct Watch {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct OverflowWatches(VecDeque<Watch>);
+pub(crate) struct RangeWatches(VecDeque<Watch>);
 
-impl OverflowWatches {
+impl RangeWatches {
     pub fn start_watch(&mut self, start: Version, range: Range<u64>) {
         self.0.push_front(Watch { start, range, written_ranges: Vec::new() });
         self.0.truncate(MAX_WATCH_COUNT);

@@ -1,6 +1,7 @@
 //! A primary that has selected its history: it assigns versions, commits them and confirms reads.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use stripefs_layout::{BootTime, Epoch, Generation, MIB, Sequence, Timestamp, Version};
 use stripefs_protocol::Payload;
@@ -11,7 +12,7 @@ use stripefs_protocol::peer::{Activation, MemberMessage, PrimaryMessage};
 use stripefs_protocol::storage::{Operation, ServerClock, StorageError};
 
 use crate::local::LocalReplica;
-use crate::overflow::OverflowWatches;
+use crate::overflow::RangeWatches;
 use crate::progress::{MemberFailure, MemberProgress};
 use crate::requests::{Blocker, Requests, Uncommitted, UnconfirmedRead};
 use crate::{Defect, MutationRequest, Record, Reply, Request, RequestKind};
@@ -36,7 +37,7 @@ pub(crate) struct Primary {
     tail_bytes: u64,
     /// The latest confirmation round that was started.
     round: u64,
-    overflow_watches: OverflowWatches,
+    range_watches: RangeWatches,
 }
 
 fn get_data_size(entry: &Entry) -> u64 {
@@ -66,7 +67,7 @@ impl Primary {
             tail: state.tail.iter().map(|entry| (get_data_size(entry), BootTime::default())).collect(),
             tail_bytes: state.tail.iter().map(get_data_size).sum(),
             round,
-            overflow_watches: OverflowWatches::default(),
+            range_watches: RangeWatches::default(),
         }
     }
 
@@ -130,7 +131,10 @@ impl Primary {
                 // An overflow completes an append that has checked the space, and that no error can withdraw.
                 let needs_space = !matches!(
                     mutation.operation,
-                    Operation::Punch { .. } | Operation::Extend { .. } | Operation::CopyOverflow { .. }
+                    Operation::Punch { .. }
+                        | Operation::Extend { .. }
+                        | Operation::CopyOverflow { .. }
+                        | Operation::WatchRange { .. }
                 );
                 // A duplicate or a stale request stores nothing, and its client needs the true answer.
                 if needs_space
@@ -251,20 +255,26 @@ impl Primary {
         request: Request<T>,
     ) {
         let Request { token, generation, kind: RequestKind::Mutate(request), .. } = request else { return };
-        let is_append =
-            matches!(request.operation, Operation::Append { .. } | Operation::CopyOverflow { .. });
+        let is_conditional = matches!(
+            request.operation,
+            Operation::Append { .. }
+                | Operation::CopyOverflow { .. }
+                | Operation::WriteBack { .. }
+                | Operation::WatchRange { .. }
+        );
         // The duplicate check comes first: an original that has a version is not undone by any refusal.
         let original = find_original(local, request.id).transpose();
-        let (version, result) =
-            match original.unwrap_or_else(|| self.assign_version(local, generation, request)) {
-                Ok((version, offset)) => (version, Ok(Reply::Mutated { offset })),
-                // A refused append moves to another object, which cannot detect a duplicate. So the entries
-                // that caused the refusal must commit first, and then refuse any delayed attempt too. After a
-                // refused copy, the client maps the committed entries.
-                Err(error) => {
-                    (local.state.tail.back().filter(|_| is_append).map(|entry| entry.version), Err(error))
-                }
-            };
+        let (version, result) = match original
+            .unwrap_or_else(|| self.assign_version(local, generation, request))
+        {
+            Ok((version, offset)) => (version, Ok(Reply::Mutated { offset })),
+            // A refused append moves to another object, which cannot detect a duplicate. So the entries
+            // that caused the refusal must commit first, and then refuse any delayed attempt too. After a
+            // conflict, the client examines the committed entries.
+            Err(error) => {
+                (local.state.tail.back().filter(|_| is_conditional).map(|entry| entry.version), Err(error))
+            }
+        };
         let Some(version) = version else { return local.send_reply(token, result) };
         let index = requests.uncommitted.partition_point(|write| write.version.sequence <= version.sequence);
         requests.uncommitted.insert(index, Uncommitted { token, version, result });
@@ -314,6 +324,12 @@ impl Primary {
         Ok((Some(self.append_entry(local, origin, mutation, request.deadline.time)), offset))
     }
 
+    fn start_watch<T>(&mut self, local: &LocalReplica<T>, range: Range<u64>) -> StorageError {
+        let version = Version { epoch: self.epoch, sequence: local.state.get_last_sequence() };
+        self.range_watches.start_watch(version, range);
+        StorageError::RangeConflict(version)
+    }
+
     /// Returns `None` for an operation that changes nothing.
     fn create_mutation<T>(
         &mut self,
@@ -322,6 +338,14 @@ impl Primary {
     ) -> Result<Option<Mutation>, StorageError> {
         Ok(Some(match operation {
             Operation::CheckSpace => return Ok(None),
+            Operation::WatchRange { range } => return Err(self.start_watch(local, range)),
+            Operation::WriteBack { offset, data, read_version } => {
+                let range = offset..offset.saturating_add(data.get_length());
+                if read_version.is_some_and(|version| !self.range_watches.is_unchanged(version, &range)) {
+                    return Err(self.start_watch(local, range));
+                }
+                Mutation::Write { offset, data }
+            }
             Operation::Write { offset, data } => Mutation::Write { offset, data },
             Operation::Append { minimum_offset, is_exact, unit_end, data } => {
                 let offset = minimum_offset.max(self.head.size).max(self.head.append_end);
@@ -340,11 +364,9 @@ impl Primary {
                 if uncopied_end <= offset || (!is_appender && end <= self.head.append_end) {
                     return Ok(Some(Mutation::Extend { size: end }));
                 }
-                let is_hole = |version| self.overflow_watches.is_unchanged(version, &(offset..uncopied_end));
+                let is_hole = |version| self.range_watches.is_unchanged(version, &(offset..uncopied_end));
                 if offset < self.head.size && !mapped_version.is_some_and(is_hole) {
-                    let version = Version { epoch: self.epoch, sequence: local.state.get_last_sequence() };
-                    self.overflow_watches.start_watch(version, offset..end);
-                    return Err(StorageError::OverflowConflict(version));
+                    return Err(self.start_watch(local, offset..end));
                 }
                 let uncopied_data = || Payload::new(data.data.slice(..(uncopied_end - offset) as usize));
                 Mutation::CopyOverflow {
@@ -369,7 +391,7 @@ impl Primary {
         let entry = Entry { version, write_id, modification_time, mutation };
         self.head.apply_entry(&entry);
         if let Some(effect) = entry.mutation.get_effect().filter(|_| origin.is_some()) {
-            self.overflow_watches.record_change(&effect.get_range());
+            self.range_watches.record_change(&effect.get_range());
         }
         self.tail.push_back((get_data_size(&entry), deadline));
         self.tail_bytes += get_data_size(&entry);

@@ -24,13 +24,20 @@ const MAX_MAPPED_RANGE_COUNT: usize = 1024;
 
 /// What a request still needs once the state machine has answered it.
 pub(crate) enum Continuation {
-    /// With the writer and what it changes, unless it is a fill.
-    Mutate(Option<(ClientId, Footprint)>),
+    /// `None` for a fill.
+    Mutate(Option<ClientChange>),
     Subscribe(Box<Subscribe>),
     Read(Arc<ClientRead>),
     Map(Range<u64>, Generation),
     Stat,
     Configure,
+}
+
+pub(crate) struct ClientChange {
+    pub client: ClientId,
+    pub footprint: Footprint,
+    /// It overwrites data, and its client has not recalled other clients' dirty pages.
+    pub needs_write_back: bool,
 }
 
 pub(crate) struct Token {
@@ -55,10 +62,14 @@ pub(crate) fn check_range(range: &Range<u64>, max_length: u64) -> Result<(), Sto
 
 pub(crate) fn check_operation(operation: &Operation) -> Result<(), StorageError> {
     let (offset, data) = match operation {
-        Operation::Write { offset, data } | Operation::CopyOverflow { offset, data, .. } => (*offset, data),
+        Operation::Write { offset, data }
+        | Operation::WriteBack { offset, data, .. }
+        | Operation::CopyOverflow { offset, data, .. } => (*offset, data),
         // The append can start as late as the unit's end.
         Operation::Append { unit_end, data, .. } => (*unit_end, data),
-        Operation::Punch { range } => return check_range(range, MAX_FILE_SIZE),
+        Operation::Punch { range } | Operation::WatchRange { range } => {
+            return check_range(range, MAX_FILE_SIZE);
+        }
         Operation::CheckSpace => return Ok(()),
         Operation::Extend { size } => return check_range(&(0..*size), MAX_FILE_SIZE),
     };
@@ -88,7 +99,7 @@ impl Target {
         token: Token,
     ) {
         mutation.exceeds_budget = match &mutation.operation {
-            Operation::Write { offset, data } => {
+            Operation::Write { offset, data } | Operation::WriteBack { offset, data, .. } => {
                 let range = *offset..offset + data.get_length();
                 let check = self.read_store(move |store| is_overwrite(store, access.replica, range));
                 !check.await.unwrap_or(false)
@@ -113,6 +124,14 @@ impl Target {
                 {
                     driver.subscriptions.add_subscriber(call.subscriber, driver.conditions.now);
                 }
+                if let Continuation::Mutate(Some(change @ ClientChange { needs_write_back: true, .. })) =
+                    &token.continuation
+                {
+                    let holders = driver.subscriptions.list_writable(change.client, driver.conditions.now);
+                    if !holders.is_empty() {
+                        return respond_with_error(token.responder, StorageError::WritablePagesHeld(holders));
+                    }
+                }
                 let request = Request {
                     token,
                     route_epoch: access.epoch,
@@ -134,7 +153,7 @@ impl Token {
         let subscriptions = driver.subscriptions.list_unexpired(now);
         let (continuation, mut reply) = match (continuation, result) {
             (Continuation::Mutate(change), Ok(Reply::Mutated { offset })) => {
-                if let Some((client, footprint)) = change {
+                if let Some(ClientChange { client, footprint, .. }) = change {
                     driver.subscriptions.record_change(client, footprint.get_effect(offset).0, now);
                 }
                 let clock = target.node.get_clock();

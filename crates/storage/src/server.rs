@@ -22,7 +22,9 @@ use tokio::sync::SetOnce;
 
 use crate::backing::{FetchWindow, run_fill, serve_replica_map};
 use crate::client_read::ClientRead;
-use crate::client_requests::{Continuation, Token, check_operation, check_range, respond_with_error};
+use crate::client_requests::{
+    ClientChange, Continuation, Token, check_operation, check_range, respond_with_error,
+};
 use crate::compare::compare_replicas;
 use crate::controller_link::{ProblemQueue, send_heartbeats};
 use crate::copy::{run_catch_up, serve_fetch, store_forwarded};
@@ -227,10 +229,15 @@ impl Service for StorageServer {
                 id,
                 deadline,
                 is_overdue,
+                has_recalled_pages,
                 modification_time,
                 operation,
             }) => {
-                let continuation = Continuation::Mutate(Some((id.client, Footprint::new(&operation))));
+                let continuation = Continuation::Mutate(Some(ClientChange {
+                    client: id.client,
+                    footprint: Footprint::new(&operation),
+                    needs_write_back: !has_recalled_pages && operation.get_overwritten_range().is_some(),
+                }));
                 let kind = check_operation(&operation).map(|()| {
                     RequestKind::Mutate(MutationRequest {
                         id,

@@ -33,7 +33,12 @@ impl GrowthBudget {
     /// Charges the data of `operation`, and returns false if the budget was exhausted before.
     pub fn charge_operation(&self, operation: &Operation) -> bool {
         // An overflow completes an append that was charged already.
-        let (Operation::Write { data, .. } | Operation::Append { data, .. }) = operation else { return true };
+        let (Operation::Write { data, .. }
+        | Operation::WriteBack { data, .. }
+        | Operation::Append { data, .. }) = operation
+        else {
+            return true;
+        };
         let subtract_data = |bytes: u64| (bytes > 0).then(|| bytes.saturating_sub(data.get_length()));
         self.0.fetch_update(Relaxed, Relaxed, subtract_data).is_ok()
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stripefs_handover::{Persistent, Record, RecordKind, Store};
-use stripefs_layout::{BootTime, FileId, ObjectId};
+use stripefs_layout::{BootTime, FileId, ObjectId, Version};
 use stripefs_protocol::Capability;
 use stripefs_protocol::history::{Data, WriteId};
 use stripefs_protocol::metadata::RequestId;
@@ -71,6 +71,8 @@ pub(crate) enum MutationKind {
     Punch { offset: u64 },
     Extend { size: u64 },
     CheckSpace,
+    WriteBack { offset: u64, length: u64, read_version: Option<Version> },
+    WatchRange { offset: u64 },
 }
 
 impl From<&Operation> for MutationKind {
@@ -86,6 +88,10 @@ impl From<&Operation> for MutationKind {
             Operation::Punch { ref range } => Self::Punch { offset: range.start },
             Operation::Extend { size } => Self::Extend { size },
             Operation::CheckSpace => Self::CheckSpace,
+            Operation::WriteBack { offset, ref data, read_version } => {
+                Self::WriteBack { offset, length: data.get_length(), read_version }
+            }
+            Operation::WatchRange { ref range } => Self::WatchRange { offset: range.start },
         }
     }
 }

@@ -178,7 +178,8 @@ impl OpenFile {
                 StorageError::NoSpace
                 | StorageError::ObsoleteWrite
                 | StorageError::UnitFull { .. }
-                | StorageError::OverflowConflict(_)
+                | StorageError::RangeConflict(_)
+                | StorageError::WritablePagesHeld(_)
                 | StorageError::DataLost(_)
                 | StorageError::BackingLost { .. }
                 | StorageError::Archive(_)

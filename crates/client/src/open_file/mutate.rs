@@ -28,7 +28,7 @@ pub(super) enum Outcome {
     /// The pinned generation is outdated, and the layout is refreshed; the append's stripe unit is full; or
     /// a restripe has replaced the object. The mutation was not applied, and never is.
     Refused,
-    /// The copy of an overflow was not applied, because its range may have newer data.
+    /// A conditional mutation was not applied, because its range may have newer data.
     Conflict(Version),
 }
 
@@ -125,11 +125,15 @@ impl OpenFile {
             // A recovered file has no routes yet.
             self.get_writable_view(0..0).await?;
         }
+        let (overwritten_range, mut has_recalled_pages) = (mutation.operation.get_overwritten_range(), false);
         loop {
             let view = match mutation.capability {
                 Some(_) => self.get_view(),
                 None => self.get_writable_view(0..0).await?,
             };
+            if overwritten_range.is_some() && self.wait_for_leader_recalls().await {
+                retry.reset(context.runtime.get_boot_time());
+            }
             // Only the replaced object can tell a duplicate. It does so before it refuses the old generation.
             let pinned_capability = match (view.is_replaced(object), unresolved_capability) {
                 (false, _) => mutation.capability,
@@ -159,6 +163,7 @@ impl OpenFile {
                 id,
                 deadline: sample.get_deadline(expiry),
                 is_overdue: attempts.is_overdue(),
+                has_recalled_pages,
                 modification_time: context.runtime.get_wall_time(),
                 operation: mutation.operation.clone(),
             };
@@ -182,7 +187,7 @@ impl OpenFile {
             }
             match error {
                 CallError::Service(StorageError::UnitFull { .. }) => return Ok(Outcome::Refused),
-                CallError::Service(StorageError::OverflowConflict(version)) => {
+                CallError::Service(StorageError::RangeConflict(version)) => {
                     return Ok(Outcome::Conflict(version));
                 }
                 CallError::Service(StorageError::StaleGeneration { .. }) if pinned_capability.is_some() => {
@@ -190,6 +195,14 @@ impl OpenFile {
                         Box::pin(self.prepare_retry(&mut retry, &view, object, error)).await?;
                     }
                     return Ok(Outcome::Refused);
+                }
+                CallError::Service(StorageError::WritablePagesHeld(holders)) if !has_recalled_pages => {
+                    Box::pin(
+                        self.recall_dirty_pages(overwritten_range.clone().unwrap_or_default(), &holders),
+                    )
+                    .await;
+                    has_recalled_pages = true;
+                    retry.reset(context.runtime.get_boot_time());
                 }
                 CallError::Service(StorageError::DeadlineExpired(clock)) => {
                     let now = context.runtime.get_boot_time();

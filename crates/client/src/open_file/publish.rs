@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -99,6 +98,8 @@ pub(super) struct Publications {
     writable_generation: Generation,
     /// Set by such a grant, for the next change.
     leader_deadline: Option<BootTime>,
+    /// The number of the batch that has taken it over.
+    leader_batch_number: u64,
     newest_object: Option<ObjectId>,
     /// Until then, holders can rely on subscriptions from before `newest_object` was created.
     inheritance_end: BootTime,
@@ -123,6 +124,14 @@ impl Publications {
         if newest_object > self.newest_object {
             (self.newest_object, self.inheritance_end, self.inherited) =
                 (newest_object, now + PAGE_LEASE_DURATION, None);
+        }
+    }
+
+    /// `batch` is the next one.
+    fn queue_leader_wait(&mut self, batch: &mut Batch) {
+        if let Some(deadline) = self.leader_deadline.take() {
+            batch.leader_deadline = batch.leader_deadline.max(Some(deadline));
+            self.leader_batch_number = self.started_count + 1;
         }
     }
 
@@ -179,7 +188,7 @@ impl OpenFile {
         let ranges = std::slice::from_ref(&range);
         self.update_batch(|state, batch| {
             state.own_size = state.own_size.max(size);
-            batch.leader_deadline = batch.leader_deadline.max(state.leader_deadline.take());
+            state.queue_leader_wait(batch);
             if now < state.inheritance_end
                 && state.inherited.as_ref().is_none_or(|known| !known.is_empty())
                 && view.has_predecessor(object)
@@ -228,35 +237,73 @@ impl OpenFile {
         file.wait_for_recalls().await
     }
 
-    fn update_batch(self: &Arc<Self>, update: impl FnOnce(&mut Publications, &mut Batch)) {
+    fn update_batch<T>(self: &Arc<Self>, update: impl FnOnce(&mut Publications, &mut Batch) -> T) -> T {
         let mut state = self.publications.lock();
         let mut batch = std::mem::take(&mut state.next_batch);
-        update(&mut state, &mut batch);
+        let result = update(&mut state, &mut batch);
         let starts_task = !batch.is_empty() && !std::mem::replace(&mut state.is_running, true);
         state.next_batch = batch;
         drop(state);
         if starts_task {
             self.context.runtime.spawn(self.clone().run_publications());
         }
+        result
     }
 
     /// Waits until every change that was committed before the call is recalled.
     pub(crate) async fn wait_for_recalls(&self) {
-        let last_number = {
+        let number = {
             let state = self.publications.lock();
-            if !state.is_running {
-                return;
-            }
             state.started_count + u64::from(!state.next_batch.is_empty())
         };
+        self.wait_for_batch(number).await;
+    }
+
+    /// Waits until the holders at the leader have written back their dirty pages. Returns whether it had to.
+    pub(super) async fn wait_for_leader_recalls(self: &Arc<Self>) -> bool {
+        let number = self.update_batch(|state, batch| {
+            state.queue_leader_wait(batch);
+            state.leader_batch_number
+        });
+        self.wait_for_batch(number).await
+    }
+
+    /// Returns whether it had to wait.
+    async fn wait_for_batch(&self, number: u64) -> bool {
+        let mut has_waited = false;
         loop {
-            let mut change = pin!(self.batch_finished.notified());
-            change.as_mut().enable();
-            if self.publications.lock().finished_count >= last_number {
-                return;
+            let change = self.batch_finished.notified();
+            if self.publications.lock().finished_count >= number {
+                return has_waited;
             }
             change.await;
+            has_waited = true;
         }
+    }
+
+    /// Makes the holders of `subscriptions` write back their dirty pages in `range`.
+    ///
+    /// It gives up on a coordinator that it cannot reach, since the wait after the commit is then long enough.
+    pub(super) async fn recall_dirty_pages(&self, range: Range<u64>, subscriptions: &[Subscription]) {
+        let (context, mut expiries) = (&self.context, BTreeMap::<_, BootTime>::new());
+        for (subscriber, expiry) in convert_subscriptions(subscriptions, context.runtime.get_boot_time()) {
+            let Some(subscriber) = subscriber else { continue };
+            let latest_expiry = expiries.entry(subscriber.coordinator).or_default();
+            *latest_expiry = expiry.max(*latest_expiry);
+        }
+        let recall = |(coordinator, expiry): (CoordinatorId, BootTime)| {
+            let call = PublishChange {
+                capability: self.get_view().capability,
+                coordinator,
+                client: context.id,
+                ranges: vec![range.clone()],
+                level: PageLeaseLevel::WritablePages,
+                size: SizeBound::default(),
+            };
+            let reply = context.transport.call(coordinator.address, Lane::Control, call);
+            context.runtime.run_with_timeout(expiry - context.runtime.get_boot_time(), reply)
+        };
+        join_all(expiries.into_iter().map(recall)).await;
     }
 
     fn take_batch(&self) -> Option<Batch> {
@@ -280,26 +327,27 @@ impl OpenFile {
                 if let Some(change) = unaddressed {
                     self.address_by_oldest_objects(change, &mut deliveries).await;
                 }
-                let deliver =
-                    |(coordinator, change)| self.deliver_change(coordinator, change, PageLeaseLevel::Pages);
+                let deliver = |(coordinator, change)| self.deliver_change(coordinator, change);
                 join_all(deliveries.into_iter().map(deliver)).await;
             };
             futures::join!(wait_for_leader, deliver_changes);
         }
     }
 
-    async fn deliver_change(
-        &self,
-        coordinator: Option<CoordinatorId>,
-        change: Change,
-        level: PageLeaseLevel,
-    ) {
+    async fn deliver_change(&self, coordinator: Option<CoordinatorId>, change: Change) {
         let (context, Change { ranges, size, deadline }) = (&self.context, change);
         let Some(coordinator) = coordinator else {
             return context.runtime.sleep(deadline - context.runtime.get_boot_time()).await;
         };
         let (capability, ranges) = (self.get_view().capability, coalesce_ranges(ranges));
-        let call = PublishChange { capability, coordinator, client: context.id, ranges, level, size };
+        let call = PublishChange {
+            capability,
+            coordinator,
+            client: context.id,
+            ranges,
+            level: PageLeaseLevel::Pages,
+            size,
+        };
         let send_call = || context.transport.call(coordinator.address, Lane::Control, call.clone());
         if let Some(size) = repeat_until(&self.context, deadline, send_call).await {
             let sizes = &mut self.publications.lock().published_sizes;

@@ -36,8 +36,14 @@ impl OpenFile {
                         Box::new(ranges.flat_map(|range| list_punches(&view.layout, range)));
                     self.apply_operations(&view.layout, punches, lock_epoch).await
                 }
-                Operation::Append { .. } | Operation::CopyOverflow { .. } | Operation::CheckSpace => {
-                    unreachable!("an append pins its generation, and handles a refusal itself")
+                Operation::Append { .. }
+                | Operation::CopyOverflow { .. }
+                | Operation::CheckSpace
+                | Operation::WriteBack { .. }
+                | Operation::WatchRange { .. } => {
+                    unreachable!(
+                        "an append or a write-back pins its generation, and handles a refusal itself"
+                    )
                 }
             }
         })

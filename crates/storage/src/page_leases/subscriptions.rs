@@ -71,6 +71,16 @@ impl Subscriptions {
             .collect()
     }
 
+    /// Returns the subscriptions under which a client other than `writer` can have dirty pages.
+    pub fn list_writable(&self, writer: ClientId, now: BootTime) -> Vec<Subscription> {
+        let is_writable = |subscriber: Subscriber| {
+            subscriber.level == PageLeaseLevel::WritablePages && subscriber.sole_client != Some(writer)
+        };
+        let mut subscriptions = self.list_unexpired(now);
+        subscriptions.retain(|subscription| subscription.subscriber.is_some_and(is_writable));
+        subscriptions
+    }
+
     /// Precedes the confirmation of a [`Subscribe`] request, which thus carries it to the write set.
     pub fn add_subscriber(&mut self, subscriber: Subscriber, now: BootTime) {
         self.expiries.retain(|_, expiry| now < *expiry);
