@@ -124,8 +124,10 @@ impl OpenFile {
                 runs =
                     merge_ranges(runs.into_iter().map(|run| run.start..run.end.min(snapshot.size)).collect());
                 // Zeros in the place of an uncopied overflow would count as newer than it.
-                let mut overflows = snapshot.objects.iter().map(|(_, stat)| stat.attributes.size..stat.attributes.append_end);
-                may_merge &= overflows.all(|overflow| intersect_ranges(&overflow, &get_span(&runs)).is_empty());
+                let mut overflows =
+                    snapshot.objects.iter().map(|(_, stat)| stat.attributes.size..stat.attributes.append_end);
+                may_merge &=
+                    overflows.all(|overflow| intersect_ranges(&overflow, &get_span(&runs)).is_empty());
                 view = snapshot.view.clone();
             }
             if runs.is_empty() {

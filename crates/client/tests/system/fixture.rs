@@ -217,8 +217,20 @@ impl Cluster {
     }
 
     pub fn start_client(&self, wait_policy: WaitPolicy) -> (Client, Arc<Link>) {
+        self.connect_client(SessionOptions { wait_policy, uid: Some(0), ..SessionOptions::default() })
+    }
+
+    pub fn start_mount(&self) -> (Client, Arc<Link>) {
+        let description = ClientDescription { mount_point: Some("/mount".into()), ..Default::default() };
+        self.connect_client(SessionOptions {
+            wait_policy: WaitPolicy::Forever,
+            description,
+            ..Default::default()
+        })
+    }
+
+    fn connect_client(&self, options: SessionOptions) -> (Client, Arc<Link>) {
         let link = self.create_link(Role::Administrator, 200);
-        let options = SessionOptions { wait_policy, uid: Some(0), ..SessionOptions::default() };
         (Client::start(self.runtime.clone(), link.clone(), vec![get_address(METADATA_HOST)], options), link)
     }
 

@@ -14,6 +14,7 @@ mod fixture;
 mod fragmented_restore;
 mod hot_files;
 mod no_spare_domain;
+mod page_leases;
 mod paths;
 mod restripe;
 mod scale;

@@ -1,0 +1,357 @@
+//! No mount caches a page or a size that a returned change has replaced, and few messages achieve that.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::{BoxFuture, join_all};
+use parking_lot::Mutex;
+use stripefs_client::*;
+use stripefs_protocol::metadata::{MetadataRequest, SessionRequest};
+use stripefs_protocol::storage::{Mutate, Operation, StorageRequest};
+use stripefs_protocol::timing::{PAGE_LEASE_DURATION, PAGE_LEASE_MARGIN};
+use tokio::time::{Instant, sleep};
+
+use crate::fixture::*;
+
+const INVALIDATION_TIME: Duration = Duration::from_millis(5);
+/// Far below the time that a change waits for an unresponsive holder.
+const PROMPT_REPLY_TIME: Duration = Duration::from_millis(250);
+
+/// The first page of a file, and its size.
+#[derive(Default)]
+struct Content {
+    page: Option<Bytes>,
+    /// A store at offset 0 that is not written back.
+    dirty_bytes: Option<Bytes>,
+    size: u64,
+    loss_time: Option<Instant>,
+}
+
+struct Kernel {
+    file: Arc<File>,
+    content: Arc<Mutex<Content>>,
+}
+
+impl PageCache for Kernel {
+    fn invalidate(&self, recall: PageRecall) -> BoxFuture<'static, ()> {
+        let (file, content) = (self.file.clone(), self.content.clone());
+        Box::pin(async move {
+            sleep(INVALIDATION_TIME).await;
+            if recall.ranges.iter().any(|range| range.start < UNIT) {
+                let dirty_bytes = content.lock().dirty_bytes.take();
+                if let Some(data) = dirty_bytes {
+                    file.write_back(0, data.clone(), Vec::from_iter([0..data.len()])).await.unwrap();
+                }
+                content.lock().page = None;
+            }
+            let mut content = content.lock();
+            let known_size = if recall.truncate_offset.is_some() { 0 } else { content.size };
+            content.size = known_size.max(recall.size.unwrap_or_default());
+            content.loss_time = content.loss_time.or(recall.is_lost.then(Instant::now));
+        })
+    }
+}
+
+struct Mount {
+    client: Client,
+    link: Arc<Link>,
+    file: Arc<File>,
+    lease: PageLease,
+    content: Arc<Mutex<Content>>,
+}
+
+impl Mount {
+    async fn start(cluster: &Cluster) -> Self {
+        let (client, link) = cluster.start_mount();
+        client.open_session().await.unwrap();
+        sleep(PROMPT_REPLY_TIME).await;
+        let (file, content) = (open_striped(&client, 3).await, Arc::<Mutex<Content>>::default());
+        let kernel = Kernel { file: file.clone(), content: content.clone() };
+        let lease = file.create_page_lease(Arc::new(kernel)).unwrap();
+        lease.acquire(PageLeaseLevel::Size).await.unwrap();
+        let size = lease.get_size().await.unwrap();
+        content.lock().size = size;
+        Self { client, link, file, lease, content }
+    }
+
+    /// Returns the first page, from the cache if it is there.
+    async fn read_page(&self, level: PageLeaseLevel) -> Vec<(u8, u64)> {
+        if self.content.lock().page.is_none() {
+            let page = self.lease.read_pages(&self.file, level, 0, UNIT as usize).await.unwrap();
+            self.content.lock().page = Some(page);
+        }
+        list_runs(self.content.lock().page.as_ref().unwrap())
+    }
+
+    fn get_size(&self) -> u64 {
+        self.content.lock().size
+    }
+}
+
+/// Returns the number of requests for which `is_counted` is true, from now on.
+fn count_requests(link: &Link, is_counted: fn(&Request) -> bool) -> Arc<AtomicUsize> {
+    let count = Arc::new(AtomicUsize::new(0));
+    let counter = count.clone();
+    link.set_interceptor(move |request| {
+        counter.fetch_add(is_counted(request).into(), Relaxed);
+        Fault::None
+    });
+    count
+}
+
+fn is_lease_request(request: &Request) -> bool {
+    use StorageRequest::{PollRecalls, PublishChange, Subscribe};
+    matches!(
+        request,
+        Request::Storage(Subscribe(_) | PollRecalls(_) | PublishChange(_))
+            | Request::Metadata(MetadataRequest::Session(
+                SessionRequest::AcquirePageLease(_) | SessionRequest::WaitForPageRecalls(_)
+            ))
+    )
+}
+
+async fn measure_duration(call: impl Future<Output = Result<()>>) -> Duration {
+    let start = Instant::now();
+    call.await.unwrap();
+    start.elapsed()
+}
+
+/// Returns a library client's handle of a file with ten bytes of 1, its link, and a mount that has cached them.
+async fn start_writer_and_mount(cluster: &Cluster) -> (Arc<File>, Arc<Link>, Mount) {
+    let (writer, link) = cluster.open_file().await;
+    writer.write_at(0, create_data(1, 10)).await.unwrap();
+    let mount = Mount::start(cluster).await;
+    assert_eq!(mount.read_page(PageLeaseLevel::Pages).await, [(1, 10)]);
+    (writer, link, mount)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_no_other_client_uses_needs_no_lease_request() {
+    let cluster = Cluster::start().await;
+    let mount = Mount::start(&cluster).await;
+    let request_count = count_requests(&mount.link, is_lease_request);
+    for index in 0..10 {
+        mount.file.write_at(index * UNIT, create_data(1, UNIT)).await.unwrap();
+        assert_eq!(mount.read_page(PageLeaseLevel::WritablePages).await, [(1, UNIT)]);
+        sleep_seconds(1).await;
+    }
+    mount.file.set_size(UNIT).await.unwrap();
+    assert_eq!((request_count.load(Relaxed), mount.content.lock().loss_time), (0, None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_kind_of_change_is_recalled_before_it_returns() {
+    let cluster = Cluster::start().await;
+    let (mount, (writer, _)) = (Mount::start(&cluster).await, cluster.open_file().await);
+    let check = async |expected: &[(u8, u64)], size| {
+        assert_eq!((&mount.read_page(PageLeaseLevel::Pages).await[..], mount.get_size()), (expected, size));
+    };
+    check(&[], 0).await;
+    let start = Instant::now();
+    writer.set_size(4).await.unwrap();
+    check(&[(0, 4)], 4).await;
+    writer.write_at(0, create_data(1, 10)).await.unwrap();
+    check(&[(1, 10)], 10).await;
+    writer.append_data(create_data(2, UNIT)).await.unwrap();
+    check(&[(1, 10), (2, UNIT - 10)], UNIT + 10).await;
+    writer.punch_hole(0..10).await.unwrap();
+    check(&[(0, 10), (2, UNIT - 10)], UNIT + 10).await;
+    writer.allocate_range(0..5 * UNIT, true).await.unwrap();
+    check(&[(0, 10), (2, UNIT - 10)], 5 * UNIT).await;
+    writer.set_size(12).await.unwrap();
+    check(&[(0, 10), (2, 2)], 12).await;
+    assert!(start.elapsed() < 2 * PROMPT_REPLY_TIME, "{:?}", start.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_older_store_is_written_back_before_a_write() {
+    for is_at_coordinator in [false, true] {
+        let cluster = Cluster::start().await;
+        let mount = Mount::start(&cluster).await;
+        mount.file.write_at(0, create_data(1, 4)).await.unwrap();
+        if is_at_coordinator {
+            cluster.open_file().await.0.write_at(0, create_data(1, 4)).await.unwrap();
+        }
+        mount.read_page(PageLeaseLevel::WritablePages).await;
+        mount.content.lock().dirty_bytes = Some(create_data(2, 2));
+        let (writer, _) = cluster.open_file().await;
+        assert!(measure_duration(writer.write_at(1, create_data(3, 2))).await < PROMPT_REPLY_TIME);
+        assert_eq!(read_runs(&writer).await, [(2, 1), (3, 2), (1, 1)]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_back_waits_for_no_other_mount_but_a_sync_does() {
+    let cluster = Cluster::start().await;
+    let (_writer, _, reader) = start_writer_and_mount(&cluster).await;
+    let mount = Mount::start(&cluster).await;
+    reader.link.set_interceptor(|_| Fault::Refuse);
+    let write_back = mount.file.write_back(0, create_data(2, 20), Vec::from_iter([5..20]));
+    assert!(measure_duration(write_back).await < PROMPT_REPLY_TIME);
+    assert!(reader.content.lock().page.is_some());
+    mount.file.sync_data().await.unwrap();
+    assert!(reader.content.lock().page.is_none());
+    assert_eq!(read_runs(&mount.file).await, [(1, 5), (2, 5)], "a write-back does not extend the file");
+}
+
+#[tokio::test(start_paused = true)]
+async fn scattered_bytes_take_one_write_that_keeps_a_concurrent_change() {
+    let cluster = Cluster::start().await;
+    let (mount, (writer, _)) = (Mount::start(&cluster).await, cluster.open_file().await);
+    writer.set_size(UNIT).await.unwrap();
+    let write_count = Arc::new(AtomicUsize::new(0));
+    let counter = write_count.clone();
+    mount.link.set_interceptor(move |request| match request {
+        Request::Storage(StorageRequest::Mutate(Mutate {
+            operation: Operation::WriteBack { .. }, ..
+        })) => {
+            counter.fetch_add(1, Relaxed);
+            Fault::Delay(Duration::from_millis(500))
+        }
+        _ => Fault::None,
+    });
+    let runs = (0..1000).map(|index| 2 * index..2 * index + 1).collect();
+    let write_between_runs = async {
+        sleep(PROMPT_REPLY_TIME).await;
+        writer.write_at(1, create_data(3, 1)).await
+    };
+    tokio::try_join!(mount.file.write_back(0, create_data(2, UNIT), runs), write_between_runs).unwrap();
+    let mut expected = [2, 0].repeat(1000);
+    expected[1] = 3;
+    assert_eq!(writer.read_at(0, 2000).await.unwrap(), expected);
+    assert_eq!(write_count.load(Relaxed), 2, "one conflict and one repetition");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_is_cut_off_invalidates_before_the_writer_stops_waiting() {
+    for is_at_coordinator in [false, true] {
+        let cluster = Cluster::start().await;
+        let mount = Mount::start(&cluster).await;
+        let (writer, _) = cluster.open_file().await;
+        if is_at_coordinator {
+            writer.write_at(0, create_data(1, 10)).await.unwrap();
+        }
+        mount.read_page(PageLeaseLevel::WritablePages).await;
+        mount.link.set_interceptor(|_| Fault::Refuse);
+        let timeout = mount.client.get_page_lease_timeout().unwrap();
+        let duration = measure_duration(writer.write_at(0, create_data(2, 20))).await;
+        assert!(
+            (timeout + PAGE_LEASE_MARGIN..PAGE_LEASE_DURATION + PROMPT_REPLY_TIME).contains(&duration),
+            "{duration:?}"
+        );
+        assert!(mount.content.lock().loss_time.unwrap().elapsed() >= PAGE_LEASE_MARGIN - INVALIDATION_TIME);
+        assert!(measure_duration(writer.write_at(0, create_data(3, 30))).await < PROMPT_REPLY_TIME);
+        mount.link.clear_interceptor();
+        sleep_seconds(2).await;
+        assert_eq!((mount.get_size(), mount.read_page(PageLeaseLevel::Pages).await), (30, vec![(3, 30)]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_released_lease_delays_no_writer_and_can_be_acquired_again() {
+    let cluster = Cluster::start().await;
+    let (writer, _, mount) = start_writer_and_mount(&cluster).await;
+    mount.lease.release();
+    sleep(INVALIDATION_TIME).await;
+    mount.link.set_interceptor(|_| Fault::Refuse);
+    assert!(measure_duration(writer.write_at(0, create_data(2, 10))).await < PROMPT_REPLY_TIME);
+    mount.link.clear_interceptor();
+    mount.lease.acquire(PageLeaseLevel::Size).await.unwrap();
+    writer.write_at(10, create_data(2, 10)).await.unwrap();
+    assert_eq!(mount.get_size(), 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_whose_writer_dies_after_the_commit_is_recalled() {
+    let cluster = Cluster::start().await;
+    let (writer, link, mount) = start_writer_and_mount(&cluster).await;
+    link.set_interceptor(|request| if is_lease_request(request) { Fault::Refuse } else { Fault::None });
+    tokio::time::timeout(Duration::from_secs(1), writer.write_at(0, create_data(2, 10))).await.unwrap_err();
+    assert_eq!(mount.read_page(PageLeaseLevel::Pages).await, [(2, 10)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn leases_outlast_a_metadata_outage() {
+    for is_sealed in [false, true] {
+        let cluster = Cluster::start().await;
+        let (writer, link, mount) = start_writer_and_mount(&cluster).await;
+        if is_sealed {
+            // The mount's own handle is writable too.
+            let reader = mount.client.open_file(ROOT, writer.get_id(), 4).await.unwrap();
+            writer.close().await.and(mount.file.close().await).unwrap();
+            sleep_seconds(60).await;
+            mount.content.lock().page =
+                Some(mount.lease.read_pages(&reader, PageLeaseLevel::Pages, 0, 10).await.unwrap());
+            let request_count = count_requests(&mount.link, is_lease_request);
+            sleep_seconds(5).await;
+            assert_eq!(request_count.load(Relaxed), 0, "the leader protects a sealed file");
+        }
+        for link in [&link, &mount.link] {
+            link.set_interceptor(|request| {
+                if let Request::Metadata(_) = request { Fault::Refuse } else { Fault::None }
+            });
+        }
+        sleep_seconds(20).await;
+        if is_sealed {
+            assert!(mount.content.lock().page.is_some());
+        } else {
+            assert!(measure_duration(writer.write_at(0, create_data(2, 20))).await < PROMPT_REPLY_TIME);
+            assert_eq!((mount.get_size(), mount.read_page(PageLeaseLevel::Pages).await), (20, vec![(2, 20)]));
+        }
+        assert_eq!(mount.content.lock().loss_time, None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restripe_loses_no_recall_and_waits_for_no_expiry() {
+    let cluster = Cluster::start().await;
+    let (writer, _, mount) = start_writer_and_mount(&cluster).await;
+    let (administrator, _) = cluster.start_client(WaitPolicy::Timeout);
+    let generation = writer.get_generation();
+    let change = ComponentChange {
+        end: stripefs_layout::MAX_FILE_SIZE,
+        stripe_size: Some(2 * UNIT),
+        stripe_count: None,
+    };
+    let administration = administrator.get_administration();
+    administration.start_restripe(writer.get_id(), vec![change], Placement::default(), None).await.unwrap();
+    for value in 11..=250 {
+        let size = u64::from(value);
+        assert!(measure_duration(writer.write_at(0, create_data(value, size))).await < PROMPT_REPLY_TIME);
+        assert_eq!(
+            (mount.get_size(), mount.read_page(PageLeaseLevel::Pages).await),
+            (size, vec![(value, size)])
+        );
+    }
+    assert!(writer.get_generation().0 >= generation.0 + 2, "the restripe was expected to swap and finish");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_extending_writes_of_many_mounts_share_their_recalls() {
+    const MOUNT_COUNT: u64 = 32;
+    const RANKS_PER_MOUNT: u64 = 4;
+    const WRITES_PER_RANK: u64 = 20;
+    const RECORD_SIZE: u64 = 1024;
+    let cluster = Cluster::start().await;
+    let mut mounts = Vec::new();
+    for _ in 0..MOUNT_COUNT {
+        mounts.push(Mount::start(&cluster).await);
+    }
+    let is_poll = |request: &Request| matches!(request, Request::Storage(StorageRequest::PollRecalls(_)));
+    let poll_counts: Vec<_> = mounts.iter().map(|mount| count_requests(&mount.link, is_poll)).collect();
+    let rank_count = MOUNT_COUNT * RANKS_PER_MOUNT;
+    let run_rank = async |rank: u64| {
+        for index in 0..WRITES_PER_RANK {
+            let offset = (index * rank_count + rank) * RECORD_SIZE;
+            let file = &mounts[(rank % MOUNT_COUNT) as usize].file;
+            file.write_at(offset, create_data(1, RECORD_SIZE)).await.unwrap();
+            let mut others = mounts.iter().filter(|mount| !Arc::ptr_eq(&mount.file, file));
+            assert!(others.all(|mount| mount.get_size() >= offset + RECORD_SIZE));
+        }
+    };
+    join_all((0..rank_count).map(run_rank)).await;
+    let poll_count: usize = poll_counts.iter().map(|count| count.load(Relaxed)).sum();
+    eprintln!("{poll_count} polls");
+    assert!((poll_count as u64) < rank_count * WRITES_PER_RANK, "{poll_count} polls");
+}
