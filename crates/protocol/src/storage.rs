@@ -282,7 +282,7 @@ pub struct ObjectStatus {
     pub stored_bytes: u64,
     /// The members of the write set that are known to hold all committed data.
     pub complete_replicas: Vec<ReplicaId>,
-    /// Of a frozen object that has committed its whole history.
+    /// Of a frozen object that has committed its whole history, and whose subscriptions have expired.
     pub writes: Option<WriteTable>,
 }
 

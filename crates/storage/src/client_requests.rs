@@ -211,7 +211,8 @@ impl Token {
                         attributes,
                         stored_bytes,
                         complete_replicas,
-                        writes,
+                        // A freed object could not tell the writers of its successors about these subscribers.
+                        writes: writes.filter(|_| subscriptions.is_empty()),
                     };
                     responder.respond::<Configure>(get_stored_bytes().map(create_status));
                 }

@@ -111,6 +111,16 @@ fn is_lease_request(request: &Request) -> bool {
     )
 }
 
+async fn start_restripe(administrator: &Client, file: &File) {
+    let change = ComponentChange {
+        end: stripefs_layout::MAX_FILE_SIZE,
+        stripe_size: Some(2 * UNIT),
+        stripe_count: None,
+    };
+    let administration = administrator.get_administration();
+    administration.start_restripe(file.get_id(), vec![change], Placement::default(), None).await.unwrap();
+}
+
 async fn measure_duration(call: impl Future<Output = Result<()>>) -> Duration {
     let start = Instant::now();
     call.await.unwrap();
@@ -309,13 +319,7 @@ async fn a_restripe_loses_no_recall_and_waits_for_no_expiry() {
     let (writer, _, mount) = start_writer_and_mount(&cluster).await;
     let (administrator, _) = cluster.start_client(WaitPolicy::Timeout);
     let generation = writer.get_generation();
-    let change = ComponentChange {
-        end: stripefs_layout::MAX_FILE_SIZE,
-        stripe_size: Some(2 * UNIT),
-        stripe_count: None,
-    };
-    let administration = administrator.get_administration();
-    administration.start_restripe(writer.get_id(), vec![change], Placement::default(), None).await.unwrap();
+    start_restripe(&administrator, &writer).await;
     for value in 11..=250 {
         let size = u64::from(value);
         assert!(measure_duration(writer.write_at(0, create_data(value, size))).await < PROMPT_REPLY_TIME);
@@ -352,6 +356,20 @@ async fn the_extending_writes_of_many_mounts_share_their_recalls() {
     };
     join_all((0..rank_count).map(run_rank)).await;
     let poll_count: usize = poll_counts.iter().map(|count| count.load(Relaxed)).sum();
-    eprintln!("{poll_count} polls");
     assert!((poll_count as u64) < rank_count * WRITES_PER_RANK, "{poll_count} polls");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_without_a_session_hears_of_a_write_after_a_restripe() {
+    let cluster = Cluster::start().await;
+    let (writer, _, mount) = start_writer_and_mount(&cluster).await;
+    mount.link.set_interceptor(|request| if let Request::Metadata(_) = request { Fault::Refuse } else { Fault::None });
+    sleep_seconds(60).await;
+    assert!(mount.content.lock().page.is_some());
+    let (administrator, _) = cluster.start_client(WaitPolicy::Timeout);
+    start_restripe(&administrator, &writer).await;
+    // Long enough to fill the new objects, and to free the old ones if only layout locks kept them.
+    sleep(Duration::from_millis(1500)).await;
+    writer.write_at(0, create_data(2, 10)).await.unwrap();
+    assert!(mount.content.lock().page.is_none());
 }

@@ -113,6 +113,7 @@ impl Reconciler {
     /// Frees the frozen objects that have reported their writes in `freeze_generation` or later.
     fn plan_object_release(&mut self, step: &mut Step, freeze_generation: Generation) {
         let (mut objects, mut writer_count) = (Vec::new(), 0);
+        let may_query = step.now >= self.generation.next_write_query_time;
         for object in step.record.objects.iter().filter(|object| object.freeze.is_some()) {
             let state = &mut self.get_tracker(object).configure;
             let status = state.status.as_ref().filter(|(generation, _)| *generation >= freeze_generation);
@@ -123,7 +124,11 @@ impl Reconciler {
                 })
             });
             if record.is_none() && !is_object_lost(step.cluster, object) {
-                state.is_requested = true;
+                if may_query {
+                    state.is_requested = true;
+                    self.generation.next_write_query_time = step.now + TICK_INTERVAL;
+                }
+                step.is_due(self.generation.next_write_query_time);
                 continue;
             }
             writer_count += record.as_ref().map_or(0, |record| record.writes.count_writers());

@@ -26,6 +26,8 @@ pub struct GenerationState {
     /// Until then the file is sealed as soon as it has no writer.
     seal_demand_end: BootTime,
     revoked_generation: Generation,
+    /// The earliest time at which the frozen objects are asked for their writes again.
+    pub next_write_query_time: BootTime,
 }
 
 impl GenerationState {
