@@ -363,7 +363,9 @@ async fn the_extending_writes_of_many_mounts_share_their_recalls() {
 async fn a_holder_without_a_session_hears_of_a_write_after_a_restripe() {
     let cluster = Cluster::start().await;
     let (writer, _, mount) = start_writer_and_mount(&cluster).await;
-    mount.link.set_interceptor(|request| if let Request::Metadata(_) = request { Fault::Refuse } else { Fault::None });
+    mount.link.set_interceptor(
+        |request| if let Request::Metadata(_) = request { Fault::Refuse } else { Fault::None },
+    );
     sleep_seconds(60).await;
     assert!(mount.content.lock().page.is_some());
     let (administrator, _) = cluster.start_client(WaitPolicy::Timeout);
