@@ -84,10 +84,11 @@ impl LeaseHolder {
         let (shared, now) = (&mut *guard, runtime.get_boot_time());
         // A renewal without a recall proves that nothing has changed, even if it comes late.
         if let Some(status) = shared.leader.as_ref().map(LeaderLease::get_status) {
-            shared.lease.extend_lease(PageLeaseLevel::WritablePages, status.deadline, now);
+            shared.lease.set_leader_deadline(status.deadline, now);
             // After the margin no writer waits for a recalled lease.
             let has_expired = status.deadline + PAGE_LEASE_MARGIN <= now;
             if status.overdue_time.is_none() && (has_expired || shared.lease.is_enrolled()) {
+                shared.lease.set_leader_deadline(BootTime::default(), now);
                 let number = if has_expired { 0 } else { shared.lease.last_recall_number };
                 shared.retiring.extend(shared.leader.take().map(|lease| (number, Protection::Leader(lease))));
             }
@@ -261,7 +262,7 @@ impl LeaseHolder {
             return false;
         };
         shared.lease.adopt_leader_lease(lease.size);
-        shared.lease.extend_lease(PageLeaseLevel::WritablePages, lease.get_status().deadline, now);
+        shared.lease.set_leader_deadline(lease.get_status().deadline, now);
         let recalled = shared.leader.replace(lease);
         shared.replaced.extend(recalled.map(Protection::Leader));
         true
@@ -300,6 +301,7 @@ impl LeaseHolder {
     async fn hold_at_leader(self: &Arc<Self>) {
         self.access_state(|shared, _| {
             shared.leave_coordinator();
+            shared.lease.clear_coordinator_deadlines();
             shared.retire_replaced();
         });
         self.wait_for_state(|shared, now| {

@@ -54,7 +54,9 @@ pub(crate) struct LeaseState {
     pub(crate) requested_level: Option<PageLeaseLevel>,
     /// The highest level that the cache relies on.
     used_level: Option<PageLeaseLevel>,
-    deadlines: [BootTime; LEVEL_COUNT],
+    /// Covers every level.
+    leader_deadline: BootTime,
+    coordinator_deadlines: [BootTime; LEVEL_COUNT],
     /// The last generation in which every earlier change was recalled, and the size that the cache knows.
     known_size: SizeBound,
     is_lost: bool,
@@ -69,7 +71,8 @@ pub(crate) struct LeaseState {
 
 impl LeaseState {
     fn get_level_deadline(&self, level: PageLeaseLevel) -> BootTime {
-        self.pending_recalls.values().flatten().copied().fold(self.deadlines[level as usize], Ord::min)
+        let deadline = self.leader_deadline.max(self.coordinator_deadlines[level as usize]);
+        self.pending_recalls.values().flatten().copied().fold(deadline, Ord::min)
     }
 
     /// Returns `None` if the cache relies on nothing.
@@ -96,7 +99,7 @@ impl LeaseState {
         if self.get_deadline().is_some_and(|deadline| deadline <= now) {
             (self.is_lost, self.loss_count) = (true, self.loss_count + 1);
             self.pending_recalls.values_mut().for_each(|deadline| *deadline = None);
-            self.deadlines = Default::default();
+            (self.leader_deadline, self.coordinator_deadlines) = Default::default();
             self.issue_recall(PageRecall {
                 ranges: vec![WHOLE_FILE],
                 is_lost: true,
@@ -125,10 +128,27 @@ impl LeaseState {
         self.pending_recalls.range(..=last_number).next().is_none()
     }
 
+    /// Sets the deadline of the leader's lease, which is zero without one.
+    pub(crate) fn set_leader_deadline(&mut self, deadline: BootTime, now: BootTime) {
+        self.leader_deadline = deadline;
+        self.check_renewal(now);
+    }
+
+    /// Precedes the release of all coordinators.
+    pub(crate) fn clear_coordinator_deadlines(&mut self) {
+        self.coordinator_deadlines = Default::default();
+    }
+
     /// Extends `level` and the lower ones. Every change that may have returned must have been recalled.
-    pub(crate) fn extend_lease(&mut self, level: PageLeaseLevel, deadline: BootTime, now: BootTime) {
-        self.deadlines[..=level as usize].iter_mut().for_each(|known| *known = deadline.max(*known));
-        if self.is_lost && Some(level) >= self.used_level && now < deadline {
+    fn extend_lease(&mut self, level: PageLeaseLevel, deadline: BootTime, now: BootTime) {
+        self.coordinator_deadlines[..=level as usize]
+            .iter_mut()
+            .for_each(|known| *known = deadline.max(*known));
+        self.check_renewal(now);
+    }
+
+    fn check_renewal(&mut self, now: BootTime) {
+        if self.is_lost && self.used_level.is_some_and(|level| now < self.get_level_deadline(level)) {
             self.issue_recall(PageRecall { size: Some(self.known_size.size), ..PageRecall::default() });
             self.is_lost = false;
         }
