@@ -41,7 +41,7 @@ impl PageCache for Kernel {
             if recall.ranges.iter().any(|range| range.start < UNIT) {
                 let dirty_bytes = content.lock().dirty_bytes.take();
                 if let Some(data) = dirty_bytes {
-                    file.write_back(0, data.clone(), Vec::from_iter([0..data.len()])).await.unwrap();
+                    file.write_back(0, data.clone(), Vec::from_iter(Some(0..data.len()))).await.unwrap();
                 }
                 content.lock().page = None;
             }
@@ -197,7 +197,7 @@ async fn a_write_back_waits_for_no_other_mount_but_a_sync_does() {
     let (_writer, _, reader) = start_writer_and_mount(&cluster).await;
     let mount = Mount::start(&cluster).await;
     reader.link.set_interceptor(|_| Fault::Refuse);
-    let write_back = mount.file.write_back(0, create_data(2, 20), Vec::from_iter([5..20]));
+    let write_back = mount.file.write_back(0, create_data(2, 20), vec![5..8, 8..20]);
     assert!(measure_duration(write_back).await < PROMPT_REPLY_TIME);
     assert!(reader.content.lock().page.is_some());
     mount.file.sync_data().await.unwrap();
