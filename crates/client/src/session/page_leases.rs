@@ -128,11 +128,18 @@ impl Context {
             return;
         }
         let mut table = self.sessions.layout_locks.lock();
-        if table.renew_page_leases(&renewal.page_recalls, send_time, self.runtime.get_boot_time()) {
+        let now = self.runtime.get_boot_time();
+        let mut changed_files: Vec<_> = renewal.page_recalls.iter().map(|(file, _)| *file).collect();
+        // A caller that has seen the previous deadline expire waits for this renewal, without a timer.
+        if table.is_renewal_overdue(now) {
+            let leased_files =
+                table.entries.iter().filter(|(_, entry)| !entry.page_leases.references.is_empty());
+            changed_files.extend(leased_files.map(|(file, _)| *file));
+        }
+        if table.renew_page_leases(&renewal.page_recalls, send_time, now) {
             self.sessions.recall_acknowledged.notify_one();
         }
-        let files: Vec<_> =
-            renewal.page_recalls.iter().filter_map(|(file, _)| table.get_file(*file)).collect();
+        let files: Vec<_> = changed_files.into_iter().filter_map(|file| table.get_file(file)).collect();
         drop(table);
         files.iter().for_each(|file| file.lease_changed.notify_waiters());
     }

@@ -273,6 +273,31 @@ async fn a_released_lease_delays_no_writer_and_can_be_acquired_again() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_renewal_after_an_expiry_wakes_a_pending_acquire() {
+    let is_renewal = |request: &Request| {
+        matches!(request, Request::Metadata(MetadataRequest::Session(SessionRequest::RenewSession(_))))
+    };
+    let cluster = Cluster::start().await;
+    let mount = Mount::start(&cluster).await;
+    mount.file.write_at(0, create_data(1, 10)).await.unwrap();
+    mount.lease.release();
+    // The first renewal returns after its own deadline. No storage server can substitute for the leader.
+    let renewal_count = Arc::new(AtomicUsize::new(0));
+    let counter = renewal_count.clone();
+    mount.link.set_interceptor(move |request| match request {
+        Request::Storage(_) => Fault::Refuse,
+        _ if is_renewal(request) && counter.fetch_add(1, Relaxed) == 0 => {
+            Fault::DelayReply(PAGE_LEASE_DURATION)
+        }
+        _ => Fault::None,
+    });
+    sleep(PAGE_LEASE_DURATION).await;
+    let acquire = mount.lease.acquire(PageLeaseLevel::Size);
+    tokio::time::timeout(2 * PAGE_LEASE_DURATION, acquire).await.unwrap().unwrap();
+    assert_eq!(renewal_count.load(Relaxed), 2, "the reply to the second renewal must end the wait");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_change_whose_writer_dies_after_the_commit_is_recalled() {
     let cluster = Cluster::start().await;
     let (writer, link, mount) = start_writer_and_mount(&cluster).await;
