@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout, timeout_at};
 
 use super::connection::{Connection, OwnCall};
 use super::state::{CacheState, INFLATED_SIZE, Step};
-use super::{KernelInode, Result};
+use super::{KernelInode, Result, Version};
 use crate::convert::to_errno;
 use crate::task::start_task;
 
@@ -214,10 +214,23 @@ impl KernelInode {
         if recall.is_lost || recall.size.is_some() || recall.truncate_offset.is_some() {
             // A query replaces the size in the recall, which a later truncate may have overtaken.
             let version = self.change_state(|state| state.record_recall(recall.is_lost));
-            let is_done =
-                |state: &CacheState| recall.is_lost || state.is_acknowledged(version) || !state.has_handles();
-            while self.wait_until(is_done).await == Err(Errno::EAGAIN) {}
+            if !recall.is_lost {
+                self.wait_for_acknowledgement(version).await;
+            }
         }
+    }
+
+    /// Returns once the kernel needs none of an earlier worker's leases. Like a recall, it waits for no local
+    /// change, because that may be waiting for those leases.
+    pub(crate) async fn answer_recovered_leases(&self) {
+        self.invalidate_unlocked_pages().await;
+        let version = self.state.lock().get_version();
+        self.wait_for_acknowledgement(version).await;
+    }
+
+    async fn wait_for_acknowledgement(&self, version: Version) {
+        let is_done = |state: &CacheState| state.is_acknowledged(version) || !state.has_handles();
+        while self.wait_until(is_done).await == Err(Errno::EAGAIN) {}
     }
 }
 

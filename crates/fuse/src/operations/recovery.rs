@@ -40,9 +40,7 @@ impl FileSystem {
         for (file, leases) in page_leases {
             let inode = self.acquire_inode(file);
             tokio::spawn(async move {
-                inode.invalidate_unlocked_pages().await;
-                // After an error, the kernel's size is as outdated as after any loss of a lease.
-                _ = inode.wait_until_current().await;
+                inode.answer_recovered_leases().await;
                 drop(leases);
             });
         }

@@ -359,7 +359,7 @@ fn find_thread_state(process_id: i32, name: &str) -> Option<char> {
 }
 
 #[test]
-fn crash_during_an_invalidation_that_waits_for_a_read_leaves_no_caller_waiting() {
+fn kill_of_a_mount_during_an_invalidation_that_waits_for_a_read_leaves_no_caller_waiting() {
     run_with_cluster("noresend", |cluster| {
         let file = cluster.open_file(0, "file");
         file.write_all_at(b"data", 0).unwrap();
@@ -368,6 +368,11 @@ fn crash_during_an_invalidation_that_waits_for_a_read_leaves_no_caller_waiting()
             let _ = rustix::fs::sendfile(tempfile::tempfile().unwrap(), &file, Some(&mut 0), 4);
         });
         let worker_id = cluster.get_worker_id(MOUNT).unwrap();
+        cluster
+            .list_nodes(NodeKind::Metadata)
+            .unwrap()
+            .into_iter()
+            .for_each(|node| cluster.pause_node(node).unwrap());
         // The lease expires, and the read has locked the page.
         wait_until("an invalidation is blocked", || find_thread_state(worker_id, "fuse-notify") == Some('D'));
         cluster.kill_node(MOUNT).unwrap();
