@@ -10,6 +10,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::{Signal, set_parent_process_death_signal, setsid};
 
 use super::{LocalCluster, NodeKind, NodeName, PID_FILE_NAME, lock_directory};
@@ -22,6 +23,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(120);
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 /// A killed or stopped process first completes its disk flushes.
 const SIGNAL_TIMEOUT: Duration = Duration::from_secs(120);
+const WORKER_EXIT_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const LOG_TAIL_SIZE: u64 = 2048;
 
@@ -72,7 +74,7 @@ impl LocalCluster {
     /// Sends SIGTERM, and waits for the exits.
     pub fn stop_nodes(&self, nodes: &[NodeName]) -> Result<()> {
         let deadline = Instant::now() + STOP_TIMEOUT;
-        for process in self.signal_nodes(nodes, Signal::TERM)? {
+        for (_, process) in self.signal_nodes(nodes, Signal::TERM)? {
             process.wait_for_exit(deadline.saturating_duration_since(Instant::now()))?;
         }
         self.kill_nodes(nodes)
@@ -97,7 +99,12 @@ impl LocalCluster {
 
     /// Like [`Self::kill_node`], but signals all nodes before it waits for any.
     pub fn kill_nodes(&self, nodes: &[NodeName]) -> Result<()> {
-        for process in self.signal_nodes(nodes, Signal::KILL)? {
+        for (node, process) in self.signal_nodes(nodes, Signal::KILL)? {
+            // A worker's notification can wait for a page whose read nobody answers, and it keeps the connection open.
+            if node.kind == NodeKind::Mount && !process.wait_for_exit(WORKER_EXIT_TIMEOUT)? {
+                // This aborts the connection, and then fails because that read keeps the mount busy.
+                _ = unmount(self.get_mount_point(node.index), UnmountFlags::FORCE);
+            }
             let has_exited = process.wait_for_exit(SIGNAL_TIMEOUT)?;
             ensure!(has_exited, "process {} still exists {SIGNAL_TIMEOUT:?} after SIGKILL", process.id);
         }
@@ -201,15 +208,15 @@ impl LocalCluster {
     }
 
     /// Returns the processes that got the signal, which include the workers of mounts.
-    fn signal_nodes(&self, nodes: &[NodeName], signal: Signal) -> Result<Vec<Process>> {
+    fn signal_nodes(&self, nodes: &[NodeName], signal: Signal) -> Result<Vec<(NodeName, Process)>> {
         let mut processes = Vec::new();
         for &node in nodes {
             if let Some(process) = self.find_process(node)? {
                 let workers = list_workers(node, &process)?;
-                processes.extend([process].into_iter().chain(workers));
+                processes.extend([process].into_iter().chain(workers).map(|process| (node, process)));
             }
         }
-        processes.iter().try_for_each(|process| process.send_signal(signal))?;
+        processes.iter().try_for_each(|(_, process)| process.send_signal(signal))?;
         Ok(processes)
     }
 

@@ -1,5 +1,6 @@
 //! A mount's worker is killed, paused or replaced while programs use the mount.
 
+use std::cell::OnceCell;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::{FileExt, symlink};
@@ -287,22 +288,25 @@ fn planned_replacements_fail_no_call_without_resending() {
 
 #[test]
 fn resent_append_takes_effect_once_after_a_restripe() {
+    thread_local! {
+        static LOG: OnceCell<File> = const { OnceCell::new() };
+    }
     run_with_cluster("defaults", |cluster| {
         cluster.run_command("setstripe -c 3 -S 64K mnt/0/log");
-        let log = open_for_appending(&cluster.get_path(0, "log"));
-        let append = |number| (&log).write_all(&create_record(number)).unwrap();
+        let open_log = || {
+            // SAFETY: the workload's thread has no descriptors yet. The commands below must not inherit this one.
+            unsafe { isolate_descriptors() };
+            open_for_appending(&cluster.get_path(0, "log"))
+        };
+        let append =
+            |number| LOG.with(|log| log.get_or_init(open_log).write_all(&create_record(number)).unwrap());
         let counts = run_under_faults(&[&append], 4, |index| {
             cluster.pause_node(MOUNT).unwrap();
-            run_in_parallel(1, |_| {
-                // SAFETY: this thread is new, and has no descriptors yet.
-                unsafe { isolate_descriptors() };
-                // The migration does not end while the paused mount keeps the old objects.
-                let stripe_count = 2 + index % 2;
-                cluster.run_command(&format!("migrate --detach -c {stripe_count} -S 64K stripefs:/log"));
-                wait_until("the layout is swapped", || {
-                    let report = cluster.query_json("getstripe stripefs:/log");
-                    report["components"][0]["stripe_count"] == stripe_count
-                });
+            // The migration does not end while the paused mount keeps the old objects.
+            let stripe_count = 2 + index % 2;
+            cluster.run_command(&format!("migrate --detach -c {stripe_count} -S 64K stripefs:/log"));
+            wait_until("the layout is swapped", || {
+                cluster.query_json("getstripe stripefs:/log")["components"][0]["stripe_count"] == stripe_count
             });
             cluster.kill_worker(MOUNT).unwrap();
             cluster.resume_node(MOUNT).unwrap();
