@@ -42,3 +42,5 @@ All are from virtual time, and count messages or simulated seconds.
   at the leader with nobody to wake its reader. 6 of 2,000 seeds hung.
 - **The leader can delay a writer's grant until the holders acknowledge,** as it does for read leases. A holder needs such a grant to
   write back its dirty pages, so two mounts would wait for each other. The writer waits in a request of its own.
+- **A size that equals the last reported one needs no recall.** The holder's own truncate had lowered its kernel's size in between,
+  and objects that were created later did not know of it. One seed of 3,000 found that. Every new generation now reports its size.

@@ -288,13 +288,17 @@ impl LeaseState {
         if size.generation > known_size.generation {
             let get_offset =
                 |reply: &Subscribed| reply.attributes.get_truncate_offset_since(known_size.generation);
-            let truncate_offset = replies.iter().map(get_offset).min().filter(|offset| *offset < u64::MAX);
+            // An object does not know the truncates from before its creation.
+            let shrunk_size = (size.size < known_size.size).then_some(size.size);
+            let truncate_offset =
+                replies.iter().map(get_offset).chain(shrunk_size).min().filter(|offset| *offset < u64::MAX);
             ranges.push(
                 truncate_offset
                     .map_or(known_size.size..size.size, |offset| offset.min(known_size.size)..u64::MAX),
             );
             self.known_size = size;
-            let size = (truncate_offset.is_some() || size.size != known_size.size).then_some(size.size);
+            // Even an equal size must be reported, because this client may have truncated the file in between.
+            let size = Some(size.size);
             self.issue_recall(PageRecall {
                 ranges: coalesce_ranges(ranges),
                 size,
@@ -334,5 +338,40 @@ impl LeaseState {
             .is_some_and(|((level, _), (subscriber, _))| {
                 Some(level.min(subscriber.level)) >= self.requested_level
             })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stripefs_layout::{Epoch, Generation};
+
+    use super::*;
+
+    /// Returns the recalls for a holder of 6 bytes that subscribes at a new object, in a file of `size` bytes.
+    fn subscribe_at_new_object(size: u64) -> Vec<PageRecall> {
+        let (mut state, now) = (LeaseState::default(), BootTime::default());
+        state.adopt_leader_lease(SizeBound { generation: Generation(1), size: 6 });
+        state.set_leader_deadline(now + PAGE_LEASE_DURATION, now);
+        assert!(state.use_level(PageLeaseLevel::Size, now));
+        let coordinator = CoordinatorId { address: ([127, 0, 0, 1], 1).into(), registration: Epoch(1) };
+        let cursor = ChangeCursor { log: 0, change_count: 0 };
+        let objects = ObjectReplies {
+            subscriber: Subscriber { coordinator, level: PageLeaseLevel::Size, sole_client: None },
+            send_time: now,
+            coordinator_time: now,
+            size: SizeBound { generation: Generation(3), size },
+            is_sealed: false,
+            own_size: SizeBound::default(),
+            replies: vec![Subscribed { attributes: Default::default(), cursor, changed_ranges: None }],
+        };
+        state.apply_subscription(objects, now);
+        state.outputs.into_iter().map(|(_, recall)| recall).collect()
+    }
+
+    #[test]
+    fn a_new_generation_reports_its_size_even_if_no_object_knows_of_a_truncate() {
+        assert_eq!(subscribe_at_new_object(6), [PageRecall { size: Some(6), ..PageRecall::default() }]);
+        let truncate = PageRecall { size: Some(2), truncate_offset: Some(2), ..PageRecall::default() };
+        assert_eq!(subscribe_at_new_object(2), [truncate]);
     }
 }
