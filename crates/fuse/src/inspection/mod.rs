@@ -118,16 +118,17 @@ impl Thread {
             SystemCall::Write { descriptor, flags } => {
                 (self.has_descriptor(descriptor, transfer).then_some(flags)?, false)
             }
-            SystemCall::Submit(batch) => (
-                run_blocking(move || find_common_flags(batch.list_write_flags(self, transfer)?)).await?,
-                true,
-            ),
+            SystemCall::Submit(batch) => {
+                let flags = run_blocking(move || batch.list_write_flags(self, transfer)).await?;
+                (if flags.is_empty() { 0 } else { find_common_flags(flags)? }, true)
+            }
             SystemCall::Ring => {
                 let list_flags =
                     move || Some(ring::list_entries(self, transfer)?.into_iter().map(|entry| entry.flags));
                 (run_blocking(move || find_common_flags(list_flags()?)).await?, true)
             }
-            SystemCall::Read { .. } | SystemCall::Truncate | SystemCall::Other => return None,
+            // The thread has left an asynchronous write, which therefore extends nothing.
+            SystemCall::Read { .. } | SystemCall::Truncate | SystemCall::Other => (0, true),
         };
         Some(WriteCall { flags: flags & APPEND_FLAGS, is_asynchronous })
     }

@@ -51,7 +51,19 @@ const ABIS: &[Abi] = &[
         io_submit: 248,
         pointer_size: 4,
     },
+    #[cfg(target_arch = "aarch64")]
+    Abi {
+        reads: [3, 180, 145, 361, 392],
+        writes: [4, 181, 146, 362],
+        pwritev2: 393,
+        splices: &[187, 239, 340, 391],
+        truncates: &[93, 194],
+        io_submit: 246,
+        pointer_size: 4,
+    },
 ];
+/// The numbers from here on belong to x32, which [`ABIS`] lacks.
+const FIRST_X32_NUMBER: libc::c_long = 0x4000_0000;
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum SystemCall {
@@ -68,6 +80,7 @@ pub(super) enum SystemCall {
     Submit(Batch),
     /// `io_uring_enter`, or a kernel thread of `io_uring`.
     Ring,
+    /// No call, or one that transfers no data.
     Other,
 }
 
@@ -80,7 +93,7 @@ pub(super) struct Batch {
 }
 
 impl SystemCall {
-    /// Returns `None` if the mount may not trace the thread, or the thread runs for longer than `timeout`.
+    /// Returns `None` if the mount may not trace the thread, lacks its ABI, or the thread runs for longer than `timeout`.
     pub(super) async fn read(thread: Thread, timeout: Duration) -> Option<Self> {
         let path = thread.find_path("syscall")?;
         let (mut buffer, deadline) = ([0; 256], Instant::now() + timeout);
@@ -107,7 +120,8 @@ impl SystemCall {
         for (argument, field) in arguments.iter_mut().zip(fields) {
             *argument = u64::from_str_radix(field.strip_prefix("0x")?, 16).ok()?;
         }
-        Some(ABIS.iter().find_map(|abi| abi.decode_call(number, arguments)).unwrap_or(Self::Other))
+        let has_all_abis = ABIS.len() > 1 && number < FIRST_X32_NUMBER;
+        ABIS.iter().find_map(|abi| abi.decode_call(number, arguments)).or(has_all_abis.then_some(Self::Other))
     }
 }
 
@@ -174,8 +188,8 @@ mod tests {
     }
 
     #[test]
-    fn an_unknown_call_is_no_plain_write() {
-        assert_eq!(parse_call(0x4000_0223, 1), Some(SystemCall::Other));
+    fn call_of_an_unknown_abi_is_unknown() {
+        assert_eq!(parse_call(0x4000_0223, 1), None);
         assert_eq!(parse_call(libc::SYS_write, 0), Some(SystemCall::Ring));
         assert_eq!(SystemCall::parse_line("-1 0x7ffc 0x1\n"), Some(SystemCall::Other));
         assert_eq!(SystemCall::parse_line("running\n"), None);

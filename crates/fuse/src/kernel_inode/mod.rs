@@ -188,6 +188,14 @@ impl KernelInode {
         Ok(())
     }
 
+    /// Precedes the reply to a direct read, so that no later call ends the file before the bytes up to `end`.
+    pub(crate) async fn prepare_read_reply(self: &Arc<Self>, end: u64) -> Result<()> {
+        match self.change_state(|state| state.prepare_read_reply(end)) {
+            Some(version) => self.wait_for_version(version).await,
+            None => Ok(()),
+        }
+    }
+
     /// Precedes the reply to `CREATE`, before which the kernel has no inode that an update could reach.
     pub(crate) fn record_creation(&self, thread_id: u32, attributes: Attributes) {
         self.state.lock().record_creation(attributes.size);

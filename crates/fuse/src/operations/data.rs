@@ -42,6 +42,9 @@ impl FileSystem {
         let transfer = open_file.describe_transfer(Direction::Read, offset, length as u64);
         let location = self.locate_transfer(caller, &open_file, transfer).await?;
         let data = open_file.file.read_at(location.offset, length).await.map_err(to_errno)?;
+        if !data.is_empty() {
+            open_file.inode.prepare_read_reply(location.offset + data.len() as u64).await?;
+        }
         location.complete_transfer(&open_file, data.len() as u64).await?;
         Ok(data)
     }

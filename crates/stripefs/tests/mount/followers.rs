@@ -127,6 +127,24 @@ fn sizes_are_linearizable_while_both_mounts_truncate() {
 }
 
 #[test]
+fn bytes_that_a_call_has_revealed_are_within_the_kernels_size() {
+    let directory = SharedDirectory::create();
+    let writer = open_file(&directory.get_path(0, "file"));
+    let reader = File::open(directory.get_path(1, "file")).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| (0..300).for_each(|offset| writer.write_all_at(b"x", offset).unwrap()));
+        for offset in 0..300 {
+            let is_revealed = || match offset % 2 {
+                0 => reader.read_at(&mut [0], offset).unwrap() == 1,
+                _ => reader.metadata().unwrap().len() > offset,
+            };
+            while !is_revealed() {}
+            assert!(get_cached_size(&reader) > offset, "the kernel ends the file at {offset}");
+        }
+    });
+}
+
+#[test]
 fn terminal_queries_fail_without_a_log_entry() {
     let directory = SharedDirectory::create();
     let file = open_file(&directory.get_path(0, "file"));

@@ -303,6 +303,11 @@ impl CacheState {
         }
     }
 
+    /// Returns the version to wait for, if a read that ends at `end` reveals an extension that the kernel lacks.
+    pub(super) fn prepare_read_reply(&mut self, end: u64) -> Option<Version> {
+        (end > self.size.min && !self.is_inflated).then(|| self.request_update())
+    }
+
     /// Records the reply to `CREATE`, which is forced. Another name or thread may have opened the file before.
     pub(super) fn record_creation(&mut self, size: u64) {
         if self.has_handles() {

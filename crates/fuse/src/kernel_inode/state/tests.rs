@@ -92,6 +92,7 @@ fn open_refreshes_a_size_that_is_unknown() {
 fn reply_waits_for_a_change_that_it_reveals() {
     let mut driver = Driver::open(HandleUse::Read, 4);
     assert_eq!(driver.state.prepare_reply(4, PERMISSIONS), ReplyCondition::None);
+    assert_eq!([4, 5].map(|end| driver.state.prepare_read_reply(end).is_some()), [false, true]);
     assert!(matches!(driver.state.prepare_reply(8, PERMISSIONS), ReplyCondition::Update(_)));
     let condition = driver.state.prepare_reply(4, Permissions { mode: 0o600, ..PERMISSIONS });
     assert!(matches!(condition, ReplyCondition::Update(_)));
