@@ -20,6 +20,10 @@ Line numbers are those of Linux 6.12.124. The runs were on 7.3, in debug builds 
 No acknowledgement waits for the inode lock for more than 100 ms, because its holder may wait for the recalling mount. The update is
 then repeated when the lock is free.
 
+The secret names were first in the root directory. A test hung: one lookup waited for a page while it held that directory's lock, a
+`mkdir` queued behind it, and the lookup that would have released the page queued behind the `mkdir`. They now have their own directory.
+The fault harness found that a probe's timeout must start at its reply: a slow query let it expire, and `ftruncate` waited forever.
+
 **`stat` during a truncate** returns the cached size on 7.3, and the kernel refuses to lower it meanwhile. Two mounts that truncate at
 once would deadlock. So the recall is acknowledged, and `stat` replies wait in its place. The capability probe that precedes every size
 change ends an inflation first. Six processes on each of four mounts truncated and called `fstat` and `lseek`: 95,170 calls with 1,900

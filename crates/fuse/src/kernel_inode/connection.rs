@@ -1,7 +1,8 @@
 //! The two ways to reach the kernel's cache: notifications, and calls on the mount's own files.
 //!
 //! No notification lowers a size or takes an inode lock. For those the mount calls `statx` or `removexattr` on a
-//! secret name in its root directory, which its own `LOOKUP` resolves to the file.
+//! name in a secret directory, which its own `LOOKUP` resolves to the file. Such a lookup can wait for a page while it
+//! holds its directory's lock, so it must not be in a directory that programs change.
 
 use std::hash::{BuildHasher, RandomState};
 use std::io;
@@ -13,7 +14,7 @@ use std::sync::{Arc, Weak};
 use fuser::{INodeNo, Notifier};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, Statx, StatxFlags};
-use stripefs_client::{Attributes, FileId};
+use stripefs_client::{Attributes, FileId, FileKind};
 
 use super::KernelInode;
 use crate::inspection::{Device, get_identity};
@@ -21,6 +22,8 @@ use crate::notification_thread::run_notification;
 
 /// The kernel checks no permission for a name in `system.`, and sends the request under the inode lock.
 pub(crate) const LOCK_ATTRIBUTE: &str = "system.stripefs.lock";
+/// The node of the secret directory. No file has this ID.
+pub(crate) const SECRET_DIRECTORY: FileId = FileId(u64::MAX);
 /// `FUSE_NOTIFY_STORE`.
 const STORE_CODE: i32 = 4;
 
@@ -51,8 +54,8 @@ pub(crate) struct Connection {
     fuse_device: OwnedFd,
     mount_point: PathBuf,
     device: Device,
-    name_prefix: String,
-    /// A name ends with an index into this. Lookups of different names do not wait for each other.
+    directory_name: String,
+    /// A name in the secret directory is an index into this. Lookups of different names do not wait for each other.
     own_calls: Mutex<Vec<Option<OwnCall>>>,
 }
 
@@ -68,14 +71,14 @@ impl Connection {
             );
             Device::default()
         });
-        let name_prefix = format!(".stripefs-{:016x}-", RandomState::new().hash_one(()));
+        let directory_name = format!(".stripefs-{:016x}", RandomState::new().hash_one(()));
         Self {
             notifier,
             notifier_descriptor,
             fuse_device,
             mount_point,
             device,
-            name_prefix,
+            directory_name,
             own_calls: Mutex::default(),
         }
     }
@@ -125,8 +128,24 @@ impl Connection {
         if error.raw_os_error() == Some(libc::EFAULT) { Ok(()) } else { Err(error) }
     }
 
+    pub(crate) fn is_secret_directory(&self, parent: FileId, name: &[u8]) -> bool {
+        parent == FileId::ROOT && name == self.directory_name.as_bytes()
+    }
+
+    /// The secret directory exists while the mount calls itself.
+    pub(crate) fn find_directory_attributes(&self) -> Option<Attributes> {
+        let attributes = self.own_calls.lock().iter().flatten().next()?.attributes.clone();
+        Some(Attributes {
+            file: SECRET_DIRECTORY,
+            kind: FileKind::Directory,
+            mode: 0o111,
+            link_count: 2,
+            ..attributes
+        })
+    }
+
     pub(super) fn find_own_call(&self, name: &[u8]) -> Option<OwnCall> {
-        let index: usize = str::from_utf8(name).ok()?.strip_prefix(&self.name_prefix)?.parse().ok()?;
+        let index: usize = str::from_utf8(name).ok()?.parse().ok()?;
         self.own_calls.lock().get(index)?.clone()
     }
 
@@ -197,7 +216,7 @@ impl OwnName {
     }
 
     fn get_path(&self) -> PathBuf {
-        self.connection.mount_point.join(format!("{}{}", self.connection.name_prefix, self.index))
+        self.connection.mount_point.join(&self.connection.directory_name).join(self.index.to_string())
     }
 }
 

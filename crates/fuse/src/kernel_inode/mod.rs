@@ -26,7 +26,7 @@ use stripefs_client::{Attributes, Client, File, FileId, PageLease};
 use stripefs_handover::Store;
 use tokio::sync::{Notify, watch};
 
-pub(crate) use self::connection::{Connection, LOCK_ATTRIBUTE, close_descriptors};
+pub(crate) use self::connection::{Connection, LOCK_ATTRIBUTE, SECRET_DIRECTORY, close_descriptors};
 pub(crate) use self::page_copies::PageCopy;
 use self::pages::Pages;
 use self::state::{CacheState, INFLATED_SIZE, LOCK_TIMEOUT, ReplyCondition, Version};
@@ -214,7 +214,8 @@ impl KernelInode {
 
     /// Precedes the reply to a probe of the file's capabilities, with which the kernel begins a size change.
     pub(crate) async fn prepare_size_change(self: &Arc<Self>) -> Result<()> {
-        self.change_state(|state| state.record_probe(Instant::now()));
+        self.change_state(CacheState::begin_probe);
+        let _probe = PendingProbe(self);
         self.wait_for_true_size().await
     }
 
@@ -249,6 +250,15 @@ impl KernelInode {
 /// Returns the distance of `offset` from an inflated size, if the kernel has computed it from one.
 pub(crate) fn find_distance_from_end(offset: u64) -> Option<i64> {
     (offset.abs_diff(INFLATED_SIZE) <= MAX_LOCK_DISTANCE).then(|| offset.wrapping_sub(INFLATED_SIZE) as i64)
+}
+
+/// A probe that awaits its reply.
+struct PendingProbe<'a>(&'a Arc<KernelInode>);
+
+impl Drop for PendingProbe<'_> {
+    fn drop(&mut self) {
+        self.0.change_state(|state| state.end_probe(Instant::now()));
+    }
 }
 
 /// A request whose caller holds the inode lock exclusively, until it is dropped.

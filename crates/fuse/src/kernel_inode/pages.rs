@@ -2,13 +2,14 @@
 
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use stripefs_client::{Bytes, File, FileId, PageLeaseLevel};
 use stripefs_handover::Record;
 
 use super::page_copies::{PageCopies, PageCopy, get_copy_count};
-use super::state::CacheState;
+use super::state::{CacheState, INFLATED_SIZE};
 use super::{KernelInode, Result};
 use crate::convert::to_errno;
 
@@ -16,6 +17,10 @@ use crate::convert::to_errno;
 const MEMORY_DIVISOR: usize = 8;
 /// The number of pages that one eviction drops. A file with fewer copies is not evicted.
 const EVICTION_PAGE_COUNT: usize = 4096;
+/// Well below the duration of a lease.
+const DEFERRAL_TIMEOUT: Duration = Duration::from_millis(500);
+/// Well below the time for which other mounts wait past the end of a lease.
+const LOST_LEASE_TIMEOUT: Duration = Duration::from_millis(250);
 
 static MAX_COPY_COUNT: LazyLock<usize> = LazyLock::new(|| {
     // SAFETY: the call has no preconditions.
@@ -107,6 +112,13 @@ impl KernelInode {
         let data = lease.read_pages(file, level, offset, length).await.map_err(to_errno)?;
         if data.len() < length {
             self.change_state(|state| state.record_end_of_file(offset + data.len() as u64));
+            self.wait_for_true_size().await?;
+            // The size change that defers the size may be waiting for a mount that waits for this page.
+            let size_update = self.wait_until(|state| !state.has_deferred_size());
+            if tokio::time::timeout(DEFERRAL_TIMEOUT, size_update).await.is_err() && data.is_empty() {
+                // A fault then gets `SIGBUS`, as any past the end of the file does.
+                return Err(fuser::Errno::EIO);
+            }
         }
         let mut pages = self.pages.lock();
         if pages.writable_mapping_count > 0 {
@@ -161,6 +173,22 @@ impl KernelInode {
         if self.pages.lock().copies.get_count() > 0 {
             self.send_invalidation(0..u64::MAX).await;
         }
+    }
+
+    /// Makes every read send a request, which waits until the lease is back.
+    pub(super) async fn handle_lost_lease(self: &Arc<Self>) {
+        // A locked page may be waiting for the next lease, which waits for this call. The invalidation comes first
+        // because of the zeros after the end of the file.
+        let inode = self.clone();
+        let invalidation = tokio::spawn(async move { inode.invalidate_unlocked_pages().await });
+        _ = tokio::time::timeout(LOST_LEASE_TIMEOUT, invalidation).await;
+        let is_readable = self.pages.lock().writable_mapping_count > 0;
+        self.change_state(|state| {
+            if state.begin_unleased_period(is_readable, Instant::now()) {
+                // It fails only if the kernel has no such inode.
+                _ = self.context.connection.raise_size(self.file, INFLATED_SIZE);
+            }
+        });
     }
 
     /// Drops all pages, without waiting behind one whose read or write-back cannot reach the cluster.

@@ -81,6 +81,14 @@ impl Users {
         self.reader_count > 0 || self.has_writable_handles()
     }
 
+    pub(super) fn has_readers(&self) -> bool {
+        self.reader_count > 0
+    }
+
+    pub(super) fn has_appenders(&self) -> bool {
+        self.appender_count > 0 || self.has_appended
+    }
+
     pub(super) fn has_writable_handles(&self) -> bool {
         self.appender_count + self.writer_count > 0
     }

@@ -26,7 +26,7 @@ use crate::MountOptions;
 use crate::accounting::Accounting;
 use crate::convert::{to_errno, to_fuse_attributes};
 use crate::handles::{FileRecord, HandleTable, OpenFile};
-use crate::kernel_inode::{Context, InodeTable, KernelInode, LockHolder};
+use crate::kernel_inode::{Context, InodeTable, KernelInode, LockHolder, SECRET_DIRECTORY};
 use crate::lock_waits::LockWaits;
 use crate::request::Caller;
 
@@ -78,6 +78,11 @@ impl FileSystem {
     }
 
     pub(crate) async fn get_attributes(&self, caller: &Caller, file: FileId) -> Result<FileAttr> {
+        if file == SECRET_DIRECTORY {
+            return Ok(to_fuse_attributes(
+                &self.context.connection.find_directory_attributes().ok_or(Errno::ENOENT)?,
+            ));
+        }
         if let Some(inode) = self.find_inode(file) {
             inode.record_request(caller.thread_id);
             if let Some(attributes) = inode.take_creation_attributes(caller.thread_id).await {

@@ -6,7 +6,7 @@ use stripefs_layout::MAX_FILE_SIZE;
 
 use super::{FileSystem, Result};
 use crate::convert::{to_errno, to_fuse_attributes};
-use crate::kernel_inode::{LockHolder, LockedRequest};
+use crate::kernel_inode::{LockHolder, LockedRequest, SECRET_DIRECTORY};
 use crate::request::Caller;
 
 impl FileSystem {
@@ -16,10 +16,11 @@ impl FileSystem {
         parent: FileId,
         name: &[u8],
     ) -> Result<FileAttr> {
-        if parent == FileId::ROOT
-            && let Some(attributes) = self.context.connection.resolve_own_name(name)
-        {
-            return Ok(to_fuse_attributes(&attributes));
+        let connection = &self.context.connection;
+        if connection.is_secret_directory(parent, name) {
+            return self.get_attributes(caller, SECRET_DIRECTORY).await;
+        } else if parent == SECRET_DIRECTORY {
+            return Ok(to_fuse_attributes(&connection.resolve_own_name(name).ok_or(Errno::ENOENT)?));
         }
         // The kernel has just checked the search permission, with the caller's groups.
         let result = match self.client.find_cached_name((caller.uid, caller.gid), parent, name) {

@@ -230,6 +230,27 @@ fn sendfile_returns_only_written_bytes_while_threads_extend_the_last_pages() {
 }
 
 #[test]
+fn first_page_read_ends_the_inflation_beside_changes_of_the_root_directory() {
+    let directory = SharedDirectory::create();
+    let path = directory.cluster.get_path(0, format!("{}-sibling", directory.name));
+    thread::scope(|scope| {
+        let read_files = || {
+            for round in 0..30 {
+                assert_eq!(
+                    read_with_sendfile(&create_inflated_file(&directory, &round.to_string()), 0, MIB),
+                    CONTENT
+                );
+            }
+        };
+        let reader = scope.spawn(read_files);
+        while !reader.is_finished() {
+            std::fs::create_dir(&path).unwrap();
+            std::fs::remove_dir(&path).unwrap();
+        }
+    });
+}
+
+#[test]
 fn lock_relative_to_the_end_ignores_the_inflated_size() {
     let directory = SharedDirectory::create();
     let file = create_inflated_file(&directory, "file");

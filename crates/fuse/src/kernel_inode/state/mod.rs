@@ -132,6 +132,7 @@ pub(super) struct CacheState {
     /// A forced reply is being prepared, which would undo an update.
     is_frozen: bool,
     unapplied_reply: Option<UnappliedReply>,
+    pending_probe_count: usize,
     /// The number of announced size changes, and when the latest announcement expires.
     probes: Option<(usize, Instant)>,
     /// The kernel caches the probe of `fallocate` and `copy_file_range` until it applies attributes.
@@ -161,6 +162,7 @@ impl CacheState {
             lock_holders: Vec::new(),
             is_frozen: false,
             unapplied_reply: None,
+            pending_probe_count: 0,
             probes: None,
             is_probe_cached: false,
             needs_lock: false,
@@ -246,6 +248,28 @@ impl CacheState {
         self.users.has_concurrent_writers |=
             !is_lost && self.writes.iter().any(|(_, write)| write.is_positional);
         self.request_update()
+    }
+
+    /// Returns whether to raise the size to [`INFLATED_SIZE`] now that other mounts no longer wait for this one.
+    /// Reads then send a request, which waits for the cluster. An append would show that size.
+    pub(super) fn begin_unleased_period(&mut self, is_readable: bool, now: Instant) -> bool {
+        let is_seeking =
+            self.unapplied_reply.is_some_and(|reply| reply.kind == ReplyKind::Seek && now < reply.deadline);
+        let inflates = (is_readable || self.users.has_readers())
+            && !self.users.has_appenders()
+            && !self.is_inflated
+            && self.lock_holders.is_empty()
+            && !is_seeking;
+        if inflates {
+            (self.is_size_unknown, self.update) = (true, None);
+            self.request_update();
+        }
+        inflates
+    }
+
+    /// Returns whether a remote truncate has returned that this mount's size change keeps from the kernel.
+    pub(super) fn has_deferred_size(&self) -> bool {
+        self.acknowledged_version > self.applied_version
     }
 
     /// Records a read into the page cache, which must wait while [`Self::may_be_inflated`].
@@ -374,7 +398,12 @@ impl CacheState {
 
     /// Records the probe of a file's capabilities, with which the kernel begins a size change. The probe must
     /// wait while [`Self::may_be_inflated`], because `stat` can report the cached size from then on.
-    pub(super) fn record_probe(&mut self, now: Instant) {
+    pub(super) fn begin_probe(&mut self) {
+        self.pending_probe_count += 1;
+    }
+
+    pub(super) fn end_probe(&mut self, now: Instant) {
+        self.pending_probe_count -= 1;
         self.probes = Some((self.probes.map_or(0, |(count, _)| count) + 1, now + PROBE_TIMEOUT));
     }
 

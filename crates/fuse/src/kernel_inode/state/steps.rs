@@ -52,6 +52,7 @@ impl CacheState {
             && self.users.permit_inflation()
             && !self.needs_refresh
             && self.probes.is_none()
+            && self.pending_probe_count == 0
             && self.lock_holders.iter().all(|holder| *holder == LockHolder::Other)
     }
 

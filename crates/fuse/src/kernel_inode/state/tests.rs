@@ -134,7 +134,7 @@ fn concurrent_truncates_delay_stat_and_not_each_other() {
     driver.state.add_lock_holder(LockHolder::SizeChange);
     let version = driver.change_remotely(2);
     assert_eq!(driver.run_steps(), [Step::Query]);
-    assert!(driver.state.is_acknowledged(version) && !driver.state.is_applied(version));
+    assert!(driver.state.is_acknowledged(version) && driver.state.has_deferred_size());
     driver.reply_to_truncate(1);
     assert!(!driver.state.is_applied(version));
     driver.state.add_lock_holder(LockHolder::SizeChange);
@@ -170,18 +170,27 @@ fn recall_during_a_positional_write_inflates() {
 }
 
 #[test]
+fn lost_lease_inflates_the_size_for_readers_until_the_next_update() {
+    let mut driver = Driver::open(HandleUse::Read, 4);
+    assert!(driver.state.begin_unleased_period(false, driver.now));
+    assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
+    driver.state.add_handle(HandleUse::Append, WRITER);
+    assert!(!driver.state.begin_unleased_period(false, driver.now));
+}
+
+#[test]
 fn every_user_of_the_size_ends_an_inflation() {
-    let events: [fn(&mut CacheState, Instant); 5] = [
-        |state, _| state.add_handle(HandleUse::Read, WRITER),
-        |state, _| state.add_handle(HandleUse::Append, WRITER),
-        |state, _| state.record_page_read(),
-        |state, _| state.add_lock_holder(LockHolder::SizeUser),
-        |state, now| state.record_probe(now),
+    let events: [fn(&mut CacheState); 5] = [
+        |state| state.add_handle(HandleUse::Read, WRITER),
+        |state| state.add_handle(HandleUse::Append, WRITER),
+        |state| state.record_page_read(),
+        |state| state.add_lock_holder(LockHolder::SizeUser),
+        |state| state.begin_probe(),
     ];
     for event in events {
         let mut driver = Driver::open_inflated();
         assert_eq!(driver.state.prepare_reply(9, PERMISSIONS), ReplyCondition::Displace);
-        event(&mut driver.state, driver.now);
+        event(&mut driver.state);
         assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
         assert!(driver.state.has_size(4));
     }
@@ -202,8 +211,11 @@ fn inflation_resumes_only_after_a_seek_has_returned() {
 #[test]
 fn inflation_resumes_after_a_probe_that_no_size_change_follows() {
     let mut driver = Driver::open_inflated();
-    driver.state.record_probe(driver.now);
-    driver.run_steps();
+    driver.state.begin_probe();
+    driver.now += 2 * PROBE_TIMEOUT;
+    assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
+    driver.state.end_probe(driver.now);
+    assert_eq!(driver.run_steps(), []);
     driver.now += PROBE_TIMEOUT;
     assert_eq!(driver.run_steps().last(), Some(&Step::Inflate));
 }
