@@ -156,7 +156,7 @@ impl RingPosition {
                     }
                     Err(_)
                         if transfer.direction == Direction::Write
-                            && seeker.waits_for_lock() == Some(true) =>
+                            && seeker.waits_for_lock_in_lseek() == Some(true) =>
                     {
                         return Ok(false);
                     }

@@ -98,8 +98,10 @@ impl Thread {
         Some(ThreadStatus::read(self)?.find_state()? == 'R')
     }
 
-    pub(crate) fn waits_for_lock(self) -> Option<bool> {
-        Some(ThreadStatus::read(self)?.find_state()? == 'D')
+    pub(crate) fn waits_for_lock_in_lseek(self) -> Option<bool> {
+        let line = std::fs::read_to_string(self.find_path("syscall")?).ok()?;
+        let is_in_lseek = line.split(' ').next()?.parse() == Ok(libc::SYS_lseek);
+        Some(is_in_lseek && ThreadStatus::read(self)?.find_state()? == 'D')
     }
 
     pub(crate) fn find_process(self) -> Option<Pid> {

@@ -153,9 +153,12 @@ fn is_ring(thread: Thread, descriptor: i32) -> bool {
 pub(super) fn list_entries(thread: Thread, transfer: Transfer) -> Option<Vec<RingEntry>> {
     let mut entries = Vec::new();
     for descriptor in thread.list_descriptors().filter(|descriptor| is_ring(thread, *descriptor)) {
-        let ring = copy_descriptor(thread.find_process()?, descriptor).ok()?;
-        // The process may have reused the number, and mapping a file of this mount would send a request.
-        is_ring(Thread(std::process::id()), ring.as_raw_fd()).then_some(())?;
+        // The process may have closed the ring, and mapping a file of this mount would send a request.
+        let ring = match copy_descriptor(thread.find_process()?, descriptor) {
+            Ok(ring) if is_ring(Thread(std::process::id()), ring.as_raw_fd()) => ring,
+            Err(error) if error.raw_os_error() != Some(libc::EBADF) => return None,
+            _ => continue,
+        };
         let header = RingMapping::new(&ring, 0, rustix::param::page_size())?;
         let [tail, entry_count] = (*FIELD_OFFSETS)?.map(|offset| header.read_value::<u32>(offset));
         (1..=MAX_ENTRY_COUNT).contains(&entry_count).then_some(())?;
