@@ -62,7 +62,14 @@ impl KernelInode {
             self.start_lock_call();
             let result = match step {
                 Step::Query => self.query_size().await,
-                Step::Raise { old_size, size } => self.raise_size(old_size, size).await,
+                // A read that holds one of the pages may be waiting for the update that replaces this one.
+                Step::Raise { old_size, size } => tokio::select! {
+                    result = self.raise_size(old_size, size) => result,
+                    _ = self.wait_until(|state| !state.has_update()) => {
+                        self.state.lock().record_raise(size, Instant::now());
+                        Ok(())
+                    }
+                },
                 Step::Refresh => self.refresh_attributes().await,
                 Step::Inflate => self.inflate_size().await,
                 Step::Wait(deadline) => {
@@ -205,7 +212,7 @@ impl KernelInode {
 
     async fn answer_recall(self: Arc<Self>, recall: PageRecall) {
         if recall.is_lost {
-            self.invalidate_unlocked_pages().await;
+            self.handle_lost_lease().await;
         } else {
             for range in recall.ranges {
                 self.invalidate_pages(range).await;
@@ -235,7 +242,7 @@ impl KernelInode {
 }
 
 impl Connection {
-    /// Returns the reply to the `LOOKUP` of `name` in the root directory, if that is a secret name.
+    /// Returns the reply to the `LOOKUP` of `name` in the secret directory.
     pub(crate) fn resolve_own_name(&self, name: &[u8]) -> Option<Attributes> {
         let OwnCall { inode, mut attributes, is_refresh } = self.find_own_call(name)?;
         let size = inode
