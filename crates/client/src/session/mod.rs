@@ -198,6 +198,7 @@ impl Context {
                 acknowledged: acknowledged.filter(|_| !is_complete),
                 updates,
                 uses_page_leases: self.sessions.layout_locks.lock().uses_page_leases(),
+                successor: self.handover.get().map(|_| self.id),
             };
             let send_time = self.runtime.get_boot_time();
             let result = self.call_metadata_on_lane(Lane::Poll, call, Some(SESSION_TIMEOUT / 3)).await;

@@ -135,7 +135,14 @@ async fn only_the_credential_that_opened_a_session_can_use_it() {
         let own_session = call_as_other(open.into()).await.decode::<Result<SessionId>>().unwrap().unwrap();
         for request in [
             CloseSession { session }.into(),
-            RenewSession { session, acknowledged: None, updates: Vec::new(), uses_page_leases: false }.into(),
+            RenewSession {
+                session,
+                acknowledged: None,
+                updates: Vec::new(),
+                uses_page_leases: false,
+                successor: None,
+            }
+            .into(),
             set_lock(LockKind::Unlock).into(),
             Open { user: build_user(0), session, file, mask: 4, holder: None }.into(),
             renew_leases(session, None).into(),

@@ -193,6 +193,7 @@ impl Fixture {
             acknowledged: None,
             updates: updates.to_vec(),
             uses_page_leases: false,
+            successor: None,
         })
         .await
     }

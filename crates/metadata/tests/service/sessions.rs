@@ -30,6 +30,7 @@ async fn renew_session(
             acknowledged: previous.id,
             updates: updates.to_vec(),
             uses_page_leases: false,
+            successor: None,
         })
         .await
         .unwrap()
@@ -58,7 +59,13 @@ async fn a_session_expires_only_after_silence_under_a_working_leader() {
     fixture.reassert_locks(session, &[]).await.unwrap();
 
     fixture.cluster.set_leader(None, LeaderChange { keep_stale_leader: true, ..Default::default() });
-    let renewal = RenewSession { session, acknowledged: None, updates: Vec::new(), uses_page_leases: false };
+    let renewal = RenewSession {
+        session,
+        acknowledged: None,
+        updates: Vec::new(),
+        uses_page_leases: false,
+        successor: None,
+    };
     let result = fixture.call_replica(0, stripefs_rpc::Role::Client, renewal).await;
     assert!(matches!(result, Err(MetadataError::NotLeader { .. })), "a deposed leader extends no lease");
     sleep(3 * SESSION_TIMEOUT).await;
@@ -175,6 +182,7 @@ async fn a_revocation_arrives_at_once_and_is_repeated_until_the_lock_catches_up(
         acknowledged: renewal.id,
         updates: Vec::new(),
         uses_page_leases: false,
+        successor: None,
     });
     truncate_file(&fixture, file).await;
     let renewal = poll.await.unwrap();

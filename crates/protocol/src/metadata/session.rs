@@ -73,6 +73,8 @@ pub struct RenewSession {
     pub updates: Vec<LayoutLockUpdate>,
     /// Shortens the wait to `PAGE_LEASE_POLL_INTERVAL`.
     pub uses_page_leases: bool,
+    /// The session's client, if that can be a successor of the one that has opened it.
+    pub successor: Option<ClientId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -51,6 +51,8 @@ impl SessionTable {
     ) -> Result<Option<Vec<FileId>>, MetadataError> {
         let session = get_live_session(&mut self.sessions, request.session)?;
         (session.contact_time, session.silence) = (now, Duration::ZERO);
+        // A client's truncate does not wait for its own page lease.
+        session.client = request.successor.unwrap_or(session.client);
         if request
             .acknowledged
             .is_some_and(|id| id.leader_term != self.term || id.number > session.answered_number)
