@@ -40,6 +40,10 @@ define_id! {
     ReplicaId(u64)
 }
 define_id! {
+    /// A holder of erasure-coded fragments. It keeps its ID when it moves.
+    ShardId(u64)
+}
+define_id! {
     /// A storage server, numbered from 0 in the order of joining.
     ServerId(u32)
 }

@@ -3,6 +3,7 @@
 //! A [`Layout`] maps each byte of a file to one object. Objects store bytes at their *file* offset, so
 //! an object is a sparse copy of the file that holds only its own stripe units.
 
+mod coding;
 mod ids;
 mod layout;
 mod ranges;
@@ -11,6 +12,7 @@ mod stripe;
 mod striping;
 mod time;
 
+pub use coding::*;
 pub use ids::*;
 pub use layout::{Component, Layout, Piece};
 pub use ranges::*;

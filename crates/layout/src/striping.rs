@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ServerId;
+use crate::{Coding, Geometry, MAX_DATA_COUNT, MAX_PARITY_COUNT, ServerId};
 
 pub const KIB: u64 = 1 << 10;
 pub const MIB: u64 = 1 << 20;
@@ -48,10 +48,52 @@ pub struct Placement {
 
 /// A file's requested striping, or a directory's default for new files.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "StoredStriping", into = "StoredStriping")]
 pub struct Striping {
     pub components: Vec<ComponentStriping>,
+    /// The copies of data that is not coded, and of the references to data that is.
     pub copy_count: u8,
     pub placement: Placement,
+    pub coding: Coding,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredStriping {
+    components: Vec<ComponentStriping>,
+    copy_count: u8,
+    pool: Option<String>,
+    servers: Vec<ServerId>,
+    ending: StoredEnding,
+}
+
+/// Version 1 ended with an `Option<ServerId>`, which has the encoding of the first two variants.
+#[derive(Serialize, Deserialize)]
+enum StoredEnding {
+    AnyServer,
+    FirstServer(ServerId),
+    WithCoding(Option<ServerId>, Coding),
+}
+
+impl From<Striping> for StoredStriping {
+    fn from(Striping { components, copy_count, placement, coding }: Striping) -> Self {
+        let Placement { pool, servers, first_server } = placement;
+        let ending = match coding {
+            Coding::Automatic => first_server.map_or(StoredEnding::AnyServer, StoredEnding::FirstServer),
+            _ => StoredEnding::WithCoding(first_server, coding),
+        };
+        Self { components, copy_count, pool, servers, ending }
+    }
+}
+
+impl From<StoredStriping> for Striping {
+    fn from(StoredStriping { components, copy_count, pool, servers, ending }: StoredStriping) -> Self {
+        let (first_server, coding) = match ending {
+            StoredEnding::AnyServer => (None, Coding::Automatic),
+            StoredEnding::FirstServer(server) => (Some(server), Coding::Automatic),
+            StoredEnding::WithCoding(first_server, coding) => (first_server, coding),
+        };
+        Self { components, copy_count, placement: Placement { pool, servers, first_server }, coding }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -70,6 +112,14 @@ pub enum StripingError {
     LastComponentEnd(u64),
     #[error("copy count {0} is outside 2..={MAX_COPY_COUNT}")]
     CopyCount(u8),
+    #[error(
+        "code {0} needs a data count in 2..={MAX_DATA_COUNT} and a parity count in 1..={MAX_PARITY_COUNT}"
+    )]
+    Geometry(Geometry),
+    #[error(
+        "code {geometry} needs more copies of its references than it has parities, but the copy count is {copy_count}"
+    )]
+    TooFewCopies { geometry: Geometry, copy_count: u8 },
 }
 
 impl Default for Striping {
@@ -93,6 +143,15 @@ impl Striping {
             components: vec![ComponentStriping { end: MAX_FILE_SIZE, stripe_size, stripe_count }],
             copy_count: DEFAULT_COPY_COUNT,
             placement: Placement::default(),
+            coding: Coding::Automatic,
+        }
+    }
+
+    /// A copy count other than the default asks for whole copies, unless a code is named too.
+    pub fn get_coding(&self) -> Coding {
+        match self.coding {
+            Coding::Automatic if self.copy_count != DEFAULT_COPY_COUNT => Coding::Disabled,
+            coding => coding,
         }
     }
 
@@ -102,6 +161,14 @@ impl Striping {
         }
         if !(DEFAULT_COPY_COUNT..=MAX_COPY_COUNT).contains(&self.copy_count) {
             return Err(StripingError::CopyCount(self.copy_count));
+        }
+        if let Coding::Fixed(geometry @ Geometry { data_count, parity_count }) = self.coding {
+            if !(2..=MAX_DATA_COUNT).contains(&data_count) || !(1..=MAX_PARITY_COUNT).contains(&parity_count)
+            {
+                return Err(StripingError::Geometry(geometry));
+            } else if self.copy_count <= parity_count {
+                return Err(StripingError::TooFewCopies { geometry, copy_count: self.copy_count });
+            }
         }
         let mut start = 0;
         for &ComponentStriping { end, stripe_size, stripe_count } in &self.components {
@@ -136,6 +203,15 @@ mod tests {
         assert_eq!(validate(0, 1), Err(StripingError::StripeSize(0)));
         assert_eq!(validate(100_000, 1), Err(StripingError::StripeSize(100_000)));
         assert_eq!(validate(MIB, 0), Err(StripingError::StripeCount(0)));
+        let validate_code = |data_count, parity_count| {
+            let geometry = Geometry { data_count, parity_count };
+            (Striping { coding: Coding::Fixed(geometry), ..Striping::default() }.validate(), geometry)
+        };
+        assert_eq!(validate_code(4, 1).0, Ok(()));
+        let (result, geometry) = validate_code(1, 1);
+        assert_eq!(result, Err(StripingError::Geometry(geometry)));
+        let (result, geometry) = validate_code(8, 2);
+        assert_eq!(result, Err(StripingError::TooFewCopies { geometry, copy_count: 2 }));
         let mut striping = Striping::default();
         striping.components.pop();
         assert_eq!(striping.validate(), Err(StripingError::LastComponentEnd(4 * MIB)));

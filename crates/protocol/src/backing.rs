@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{ArchiveCopyId, Generation, Layout, ObjectId, Sequence, Stripe};
 
+use crate::coding::CodingGroup;
 use crate::object::ReplicaLocation;
 use crate::storage::CopyPriority;
 
@@ -28,6 +29,8 @@ pub struct FrozenLayout {
     pub layout: Layout,
     /// Sorted by object ID.
     pub objects: Vec<FrozenObject>,
+    /// Hold the fragments that the objects refer to.
+    pub groups: Vec<CodingGroup>,
     /// The uncopied overflow at the end of the file, and the object that stores it.
     pub overflow: Option<(ObjectId, Range<u64>)>,
 }

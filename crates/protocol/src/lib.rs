@@ -11,6 +11,7 @@ pub mod backing;
 mod call;
 mod capability;
 mod codec;
+pub mod coding;
 pub mod history;
 pub mod metadata;
 pub mod object;

@@ -13,6 +13,10 @@ use crate::archive::{
     AccessTier, ArchiveError, ChunkRun, ListChunks, ListCopies, ProbeTier, UploadChunk, UploadOutcome,
 };
 use crate::backing::{Backing, FillObject, FillStatus, MapReplica};
+use crate::coding::{
+    CodingGroup, FreeFragments, ListReferences, PutFragment, ReadFragment, ReferencePage, ShardLoad,
+    SyncShard, SyncStatus,
+};
 use crate::history::{CommittedPrefix, Extent, ObjectAttributes, WriteId, WriteTable};
 use crate::object::{GenerationChange, ObjectConfiguration, ObjectIdentity, ReplicaLocation};
 use crate::page_lease::{
@@ -32,7 +36,10 @@ define_requests! {
         PollRecalls => Recalls,
         ReleasePageLease => (),
         PublishChange => SizeBound,
+        PutFragment => ShardLoad,
+        ReadFragment => Payload,
         // From the controller.
+        SyncShard => SyncStatus,
         Configure => ObjectStatus,
         CatchUp => CatchUpStatus,
         FillObject => FillStatus,
@@ -51,6 +58,8 @@ define_requests! {
         Fetch => FetchResponse,
         Forward => (),
         MapReplica => MapResponse,
+        ListReferences => ReferencePage,
+        FreeFragments => (),
     }
 }
 
@@ -83,6 +92,10 @@ pub enum StorageError {
     MissingReplica(ReplicaId),
     #[error("replica {} on target {} does not respond", .0.replica, .0.target)]
     MemberUnreachable(ReplicaLocation),
+    #[error("the shard does not hold the fragment")]
+    MissingFragment,
+    #[error("the fragment's stamp is below the shard's fence {fence}")]
+    FragmentFenced { fence: Generation },
     #[error("target {0} is offline")]
     TargetOffline(TargetId),
     #[error("no space is left on a target of the object")]
@@ -268,6 +281,8 @@ pub struct Configure {
     pub generation_changes: Vec<GenerationChange>,
     /// `Some` while the file is backed.
     pub backing: Option<Box<Backing>>,
+    /// The file's groups in the last of `generation_changes`.
+    pub groups: Vec<CodingGroup>,
     /// The write set is too small to take writes, and the history may have a tail. For the rest of the epoch
     /// the primary commits nothing, and answers as if it had committed the tail.
     pub is_provisional: bool,

@@ -57,6 +57,7 @@ fn activate_epoch(tails: [&[Payload]; 2]) -> Vec<Payload> {
             configuration,
             generation_changes: vec![],
             backing: None,
+            groups: Vec::new(),
             is_provisional: false,
             is_frozen: false,
         },

@@ -290,6 +290,14 @@ impl Service for StorageServer {
             | StorageRequest::PublishChange(_) => {
                 respond_with_error(responder, StorageError::PermissionDenied)
             }
+            StorageRequest::PutFragment(_)
+            | StorageRequest::ReadFragment(_)
+            | StorageRequest::FreeFragments(_)
+            | StorageRequest::ListReferences(_)
+            | StorageRequest::SyncShard(_) => respond_with_error(
+                responder,
+                StorageError::InvalidRequest("this server stores no shards".into()),
+            ),
             _ if peer.role != Role::Server => respond_with_error(responder, StorageError::PermissionDenied),
             StorageRequest::Configure(configure) => self.configure_object(configure, responder),
             StorageRequest::ProbeTier(call) => {

@@ -183,6 +183,8 @@ impl OpenFile {
                 | StorageError::DataLost(_)
                 | StorageError::BackingLost { .. }
                 | StorageError::Archive(_)
+                | StorageError::MissingFragment
+                | StorageError::FragmentFenced { .. }
                 | StorageError::PermissionDenied
                 | StorageError::InvalidRequest(_) => {
                     return Err(Error::Storage { file: self.id, object, error: error.clone() });

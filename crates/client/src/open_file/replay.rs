@@ -25,6 +25,7 @@ impl OpenFile {
             capability: CapabilityKey([0; 32]).sign_capability(file, Generation::default(), AccessMode::Read),
             layout: Layout::new(&Striping::default()),
             routes: Vec::new(),
+            groups: Vec::new(),
             is_sealed: false,
             is_released: false,
             size: 0,

@@ -152,6 +152,7 @@ mod tests {
                 is_lost: false,
                 is_full: false,
             }],
+            groups: Vec::new(),
             is_sealed: false,
             is_released: false,
             size: 10,

@@ -102,6 +102,7 @@ impl Reconciler {
                 let call = Configure {
                     configuration: build_configuration(step, object),
                     backing,
+                    groups: Vec::new(),
                     generation_changes,
                     is_provisional: object.write_set.is_read_only && !record.is_immutable(),
                     is_frozen: object.freeze.is_some(),

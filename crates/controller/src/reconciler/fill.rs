@@ -59,6 +59,7 @@ pub(super) fn describe_backing(step: &Step, object: &ObjectRecord) -> Option<Box
         SourceRecord::Archive(copy) => BackingSource::Archive(*copy),
         SourceRecord::Objects { layout, overflow } => BackingSource::Objects(FrozenLayout {
             layout: layout.clone(),
+            groups: Vec::new(),
             objects: step
                 .record
                 .objects

@@ -143,6 +143,7 @@ impl Controller {
             capability: self.capability_key.sign_capability(request.file, record.generation, mode),
             layout: record.get_layout(),
             routes: record.objects.iter().map(build_route).collect(),
+            groups: Vec::new(),
             is_sealed,
             is_released: record.is_released(),
             size: record.size,

@@ -9,6 +9,7 @@ use stripefs_layout::{
 };
 
 use super::{ArchiveState, GetArchiveState, MetadataError, MetadataRequest, RequestId, RestoreFile, User};
+use crate::coding::CodingGroup;
 use crate::history::WriteId;
 use crate::object::ReplicaLocation;
 use crate::{AccessMode, Capability, define_requests};
@@ -77,6 +78,8 @@ pub struct LayoutGrant {
     /// One per object, sorted by object ID. Objects that a restripe has replaced are listed until they are
     /// freed, so that a client can learn the outcome of its mutations there.
     pub routes: Vec<Route>,
+    /// Empty unless the file is coded.
+    pub groups: Vec<CodingGroup>,
     /// Nobody writes in a sealed generation, so `size` and `modification_time` are exact for as long as
     /// it is current. Otherwise the file's values are the maximum of these and of its objects' values.
     pub is_sealed: bool,

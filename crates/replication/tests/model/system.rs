@@ -101,6 +101,7 @@ impl System {
             configuration: configuration.clone(),
             generation_changes: Vec::new(),
             backing: None,
+            groups: Vec::new(),
             is_provisional: false,
             is_frozen: false,
         };

@@ -1,0 +1,199 @@
+//! Erasure-coded data: fragments on shards, and the references to them that objects store.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stripefs_layout::{Epoch, FileId, Generation, Geometry, ObjectId, ShardId};
+
+use crate::metadata::Route;
+use crate::object::ReplicaLocation;
+use crate::storage::{CopyPriority, ObjectAccess};
+use crate::{Capability, Payload};
+
+/// Chosen at random for each encoding of a piece, so it is never reused.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CodewordId(pub [u8; 16]);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FragmentKey {
+    pub object: ObjectId,
+    pub codeword: CodewordId,
+    /// Data fragments come first, then parity.
+    pub index: u8,
+    /// The generation of the writer's capability.
+    pub stamp: Generation,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FragmentPlacement {
+    pub shard: ShardId,
+    pub stamp: Generation,
+    /// The CRC-32C of the whole fragment.
+    pub checksum: u32,
+}
+
+/// Where one codeword is. Each fragment has [`Self::get_fragment_length`] bytes; the last data fragments end
+/// in zeros.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Reference {
+    pub codeword: CodewordId,
+    pub data_count: u8,
+    /// The length of the data.
+    pub length: u32,
+    /// By fragment index, on distinct shards of one group.
+    pub fragments: Vec<FragmentPlacement>,
+}
+
+impl Reference {
+    pub fn get_fragment_length(&self) -> u32 {
+        self.length.div_ceil(self.data_count.max(1).into())
+    }
+
+    /// Returns each fragment's key and placement, given the object that stores this reference.
+    pub fn list_fragments(&self, object: ObjectId) -> impl Iterator<Item = (FragmentKey, FragmentPlacement)> {
+        (0..=u8::MAX).zip(&self.fragments).map(move |(index, placement)| {
+            (FragmentKey { object, codeword: self.codeword, index, stamp: placement.stamp }, *placement)
+        })
+    }
+}
+
+/// The bytes `range` of a codeword's data.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReferenceSlice {
+    pub reference: Arc<Reference>,
+    pub range: Range<u32>,
+}
+
+/// What a shard stores about its owner, so that a disk can be checked against the layouts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ShardIdentity {
+    pub shard: ShardId,
+    pub file: FileId,
+    /// The first shard of its group. A group's IDs are consecutive.
+    pub group: ShardId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardRoute {
+    pub shard: ShardId,
+    /// Takes the new fragments.
+    pub location: ReplicaLocation,
+    /// Earlier locations, which hold the fragments that `location` may still lack.
+    pub sources: Vec<ReplicaLocation>,
+    /// No new reference may name a fragment on this shard with a lower stamp.
+    pub fence: Generation,
+    /// The controller counts `location` as down or slow. Only a hint, which can change within a generation.
+    pub is_avoided: bool,
+    /// The disk of `location` and of every source is gone. It can change within a generation.
+    pub is_lost: bool,
+}
+
+/// Shards in distinct failure domains. All fragments of a codeword are in one group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CodingGroup {
+    /// A codeword may have fewer data fragments, but has all parity fragments.
+    pub geometry: Geometry,
+    pub shards: Vec<ShardRoute>,
+    /// A codeword gets as many data fragments as keeps them about this large. Data for fewer than two stays inline.
+    pub min_fragment_length: u32,
+    /// Belongs to frozen objects, and takes no new codewords.
+    pub is_frozen: bool,
+}
+
+/// Answered once the fragment is durable. Idempotent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PutFragment {
+    pub location: ReplicaLocation,
+    /// `None` from a server. A client's must permit writes, and have `key.stamp` as its generation.
+    pub capability: Option<Capability>,
+    /// `None` is an application's write.
+    pub priority: Option<CopyPriority>,
+    pub key: FragmentKey,
+    pub data: Payload,
+}
+
+/// How busy a shard's target is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardLoad {
+    /// The file data of all clients that is not durable yet.
+    pub queued_bytes: u64,
+    pub available_bytes: u64,
+}
+
+/// Returns verified bytes of one fragment. Fragments never change, so any generation may read them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadFragment {
+    pub location: ReplicaLocation,
+    /// `None` from a server.
+    pub capability: Option<Capability>,
+    /// `None` is an application's read.
+    pub priority: Option<CopyPriority>,
+    pub key: FragmentKey,
+    pub range: Range<u32>,
+}
+
+/// Lists an object's live references from `offset`. Only a complete primary that has committed the generation
+/// of `access` answers, and only after every mutation that it accepted in an earlier one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListReferences {
+    pub access: ObjectAccess,
+    /// Omits the references without a fragment on this shard.
+    pub shard: Option<ShardId>,
+    pub offset: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReferencePage {
+    /// By file offset. A codeword appears once for each of its live parts.
+    pub slices: Vec<(u64, ReferenceSlice)>,
+    /// Where the next page starts, or `None` after the last.
+    pub next_offset: Option<u64>,
+}
+
+/// From a complete primary: no committed extent refers to these fragments, and none ever will.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FreeFragments {
+    pub location: ReplicaLocation,
+    pub keys: Vec<FragmentKey>,
+}
+
+/// Makes a shard's location hold exactly the fragments below its fence that `objects` refer to. It copies those
+/// that it lacks from the sources, or else decodes them.
+///
+/// The sync runs only while such calls keep arriving, and the next call with the same fence resumes it. The
+/// reply comes when no object can make progress, or after `duration`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SyncShard {
+    pub identity: ShardIdentity,
+    /// Contains the shard.
+    pub group: CodingGroup,
+    /// Permits creating the location. The epoch was current while the controller referenced it.
+    pub create: Option<Epoch>,
+    /// Has the generation of `group`.
+    pub capability: Capability,
+    /// The objects that are not yet synced for this fence.
+    pub objects: Vec<Route>,
+    pub priority: CopyPriority,
+    /// Bytes per second.
+    pub bandwidth_limit: Option<u64>,
+    pub duration: Duration,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SyncStatus {
+    /// The server's registration. A restart voids the results of earlier calls.
+    pub registration: Epoch,
+    /// Every fragment that these objects refer to is durable at the location, apart from `lost_ranges`.
+    pub synced_objects: Vec<ObjectId>,
+    /// Objects whose listing failed, so that the controller should configure them.
+    pub unavailable_objects: Vec<ObjectId>,
+    /// File bytes whose codeword has too few fragments, although every shard that is not lost has answered.
+    pub lost_ranges: Vec<(ObjectId, Range<u64>)>,
+    /// Bytes copied or decoded during this call.
+    pub copied_bytes: u64,
+    /// Bytes that the listings so far refer to, and that the location still lacks.
+    pub missing_bytes: u64,
+    pub stored_bytes: u64,
+}
