@@ -62,14 +62,7 @@ impl KernelInode {
             self.start_lock_call();
             let result = match step {
                 Step::Query => self.query_size().await,
-                // A read that holds one of the pages may be waiting for the update that replaces this one.
-                Step::Raise { old_size, size } => tokio::select! {
-                    result = self.raise_size(old_size, size) => result,
-                    _ = self.wait_until(|state| !state.has_update()) => {
-                        self.state.lock().record_raise(size, Instant::now());
-                        Ok(())
-                    }
-                },
+                Step::Raise { old_size, size } => self.raise_size(old_size, size).await,
                 Step::Refresh => self.refresh_attributes().await,
                 Step::Inflate => self.inflate_size().await,
                 Step::Wait(deadline) => {
@@ -109,12 +102,37 @@ impl KernelInode {
         Ok(())
     }
 
-    async fn raise_size(&self, old_size: u64, size: u64) -> Result<()> {
-        self.invalidate_pages(old_size..u64::MAX).await;
+    /// Returns `None` if the size becomes unknown before `notification` ends. A page read then waits for the next
+    /// update, while `notification` may be waiting for that page.
+    async fn run_unless_size_is_unknown<T>(&self, notification: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            result = notification => Some(result),
+            _ = self.wait_until(CacheState::may_be_inflated) => None,
+        }
+    }
+
+    async fn raise_size(self: &Arc<Self>, old_size: u64, size: u64) -> Result<()> {
+        if self.run_unless_size_is_unknown(self.invalidate_pages(old_size..u64::MAX)).await.is_none() {
+            return Ok(());
+        }
         let (connection, file) = (self.context.connection.clone(), self.file);
-        let raise =
-            move || connection.displace_replies(file).and_then(|()| connection.raise_size(file, size));
-        match self.context.connection.run_blocking(raise).await {
+        let mut notification = Box::pin(async move {
+            let notifier = connection.clone();
+            let raise =
+                move || notifier.displace_replies(file).and_then(|()| notifier.raise_size(file, size));
+            connection.run_blocking(raise).await
+        });
+        let Some(result) = self.run_unless_size_is_unknown(&mut notification).await else {
+            // Its thread may not have started yet, and then raises the size after the next update.
+            let inode = self.clone();
+            tokio::spawn(async move {
+                _ = notification.await;
+                inode.change_state(|state| state.record_overtaken_step(size));
+            });
+            return Ok(());
+        };
+        match result {
             Ok(()) => self.state.lock().record_raise(size, Instant::now()),
             // The reply to `CREATE` has not been applied yet.
             Err(error) if error.kind() == io::ErrorKind::NotFound => sleep(RETRY_INTERVAL).await,

@@ -3,10 +3,12 @@
 use std::fs::{self, File, Permissions};
 use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, PermissionsExt};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
+use std::time::Duration;
 
 use rustix::fs::OFlags;
+use stripefs_protocol::timing::PAGE_LEASE_DURATION;
 
 use crate::support::*;
 use crate::system_calls::*;
@@ -142,6 +144,51 @@ fn bytes_that_a_call_has_revealed_are_within_the_kernels_size() {
             assert!(get_cached_size(&reader) > offset, "the kernel ends the file at {offset}");
         }
     });
+}
+
+/// The outage expires the leases while some updates of the size wait for a page that a read has locked.
+#[test]
+fn page_reads_of_growing_files_continue_after_a_storage_outage() {
+    const FILE_COUNT: usize = 16;
+    let directory = SharedDirectory::create();
+    let files: Vec<_> =
+        (0..FILE_COUNT).map(|index| directory.open_on_both_mounts(&index.to_string())).collect();
+    let (sizes, is_stopping) = (<[AtomicU64; FILE_COUNT]>::default(), AtomicBool::new(false));
+    let wait_for_growth = || {
+        for size in &sizes {
+            let expected_size = size.load(Ordering::SeqCst) + 5;
+            while size.load(Ordering::SeqCst) < expected_size {
+                thread::sleep(Duration::from_millis(10));
+            }
+        }
+    };
+    thread::scope(|scope| {
+        let is_running = || !is_stopping.load(Ordering::SeqCst);
+        for ([writer, reader], size) in files.iter().zip(&sizes) {
+            scope.spawn(move || {
+                while is_running() {
+                    writer.write_all_at(b"x", size.load(Ordering::SeqCst)).unwrap();
+                    size.fetch_add(1, Ordering::SeqCst);
+                }
+            });
+            scope.spawn(move || {
+                while is_running() {
+                    let data = read_with_sendfile(reader, 0, MIB);
+                    assert!(data.iter().all(|byte| *byte == b'x'), "{data:?}");
+                }
+            });
+        }
+        for _ in 0..2 {
+            wait_for_growth();
+            let _pause = pause_storage_servers(&directory.cluster);
+            thread::sleep(PAGE_LEASE_DURATION);
+        }
+        wait_for_growth();
+        is_stopping.store(true, Ordering::SeqCst);
+    });
+    for ([_, reader], size) in files.iter().zip(&sizes) {
+        assert_eq!(read_with_sendfile(reader, 0, MIB).len() as u64, size.load(Ordering::SeqCst));
+    }
 }
 
 #[test]

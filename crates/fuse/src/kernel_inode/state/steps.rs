@@ -196,8 +196,8 @@ impl CacheState {
         }
     }
 
-    /// Records that a step may have given the kernel `size` after a forced reply.
-    fn record_overtaken_step(&mut self, size: u64) {
+    /// Records that a step may have given the kernel `size` after a forced reply or a later update.
+    pub(crate) fn record_overtaken_step(&mut self, size: u64) {
         self.widen_size(size);
         if let Some(reply) = &mut self.unapplied_reply {
             reply.is_overtaken = true;
