@@ -60,6 +60,11 @@ impl Shared {
         self.replaced.extend(coordinator.map(|(address, holder)| Protection::Coordinator(address, holder)));
     }
 
+    /// Returns whether it has a lease of the leader that is not recalled.
+    fn has_leader_lease(&self) -> bool {
+        self.leader.as_ref().is_some_and(|lease| lease.get_status().overdue_time.is_some())
+    }
+
     /// Returns the time until which the leader's lease needs no substitute, or `None` if it does now.
     fn get_overdue_time(&self, now: BootTime) -> Option<BootTime> {
         self.leader.as_ref()?.get_status().overdue_time.filter(|time| now < *time)
@@ -225,14 +230,21 @@ impl LeaseHolder {
 
     /// Ends only with the client.
     async fn keep_protection(self: &Arc<Self>) {
+        let mut backoff = RETRY_DELAY;
         loop {
+            let retry_delay = std::mem::replace(&mut backoff, RETRY_DELAY);
             let result = match Box::pin(self.find_leader_lease()).await {
                 Ok(true) => {
                     self.hold_at_leader().await;
                     Ok(())
                 }
                 Ok(false) if self.file.get_view().objects.is_empty() => {
-                    self.file.context.runtime.sleep(RETRY_DELAY).await;
+                    // A lock update that crosses a grant voids its lease, and is repeated. At a constant
+                    // interval, each repetition could cross the next grant.
+                    if self.access_state(|shared, _| !shared.has_leader_lease()) {
+                        backoff = (2 * retry_delay).min(SILENCE_TIMEOUT);
+                    }
+                    self.file.context.runtime.sleep(retry_delay).await;
                     Ok(())
                 }
                 Ok(false) => Box::pin(self.hold_at_coordinator()).await,
@@ -253,7 +265,7 @@ impl LeaseHolder {
 
     /// Returns whether `shared` has a lease of the leader that is not recalled.
     fn adopt_leader_lease(&self, shared: &mut Shared, now: BootTime) -> bool {
-        if shared.leader.as_ref().is_some_and(|lease| lease.get_status().overdue_time.is_some()) {
+        if shared.has_leader_lease() {
             return true;
         }
         let Some(lease) =

@@ -297,6 +297,22 @@ async fn the_renewal_after_an_expiry_wakes_a_pending_acquire() {
     assert_eq!(renewal_count.load(Relaxed), 2, "the reply to the second renewal must end the wait");
 }
 
+/// A lock update that crosses a grant voids its lease, and the leader asks for that update again.
+#[tokio::test(start_paused = true)]
+async fn lease_requests_and_lock_updates_stop_crossing() {
+    let cluster = Cluster::start().await;
+    for offset in (0..60).map(Duration::from_millis) {
+        let (client, link) = cluster.start_mount();
+        link.set_interceptor(|_| Fault::DelayReply(Duration::from_millis(30)));
+        let file = open_striped(&client, 3).await;
+        sleep(offset).await;
+        let kernel = Kernel { file: file.clone(), content: Arc::default() };
+        let lease = file.create_page_lease(Arc::new(kernel)).unwrap();
+        let result = tokio::time::timeout(PAGE_LEASE_DURATION, lease.acquire(PageLeaseLevel::Size)).await;
+        assert_eq!(result, Ok(Ok(())), "the acquire began {offset:?} after the open");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_change_whose_writer_dies_after_the_commit_is_recalled() {
     let cluster = Cluster::start().await;
