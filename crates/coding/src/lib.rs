@@ -1,0 +1,80 @@
+//! Writes and reads erasure-coded data on shards, for clients and for storage servers.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `codec` | The Reed-Solomon code |
+//! | `load` | What this node knows about each target's load, and its budget for hedges |
+//! | `writer` | Stores a codeword on the least loaded shards of a group |
+//! | `reader` | Reads data fragments, and decodes those that are missing or late |
+
+mod codec;
+mod load;
+mod reader;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+pub use reader::ReadError;
+use stripefs_layout::ObjectId;
+use stripefs_protocol::Capability;
+use stripefs_protocol::coding::CodingGroup;
+use stripefs_protocol::storage::CopyPriority;
+use stripefs_rpc::{Lane, Transport};
+use stripefs_runtime::Runtime;
+pub use writer::Codeword;
+
+use crate::load::LoadTable;
+
+/// A transfer is late once it has taken this many times as long as comparable ones.
+const LATENESS_FACTOR: u32 = 3;
+/// Shorter differences are scheduling noise.
+const MIN_LATENESS: Duration = Duration::from_millis(50);
+/// A late transfer waits this long for the hedge budget, so that a stalled disk cannot stall a call.
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
+
+/// One object's access to its file's shards, in one generation.
+#[derive(Clone, Copy)]
+pub struct ShardAccess<'a> {
+    pub object: ObjectId,
+    pub groups: &'a [CodingGroup],
+    /// `None` on a server.
+    pub capability: Option<Capability>,
+    /// `None` for an application's call.
+    pub priority: Option<CopyPriority>,
+}
+
+impl ShardAccess<'_> {
+    fn get_lane(&self, key: u64) -> Lane {
+        match self.priority {
+            None | Some(CopyPriority::Blocking) => Lane::Data(key),
+            Some(_) => Lane::Background,
+        }
+    }
+}
+
+/// One for each node, so that all of its files share what it has learned about the targets.
+pub struct ShardClient {
+    runtime: Runtime,
+    transport: Arc<dyn Transport>,
+    loads: Mutex<LoadTable>,
+}
+
+impl ShardClient {
+    pub fn new(runtime: Runtime, transport: Arc<dyn Transport>) -> Self {
+        Self { runtime, transport, loads: Mutex::default() }
+    }
+
+    /// Returns when `size` bytes may be transferred again, for a transfer that has run for `elapsed` where
+    /// comparable ones took `typical`.
+    async fn wait_for_hedge(&self, typical: Duration, elapsed: Duration, size: u64) {
+        let limit = (typical * LATENESS_FACTOR).max(typical + MIN_LATENESS);
+        self.runtime.sleep(limit.saturating_sub(elapsed)).await;
+        if !self.loads.lock().take_hedge_credit(size) {
+            self.runtime.sleep(MAX_HEDGE_DELAY).await;
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! What this node knows about each target's load, and its budget for hedges.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use stripefs_layout::{BootTime, TargetId};
+use stripefs_protocol::coding::{ShardLoad, ShardRoute};
+
+use crate::ShardClient;
+
+/// An older report says nothing about a queue, and must not keep a target from being tried.
+const REPORT_LIFETIME: Duration = Duration::from_millis(500);
+const MIN_AVOIDANCE: Duration = Duration::from_millis(250);
+const MAX_AVOIDANCE_DOUBLING_COUNT: u32 = 5;
+/// Hedges add at most one byte in this many.
+const BYTES_PER_HEDGED_BYTE: u64 = 20;
+const MAX_HEDGE_CREDIT_BYTES: u64 = 64 << 20;
+/// The weight of the history in the mean latency of reads.
+const LATENCY_HISTORY_WEIGHT: u32 = 15;
+
+#[derive(Default)]
+struct TargetLoad {
+    /// Sent by this node, and not answered.
+    pending_bytes: u64,
+    /// What other nodes had queued at `report_time`.
+    foreign_bytes: u64,
+    report_time: BootTime,
+    /// Consecutive transfers that failed or were late.
+    failure_count: u32,
+    avoidance_end: BootTime,
+}
+
+#[derive(Default)]
+pub(crate) struct LoadTable {
+    targets: FxHashMap<TargetId, TargetLoad>,
+    hedge_credit_bytes: u64,
+    pub read_latency: Duration,
+}
+
+/// Lower is better.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Rank {
+    pub is_avoided: bool,
+    pub queued_bytes: u64,
+}
+
+impl LoadTable {
+    pub fn get_rank(&self, route: &ShardRoute, now: BootTime) -> Rank {
+        let (is_failing, queued_bytes) =
+            self.targets.get(&route.location.target).map_or((false, 0), |load| {
+                let foreign_bytes =
+                    if now - load.report_time < REPORT_LIFETIME { load.foreign_bytes } else { 0 };
+                (now < load.avoidance_end, load.pending_bytes.saturating_add(foreign_bytes))
+            });
+        Rank { is_avoided: is_failing || route.is_avoided || route.is_lost, queued_bytes }
+    }
+
+    /// Avoids `target`, for twice as long if it has failed again right after its previous avoidance.
+    pub fn record_failure(&mut self, target: TargetId, now: BootTime) {
+        let load = self.targets.entry(target).or_default();
+        if now >= load.avoidance_end {
+            load.avoidance_end =
+                now + MIN_AVOIDANCE * (1 << load.failure_count.min(MAX_AVOIDANCE_DOUBLING_COUNT));
+            load.failure_count = load.failure_count.saturating_add(1);
+        }
+    }
+
+    pub fn record_success(&mut self, target: TargetId, size: u64) {
+        self.targets.entry(target).or_default().failure_count = 0;
+        self.hedge_credit_bytes =
+            (self.hedge_credit_bytes + size / BYTES_PER_HEDGED_BYTE).min(MAX_HEDGE_CREDIT_BYTES);
+    }
+
+    pub fn record_report(&mut self, target: TargetId, report: ShardLoad, now: BootTime) {
+        let load = self.targets.entry(target).or_default();
+        (load.foreign_bytes, load.report_time) =
+            (report.queued_bytes.saturating_sub(load.pending_bytes), now);
+    }
+
+    pub fn record_read_latency(&mut self, latency: Duration) {
+        self.read_latency = if self.read_latency.is_zero() {
+            latency
+        } else {
+            (self.read_latency * LATENCY_HISTORY_WEIGHT + latency) / (LATENCY_HISTORY_WEIGHT + 1)
+        };
+    }
+
+    pub fn take_hedge_credit(&mut self, size: u64) -> bool {
+        self.hedge_credit_bytes.checked_sub(size).map(|rest| self.hedge_credit_bytes = rest).is_some()
+    }
+}
+
+/// Counts toward a target's load until it is dropped.
+pub(crate) struct PendingTransfer<'a> {
+    client: &'a ShardClient,
+    target: TargetId,
+    size: u64,
+}
+
+impl<'a> PendingTransfer<'a> {
+    pub fn new(client: &'a ShardClient, target: TargetId, size: u64) -> Self {
+        client.loads.lock().targets.entry(target).or_default().pending_bytes += size;
+        Self { client, target, size }
+    }
+}
+
+impl Drop for PendingTransfer<'_> {
+    fn drop(&mut self) {
+        self.client.loads.lock().targets.entry(self.target).or_default().pending_bytes -= self.size;
+    }
+}

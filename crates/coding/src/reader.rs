@@ -1,0 +1,318 @@
+//! Reads the data fragments that hold a range, and decodes those that are missing, corrupt or late.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::{OptionFuture, join_all};
+use futures::stream::FuturesUnordered;
+use stripefs_layout::Geometry;
+use stripefs_protocol::Payload;
+use stripefs_protocol::coding::{
+    FragmentKey, FragmentPlacement, ReadFragment, Reference, ReferenceSlice, ShardRoute,
+};
+use stripefs_protocol::object::ReplicaLocation;
+use stripefs_protocol::storage::StorageError;
+use stripefs_rpc::CallError;
+
+use crate::codec::decode_fragments;
+use crate::load::PendingTransfer;
+use crate::{MAX_HEDGE_DELAY, ShardAccess, ShardClient};
+
+/// The extent may have been overwritten and freed, or its shards may have moved. So a caller first gets the
+/// current layout and references, and believes `Missing` only if neither has changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+pub enum ReadError {
+    #[error("too few shards of a codeword answer")]
+    Unavailable,
+    #[error("too few intact fragments of a codeword exist")]
+    Missing,
+}
+
+struct Fragment<'a> {
+    key: FragmentKey,
+    placement: FragmentPlacement,
+    route: Option<&'a ShardRoute>,
+    is_avoided: bool,
+    /// The range of the last request.
+    requested: Option<Range<u32>>,
+    received: Option<(Range<u32>, Bytes)>,
+    failure: Option<ReadError>,
+}
+
+fn covers_range(outer: &Range<u32>, inner: &Range<u32>) -> bool {
+    outer.start <= inner.start && inner.end <= outer.end
+}
+
+impl Fragment<'_> {
+    fn get_bytes(&self, range: &Range<u32>) -> Option<Bytes> {
+        let (received, data) =
+            self.received.as_ref().filter(|(received, _)| covers_range(received, range))?;
+        Some(data.slice((range.start - received.start) as usize..(range.end - received.start) as usize))
+    }
+
+    fn is_expected(&self, range: &Range<u32>) -> bool {
+        self.failure.is_none()
+            && self.requested.as_ref().is_some_and(|requested| covers_range(requested, range))
+    }
+}
+
+fn get_geometry(reference: &Reference) -> Result<Geometry, ReadError> {
+    let parity_count = reference.fragments.len().checked_sub(reference.data_count.into());
+    let parity_count = parity_count.and_then(|count| count.try_into().ok()).ok_or(ReadError::Missing)?;
+    Ok(Geometry { data_count: reference.data_count, parity_count })
+}
+
+impl ShardClient {
+    pub async fn read_slice(
+        &self,
+        access: ShardAccess<'_>,
+        slice: &ReferenceSlice,
+    ) -> Result<Bytes, ReadError> {
+        let (Range { start, end }, length) = (slice.range.clone(), slice.reference.get_fragment_length());
+        if start >= end || end > slice.reference.length {
+            return if start == end { Ok(Bytes::new()) } else { Err(ReadError::Missing) };
+        }
+        let locate_part = |index: u32| {
+            let offset = index * length;
+            (index as usize, start.saturating_sub(offset)..length.min(end - offset))
+        };
+        let parts: Vec<_> = (start / length..end.div_ceil(length)).map(locate_part).collect();
+        let mut parts = self.read_parts(access, &slice.reference, &parts, false).await?;
+        Ok(if parts.len() == 1 { parts.swap_remove(0) } else { parts.concat().into() })
+    }
+
+    /// Decodes the fragment `index` from the others, and verifies it against the reference.
+    pub async fn rebuild_fragment(
+        &self,
+        access: ShardAccess<'_>,
+        reference: &Reference,
+        index: u8,
+    ) -> Result<Payload, ReadError> {
+        let placement = reference.fragments.get(usize::from(index)).ok_or(ReadError::Missing)?;
+        let part = (index.into(), 0..reference.get_fragment_length());
+        let data = self.read_parts(access, reference, &[part], true).await?.swap_remove(0);
+        Ok(Payload { checksum: placement.checksum, data, ..Payload::default() })
+    }
+
+    /// Reads every fragment, and returns the indexes of those that are unreadable, with the reason. Fails if the
+    /// others do not decode to the reference's checksums.
+    pub async fn verify_codeword(
+        &self,
+        access: ShardAccess<'_>,
+        reference: &Reference,
+    ) -> Result<Vec<(u8, ReadError)>, ReadError> {
+        let (fragments, length) = (self.list_fragments(access, reference), reference.get_fragment_length());
+        let reads = fragments.iter().map(|fragment| self.read_fragment(access, fragment, 0..length, length));
+        let results = join_all(reads).await;
+        let failures: Vec<_> = (0..=u8::MAX)
+            .zip(&results)
+            .filter_map(|(index, result)| Some((index, *result.as_ref().err()?)))
+            .collect();
+        let geometry = get_geometry(reference)?;
+        if failures.len() > geometry.parity_count.into() {
+            return Err(classify_failures(failures.iter().map(|(_, error)| *error), geometry));
+        }
+        // Computing the parity again checks it against the data.
+        let mut sources: Vec<_> = results.into_iter().map(Result::ok).collect();
+        sources
+            .iter_mut()
+            .filter(|source| source.is_some())
+            .skip(geometry.data_count.into())
+            .for_each(|source| *source = None);
+        decode_window(reference, sources, &(0..length)).map(|_| failures)
+    }
+
+    fn list_fragments<'a>(&self, access: ShardAccess<'a>, reference: &Reference) -> Vec<Fragment<'a>> {
+        let (loads, now) = (self.loads.lock(), self.runtime.get_boot_time());
+        let describe_fragment = |(key, placement): (FragmentKey, FragmentPlacement)| {
+            let mut routes = access.groups.iter().flat_map(|group| &group.shards);
+            let route = routes.find(|route| route.shard == placement.shard);
+            let is_avoided = route.is_none_or(|route| loads.get_rank(route, now).is_avoided);
+            Fragment { key, placement, route, is_avoided, requested: None, received: None, failure: None }
+        };
+        reference.list_fragments(access.object).map(describe_fragment).collect()
+    }
+
+    /// Returns the bytes of each of `parts`, which are fragment indexes with ranges. `must_decode` leaves those
+    /// fragments unread.
+    async fn read_parts(
+        &self,
+        access: ShardAccess<'_>,
+        reference: &Reference,
+        parts: &[(usize, Range<u32>)],
+        must_decode: bool,
+    ) -> Result<Vec<Bytes>, ReadError> {
+        let (geometry, length) = (get_geometry(reference)?, reference.get_fragment_length());
+        let (data_count, mut fragments) =
+            (usize::from(geometry.data_count), self.list_fragments(access, reference));
+        // The range of each fragment that a decode needs.
+        let window = if let [(_, range)] = parts { range.clone() } else { 0..length };
+        let mut requests = Vec::new();
+        // How many fragments to get the window of. It stays zero while the parts arrive by themselves.
+        let mut source_count = 0;
+        for (index, range) in parts {
+            let fragment = fragments.get_mut(*index).ok_or(ReadError::Missing)?;
+            fragment.failure = must_decode.then_some(ReadError::Missing);
+            if must_decode || fragment.is_avoided {
+                source_count = data_count;
+            } else {
+                fragment.requested = Some(range.clone());
+                requests.push(*index);
+            }
+        }
+        let (mut calls, mut hedge_time) = (FuturesUnordered::new(), self.runtime.get_boot_time());
+        loop {
+            let expected_count = fragments.iter().filter(|fragment| fragment.is_expected(&window)).count();
+            let mut candidates: Vec<_> = (0..fragments.len())
+                .filter(|&index| fragments[index].failure.is_none() && !fragments[index].is_expected(&window))
+                .collect();
+            // A fragment whose part is still outstanding may be the late one.
+            candidates.sort_by_key(|&index| {
+                let fragment = &fragments[index];
+                (fragment.is_avoided, fragment.requested.is_some() && fragment.received.is_none())
+            });
+            for index in candidates.drain(..source_count.saturating_sub(expected_count).min(candidates.len()))
+            {
+                fragments[index].requested = Some(window.clone());
+                requests.retain(|other| *other != index);
+                requests.push(index);
+            }
+            for index in requests.drain(..) {
+                let range = fragments[index].requested.clone().unwrap_or_default();
+                let read = self.read_fragment(access, &fragments[index], range.clone(), length);
+                calls.push(async move { (index, range, read.await) });
+            }
+            let (typical, elapsed) =
+                (self.loads.lock().read_latency, self.runtime.get_boot_time() - hedge_time);
+            let typical = if typical.is_zero() { MAX_HEDGE_DELAY / 4 } else { typical };
+            let size =
+                u64::from(window.end - window.start) * (data_count.saturating_sub(expected_count) as u64 + 1);
+            let hedge = (!candidates.is_empty()).then(|| self.wait_for_hedge(typical, elapsed, size));
+            tokio::select! {
+                biased;
+                Some((index, range, result)) = calls.next() => match result {
+                    Ok(data) if fragments[index].get_bytes(&range).is_none() => fragments[index].received = Some((range, data)),
+                    Ok(_) => {}
+                    Err(error) => (fragments[index].failure, source_count) = (Some(error), source_count.max(data_count)),
+                },
+                Some(()) = OptionFuture::from(hedge) => {
+                    (source_count, hedge_time) = (source_count.max(data_count) + 1, self.runtime.get_boot_time());
+                }
+                else => return Err(classify_failures(fragments.iter().filter_map(|fragment| fragment.failure), geometry)),
+            }
+            if let Some(parts) =
+                parts.iter().map(|(index, range)| fragments[*index].get_bytes(range)).collect()
+            {
+                return Ok(parts);
+            }
+            let sources: Vec<_> = fragments.iter().map(|fragment| fragment.get_bytes(&window)).collect();
+            if sources.iter().flatten().count() >= data_count {
+                self.avoid_late_targets(&fragments, parts);
+                let decoded = decode_window(reference, sources, &window)?;
+                let get_part = |(index, range): &(usize, Range<u32>)| {
+                    decoded[*index]
+                        .slice((range.start - window.start) as usize..(range.end - window.start) as usize)
+                };
+                return Ok(parts.iter().map(get_part).collect());
+            }
+        }
+    }
+
+    /// Avoids the targets of the `parts` that a decode has overtaken.
+    fn avoid_late_targets(&self, fragments: &[Fragment], parts: &[(usize, Range<u32>)]) {
+        let (mut loads, now) = (self.loads.lock(), self.runtime.get_boot_time());
+        for (fragment, range) in parts.iter().map(|(index, range)| (&fragments[*index], range)) {
+            if let Some(route) =
+                fragment.route.filter(|_| fragment.is_expected(range) && fragment.received.is_none())
+            {
+                loads.record_failure(route.location.target, now);
+            }
+        }
+    }
+
+    /// Asks all locations of the fragment's shard at once, since a moving shard has it in an unknown one.
+    fn read_fragment<'a>(
+        &'a self,
+        access: ShardAccess<'a>,
+        fragment: &Fragment<'a>,
+        range: Range<u32>,
+        length: u32,
+    ) -> impl Future<Output = Result<Bytes, ReadError>> + use<'a> {
+        let (key, route) = (fragment.key, fragment.route);
+        let checksum = (range == (0..length)).then_some(fragment.placement.checksum);
+        async move {
+            // The layout is older than the reference.
+            let route = route.ok_or(ReadError::Unavailable)?;
+            let locations = route.sources.iter().chain([&route.location]).filter(|_| !route.is_lost);
+            let mut reads: FuturesUnordered<_> =
+                locations.map(|location| self.read_location(access, *location, key, range.clone())).collect();
+            let mut failure = ReadError::Missing;
+            while let Some(result) = reads.next().await {
+                match result {
+                    Ok(payload) if checksum.is_none_or(|checksum| checksum == payload.checksum) => {
+                        return Ok(payload.data);
+                    }
+                    Ok(_) => {}
+                    Err(error) => failure = failure.min(error),
+                }
+            }
+            Err(failure)
+        }
+    }
+
+    async fn read_location(
+        &self,
+        access: ShardAccess<'_>,
+        location: ReplicaLocation,
+        key: FragmentKey,
+        range: Range<u32>,
+    ) -> Result<Payload, ReadError> {
+        let (size, start_time) = (range.len(), self.runtime.get_boot_time());
+        let transfer = PendingTransfer::new(self, location.target, size as u64);
+        let call =
+            ReadFragment { location, capability: access.capability, priority: access.priority, key, range };
+        let result =
+            self.transport.call(location.address, access.get_lane(self.runtime.get_random()), call).await;
+        drop(transfer);
+        let result =
+            result.map(|payload| (payload.data.len() == size && payload.is_intact()).then_some(payload));
+        let (mut loads, now) = (self.loads.lock(), self.runtime.get_boot_time());
+        match result {
+            Ok(Some(payload)) => {
+                loads.record_success(location.target, size as u64);
+                loads.record_read_latency(now - start_time);
+                Ok(payload)
+            }
+            Err(CallError::Service(
+                StorageError::MissingFragment | StorageError::MissingReplica(_) | StorageError::DataLost(_),
+            )) => Err(ReadError::Missing),
+            Ok(None) | Err(_) => {
+                loads.record_failure(location.target, now);
+                Err(ReadError::Unavailable)
+            }
+        }
+    }
+}
+
+fn classify_failures(failures: impl Iterator<Item = ReadError>, geometry: Geometry) -> ReadError {
+    let missing_count = failures.filter(|failure| *failure == ReadError::Missing).count();
+    if missing_count > geometry.parity_count.into() { ReadError::Missing } else { ReadError::Unavailable }
+}
+
+/// Decodes `window` of every fragment. A whole one must match its checksum in the reference.
+fn decode_window(
+    reference: &Reference,
+    sources: Vec<Option<Bytes>>,
+    window: &Range<u32>,
+) -> Result<Vec<Bytes>, ReadError> {
+    let is_whole = *window == (0..reference.get_fragment_length());
+    let checksums: Vec<_> = (sources.iter().zip(&reference.fragments))
+        .map(|(source, placement)| (is_whole && source.is_none()).then_some(placement.checksum))
+        .collect();
+    let decoded = decode_fragments(sources, get_geometry(reference)?).ok_or(ReadError::Missing)?;
+    let is_intact = decoded.iter().zip(checksums).all(|(data, checksum)| {
+        checksum.is_none_or(|checksum| stripefs_protocol::compute_checksum(data) == checksum)
+    });
+    is_intact.then_some(decoded).ok_or(ReadError::Missing)
+}

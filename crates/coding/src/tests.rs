@@ -1,0 +1,261 @@
+//! The writer and the reader against shards in memory, in virtual time.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, join_all};
+use stripefs_layout::{Generation, Geometry, ReplicaId, ShardId, TargetId};
+use stripefs_protocol::coding::*;
+use stripefs_protocol::object::ReplicaLocation;
+use stripefs_protocol::storage::{StorageError, StorageRequest};
+use stripefs_protocol::{Frame, Payload};
+use stripefs_rpc::RpcError;
+use stripefs_runtime::VirtualEnvironment;
+use tokio::time::{Instant, sleep};
+
+use super::*;
+
+const FRAGMENT_LENGTH: usize = 1000;
+const LATENCY: Duration = Duration::from_millis(5);
+const STALL: Duration = Duration::from_secs(600);
+
+pub(crate) fn create_data(length: usize) -> Bytes {
+    (0..length as u64)
+        .map(|index| (index.wrapping_mul(index).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8)
+        .collect()
+}
+
+#[derive(Default)]
+struct TargetState {
+    fragments: BTreeMap<FragmentKey, Bytes>,
+    put_count: usize,
+    is_down: bool,
+    extra_delay: Duration,
+}
+
+#[derive(Default)]
+struct Network(Mutex<BTreeMap<TargetId, TargetState>>);
+
+impl Transport for Network {
+    fn call_frame(
+        &self,
+        address: SocketAddr,
+        _: Lane,
+        request: Frame,
+    ) -> BoxFuture<'static, Result<Frame, RpcError>> {
+        let mut targets = self.0.lock();
+        let target = targets.entry(TargetId(address.port().into())).or_default();
+        let reply = match request.decode().unwrap() {
+            _ if target.is_down => Err(RpcError::ConnectFailed { address, reason: "injected fault".into() }),
+            StorageRequest::PutFragment(PutFragment { key, data, .. }) => {
+                target.fragments.insert(key, data.data);
+                target.put_count += 1;
+                Ok(Frame::encode(&Ok::<_, StorageError>(ShardLoad::default())))
+            }
+            StorageRequest::ReadFragment(ReadFragment { key, range, .. }) => {
+                let data = target.fragments.get(&key).ok_or(StorageError::MissingFragment);
+                Ok(Frame::encode(
+                    &data.map(|data| Payload::new(data.slice(range.start as usize..range.end as usize))),
+                ))
+            }
+            request => panic!("unexpected {request:?}"),
+        };
+        let delay = LATENCY + target.extra_delay;
+        Box::pin(async move {
+            sleep(delay).await;
+            reply
+        })
+    }
+
+    fn send_frame(&self, _: SocketAddr, _: Lane, _: Frame) {}
+}
+
+fn get_location(target: u64) -> ReplicaLocation {
+    let address = ([127, 0, 0, 1], target as u16).into();
+    ReplicaLocation { replica: ReplicaId(target), target: TargetId(target as u32), address }
+}
+
+/// Each shard is on the target with its number.
+struct Fixture {
+    network: Arc<Network>,
+    client: ShardClient,
+    groups: Vec<CodingGroup>,
+}
+
+impl Fixture {
+    fn new(data_count: u8, parity_count: u8, group_count: u64) -> Self {
+        let geometry = Geometry { data_count, parity_count };
+        let shard_count = geometry.get_shard_count() as u64;
+        let create_route = |number| ShardRoute {
+            shard: ShardId(number),
+            location: get_location(number),
+            sources: Vec::new(),
+            fence: Generation(1),
+            is_avoided: false,
+            is_lost: false,
+        };
+        let create_group = |index: u64| CodingGroup {
+            geometry,
+            shards: (index * shard_count..(index + 1) * shard_count).map(create_route).collect(),
+            min_fragment_length: FRAGMENT_LENGTH as u32,
+            is_frozen: false,
+        };
+        let network = Arc::<Network>::default();
+        let client = ShardClient::new(Runtime::new(VirtualEnvironment::new()), network.clone());
+        Self { network, client, groups: (0..group_count).map(create_group).collect() }
+    }
+
+    fn get_access(&self) -> ShardAccess<'_> {
+        ShardAccess { object: ObjectId(7), groups: &self.groups, capability: None, priority: None }
+    }
+
+    fn change_target(&self, shard: ShardId, change: impl FnOnce(&mut TargetState)) {
+        change(self.network.0.lock().entry(TargetId(shard.0 as u32)).or_default())
+    }
+
+    fn count_puts(&self) -> usize {
+        self.network.0.lock().values().map(|target| target.put_count).sum()
+    }
+
+    async fn write_data(&self, data: &Bytes) -> Option<ReferenceSlice> {
+        self.client.store_data(self.get_access(), Generation(1), data, &mut None).await
+    }
+
+    async fn read_range(
+        &self,
+        slice: &ReferenceSlice,
+        range: std::ops::Range<u32>,
+    ) -> Result<Bytes, ReadError> {
+        self.client.read_slice(self.get_access(), &ReferenceSlice { range, ..slice.clone() }).await
+    }
+}
+
+fn list_shards(slice: &ReferenceSlice) -> Vec<ShardId> {
+    slice.reference.fragments.iter().map(|placement| placement.shard).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_length_selects_the_data_count_and_small_data_stays_inline() {
+    let fixture = Fixture::new(8, 2, 2);
+    assert_eq!(fixture.write_data(&create_data(FRAGMENT_LENGTH * 3 / 2)).await, None);
+    for (length, data_count) in [(2000, 2), (5500, 5), (7984, 8), (50_001, 8)] {
+        let (data, put_count) = (create_data(length), fixture.count_puts());
+        let slice = fixture.write_data(&data).await.unwrap();
+        assert_eq!(slice.reference.data_count, data_count);
+        assert_eq!(fixture.count_puts() - put_count, usize::from(data_count) + 2);
+        assert_eq!(fixture.read_range(&slice, 0..length as u32).await, Ok(data));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_range_reads_with_any_two_fragments_missing_down_or_stalled() {
+    let faults: [fn(&mut TargetState); 3] = [
+        |target| target.fragments.clear(),
+        |target| target.is_down = true,
+        |target| target.extra_delay = STALL,
+    ];
+    let data = create_data(4001);
+    for (first, second, fault_index) in (0..6)
+        .flat_map(|first| (0..first).flat_map(move |second| (0..9).map(move |index| (first, second, index))))
+    {
+        let fixture = Fixture::new(4, 2, 1);
+        let slice = fixture.write_data(&data).await.unwrap();
+        fixture.change_target(list_shards(&slice)[first], faults[fault_index % 3]);
+        fixture.change_target(list_shards(&slice)[second], faults[fault_index / 3]);
+        for range in [0..4001, 0..1, 1000..1002, 999..3500, 1001..2002, 4000..4001] {
+            let (expected, start_time) =
+                (data.slice(range.start as usize..range.end as usize), Instant::now());
+            assert_eq!(fixture.read_range(&slice, range).await, Ok(expected));
+            assert!(start_time.elapsed() < STALL / 100);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_loss_is_reported_only_if_too_many_fragments_are_known_to_be_missing() {
+    let fixture = Fixture::new(4, 1, 1);
+    let slice = fixture.write_data(&create_data(4000)).await.unwrap();
+    let shards = list_shards(&slice);
+    fixture.change_target(shards[0], |target| target.fragments.clear());
+    fixture.change_target(shards[4], |target| target.is_down = true);
+    assert_eq!(fixture.read_range(&slice, 0..10).await, Err(ReadError::Unavailable));
+    fixture.change_target(shards[4], |target| *target = TargetState::default());
+    assert_eq!(fixture.read_range(&slice, 0..10).await, Err(ReadError::Missing));
+    assert_eq!(fixture.read_range(&slice, 1000..1010).await, Ok(create_data(1010).slice(1000..)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_avoids_a_failed_or_stalled_shard_and_never_has_fewer_fragments() {
+    let faults: [fn(&mut TargetState); 2] =
+        [|target| target.is_down = true, |target| target.extra_delay = STALL];
+    for (fault, failed_count, group_count) in
+        faults.into_iter().flat_map(|fault| [(fault, 1, 1), (fault, 2, 2), (fault, 2, 1)])
+    {
+        let (fixture, data) = (Fixture::new(4, 1, group_count), create_data(4000));
+        (0..failed_count).for_each(|number| fixture.change_target(ShardId(number), fault));
+        let start_time = Instant::now();
+        for slice in join_all((0..20).map(|_| fixture.write_data(&data))).await {
+            assert_eq!(slice.is_some(), failed_count == 1 || group_count == 2);
+            let Some(slice) = slice else { continue };
+            let shards = std::collections::BTreeSet::from_iter(list_shards(&slice));
+            assert!(shards.len() == 5 && shards.iter().all(|shard| shard.0 >= failed_count), "{shards:?}");
+            assert_eq!(
+                fixture.client.verify_codeword(fixture.get_access(), &slice.reference).await,
+                Ok(Vec::new())
+            );
+        }
+        assert!(start_time.elapsed() < STALL / 100);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uniformly_slow_shards_get_no_hedges() {
+    let (fixture, data) = (Fixture::new(4, 1, 1), create_data(4000));
+    (0..6).for_each(|number| fixture.change_target(ShardId(number), |target| target.extra_delay = STALL));
+    assert!(join_all((0..30).map(|_| fixture.write_data(&data))).await.iter().all(Option::is_some));
+    assert!(fixture.network.0.lock().values().all(|target| target.put_count == 25));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_attempt_sends_only_the_fragments_below_a_fence() {
+    let (mut fixture, data, mut codeword) = (Fixture::new(4, 1, 1), create_data(4000), None);
+    let first = fixture.client.store_data(fixture.get_access(), Generation(1), &data, &mut codeword).await;
+    let second = fixture.client.store_data(fixture.get_access(), Generation(2), &data, &mut codeword).await;
+    assert_eq!((&second, fixture.count_puts()), (&first, 5));
+
+    let route = &mut fixture.groups[0].shards[list_shards(&first.unwrap())[2].0 as usize];
+    (route.sources, route.location, route.fence) = (vec![route.location], get_location(99), Generation(3));
+    let third =
+        fixture.client.store_data(fixture.get_access(), Generation(3), &data, &mut codeword).await.unwrap();
+    let stamps: Vec<_> = third.reference.fragments.iter().map(|placement| placement.stamp.0).collect();
+    assert_eq!((stamps, fixture.count_puts()), (vec![1, 1, 3, 1, 1], 6));
+    for slice in [second.unwrap(), third] {
+        assert_eq!(
+            fixture.client.verify_codeword(fixture.get_access(), &slice.reference).await,
+            Ok(Vec::new())
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fragment_with_other_bytes_is_found_and_rebuilt() {
+    for index in 0..6 {
+        let (fixture, data) = (Fixture::new(4, 2, 1), create_data(4003));
+        let slice = fixture.write_data(&data).await.unwrap();
+        let mut original = Bytes::new();
+        fixture.change_target(list_shards(&slice)[usize::from(index)], |target| {
+            let stored = target.fragments.values_mut().next().unwrap();
+            original = std::mem::replace(stored, vec![1; stored.len()].into());
+        });
+        let (client, access) = (&fixture.client, fixture.get_access());
+        assert_eq!(
+            client.verify_codeword(access, &slice.reference).await,
+            Ok(vec![(index, ReadError::Missing)])
+        );
+        assert_eq!(
+            client.rebuild_fragment(access, &slice.reference, index).await,
+            Ok(Payload::new(original))
+        );
+    }
+}

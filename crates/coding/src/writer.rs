@@ -1,0 +1,246 @@
+//! Stores a codeword on the least loaded shards of a group, and replaces a shard that fails or is late.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::OptionFuture;
+use futures::stream::FuturesUnordered;
+use stripefs_layout::{Generation, Geometry, ObjectId, ShardId};
+use stripefs_protocol::Payload;
+use stripefs_protocol::coding::{
+    CodewordId, CodingGroup, FragmentKey, FragmentPlacement, PutFragment, Reference, ReferenceSlice,
+    ShardRoute,
+};
+use stripefs_protocol::storage::StorageError;
+use stripefs_rpc::CallError;
+
+use crate::codec::encode_fragments;
+use crate::load::PendingTransfer;
+use crate::{ShardAccess, ShardClient};
+
+/// A write that fails in this many groups stays inline.
+const MAX_TRIED_GROUP_COUNT: usize = 2;
+
+/// One piece of a write, encoded for one object. It keeps its fragments, because a fence can void those that
+/// are stored.
+pub struct Codeword {
+    id: CodewordId,
+    object: ObjectId,
+    /// Identifies the group.
+    first_shard: ShardId,
+    geometry: Geometry,
+    length: u32,
+    fragments: Vec<Payload>,
+    placements: Vec<Option<FragmentPlacement>>,
+}
+
+impl Codeword {
+    /// Returns `None` unless every fragment is durable.
+    fn get_slice(&self) -> Option<ReferenceSlice> {
+        let fragments = self.placements.iter().copied().collect::<Option<_>>()?;
+        let reference = Reference {
+            codeword: self.id,
+            data_count: self.geometry.data_count,
+            length: self.length,
+            fragments,
+        };
+        Some(ReferenceSlice { reference: Arc::new(reference), range: 0..self.length })
+    }
+
+    fn is_placed_on(&self, shard: ShardId) -> bool {
+        self.placements.iter().flatten().any(|placement| placement.shard == shard)
+    }
+}
+
+/// Returns the code for `length` bytes in `group`, or `None` if they stay inline.
+fn choose_geometry(group: &CodingGroup, length: usize) -> Option<Geometry> {
+    let fragment_length = group.min_fragment_length.max(1) as usize;
+    // Rounding keeps the code of a write that the kernel has shortened by a few bytes.
+    let data_count = ((length + fragment_length / 8) / fragment_length).min(group.geometry.data_count.into());
+    (data_count >= 2 && !group.is_frozen)
+        .then_some(Geometry { data_count: data_count as u8, ..group.geometry })
+}
+
+fn get_first_shard(group: &CodingGroup) -> Option<ShardId> {
+    group.shards.first().map(|route| route.shard)
+}
+
+impl ShardClient {
+    /// Returns a reference to `data` that the object may take in the generation `stamp`, which is that of
+    /// `access.groups`. Returns `None` if the data must be written inline.
+    ///
+    /// Call this before **every** attempt of the mutation, with the same `codeword`, which starts as `None`. It
+    /// sends again only the fragments that a fence has voided since the previous call.
+    pub async fn store_data(
+        &self,
+        access: ShardAccess<'_>,
+        stamp: Generation,
+        data: &Bytes,
+        codeword: &mut Option<Codeword>,
+    ) -> Option<ReferenceSlice> {
+        let mut tried_groups = Vec::new();
+        codeword.take_if(|codeword| codeword.object != access.object);
+        while tried_groups.len() < MAX_TRIED_GROUP_COUNT {
+            let current = match codeword {
+                Some(current) => current,
+                None => codeword.insert(self.encode_data(access, data, &tried_groups)?),
+            };
+            let mut open_groups = access.groups.iter().filter(|group| !group.is_frozen);
+            if let Some(group) = open_groups.find(|group| get_first_shard(group) == Some(current.first_shard))
+                && let Some(slice) = self.store_fragments(access, group, stamp, current).await
+            {
+                return Some(slice);
+            }
+            tried_groups.extend(codeword.take().map(|failed| failed.first_shard));
+        }
+        None
+    }
+
+    /// Encodes `data` for the less loaded of two random groups that have enough usable shards.
+    fn encode_data(&self, access: ShardAccess, data: &Bytes, tried_groups: &[ShardId]) -> Option<Codeword> {
+        let start = (self.runtime.get_random() as usize).checked_rem(access.groups.len())?;
+        let (before, after) = access.groups.split_at(start);
+        let rate_group = |group| {
+            let first_shard = get_first_shard(group).filter(|shard| !tried_groups.contains(shard))?;
+            let geometry = choose_geometry(group, data.len())?;
+            // A write ends with its slowest fragment.
+            let (queued_bytes, _) = *self.rank_shards(group).get(geometry.get_fragment_count() - 1)?;
+            Some((queued_bytes, first_shard, geometry))
+        };
+        let choices = after.iter().chain(before).filter_map(rate_group).take(2);
+        let (_, first_shard, geometry) = choices.min_by_key(|choice| choice.0)?;
+        let fragments: Vec<_> = encode_fragments(data, geometry)?.into_iter().map(Payload::new).collect();
+        let id = u128::from(self.runtime.get_random()) << 64 | u128::from(self.runtime.get_random());
+        Some(Codeword {
+            id: CodewordId(id.to_le_bytes()),
+            object: access.object,
+            first_shard,
+            geometry,
+            length: data.len().try_into().ok()?,
+            placements: vec![None; fragments.len()],
+            fragments,
+        })
+    }
+
+    /// Returns the usable shards with their queued bytes, the least loaded first.
+    fn rank_shards<'a>(&self, group: &'a CodingGroup) -> Vec<(u64, &'a ShardRoute)> {
+        let (loads, now) = (self.loads.lock(), self.runtime.get_boot_time());
+        let ranks = group.shards.iter().map(|route| (loads.get_rank(route, now), route));
+        let mut shards: Vec<_> = ranks
+            .filter(|(rank, _)| !rank.is_avoided)
+            .map(|(rank, route)| (rank.queued_bytes, route))
+            .collect();
+        // Equally loaded shards take turns, so that each gets data and parity alike.
+        let rotation = (self.runtime.get_random() as usize).checked_rem(shards.len()).unwrap_or(0);
+        shards.rotate_left(rotation);
+        shards.sort_by_key(|(queued_bytes, _)| *queued_bytes);
+        shards
+    }
+
+    async fn store_fragments(
+        &self,
+        access: ShardAccess<'_>,
+        group: &CodingGroup,
+        stamp: Generation,
+        codeword: &mut Codeword,
+    ) -> Option<ReferenceSlice> {
+        for placement in &mut codeword.placements {
+            placement.take_if(|placement| {
+                !group
+                    .shards
+                    .iter()
+                    .any(|route| route.shard == placement.shard && route.fence <= placement.stamp)
+            });
+        }
+        let mut unused: Vec<_> = self.rank_shards(group).into_iter().rev().map(|(_, route)| route).collect();
+        unused.retain(|route| !codeword.is_placed_on(route.shard));
+        let missing: Vec<_> =
+            (0..codeword.fragments.len()).filter(|&index| codeword.placements[index].is_none()).collect();
+        if unused.len() < missing.len() {
+            return None;
+        }
+        let (start_time, mut calls) = (self.runtime.get_boot_time(), FuturesUnordered::new());
+        // Each running call's fragment index and shard, the oldest first.
+        let mut running = Vec::new();
+        let (mut unsent, mut typical_latency, mut hedge_time) = (missing, None::<Duration>, start_time);
+        loop {
+            for index in unsent.drain(..) {
+                let route = unused.pop()?;
+                running.push((index, route));
+                let key =
+                    FragmentKey { object: codeword.object, codeword: codeword.id, index: index as u8, stamp };
+                let put = self.put_fragment(access, route, key, codeword.fragments[index].clone());
+                calls.push(async move { (index, route.shard, put.await) });
+            }
+            let stored_count = codeword.placements.iter().flatten().count();
+            if stored_count == codeword.placements.len() {
+                return codeword.get_slice();
+            }
+            let now = self.runtime.get_boot_time();
+            // Only the others' speed tells a slow shard from a saturated cluster.
+            if 2 * stored_count > codeword.placements.len() && now > start_time {
+                typical_latency.get_or_insert(now - start_time);
+            }
+            let size = codeword.fragments[0].data.len() as u64;
+            // Without a spare, a hedge writes the whole codeword again.
+            let size = if unused.is_empty() { size * codeword.fragments.len() as u64 } else { size };
+            let hedge = typical_latency.map(|typical| self.wait_for_hedge(typical, now - hedge_time, size));
+            tokio::select! {
+                biased;
+                Some((index, shard, is_stored)) = calls.next() => {
+                    running.retain(|(_, route)| route.shard != shard);
+                    if codeword.placements[index].is_some() {
+                        continue;
+                    } else if is_stored {
+                        let checksum = codeword.fragments[index].checksum;
+                        codeword.placements[index] = Some(FragmentPlacement { shard, stamp, checksum });
+                    } else if running.iter().all(|(other, _)| *other != index) {
+                        unsent.push(index);
+                    }
+                }
+                Some(()) = OptionFuture::from(hedge) => {
+                    let position = running.iter().position(|(index, _)| codeword.placements[*index].is_none())?;
+                    let (index, route) = running.remove(position);
+                    hedge_time = self.runtime.get_boot_time();
+                    self.loads.lock().record_failure(route.location.target, hedge_time);
+                    running.push((index, route));
+                    unsent.push(index);
+                }
+            }
+        }
+    }
+
+    /// Sends the fragment before it returns. The result is whether the fragment is durable.
+    fn put_fragment(
+        &self,
+        access: ShardAccess,
+        route: &ShardRoute,
+        key: FragmentKey,
+        data: Payload,
+    ) -> impl Future<Output = bool> + use<'_> {
+        let (location, size) = (route.location, data.data.len() as u64);
+        let transfer = PendingTransfer::new(self, location.target, size);
+        let call =
+            PutFragment { location, capability: access.capability, priority: access.priority, key, data };
+        let reply = self.transport.call(location.address, access.get_lane(self.runtime.get_random()), call);
+        async move {
+            let result = reply.await;
+            drop(transfer);
+            let (mut loads, now) = (self.loads.lock(), self.runtime.get_boot_time());
+            match result {
+                Ok(report) => {
+                    loads.record_success(location.target, size);
+                    loads.record_report(location.target, report, now);
+                }
+                // The layout is outdated or the shard is new, which says nothing about the target.
+                Err(CallError::Service(
+                    StorageError::FragmentFenced { .. } | StorageError::MissingReplica(_),
+                )) => {}
+                Err(_) => loads.record_failure(location.target, now),
+            }
+            result.is_ok()
+        }
+    }
+}
