@@ -85,7 +85,7 @@ pub(crate) fn assemble_read<D>(
     })
 }
 
-fn assemble_payload<D>(
+pub(crate) fn assemble_payload<D>(
     range: Range<u64>,
     runs: impl Iterator<Item = Result<Run<D>, StoreError>>,
     mut append_data: impl FnMut(&Run<D>, &D, &mut Vec<u8>) -> Result<(), StoreError>,

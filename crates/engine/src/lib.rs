@@ -4,8 +4,10 @@ mod assembly;
 mod disk;
 mod extent_map;
 mod memory;
+mod shard;
 mod store;
 
 pub use disk::{DiskOptions, DiskStore, OpenError};
 pub use memory::MemoryStore;
+pub use shard::{FragmentWriter, ShardChange, ShardInfo, StoredFragment};
 pub use store::*;

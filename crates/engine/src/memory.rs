@@ -9,19 +9,25 @@ use std::{io, mem};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use stripefs_layout::{ReplicaId, Sequence, intersect_ranges};
+use stripefs_layout::{ObjectId, ReplicaId, Sequence, intersect_ranges};
+use stripefs_protocol::coding::FragmentKey;
 use stripefs_protocol::history::{Data, Extent, Mutation};
 use stripefs_protocol::metadata::{DiskHealth, DiskIdentity, DiskLabel, TargetUsage};
+use stripefs_protocol::object::ObjectIdentity;
 use stripefs_protocol::storage::StoredReplica;
 use stripefs_protocol::{Payload, VersionSet};
 use stripefs_replication::{Record, ReplicaState};
 
 use crate::assembly::{
-    ReadState, assemble_read, build_replica_info, clip_read_range, collect_extents, collect_mapped_ranges,
-    load_tail,
+    ReadState, assemble_payload, assemble_read, build_replica_info, clip_read_range, collect_extents,
+    collect_mapped_ranges, load_tail,
 };
 use crate::extent_map::{ExtentMap, Run};
-use crate::{Change, Completion, MappedRange, ReadOutput, ReplicaInfo, Store, StoreError};
+use crate::shard::{ShardState, build_replica_identity, get_key_range, locate_fragment_range};
+use crate::{
+    Change, Completion, MappedRange, ReadOutput, ReplicaInfo, ShardChange, ShardInfo, Store, StoreError,
+    StoredFragment,
+};
 
 const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
 
@@ -47,14 +53,26 @@ fn append_data(run: &Run<StoredBytes>, data: &StoredBytes, buffer: &mut Vec<u8>)
 }
 
 #[derive(Clone)]
+struct Shard {
+    state: ShardState,
+    fragments: BTreeMap<FragmentKey, Range<u64>>,
+}
+
+#[derive(Clone)]
 struct Replica {
     state: ReplicaState<StoredBytes>,
     extents: ExtentMap<StoredBytes>,
     stored_bytes: u64,
     owned_bytes: u64,
+    shard: Option<Shard>,
 }
 
 impl Replica {
+    fn new(identity: ObjectIdentity, shard: Option<Shard>) -> Self {
+        let (state, extents) = (ReplicaState::new(identity), ExtentMap::default());
+        Self { state, extents, stored_bytes: 0, owned_bytes: 0, shard }
+    }
+
     fn apply_record(&mut self, record: Record) {
         let Ok(record) = record.map_data(|payload: Payload| {
             Ok::<_, Infallible>(StoredBytes { bytes: payload.data, is_corrupt: payload.is_damaged })
@@ -104,18 +122,32 @@ impl Replicas {
     fn apply_change(&mut self, id: ReplicaId, change: Change) -> Result<(), StoreError> {
         match change {
             Change::Create(identity) => {
-                self.0.entry(id).or_insert_with(|| Replica {
-                    state: ReplicaState::new(identity),
-                    extents: ExtentMap::default(),
-                    stored_bytes: 0,
-                    owned_bytes: 0,
-                });
+                self.0.entry(id).or_insert_with(|| Replica::new(identity, None));
             }
             Change::Apply(record) => {
                 self.0.get_mut(&id).ok_or(StoreError::MissingReplica(id))?.apply_record(record);
             }
             Change::Delete => drop(self.0.remove(&id)),
+            Change::Shard(change) => self.apply_shard_change(id, change)?,
         }
+        Ok(())
+    }
+
+    fn apply_shard_change(&mut self, id: ReplicaId, change: ShardChange) -> Result<(), StoreError> {
+        if let ShardChange::Create(identity) = change {
+            let shard = Shard { state: ShardState::new(identity), fragments: BTreeMap::new() };
+            self.0.entry(id).or_insert_with(|| Replica::new(build_replica_identity(identity), Some(shard)));
+        }
+        let replica = self.0.get_mut(&id).ok_or(StoreError::MissingReplica(id))?;
+        let Shard { state, fragments } = replica.shard.as_mut().ok_or(StoreError::MissingReplica(id))?;
+        state.check_change(&change)?;
+        let Ok(record) = state.apply_change(change, |key, offsets| {
+            Ok::<_, Infallible>(match offsets {
+                Some(offsets) => fragments.insert(key, offsets),
+                None => fragments.remove(&key),
+            })
+        });
+        replica.apply_record(record);
         Ok(())
     }
 
@@ -160,6 +192,11 @@ impl MemoryState {
     fn get_replica(&self, id: ReplicaId) -> Result<&Replica, StoreError> {
         self.check_health()?;
         self.visible.0.get(&id).ok_or(StoreError::MissingReplica(id))
+    }
+
+    fn get_shard(&self, id: ReplicaId) -> Result<(&Replica, &Shard), StoreError> {
+        let replica = self.get_replica(id)?;
+        Ok((replica, replica.shard.as_ref().ok_or(StoreError::MissingReplica(id))?))
     }
 }
 
@@ -260,7 +297,8 @@ impl MemoryStore {
     }
 
     /// Corrupts the committed data within `range` and the tail entries that overlap it, until they are
-    /// overwritten or imported again. Returns whether there was such data.
+    /// overwritten or imported again. Returns whether there was such data. For a shard, `range` is in the terms of
+    /// [`StoredFragment::offsets`].
     pub fn corrupt_range(&self, replica: ReplicaId, range: Range<u64>) -> bool {
         let mut state = self.0.lock();
         if let Some(replica) = state.durable.0.get_mut(&replica) {
@@ -328,6 +366,37 @@ impl Store for MemoryStore {
         let state = self.0.lock();
         let runs = state.get_replica(replica)?.extents.iterate_runs(range.clone()).map(Ok);
         collect_mapped_ranges(range.end, limit, runs)
+    }
+
+    fn get_shard_info(&self, replica: ReplicaId) -> Result<ShardInfo, StoreError> {
+        let state = self.0.lock();
+        let (replica, shard) = state.get_shard(replica)?;
+        Ok(shard.state.get_info(replica.stored_bytes))
+    }
+
+    fn read_fragment(
+        &self,
+        replica: ReplicaId,
+        key: FragmentKey,
+        range: Range<u32>,
+    ) -> Result<Payload, StoreError> {
+        let state = self.0.lock();
+        let (replica, shard) = state.get_shard(replica)?;
+        let offsets =
+            locate_fragment_range(shard.fragments.get(&key).ok_or(StoreError::MissingFragment)?, &range);
+        assemble_payload(offsets.clone(), replica.extents.iterate_runs(offsets).map(Ok), append_data)
+    }
+
+    fn list_fragments(
+        &self,
+        replica: ReplicaId,
+        object: Option<ObjectId>,
+        after: Option<FragmentKey>,
+        limit: usize,
+    ) -> Result<Vec<StoredFragment>, StoreError> {
+        let state = self.0.lock();
+        let fragments = state.get_shard(replica)?.1.fragments.range(get_key_range(object, after)).take(limit);
+        Ok(fragments.map(|(&key, offsets)| StoredFragment { key, offsets: offsets.clone() }).collect())
     }
 
     fn list_replicas(

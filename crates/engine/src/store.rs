@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use stripefs_layout::{Generation, ReplicaId, Sequence};
+use stripefs_layout::{FileId, Generation, ObjectId, ReplicaId, Sequence};
+use stripefs_protocol::coding::FragmentKey;
 use stripefs_protocol::history::{CommittedPrefix, Extent, ObjectAttributes};
 use stripefs_protocol::metadata::{DiskHealth, DiskIdentity, DiskLabel, TargetUsage};
 use stripefs_protocol::object::ObjectIdentity;
@@ -12,12 +13,20 @@ use stripefs_protocol::storage::StoredReplica;
 use stripefs_protocol::{Payload, VersionSet};
 use stripefs_replication::{Record, ReplicaState};
 
+use crate::{ShardChange, ShardInfo, StoredFragment};
+
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum StoreError {
     #[error("replica {0} does not exist")]
     MissingReplica(ReplicaId),
     #[error("bytes {range:?} of version {sequence} do not match their checksum")]
     Corrupt { range: Range<u64>, sequence: Sequence },
+    #[error("the shard does not hold the fragment")]
+    MissingFragment,
+    #[error("the fragment's stamp is below the shard's fence {fence}")]
+    FragmentFenced { fence: Generation },
+    #[error("the shard does not belong to file {file}")]
+    ForeignShard { file: FileId },
     #[error("the disk has failed: {0}")]
     Failed(Arc<std::io::Error>),
 }
@@ -28,8 +37,9 @@ pub enum Change {
     Create(ObjectIdentity),
     /// Fails with [`StoreError::MissingReplica`] if the replica does not exist.
     Apply(Record),
-    /// Does nothing if the replica does not exist.
+    /// Does nothing if the replica or shard does not exist.
     Delete,
+    Shard(ShardChange),
 }
 
 /// Called on any thread, with no lock of the store held, and never from within [`Store::submit_change`].
@@ -121,7 +131,29 @@ pub trait Store: Send + Sync + 'static {
         limit: usize,
     ) -> Result<(Vec<MappedRange>, u64), StoreError>;
 
-    /// Returns the first `limit` replicas with an ID above `after`. Reads the disk.
+    /// Fails with [`StoreError::MissingReplica`] for the replica of an object too. Reads the disk, unless the
+    /// shard was used recently.
+    fn get_shard_info(&self, replica: ReplicaId) -> Result<ShardInfo, StoreError>;
+
+    /// Returns the verified bytes `range` of a fragment, up to its end. Reads the disk.
+    fn read_fragment(
+        &self,
+        replica: ReplicaId,
+        key: FragmentKey,
+        range: Range<u32>,
+    ) -> Result<Payload, StoreError>;
+
+    /// Returns the first `limit` fragments with a key above `after`, of `object` or of all objects. Reads the disk.
+    fn list_fragments(
+        &self,
+        replica: ReplicaId,
+        object: Option<ObjectId>,
+        after: Option<FragmentKey>,
+        limit: usize,
+    ) -> Result<Vec<StoredFragment>, StoreError>;
+
+    /// Returns the first `limit` replicas with an ID above `after`. The identity of a shard has only its file.
+    /// Reads the disk.
     fn list_replicas(&self, after: Option<ReplicaId>, limit: usize)
     -> Result<Vec<StoredReplica>, StoreError>;
 

@@ -88,7 +88,7 @@ pub(crate) async fn scrub_range(target: &Arc<Target>, replica: ReplicaId, mut ra
             Err(StoreError::Failed(_)) if pace == Pace::Repair => {
                 return target.damage.add_range(replica, range);
             }
-            Err(StoreError::MissingReplica(_) | StoreError::Failed(_)) => return,
+            Err(_) => return,
         };
         grant.record_usage(size);
         range.start = end.max(range.start + 1);

@@ -122,6 +122,9 @@ impl Target {
         match error {
             StoreError::MissingReplica(replica) => StorageError::MissingReplica(replica),
             StoreError::Corrupt { range, .. } => StorageError::DataLost(range),
+            StoreError::MissingFragment => StorageError::MissingFragment,
+            StoreError::FragmentFenced { fence } => StorageError::FragmentFenced { fence },
+            StoreError::ForeignShard { .. } => StorageError::PermissionDenied,
             StoreError::Failed(_) => StorageError::TargetOffline(self.id),
         }
     }

@@ -4,6 +4,7 @@ mod damage;
 mod direct_reader;
 mod engine;
 mod files;
+mod fragments;
 mod huge_page;
 mod index;
 mod label;
@@ -23,11 +24,12 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{io, mem};
 
-use stripefs_layout::{ReplicaId, Sequence};
-use stripefs_protocol::VersionSet;
+use stripefs_layout::{ObjectId, ReplicaId, Sequence};
+use stripefs_protocol::coding::FragmentKey;
 use stripefs_protocol::history::Extent;
 use stripefs_protocol::metadata::{DiskHealth, DiskIdentity, DiskLabel, TargetUsage};
 use stripefs_protocol::storage::StoredReplica;
+use stripefs_protocol::{Payload, VersionSet};
 use stripefs_replication::ReplicaState;
 
 use self::engine::Engine;
@@ -42,7 +44,10 @@ use crate::assembly::{
     load_tail,
 };
 use crate::extent_map::Run;
-use crate::{Change, Completion, DamagedRanges, MappedRange, ReadOutput, ReplicaInfo, Store, StoreError};
+use crate::{
+    Change, Completion, DamagedRanges, MappedRange, ReadOutput, ReplicaInfo, ShardInfo, Store, StoreError,
+    StoredFragment,
+};
 
 const STALL_TIMEOUT: Duration = Duration::from_millis(2500);
 
@@ -178,6 +183,7 @@ impl Store for DiskStore {
             Change::Create(identity) => Operation::Create(identity),
             Change::Apply(record) => Operation::Apply(record),
             Change::Delete => Operation::Delete,
+            Change::Shard(change) => Operation::Shard(change),
         };
         let mut data_bytes = 0;
         let operation = operation.map_data(|payload| {
@@ -248,6 +254,29 @@ impl Store for DiskStore {
         limit: usize,
     ) -> Result<(Vec<MappedRange>, u64), StoreError> {
         collect_mapped_ranges(range.end, limit, self.engine.scan_runs(replica, range))
+    }
+
+    fn get_shard_info(&self, replica: ReplicaId) -> Result<ShardInfo, StoreError> {
+        self.engine.inspect_shard(replica, |replica, shard| shard.state.get_info(replica.row.stored_bytes))
+    }
+
+    fn read_fragment(
+        &self,
+        replica: ReplicaId,
+        key: FragmentKey,
+        range: Range<u32>,
+    ) -> Result<Payload, StoreError> {
+        self.engine.read_fragment(replica, key, range)
+    }
+
+    fn list_fragments(
+        &self,
+        replica: ReplicaId,
+        object: Option<ObjectId>,
+        after: Option<FragmentKey>,
+        limit: usize,
+    ) -> Result<Vec<StoredFragment>, StoreError> {
+        self.engine.list_fragments(replica, object, after, limit)
     }
 
     fn list_replicas(

@@ -8,9 +8,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefs_engine::{
-    Change, Completion, MappedRange, MemoryStore, ReadOutput, ReplicaInfo, Store, StoreError,
+    Change, Completion, MappedRange, MemoryStore, ReadOutput, ReplicaInfo, ShardInfo, Store, StoreError,
+    StoredFragment,
 };
-use stripefs_layout::{ReplicaId, Sequence};
+use stripefs_layout::{ObjectId, ReplicaId, Sequence};
+use stripefs_protocol::coding::FragmentKey;
 use stripefs_protocol::history::Extent;
 use stripefs_protocol::metadata::{DiskHealth, DiskIdentity, DiskLabel, TargetUsage};
 use stripefs_protocol::storage::StoredReplica;
@@ -196,6 +198,29 @@ impl Store for Disk {
         limit: usize,
     ) -> Result<(Vec<MappedRange>, u64), StoreError> {
         self.store.map_range(replica, range, limit)
+    }
+
+    fn get_shard_info(&self, replica: ReplicaId) -> Result<ShardInfo, StoreError> {
+        self.store.get_shard_info(replica)
+    }
+
+    fn read_fragment(
+        &self,
+        replica: ReplicaId,
+        key: FragmentKey,
+        range: Range<u32>,
+    ) -> Result<Payload, StoreError> {
+        self.store.read_fragment(replica, key, range)
+    }
+
+    fn list_fragments(
+        &self,
+        replica: ReplicaId,
+        object: Option<ObjectId>,
+        after: Option<FragmentKey>,
+        limit: usize,
+    ) -> Result<Vec<StoredFragment>, StoreError> {
+        self.store.list_fragments(replica, object, after, limit)
     }
 
     fn list_replicas(

@@ -25,7 +25,11 @@ pub struct Slot {
 impl Slot {
     pub fn load_replica(&mut self, index: &Index, id: ReplicaId) -> io::Result<&mut Option<Replica>> {
         if !self.is_loaded {
-            self.replica = index.get_snapshot().get_replica(id)?.map(Replica::from_row);
+            let index = index.get_snapshot();
+            self.replica = index.get_replica(id)?.map(Replica::from_row);
+            if let Some(replica) = &mut self.replica {
+                replica.shard = index.load_shard(replica.row.map_id)?;
+            }
             self.is_loaded = true;
         }
         Ok(&mut self.replica)

@@ -10,6 +10,7 @@ use stripefs_layout::ReplicaId;
 
 use super::ledger::IndexChanges;
 use super::replica::ReplicaRow;
+use super::shard::{FrozenShard, ShardTables};
 use super::{
     Checkpoint, DELETED_MAPS, EXTENTS, IndexSnapshot, IntoIoResult, OCCUPANCY, OWNERS, REPLICAS, SEGMENTS,
     commit_checkpoint, decode_row, encode_row, get_extent_keys, get_row,
@@ -19,7 +20,7 @@ use crate::disk::log::blob::Blob;
 use crate::disk::space::usage::{OccupancyKey, SegmentChange, SegmentUsage, UsageChanges};
 use crate::extent_map::{ExtentMap, Run};
 
-type FrozenReplica = (ReplicaId, Option<(Arc<ReplicaRow>, Arc<ExtentMap<Blob>>)>);
+type FrozenReplica = (ReplicaId, Option<(Arc<ReplicaRow>, Arc<ExtentMap<Blob>>, Option<FrozenShard>)>);
 
 pub struct IndexTables<'a> {
     replicas: Table<'a, u64, &'static [u8]>,
@@ -28,6 +29,7 @@ pub struct IndexTables<'a> {
     deleted_maps: Table<'a, u64, ()>,
     occupancy: Table<'a, OccupancyKey, ()>,
     owners: Table<'a, (u64, u64), &'static [u8]>,
+    shard_tables: ShardTables<'a>,
 }
 
 impl<'a> IndexTables<'a> {
@@ -39,6 +41,7 @@ impl<'a> IndexTables<'a> {
             deleted_maps: transaction.open_table(DELETED_MAPS).into_io_result()?,
             occupancy: transaction.open_table(OCCUPANCY).into_io_result()?,
             owners: transaction.open_table(OWNERS).into_io_result()?,
+            shard_tables: ShardTables::open_tables(transaction)?,
         })
     }
 
@@ -51,29 +54,40 @@ impl<'a> IndexTables<'a> {
         self.extents.insert((map_id, run.range.end), encode_row(run)?.as_slice()).into_io_result().map(drop)
     }
 
-    fn overwrite_runs(&mut self, map_id: u64, runs: &ExtentMap<Blob>) -> io::Result<()> {
+    fn overwrite_runs(
+        &mut self,
+        map_id: u64,
+        runs: &ExtentMap<Blob>,
+        keeps_tombstones: bool,
+    ) -> io::Result<()> {
         for run in runs.iterate_runs(0..u64::MAX) {
-            let mut offset = run.range.start;
+            let (mut offset, is_kept) = (run.range.start, keeps_tombstones || run.data.is_some());
             while offset < run.range.end
                 && let Some(old) = self.find_next_run(map_id, offset)?
                 && old.range.start < run.range.end
             {
                 // From `run.range.end` on, an insertion below replaces the row.
-                if old.range.end < run.range.end {
+                if old.range.end < run.range.end || !is_kept {
                     self.extents.remove((map_id, old.range.end)).into_io_result()?;
                 }
                 old.subtract_range(&run.range).try_for_each(|part| self.insert_run(map_id, &part))?;
                 offset = old.range.end;
             }
-            self.insert_run(map_id, &run)?;
+            if is_kept {
+                self.insert_run(map_id, &run)?;
+            }
         }
         Ok(())
     }
 
     fn write_replica(&mut self, (id, replica): &FrozenReplica) -> io::Result<()> {
-        let Some((row, runs)) = replica else { return self.replicas.remove(id.0).into_io_result().map(drop) };
+        let Some((row, runs, shard)) = replica else {
+            return self.replicas.remove(id.0).into_io_result().map(drop);
+        };
         self.replicas.insert(id.0, encode_row(row)?.as_slice()).into_io_result()?;
-        self.overwrite_runs(row.map_id, runs)
+        shard.iter().try_for_each(|shard| self.shard_tables.write_shard(row.map_id, shard))?;
+        // A shard never writes to the offsets of a deleted fragment again.
+        self.overwrite_runs(row.map_id, runs, shard.is_none())
     }
 
     /// Deletes the first `row_limit` rows of an extent map, deducts their number, and returns whether these were all.
@@ -97,7 +111,7 @@ impl<'a> IndexTables<'a> {
         if let Some(end) = last_end {
             self.extents.retain_in((map_id, 0)..=(map_id, end), |_, _| false).into_io_result()?;
         }
-        Ok(is_finished)
+        Ok(is_finished && self.shard_tables.delete_rows(map_id, row_limit)?)
     }
 
     /// Deletes up to `row_limit` rows of deleted replicas, and leaves the rest to later checkpoints.
@@ -110,7 +124,7 @@ impl<'a> IndexTables<'a> {
         let (usage, mut row_limit) = (&mut changes.usage, row_limit + changes.deleted_maps.len());
         let old_released_bytes = usage.released_bytes;
         for (map_id, runs) in &changes.deleted_maps {
-            self.overwrite_runs(*map_id, runs)?;
+            self.overwrite_runs(*map_id, runs, false)?;
             if !self.delete_rows(*map_id, &mut row_limit, usage)? {
                 self.deleted_maps.insert(map_id, ()).into_io_result()?;
                 totals.deleted_map_count += 1;
@@ -189,7 +203,11 @@ impl Engine {
             for (&id, slot) in &changes.slots {
                 let mut slot = slot.lock();
                 let replica = slot.load_replica(&self.index, id)?.as_mut();
-                replicas.push((id, replica.map(|replica| (replica.row.clone(), replica.freeze_runs()))));
+                let frozen = replica.map(|replica| {
+                    let shard = replica.shard.as_mut().map(|shard| shard.freeze_keys());
+                    (replica.row.clone(), replica.freeze_runs(), shard)
+                });
+                replicas.push((id, frozen));
             }
             self.unindexed_operation_count.store(0, Ordering::Relaxed);
             drop(ledger);

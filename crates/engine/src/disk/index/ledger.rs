@@ -12,12 +12,14 @@ use stripefs_replication::Record;
 use super::Checkpoint;
 use super::cache::SharedSlot;
 use super::replica::Replica;
-use crate::StoreError;
+use super::shard::Shard;
 use crate::disk::Engine;
 use crate::disk::log::batch::{Batch, Operation};
 use crate::disk::log::blob::Blob;
 use crate::disk::space::usage::UsageChanges;
 use crate::extent_map::ExtentMap;
+use crate::shard::{ShardState, build_replica_identity};
+use crate::{ShardChange, StoreError};
 
 /// What has changed since the last checkpoint started.
 #[derive(Default)]
@@ -64,33 +66,51 @@ fn record_blob_owners(replica: ReplicaId, operation: &Operation<Blob>, usage: &m
         Operation::Apply(Record::Fence(_) | Record::Commit(_) | Record::Resolve(_))
         | Operation::Create(_)
         | Operation::Delete
+        | Operation::Shard(_)
         | Operation::AdvanceCopies { .. } => {}
     }
 }
 
 impl Ledger {
-    /// Returns `Ok(false)` if the operation needs a replica that does not exist.
+    /// The inner error is the operation's result.
     fn apply_operation(
         &mut self,
         engine: &Engine,
         id: ReplicaId,
         operation: Operation<Blob>,
-    ) -> io::Result<bool> {
+    ) -> io::Result<Result<(), StoreError>> {
         let Self { totals, changes } = self;
         record_blob_owners(id, &operation, &mut changes.usage);
         changes.operation_count += match &operation {
             Operation::Apply(Record::Import { extents, .. }) => 1 + extents.len() as u64,
+            Operation::Shard(ShardChange::Delete(keys)) => 1 + keys.len() as u64,
             _ => 1,
         };
         let mut slot = changes.slots.entry(id).or_insert_with(|| engine.cache.get_slot(id)).lock();
         let replica = slot.load_replica(&engine.index, id)?;
         let index = engine.index.get_snapshot();
         let old_bytes = replica.as_ref().map_or(0, |replica| replica.row.stored_bytes);
+        let mut create_replica = |identity| {
+            totals.next_map_id += 1;
+            totals.replica_count += 1;
+            Replica::new(identity, totals.next_map_id - 1)
+        };
         match (operation, replica.as_mut()) {
-            (Operation::Create(identity), None) => {
-                *replica = Some(Replica::new(identity, totals.next_map_id));
-                totals.next_map_id += 1;
-                totals.replica_count += 1;
+            (Operation::Create(identity), None) => *replica = Some(create_replica(identity)),
+            (Operation::Shard(ShardChange::Create(identity)), None) => {
+                let replica = replica.insert(create_replica(build_replica_identity(identity)));
+                replica.shard = Some(Shard::new(ShardState::new(identity), replica.row.map_id));
+            }
+            (Operation::Shard(change), Some(replica)) => {
+                let Some(shard) = &mut replica.shard else { return Ok(Err(StoreError::MissingReplica(id))) };
+                if let Err(error) = shard.state.check_change(&change) {
+                    return Ok(Err(error));
+                }
+                if let ShardChange::Put { data, .. } = &change {
+                    changes.usage.record_blob(id, shard.state.get_next_offset(), data);
+                }
+                let record = shard.apply_change(&index, change)?;
+                replica.apply_record(&index, record, &mut changes.usage)?
             }
             (Operation::Delete, Some(_)) => {
                 let deleted = replica
@@ -117,18 +137,21 @@ impl Ledger {
                     );
                 }
             }
-            (Operation::Apply(_), None) => return Ok(false),
+            (Operation::Apply(_) | Operation::Shard(_), None) => {
+                return Ok(Err(StoreError::MissingReplica(id)));
+            }
             (Operation::Create(_), Some(_)) | (Operation::Delete | Operation::Relocate { .. }, None) => {}
         }
         totals.stored_bytes -= old_bytes;
         totals.stored_bytes += replica.as_ref().map_or(0, |replica| replica.row.stored_bytes);
-        Ok(true)
+        Ok(Ok(()))
     }
 
     fn apply_pending_commits(&mut self, engine: &Engine) -> io::Result<()> {
         let commits = engine.pending_commits.lock().clone();
         for (&id, &last) in &commits {
-            self.apply_operation(engine, id, Operation::Apply(Record::Commit(last)))?;
+            // The replica may have been deleted.
+            _ = self.apply_operation(engine, id, Operation::Apply(Record::Commit(last)))?;
         }
         // Removed only now, so that a reader that finds no pending commit sees its effect.
         engine.pending_commits.lock().retain(|id, last| commits.get(id) != Some(last));
@@ -165,11 +188,11 @@ impl Engine {
             (ledger.totals.counter, ledger.totals.position) = (batch.header.counter, batch.get_end());
             ledger.changes.log_bytes += batch.header.length;
             ledger.changes.usage.record_batch(batch.position.segment, &batch.header);
-            let results = batch.operations.into_iter().map(|(id, operation)| {
-                let is_applied = ledger.apply_operation(self, id, operation)?;
-                Ok(if is_applied { Ok(()) } else { Err(StoreError::MissingReplica(id)) })
-            });
-            results.collect()
+            batch
+                .operations
+                .into_iter()
+                .map(|(id, operation)| ledger.apply_operation(self, id, operation))
+                .collect()
         })
     }
 

@@ -5,6 +5,7 @@ pub(super) mod checkpoint;
 pub(super) mod ledger;
 pub(super) mod pages;
 pub(super) mod replica;
+pub(super) mod shard;
 mod upgrade;
 
 use std::io;
@@ -20,6 +21,7 @@ use stripefs_layout::ReplicaId;
 
 use self::pages::ChecksummedPages;
 use self::replica::ReplicaRow;
+use self::shard::ShardSnapshot;
 use self::upgrade::convert_old_index;
 use super::OpenError;
 use super::files::{Directory, File};
@@ -112,6 +114,7 @@ pub struct IndexSnapshot {
     segments: ReadOnlyTable<u64, &'static [u8]>,
     occupancy: ReadOnlyTable<OccupancyKey, ()>,
     owners: ReadOnlyTable<(u64, u64), &'static [u8]>,
+    shard_tables: Option<ShardSnapshot>,
 }
 
 impl IndexSnapshot {
@@ -125,6 +128,7 @@ impl IndexSnapshot {
             segments: transaction.open_table(SEGMENTS).into_io_result()?,
             occupancy: transaction.open_table(OCCUPANCY).into_io_result()?,
             owners: transaction.open_table(OWNERS).into_io_result()?,
+            shard_tables: ShardSnapshot::open_tables(&transaction)?,
         }))
     }
 

@@ -10,6 +10,7 @@ use stripefs_protocol::object::ObjectIdentity;
 use stripefs_replication::{Record, ReplicaState};
 
 use super::IndexSnapshot;
+use super::shard::Shard;
 use crate::disk::log::blob::Blob;
 use crate::disk::log::segments::LogPosition;
 use crate::disk::space::usage::UsageChanges;
@@ -35,6 +36,8 @@ pub struct Replica {
     frozen: Option<Arc<ExtentMap<Blob>>>,
     /// No run in the index ends after this offset, so a growing file needs no lookup there.
     indexed_end: u64,
+    /// `None` for the replica of an object.
+    pub shard: Option<Box<Shard>>,
 }
 
 /// Merges two ascending sequences of disjoint runs. `upper` hides the bytes of `lower`.
@@ -87,7 +90,13 @@ impl Replica {
     }
 
     pub fn from_row(row: ReplicaRow) -> Self {
-        Self { indexed_end: row.mapped_end, row: Arc::new(row), active: ExtentMap::default(), frozen: None }
+        Self {
+            indexed_end: row.mapped_end,
+            row: Arc::new(row),
+            active: ExtentMap::default(),
+            frozen: None,
+            shard: None,
+        }
     }
 
     /// Shortens `range` if it has more than `max_recent_count` runs in memory. `index` must be current.
@@ -116,6 +125,7 @@ impl Replica {
     /// Call this once the current index contains the frozen runs.
     pub fn drop_frozen_runs(&mut self) {
         self.frozen = None;
+        self.shard.iter_mut().for_each(|shard| shard.drop_frozen_keys());
     }
 
     /// Releases the tail, and returns the runs that are not yet frozen.

@@ -11,6 +11,7 @@ use stripefs_replication::Record;
 
 use super::blob::{Blob, compute_blob_size};
 use super::segments::LogPosition;
+use crate::ShardChange;
 use crate::disk::files::{Directory, File};
 
 /// No two batches share a sector, so a torn write cannot damage an earlier batch.
@@ -37,6 +38,7 @@ pub enum Operation<D> {
         allocated_bytes: u64,
         padding_bytes: u64,
     },
+    Shard(ShardChange<D>),
 }
 
 impl<D> Operation<D> {
@@ -48,6 +50,7 @@ impl<D> Operation<D> {
                 Operation::Apply(record)
             }
             Self::Delete => Operation::Delete,
+            Self::Shard(change) => Operation::Shard(change.map_data(convert)),
             Self::Relocate { source, origin, copy } => Operation::Relocate { source, origin, copy },
             Self::AdvanceCopies { end, allocated_bytes, padding_bytes } => {
                 Operation::AdvanceCopies { end, allocated_bytes, padding_bytes }
