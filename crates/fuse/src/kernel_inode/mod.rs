@@ -304,7 +304,8 @@ impl LockedRequest {
     pub(crate) async fn complete_change(&self, range: Range<u64>, extends: bool) {
         let end = if extends { range.end } else { 0 };
         self.inode.change_state(|state| state.record_allocation(end, self.start_version, Instant::now()));
-        self.inode.invalidate_pages(range).await;
+        // No update of the size ends before this request. After the reply, the kernel drops or zeroes `range` itself.
+        self.inode.run_unless_size_is_unknown(self.inode.invalidate_pages(range)).await;
     }
 
     /// Records a change after which the kernel's size is unknown.

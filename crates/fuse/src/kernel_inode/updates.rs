@@ -104,7 +104,10 @@ impl KernelInode {
 
     /// Returns `None` if the size becomes unknown before `notification` ends. A page read then waits for the next
     /// update, while `notification` may be waiting for that page.
-    async fn run_unless_size_is_unknown<T>(&self, notification: impl Future<Output = T>) -> Option<T> {
+    pub(super) async fn run_unless_size_is_unknown<T>(
+        &self,
+        notification: impl Future<Output = T>,
+    ) -> Option<T> {
         tokio::select! {
             biased;
             result = notification => Some(result),

@@ -9,7 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use libc::{EAGAIN, F_OFD_SETLK, F_OFD_SETLKW, F_RDLCK, F_SETLK, F_UNLCK, F_WRLCK};
-use rustix::fs::{FlockOperation, flock};
+use rustix::fs::{FallocateFlags, FlockOperation, flock};
 use rustix::process::{Pid, Signal, kill_process};
 use stripefs::configuration::Configuration;
 use stripefs::local::{ClusterOptions, Launcher, LocalCluster, NodeKind, NodeName};
@@ -381,6 +381,25 @@ fn kill_of_a_mount_during_an_invalidation_that_waits_for_a_read_leaves_no_caller
         wait_until("an invalidation is blocked", || find_thread_state(worker_id, "fuse-notify") == Some('D'));
         cluster.kill_node(MOUNT).unwrap();
         reader.handle.join().unwrap();
+    });
+}
+
+#[test]
+fn resent_hole_punch_and_page_read_do_not_wait_for_each_other() {
+    run_with_cluster("defaults", |cluster| {
+        let [file, read_file, punched_file] =
+            [0; 3].map(|mount_index| cluster.open_file(mount_index, "file"));
+        file.write_all_at(b"data", 0).unwrap();
+        let pause = pause_storage_servers(cluster);
+        let reader = spawn_blocked_thread(libc::SYS_sendfile, move || read_with_sendfile(&read_file, 0, 4));
+        let puncher = spawn_blocked_thread(libc::SYS_fallocate, move || {
+            rustix::fs::fallocate(&punched_file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, 2)
+        });
+        inject_fault(cluster, KILL);
+        drop(pause);
+        wait_until("both calls return", || puncher.handle.is_finished() && reader.handle.is_finished());
+        puncher.handle.join().unwrap().unwrap();
+        assert_eq!(read_with_sendfile(&file, 0, 4), b"\0\0ta");
     });
 }
 
