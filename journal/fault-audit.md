@@ -174,6 +174,68 @@ that combination to the rounds with several faults, which still check its answer
 fault under both rules, so it costs no coverage. The added requirement is weak: with the scrub disabled, 11 of 8,000 seeds failed,
 all in the older convergence check and none in it.
 
+## Page leases and the supervisor
+
+**Not clean at 49c38b6**, the last commit audited. No run lost, corrupted or repeated an acknowledged write. But the kernel's cache
+still gave rare old sizes and bytes, one deadlock remained, and stalls passed 5 s.
+
+The scenarios `pages`, `mapped` and `append-flag` are new. On 5b332e5 they found 25 violations in 10 s: old bytes, zeros, old sizes and `EAGAIN`.
+All runs used development builds on one machine with 32 cores, which builds kept at a load average of 45 to 140. Without a fault most runs' slowest call took
+under 0.7 s, and the stalls cluster at the page lease's 3.5 s, so CPU starvation does not explain them. The figures are no benchmark.
+
+| Run | Code | Faults | Calls | Findings |
+|---|---|---|---|---|
+| 23 | e9fad53 | 30 s, 7 of workers | 0.1 million | 18, 19, 20 |
+| 24 | ffcae46 | 6 min, 44 of all kinds, disk images | 0.8 million | 18 to 25 |
+| 25 | ffcae46 | 3 min, 26, most of mounts | 0.5 million | 18 to 21, 25 |
+| 26 | 24e8147 | 2 min, 18 of the leader | 0.4 million | 18, 19, 22 |
+| 27, 28 | 24e8147, c690ded | 2 min each, 11 pauses of a mount or all storage servers | 0.4 million | 18, 19, 21 to 24 |
+| 29 | c690ded | 2 min, 32 of workers | 0.5 million | 18, 19, 20, 26 |
+| 30 | 49c38b6 | As run 24 | 0.9 million | 21, 25, 26 |
+| 31 | 49c38b6 | As run 29; it stopped after 20 faults | 0.4 million | 20, 27, 28 |
+| 32 | 49c38b6 | 200 s, 23 pauses and leader kills | 0.4 million | 29 |
+| 33 | 49c38b6 | 150 s, 26 kills and pauses, saturation | 0.5 million | 25, 30 |
+
+| | Finding | At 49c38b6 |
+|---|---|---|
+| 18 | A plain AIO overwrite failed with `EAGAIN`, as a possible `RWF_APPEND`. We first blamed the worker's restart; it needed no fault. | Not seen |
+| 19 | An asynchronous read found the end of the file below bytes that its own mount had returned. Across mounts this is now a stated limit. | Not seen |
+| 20 | Every replacement of a worker stalled other mounts for 3.5 s, until its leases expired. | Median 0.8 to 1.4 s; a few still take 3.5 s |
+| 21 | After a remote truncate had returned, a mapping or `sendfile` showed bytes past the end, mostly during a local truncate. | Once |
+| 22 | `ftruncate` and `fallocate` hung until the worker was replaced. Their capability probe expired while it waited through a failover. | Not seen |
+| 23 | `open` hung after a pause of its mount, and a page read deadlocked with an invalidation. | Not seen |
+| 24 | Old bytes and old sizes, most just after an outage of all storage servers | Not seen |
+| 25 | A storage fault costs 3 to 4 s instead of 1 s, and a leader change 4.4 s while a dead session exists. | 5.3 s in a rolling restart, 6.2 s at a leader kill |
+| 26 | The kernel's size fell below a write that had returned on the same mount. | Once |
+| 27 | After a worker's replacement, a punch, a page read and invalidations waited for each other forever. | Once |
+| 28 | `sendfile` failed with `EIO` while another mount's worker was paused. | Once |
+| 29 | `sendfile` returned the new size, but zeros in place of a remote extension, on a page with local stores. | Once |
+| 30 | Four `open` calls waited 15.5 s, and ended 6 s after a killed mount's session expired. The cause is unknown. | Once |
+
+Run 31 also reported a hole of 160 bytes in an acknowledged write. The punch of finding 27 was on that file, and is the likely cause: a call that never
+returns is not in the history.
+
+The harness had three faults of its own:
+- An outage excused the whole wait of any call that overlapped it, so a truncate that had already hung for 35 s passed. The time before an outage now counts.
+- It repeated the rest of a soft mount's short write, and then rejected the error with which `fsync` rightly reported the failed request. It now reopens the file.
+- `names` called `fstat` on a descriptor of a mount that had been killed 3 s earlier.
+
+`pause-mount` and `kill-mount` hit the supervisor too, so nothing can invalidate that kernel's pages. Its cached reads are counted, not checked: up to 1,915 in a run.
+
+## Review of the tests that changed from 5b332e5 to c690ded
+
+| Test | Verdict |
+|---|---|
+| An unreadable sector, buffered and direct | **Looser in one figure:** it may cost two blocks instead of one, because the engine now gives up the sector's whole page. Stricter otherwise: all other bytes are verified, and failing reads are counted. |
+| A corrupt tail entry | As strict. Corrupt bytes must still never be read, and the damage must now be one block. |
+| A flipped bit in the index | As strict. The offsets follow the new layout, and include the checksum tables. |
+| Simulator: a crashed client's write | **Looser than needed:** after one client's slow link, every client's write may land for 64 s instead of 4 s. |
+| Simulator: names | **Looser than needed:** a replaced file's attributes are accepted without the documented limit of 5 s. |
+| Simulator: an append's overflow | Looser: it may be split at the bounds of any concurrent change. Stricter: it must be whole, and overwrite nothing. |
+| `only_offsets_from_an_inflated_size_append` | **Deleted**, although writes at such a position are still documented to append. |
+| Read-only write sets, low-space rebalancing, the inflation of the size | The expectations follow intended changes of behaviour. |
+| The mount's other tests, the simulator's rollbacks and permitted errors | As strict or stricter |
+
 ## Not covered
 
 The harness checks durability, freshness, atomicity, the content after migrations, leaks, stalls, errors and recovery directly. It does not check
@@ -181,7 +243,7 @@ these promises, or only in part:
 
 | Promise | Gap | Other coverage |
 |---|---|---|
-| The kernel's cache: `mmap`, `sendfile`, `copy_file_range`, AIO, `io_uring`, `O_DIRECT`, `RWF_APPEND`, `lseek` | The workload makes none of these calls. | Mount tests, without server faults |
+| The kernel's cache: `copy_file_range`, `lseek`, `io_uring` at the file position, mappings on a soft mount, mounts that cannot inspect their callers | The workload makes none of these calls. | Mount tests, without server faults |
 | Permissions, extended attributes, links, times, byte-range and open file description locks | Likewise. It takes whole-file locks and changes modes. | Mount tests |
 | Fresh names | The calls on a directory are sequential, except for the race for `O_EXCL`. | Mount tests, the simulator |
 | Freshness and atomicity between machines | Only `exchange` and `locks`; linearizability is checked among one machine's mounts. A client that loses power is not checked. | The simulator |

@@ -121,6 +121,7 @@ fn compare_names(worker: &mut Worker, fills_caches: bool) -> CallResult {
         }) {
             0 | 1 => {
                 let content = worker.workload.allocate_number().to_string();
+                let generation = worker.get_generation(mount_index);
                 let file =
                     worker.call_on_mount(mount_index, "creat", |root| File::create(get_path(root, &name)))?;
                 let writer_index = worker.choose_mount();
@@ -133,6 +134,7 @@ fn compare_names(worker: &mut Worker, fills_caches: bool) -> CallResult {
                         .open(get_path(root, &name))?
                         .write_all_at(content.as_bytes(), 0)
                 })?;
+                worker.check_generation(mount_index, generation)?;
                 let size = worker.call_on_mount(mount_index, "fstat", |_| file.metadata())?.len();
                 let is_correct = size == content.len() as u64;
                 model.insert(name.clone(), content);

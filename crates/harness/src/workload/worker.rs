@@ -227,10 +227,13 @@ impl<'a> Worker<'a> {
         self.record_call(self.get_subject(handle)?, || call(&handle.descriptor), |_| operation)
     }
 
+    pub fn get_generation(&self, mount_index: usize) -> u32 {
+        self.workload.mounts[mount_index].generation.load(Ordering::Relaxed)
+    }
+
     /// Fails if the mount has been killed since it had `generation`.
-    fn check_generation(&self, mount_index: usize, generation: u32) -> CallResult {
-        let is_current = self.workload.mounts[mount_index].generation.load(Ordering::Relaxed) == generation;
-        is_current.then_some(()).ok_or(CallFailed)
+    pub fn check_generation(&self, mount_index: usize, generation: u32) -> CallResult {
+        (self.get_generation(mount_index) == generation).then_some(()).ok_or(CallFailed)
     }
 
     fn get_subject(&self, handle: &Handle) -> CallResult<(usize, FileNumber)> {
@@ -248,7 +251,7 @@ impl<'a> Worker<'a> {
     ) -> CallResult {
         let hard_mount_count = self.workload.mounts.iter().filter(|mount| !mount.is_soft).count();
         let mount_index = mount_index % hard_mount_count.max(1);
-        let mount_generation = self.workload.mounts[mount_index].generation.load(Ordering::Relaxed);
+        let mount_generation = self.get_generation(mount_index);
         let caller = self.workload.idle_callers.lock().pop().expect("CALLER_COUNT is too small");
         let mut handle = CallerHandle { caller, mount_index, number: file.number, mount_generation };
         let result = self
@@ -350,7 +353,7 @@ impl<'a> Worker<'a> {
         flags: Option<i32>,
     ) -> CallResult<Handle> {
         let mount_index = mount_index % self.workload.mounts.len();
-        let mount_generation = self.workload.mounts[mount_index].generation.load(Ordering::Relaxed);
+        let mount_generation = self.get_generation(mount_index);
         let mut options = File::options();
         options.read(true).write(flags.is_some()).custom_flags(flags.unwrap_or(0));
         let descriptor =
