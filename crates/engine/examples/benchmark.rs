@@ -73,7 +73,7 @@ struct Arguments {
 
 fn create_write(sequence: u64, offset: u64, data: Payload) -> Change {
     let version = Version { epoch: Epoch(1), sequence: Sequence(sequence) };
-    let mutation = Mutation::Write { offset, data };
+    let mutation = Mutation::Write { offset, data: data.into() };
     Change::Apply(Record::Append(Entry { version, write_id: None, modification_time: None, mutation }))
 }
 

@@ -6,11 +6,13 @@
 use std::ops::Range;
 
 use stripefs_layout::{Generation, Sequence, intersect_ranges, subtract_ranges};
+use stripefs_protocol::coding::Content;
 use stripefs_protocol::history::{Data, Extent, ObjectAttributes};
 use stripefs_protocol::{Payload, VersionSet};
 use stripefs_replication::ReplicaState;
 
 use crate::extent_map::Run;
+use crate::stored_content::StoredContent;
 use crate::{MappedRange, ReadOutput, ReplicaInfo, StoreError};
 
 /// What an extent counts toward `max_bytes` apart from its data, which bounds a list of tombstones.
@@ -22,12 +24,14 @@ pub(crate) fn build_replica_info<D>(
     state: &ReplicaState<D>,
     stored_bytes: u64,
     owned_bytes: u64,
+    coded_bytes: u64,
 ) -> ReplicaInfo {
     ReplicaInfo {
         committed: state.get_committed_prefix(),
         attributes: state.committed.attributes.clone(),
         covered: state.covered.clone(),
         owned_bytes,
+        coded_bytes,
         stored_bytes,
     }
 }
@@ -62,20 +66,19 @@ impl ReadState {
 }
 
 /// `range` is clipped, and the state is from the same snapshot as `runs`.
-pub(crate) fn assemble_read<D>(
+pub(crate) fn assemble_read<D: Data + Clone>(
     range: Range<u64>,
     ReadState { size, sequence, generation, truncate_generation, backed_range, is_complete }: ReadState,
-    runs: impl Iterator<Item = Result<Run<D>, StoreError>>,
+    runs: &[Run<D>],
     append_data: impl FnMut(&Run<D>, &D, &mut Vec<u8>) -> Result<(), StoreError>,
 ) -> Result<ReadOutput, StoreError> {
     let backed_range = intersect_ranges(&range, &backed_range);
-    let mut mapped_ranges = Vec::new();
-    let runs = runs.inspect(|run| {
-        mapped_ranges.extend(run.iter().filter(|_| !backed_range.is_empty()).map(|run| run.range.clone()));
-    });
+    let mapped_ranges =
+        runs.iter().filter(|_| !backed_range.is_empty()).map(|run| run.range.clone()).collect();
     let data = assemble_payload(range, runs, append_data)?;
     Ok(ReadOutput {
         data,
+        references: runs.iter().filter_map(|run| Some((run.range.start, run.get_slice()?))).collect(),
         size,
         sequence,
         generation,
@@ -85,18 +88,27 @@ pub(crate) fn assemble_read<D>(
     })
 }
 
-pub(crate) fn assemble_payload<D>(
+/// Omits the bytes of references.
+pub(crate) fn assemble_payload<D: Data + Clone>(
     range: Range<u64>,
-    runs: impl Iterator<Item = Result<Run<D>, StoreError>>,
+    runs: &[Run<D>],
     mut append_data: impl FnMut(&Run<D>, &D, &mut Vec<u8>) -> Result<(), StoreError>,
 ) -> Result<Payload, StoreError> {
-    let length = (range.end - range.start) as usize;
-    let mut buffer = Vec::with_capacity(length + BUFFER_SLACK_BYTES);
+    let references = runs.iter().filter(|run| matches!(run.data, Some(StoredContent::Reference(_))));
+    let coded_bytes: u64 = references.map(|run| run.range.end - run.range.start).sum();
+    let length = (range.end - range.start - coded_bytes) as usize;
+    if length == 0 {
+        return Ok(Payload::new(Default::default()));
+    }
+    let (mut buffer, mut omitted_bytes) = (Vec::with_capacity(length + BUFFER_SLACK_BYTES), 0);
     for run in runs {
-        let run = run?;
-        if let Some(data) = &run.data {
-            buffer.resize((run.range.start - range.start) as usize, 0);
-            append_data(&run, data, &mut buffer)?;
+        match &run.data {
+            Some(StoredContent::Bytes(data)) => {
+                buffer.resize((run.range.start - range.start - omitted_bytes) as usize, 0);
+                append_data(run, data, &mut buffer)?;
+            }
+            Some(StoredContent::Reference(_)) => omitted_bytes += run.range.end - run.range.start,
+            None => {}
         }
     }
     buffer.resize(length, 0);
@@ -109,13 +121,18 @@ pub(crate) fn assemble_payload<D>(
 fn read_run<D: Data + Clone>(
     run: &Run<D>,
     append_data: impl FnMut(&Run<D>, &D, &mut Vec<u8>) -> Result<(), StoreError>,
-) -> Result<Payload, StoreError> {
-    assemble_payload(run.range.clone(), [Ok(run.clone())].into_iter(), append_data)
+) -> Result<Content, StoreError> {
+    match run.get_slice() {
+        Some(slice) => Ok(Content::Reference(slice)),
+        None => {
+            assemble_payload(run.range.clone(), std::slice::from_ref(run), append_data).map(Content::Bytes)
+        }
+    }
 }
 
-/// Replaces the references in the tail of `state` with verified data, or with a damaged payload.
+/// Replaces the locations in the tail of `state` with verified data, or with a damaged payload.
 pub(crate) fn load_tail<D: Data + Clone>(
-    state: ReplicaState<D>,
+    state: ReplicaState<StoredContent<D>>,
     mut append_data: impl FnMut(&Run<D>, &D, &mut Vec<u8>) -> Result<(), StoreError>,
 ) -> Result<ReplicaState, StoreError> {
     let extents = state.tail.iter().filter_map(|entry| entry.get_extent());
@@ -123,7 +140,9 @@ pub(crate) fn load_tail<D: Data + Clone>(
         .filter(|extent| extent.data.is_some())
         .map(Run::from_extent)
         .map(|run| match read_run(&run, &mut append_data) {
-            Err(StoreError::Corrupt { .. }) => Ok(Payload::new_damaged(run.get_data_length() as usize)),
+            Err(StoreError::Corrupt { .. }) => {
+                Ok(Payload::new_damaged(run.get_data_length() as usize).into())
+            }
             result => result,
         })
         .collect::<Result<Vec<_>, _>>()?;
@@ -147,14 +166,15 @@ pub(crate) fn collect_extents<D: Data + Clone>(
             continue;
         }
         // Only a run that exceeds `max_bytes` by itself is split, so that copies keep their extents whole.
-        if !extents.is_empty() && total_bytes.saturating_add(run.get_data_length()) > max_bytes {
+        let size = run.get_slice().map_or(run.get_data_length(), |slice| slice.get_encoded_size());
+        if !extents.is_empty() && total_bytes.saturating_add(size) > max_bytes {
             return Ok((extents, run.range.start));
         }
         let is_split = run.get_data_length() > max_bytes;
         if is_split {
             run.range.end = run.range.start + max_bytes;
         }
-        total_bytes += run.get_data_length() + EXTENT_OVERHEAD_BYTES;
+        total_bytes += size + EXTENT_OVERHEAD_BYTES;
         let data = run.data.is_some().then(|| read_run(&run, &mut append_data)).transpose()?;
         extents.push(Extent { sequence: run.sequence, is_fill: run.is_fill, range: run.range.clone(), data });
         if is_split {
@@ -164,7 +184,7 @@ pub(crate) fn collect_extents<D: Data + Clone>(
     Ok((extents, range_end))
 }
 
-pub(crate) fn collect_mapped_ranges<D>(
+pub(crate) fn collect_mapped_ranges<D: Data + Clone>(
     range_end: u64,
     limit: usize,
     runs: impl Iterator<Item = Result<Run<D>, StoreError>>,
@@ -175,7 +195,11 @@ pub(crate) fn collect_mapped_ranges<D>(
         if ranges.len() == limit {
             return Ok((ranges, run.range.start));
         }
-        ranges.push(MappedRange { range: run.range, is_tombstone: run.data.is_none() });
+        ranges.push(MappedRange {
+            reference: run.get_slice(),
+            range: run.range,
+            is_tombstone: run.data.is_none(),
+        });
     }
     Ok((ranges, range_end))
 }

@@ -6,10 +6,14 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{Sequence, Stripe, intersect_ranges};
+use stripefs_protocol::coding::ReferenceSlice;
 use stripefs_protocol::history::{Data, Extent};
 
+use crate::stored_content::{EncodedBytes, StoredContent};
+
 /// A contiguous part of an extent. All offsets are file offsets.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(bound = "D: EncodedBytes")]
 pub(crate) struct Run<D> {
     pub range: Range<u64>,
     pub sequence: Sequence,
@@ -17,11 +21,11 @@ pub(crate) struct Run<D> {
     /// The offset of the first byte of `data`, which is at or before `range.start`.
     pub origin: u64,
     /// `None` is a tombstone.
-    pub data: Option<D>,
+    pub data: Option<StoredContent<D>>,
 }
 
 impl<D: Data + Clone> Run<D> {
-    pub fn from_extent(Extent { sequence, is_fill, mut range, data }: Extent<D>) -> Self {
+    pub fn from_extent(Extent { sequence, is_fill, mut range, data }: Extent<StoredContent<D>>) -> Self {
         if let Some(data) = &data {
             range.end = range.end.min(range.start.saturating_add(data.get_length()));
         }
@@ -32,17 +36,35 @@ impl<D: Data + Clone> Run<D> {
         Self { range: intersect_ranges(&self.range, range), ..self.clone() }
     }
 
-    pub fn get_data_length(&self) -> u64 {
-        self.data.as_ref().map_or(0, |_| self.range.end.saturating_sub(self.range.start))
+    /// Returns `None` for a tombstone or a reference.
+    pub fn get_bytes(&self) -> Option<&D> {
+        self.data.as_ref()?.get_bytes()
     }
 
-    /// Returns `data` with the offsets in it of this run's bytes.
+    /// Returns the bytes that this run occupies on the disk, which a reference does not.
+    pub fn get_data_length(&self) -> u64 {
+        self.get_bytes().map_or(0, |_| self.range.end.saturating_sub(self.range.start))
+    }
+
+    /// Returns the offsets in `data` of this run's bytes.
+    fn get_data_offsets(&self) -> Range<u64> {
+        self.range.start - self.origin..self.range.end - self.origin
+    }
+
     pub fn get_data_part(&self) -> Option<(D, Range<u64>)> {
-        Some((self.data.clone()?, self.range.start - self.origin..self.range.end - self.origin))
+        Some((self.get_bytes()?.clone(), self.get_data_offsets()))
+    }
+
+    pub fn get_slice(&self) -> Option<ReferenceSlice> {
+        self.data.as_ref()?.select_slice(self.get_data_offsets())
     }
 
     pub fn count_owned_bytes(&self, stripe: &Stripe) -> u64 {
         self.data.as_ref().map_or(0, |_| stripe.count_owned_bytes(self.range.clone()))
+    }
+
+    pub fn count_coded_bytes(&self, stripe: &Stripe) -> u64 {
+        if self.get_bytes().is_some() { 0 } else { self.count_owned_bytes(stripe) }
     }
 
     /// Returns the parts of this run before and after `range`.
@@ -77,7 +99,7 @@ impl<D: Data + Clone> Run<D> {
 }
 
 /// Disjoint, non-empty runs. The key is the end offset, so one forward scan finds all overlaps.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct ExtentMap<D>(BTreeMap<u64, Run<D>>);
 
 impl<D> Default for ExtentMap<D> {

@@ -6,6 +6,7 @@ mod extent_map;
 mod memory;
 mod shard;
 mod store;
+mod stored_content;
 
 pub use disk::{DiskOptions, DiskStore, OpenError};
 pub use memory::MemoryStore;

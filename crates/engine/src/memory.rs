@@ -24,6 +24,7 @@ use crate::assembly::{
 };
 use crate::extent_map::{ExtentMap, Run};
 use crate::shard::{ShardState, build_replica_identity, get_key_range, locate_fragment_range};
+use crate::stored_content::{StoredContent, convert_record, wrap_bytes};
 use crate::{
     Change, Completion, MappedRange, ReadOutput, ReplicaInfo, ShardChange, ShardInfo, Store, StoreError,
     StoredFragment,
@@ -60,23 +61,24 @@ struct Shard {
 
 #[derive(Clone)]
 struct Replica {
-    state: ReplicaState<StoredBytes>,
+    state: ReplicaState<StoredContent<StoredBytes>>,
     extents: ExtentMap<StoredBytes>,
     stored_bytes: u64,
     owned_bytes: u64,
+    coded_bytes: u64,
     shard: Option<Shard>,
 }
 
 impl Replica {
     fn new(identity: ObjectIdentity, shard: Option<Shard>) -> Self {
         let (state, extents) = (ReplicaState::new(identity), ExtentMap::default());
-        Self { state, extents, stored_bytes: 0, owned_bytes: 0, shard }
+        Self { state, extents, stored_bytes: 0, owned_bytes: 0, coded_bytes: 0, shard }
     }
 
-    fn apply_record(&mut self, record: Record) {
-        let Ok(record) = record.map_data(|payload: Payload| {
-            Ok::<_, Infallible>(StoredBytes { bytes: payload.data, is_corrupt: payload.is_damaged })
-        });
+    fn apply_record(&mut self, record: Record<StoredContent<Payload>>) {
+        let store_payload =
+            |payload: Payload| StoredBytes { bytes: payload.data, is_corrupt: payload.is_damaged };
+        let Ok(record) = record.map_data(|content| Ok::<_, Infallible>(content.map_bytes(store_payload)));
         let stripe = self.state.identity.stripe;
         self.state.apply_record(record, |extent| {
             let run = Run::from_extent(extent);
@@ -84,10 +86,12 @@ impl Replica {
             let Ok(parts) = run.select_visible_parts(existing, |old| {
                 self.stored_bytes -= old.get_data_length();
                 self.owned_bytes -= old.count_owned_bytes(&stripe);
+                self.coded_bytes -= old.count_coded_bytes(&stripe);
             });
             for part in parts {
                 self.stored_bytes += part.get_data_length();
                 self.owned_bytes += part.count_owned_bytes(&stripe);
+                self.coded_bytes += part.count_coded_bytes(&stripe);
                 self.extents.overwrite_run(part);
             }
         });
@@ -96,7 +100,7 @@ impl Replica {
     fn corrupt_range(&mut self, range: &Range<u64>) -> bool {
         let mut has_data = false;
         for mut run in self.extents.iterate_runs(range.clone()).collect::<Vec<_>>() {
-            if let Some(data) = &mut run.data {
+            if let Some(StoredContent::Bytes(data)) = &mut run.data {
                 (data.is_corrupt, has_data) = (true, true);
                 self.extents.overwrite_run(run);
             }
@@ -106,6 +110,7 @@ impl Replica {
             | Mutation::Fill { offset, data }
             | Mutation::Append { offset, data, .. }
             | Mutation::CopyOverflow { offset, data } = &mut entry.mutation
+                && let StoredContent::Bytes(data) = data
                 && !intersect_ranges(range, &(*offset..offset.saturating_add(data.get_length()))).is_empty()
             {
                 (data.is_corrupt, has_data) = (true, true);
@@ -125,7 +130,10 @@ impl Replicas {
                 self.0.entry(id).or_insert_with(|| Replica::new(identity, None));
             }
             Change::Apply(record) => {
-                self.0.get_mut(&id).ok_or(StoreError::MissingReplica(id))?.apply_record(record);
+                self.0
+                    .get_mut(&id)
+                    .ok_or(StoreError::MissingReplica(id))?
+                    .apply_record(convert_record(record));
             }
             Change::Delete => drop(self.0.remove(&id)),
             Change::Shard(change) => self.apply_shard_change(id, change)?,
@@ -147,7 +155,7 @@ impl Replicas {
                 None => fragments.remove(&key),
             })
         });
-        replica.apply_record(record);
+        replica.apply_record(wrap_bytes(record));
         Ok(())
     }
 
@@ -333,7 +341,7 @@ impl Store for MemoryStore {
     fn get_replica_info(&self, replica: ReplicaId) -> Result<ReplicaInfo, StoreError> {
         let state = self.0.lock();
         let replica = state.get_replica(replica)?;
-        Ok(build_replica_info(&replica.state, replica.stored_bytes, replica.owned_bytes))
+        Ok(build_replica_info(&replica.state, replica.stored_bytes, replica.owned_bytes, replica.coded_bytes))
     }
 
     fn read_range(&self, replica: ReplicaId, range: Range<u64>) -> Result<ReadOutput, StoreError> {
@@ -341,8 +349,8 @@ impl Store for MemoryStore {
         let replica = state.get_replica(replica)?;
         let attributes = &replica.state.committed.attributes;
         let range = clip_read_range(range, attributes);
-        let runs = replica.extents.iterate_runs(range.clone()).map(Ok);
-        assemble_read(range, ReadState::new(&replica.state), runs, append_data)
+        let runs: Vec<_> = replica.extents.iterate_runs(range.clone()).collect();
+        assemble_read(range, ReadState::new(&replica.state), &runs, append_data)
     }
 
     fn read_extents(
@@ -384,7 +392,8 @@ impl Store for MemoryStore {
         let (replica, shard) = state.get_shard(replica)?;
         let offsets =
             locate_fragment_range(shard.fragments.get(&key).ok_or(StoreError::MissingFragment)?, &range);
-        assemble_payload(offsets.clone(), replica.extents.iterate_runs(offsets).map(Ok), append_data)
+        let runs: Vec<_> = replica.extents.iterate_runs(offsets.clone()).collect();
+        assemble_payload(offsets, &runs, append_data)
     }
 
     fn list_fragments(

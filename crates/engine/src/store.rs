@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use stripefs_layout::{FileId, Generation, ObjectId, ReplicaId, Sequence};
 use stripefs_protocol::coding::FragmentKey;
+use stripefs_protocol::coding::ReferenceSlice;
 use stripefs_protocol::history::{CommittedPrefix, Extent, ObjectAttributes};
 use stripefs_protocol::metadata::{DiskHealth, DiskIdentity, DiskLabel, TargetUsage};
 use stripefs_protocol::object::ObjectIdentity;
@@ -51,16 +52,22 @@ pub struct ReplicaInfo {
     pub committed: CommittedPrefix,
     pub attributes: ObjectAttributes,
     pub covered: VersionSet,
+    /// The file data on this disk, which excludes the bytes of references.
     pub stored_bytes: u64,
-    /// The part of `stored_bytes` within the object's stripe. The rest is the overflow of appends.
+    /// The file data within the object's stripe, with the bytes of references and without the overflow of appends.
     pub owned_bytes: u64,
+    /// The part of `owned_bytes` that references hold.
+    pub coded_bytes: u64,
 }
 
 /// One atomic snapshot of a range.
 #[derive(Clone, Debug)]
 pub struct ReadOutput {
-    /// The range up to `size` or the object's `append_end`, whichever is greater, with zeros in holes.
+    /// The range up to `size` or the object's `append_end`, whichever is greater, with zeros in holes, and without
+    /// the bytes of `references`.
     pub data: Payload,
+    /// By file offset.
+    pub references: Vec<(u64, ReferenceSlice)>,
     pub size: u64,
     /// The last committed sequence.
     pub sequence: Sequence,
@@ -78,6 +85,7 @@ pub struct ReadOutput {
 pub struct MappedRange {
     pub range: Range<u64>,
     pub is_tombstone: bool,
+    pub reference: Option<ReferenceSlice>,
 }
 
 /// For each replica, one range that covers all bytes that are known to be damaged.
@@ -113,7 +121,7 @@ pub trait Store: Send + Sync + 'static {
     fn read_range(&self, replica: ReplicaId, range: Range<u64>) -> Result<ReadOutput, StoreError>;
 
     /// Returns the first verified extents within `range` whose sequence is in `versions`, with about
-    /// `max_bytes` of data, and the offset up to which the list is complete. Reads the disk.
+    /// `max_bytes` of encoded content, and the offset up to which the list is complete. Reads the disk.
     fn read_extents(
         &self,
         replica: ReplicaId,

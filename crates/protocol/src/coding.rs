@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{Epoch, FileId, Generation, Geometry, ObjectId, ShardId};
 
+pub use crate::content::{Content, list_inline_ranges};
 use crate::metadata::Route;
 use crate::object::ReplicaLocation;
 use crate::storage::{CopyPriority, ObjectAccess};

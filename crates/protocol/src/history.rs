@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use stripefs_layout::{ClientId, Epoch, Generation, Sequence, Timestamp, Version};
 
 use crate::Payload;
+use crate::coding::Content;
 use crate::object::GenerationChange;
 
 /// A replica that misses more epochs with writes than this cannot validate its tail, and copies it again.
@@ -18,7 +19,7 @@ const MAX_COPIED_OVERFLOW_COUNT: usize = 8;
 /// Beyond this, the two oldest truncates count as one.
 const MAX_TRUNCATE_COUNT: usize = 16;
 
-/// File data in memory ([`Payload`]) or a reference to it on disk.
+/// File data in memory ([`Content`]), or its location on disk.
 pub trait Data {
     fn get_length(&self) -> u64;
 }
@@ -41,7 +42,7 @@ pub struct WriteId {
 
 /// All offsets are file offsets.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Mutation<D = Payload> {
+pub enum Mutation<D = Content> {
     Write {
         offset: u64,
         data: D,
@@ -83,7 +84,7 @@ pub enum Effect<'a, D> {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Entry<D = Payload> {
+pub struct Entry<D = Content> {
     pub version: Version,
     pub write_id: Option<WriteId>,
     pub modification_time: Option<Timestamp>,
@@ -128,7 +129,7 @@ impl<D: Data> Effect<'_, D> {
 }
 
 impl<D> Entry<D> {
-    /// Converts between data in memory and references to it on disk.
+    /// Converts between data in memory and its location on disk.
     pub fn map_data<T, E>(self, convert: impl FnOnce(D) -> Result<T, E>) -> Result<Entry<T>, E> {
         let mutation = match self.mutation {
             Mutation::Write { offset, data } => Mutation::Write { offset, data: convert(data)? },
@@ -329,7 +330,7 @@ impl ObjectState {
 /// Bytes that one committed mutation left in an object. For each byte, the highest sequence wins,
 /// except that a fill loses to every extent that is not one.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Extent<D = Payload> {
+pub struct Extent<D = Content> {
     pub sequence: Sequence,
     pub is_fill: bool,
     pub range: Range<u64>,
@@ -360,7 +361,7 @@ mod tests {
             |number: u64| WriteId { client: ClientId(1), number, watermark: number.saturating_sub(2) };
         let mut table = WriteTable::default();
         for number in 1..=1000 {
-            table.apply_entry(&Entry::<Payload> {
+            table.apply_entry(&Entry::<Content> {
                 version: Version { epoch: Epoch(1), sequence: Sequence(number) },
                 write_id: Some(create_id(number)),
                 modification_time: None,

@@ -12,6 +12,7 @@ mod call;
 mod capability;
 mod codec;
 pub mod coding;
+mod content;
 pub mod history;
 pub mod metadata;
 pub mod object;

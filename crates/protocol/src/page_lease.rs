@@ -91,6 +91,10 @@ impl Footprint {
                 let end = offset.saturating_add(data.get_length());
                 Self::Fixed { range: *offset..end, size: end }
             }
+            Operation::WriteReference { offset, slice } => {
+                let end = offset.saturating_add(slice.get_length());
+                Self::Fixed { range: *offset..end, size: end }
+            }
             Operation::Append { unit_end, data, .. } => {
                 Self::Append { length: data.get_length(), unit_end: *unit_end }
             }

@@ -102,7 +102,7 @@ pub struct ReplicaSummary {
 
 /// The history with which an epoch starts.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Activation<D = crate::Payload> {
+pub struct Activation<D = crate::coding::Content> {
     pub epoch: Epoch,
     pub write_set: Vec<Member>,
     pub epoch_starts: EpochStarts,

@@ -13,11 +13,12 @@ use crate::archive::{
     AccessTier, ArchiveError, ChunkRun, ListChunks, ListCopies, ProbeTier, UploadChunk, UploadOutcome,
 };
 use crate::backing::{Backing, FillObject, FillStatus, MapReplica};
+use crate::coding::ReferenceSlice;
 use crate::coding::{
     CodingGroup, FreeFragments, ListReferences, PutFragment, ReadFragment, ReferencePage, ShardLoad,
     SyncShard, SyncStatus,
 };
-use crate::history::{CommittedPrefix, Extent, ObjectAttributes, WriteId, WriteTable};
+use crate::history::{CommittedPrefix, Data, Extent, ObjectAttributes, WriteId, WriteTable};
 use crate::object::{GenerationChange, ObjectConfiguration, ObjectIdentity, ReplicaLocation};
 use crate::page_lease::{
     PollRecalls, PublishChange, Recalls, ReleasePageLease, SizeBound, Subscribe, Subscribed, Subscription,
@@ -181,6 +182,11 @@ pub enum Operation {
     WatchRange {
         range: Range<u64>,
     },
+    /// A `Write` of a whole codeword, whose fragments are durable. No other `WriteId` may carry that codeword.
+    WriteReference {
+        offset: u64,
+        slice: ReferenceSlice,
+    },
 }
 
 impl Operation {
@@ -188,6 +194,9 @@ impl Operation {
     pub fn get_overwritten_range(&self) -> Option<Range<u64>> {
         match self {
             Self::Write { offset, data } => Some(*offset..offset.saturating_add(data.data.len() as u64)),
+            Self::WriteReference { offset, slice } => {
+                Some(*offset..offset.saturating_add(slice.get_length()))
+            }
             Self::Punch { range } => Some(range.clone()),
             _ => None,
         }
@@ -238,8 +247,11 @@ pub struct Read {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadResponse {
     /// The range up to the object's `size` or `append_end`, whichever is greater, with zeros in holes.
-    /// Bytes after `size` are overflow, which is not yet part of the file.
+    /// Bytes after `size` are overflow, which is not yet part of the file. It omits the bytes of `references`;
+    /// see [`Self::assemble_data`].
     pub data: Payload,
+    /// By file offset.
+    pub references: Vec<(u64, ReferenceSlice)>,
     pub size: u64,
 }
 
@@ -295,6 +307,8 @@ pub struct ObjectStatus {
     pub committed: Sequence,
     pub attributes: ObjectAttributes,
     pub stored_bytes: u64,
+    /// The part of `stored_bytes` that references hold.
+    pub coded_bytes: u64,
     /// The members of the write set that are known to hold all committed data.
     pub complete_replicas: Vec<ReplicaId>,
     /// Of a frozen object that has committed its whole history, and whose subscriptions have expired.

@@ -23,7 +23,7 @@ impl Participant {
 }
 
 fn is_damaged(entry: &Entry) -> bool {
-    entry.mutation.get_data().is_some_and(|data| data.is_damaged)
+    entry.mutation.get_data().is_some_and(|data| data.is_damaged())
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

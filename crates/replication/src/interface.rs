@@ -29,6 +29,8 @@ pub enum Defect {
     SkipFence,
     SkipReadConfirmation,
     AcknowledgeBeforeFlush,
+    /// A primary lists its references without having committed the requested generation.
+    ListBeforeFence,
 }
 
 /// What is fixed for a replica while its server runs.
@@ -69,6 +71,8 @@ pub enum RequestKind {
     /// Needs a complete primary.
     ReadData,
     ReadAttributes,
+    /// Like `ReadData`, but any later generation answers it too, and only from committed versions.
+    ReadReferences,
 }
 
 /// A client's request. `token` comes back in exactly one [`Output::Reply`].

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use stripefs_layout::{BootTime, Epoch, Generation, MIB, Sequence, Timestamp, Version};
-use stripefs_protocol::Payload;
+use stripefs_protocol::coding::Content;
 use stripefs_protocol::history::{Data, Entry, Mutation, ObjectAttributes, WriteId, WriteStatus};
 use stripefs_protocol::metadata::Problem;
 use stripefs_protocol::object::ReplicaLocation;
@@ -41,7 +41,7 @@ pub(crate) struct Primary {
 }
 
 fn get_data_size(entry: &Entry) -> u64 {
-    entry.mutation.get_data().map_or(0, Data::get_length)
+    entry.mutation.get_data().map_or(0, Content::get_encoded_size)
 }
 
 impl Primary {
@@ -120,7 +120,9 @@ impl Primary {
         request: Request<T>,
         tick_count: u32,
     ) {
-        if request.generation > self.head.generation {
+        let skips_fence =
+            request.kind == RequestKind::ReadReferences && local.has_defect(Defect::ListBeforeFence);
+        if request.generation > self.head.generation && !skips_fence {
             return requests.defer_request(request, Blocker::NotReady, tick_count);
         }
         match &request.kind {
@@ -151,13 +153,13 @@ impl Primary {
                 requests.defer_request(request, Blocker::NoSpace, tick_count);
             }
             RequestKind::Fill(_) => requests.queue_mutation(request),
-            RequestKind::ReadData
+            RequestKind::ReadData | RequestKind::ReadReferences
                 if local.durable.get_complete_epoch() != Some(self.epoch)
                     || self.is_backing_uncommitted(local) =>
             {
                 requests.defer_request(request, Blocker::NotReady, tick_count);
             }
-            RequestKind::ReadData | RequestKind::ReadAttributes => {
+            RequestKind::ReadData | RequestKind::ReadReferences | RequestKind::ReadAttributes => {
                 // A write that is past its deadline may have been reported as failed, and must not take
                 // effect after a read that began later.
                 let expired_count = self
@@ -344,9 +346,12 @@ impl Primary {
                 if read_version.is_some_and(|version| !self.range_watches.is_unchanged(version, &range)) {
                     return Err(self.start_watch(local, range));
                 }
-                Mutation::Write { offset, data }
+                Mutation::Write { offset, data: data.into() }
             }
-            Operation::Write { offset, data } => Mutation::Write { offset, data },
+            Operation::Write { offset, data } => Mutation::Write { offset, data: data.into() },
+            Operation::WriteReference { offset, slice } => {
+                Mutation::Write { offset, data: Content::Reference(slice) }
+            }
             Operation::Append { minimum_offset, is_exact, unit_end, data } => {
                 let offset = minimum_offset.max(self.head.size).max(self.head.append_end);
                 let overflows_at = |offset: u64| offset.saturating_add(data.get_length()) > unit_end;
@@ -354,7 +359,7 @@ impl Primary {
                 if offset >= unit_end || is_unprepared || is_exact && offset > minimum_offset {
                     return Err(StorageError::UnitFull { size: local.state.committed.attributes.size });
                 }
-                Mutation::Append { offset, data, unit_end }
+                Mutation::Append { offset, data: data.into(), unit_end }
             }
             Operation::CopyOverflow { offset, data, is_appender, mapped_version } => {
                 let end = offset.saturating_add(data.get_length());
@@ -368,10 +373,9 @@ impl Primary {
                 if offset < self.head.size && !mapped_version.is_some_and(is_hole) {
                     return Err(self.start_watch(local, offset..end));
                 }
-                let uncopied_data = || Payload::new(data.data.slice(..(uncopied_end - offset) as usize));
                 Mutation::CopyOverflow {
                     offset,
-                    data: if uncopied_end < end { uncopied_data() } else { data },
+                    data: Content::Bytes(data).select_part(0..uncopied_end - offset),
                 }
             }
             Operation::Punch { range } => Mutation::Punch { range },
@@ -433,7 +437,11 @@ impl Primary {
         };
         let (committed, attributes) = (local.state.committed.sequence, attributes.clone());
         for UnconfirmedRead { request, required, .. } in requests.reads.extract_if(.., is_ready) {
-            let result = if request.generation < attributes.generation {
+            let is_listing = request.kind == RequestKind::ReadReferences;
+            let result = if is_listing && committed < visible {
+                // A later epoch may commit the tail's references, or drop its generation.
+                Err(StorageError::NotReady)
+            } else if request.generation < attributes.generation && !is_listing {
                 Err(StorageError::StaleGeneration { current: attributes.generation })
             } else {
                 let extents = local.state.tail.iter().filter_map(Entry::get_extent);

@@ -7,14 +7,15 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{Epoch, Sequence};
+use stripefs_protocol::VersionSet;
+use stripefs_protocol::coding::Content;
 use stripefs_protocol::history::{CommittedPrefix, Data, Entry, EpochStarts, Extent, ObjectState};
 use stripefs_protocol::object::{Member, ObjectIdentity};
 use stripefs_protocol::peer::{Activation, HistoryPosition};
-use stripefs_protocol::{Payload, VersionSet};
 
-/// One atomic change of a replica. `D` is the data in memory, or a reference to it on disk.
+/// One atomic change of a replica. `D` is the data in memory, or its location on disk.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Record<D = Payload> {
+pub enum Record<D = Content> {
     Fence(Epoch),
     Activate(Box<Activation<D>>),
     Append(Entry<D>),
@@ -31,7 +32,7 @@ pub enum Record<D = Payload> {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct ReplicaState<D = Payload> {
+pub struct ReplicaState<D = Content> {
     pub identity: ObjectIdentity,
     /// The replica refuses all lower epochs.
     pub fenced_epoch: Epoch,
@@ -80,7 +81,7 @@ impl<D> ReplicaState<D> {
         self.covered.contains_prefix(self.committed.sequence)
     }
 
-    /// Converts between data in memory and references to it on disk.
+    /// Converts between data in memory and its location on disk.
     pub fn map_data<T, E>(self, mut convert: impl FnMut(D) -> Result<T, E>) -> Result<ReplicaState<T>, E> {
         let tail =
             self.tail.into_iter().map(|entry| entry.map_data(&mut convert)).collect::<Result<_, E>>()?;
@@ -157,7 +158,7 @@ impl<D: Data + Clone> ReplicaState<D> {
 }
 
 impl<D> Record<D> {
-    /// Converts between data in memory and references to it on disk.
+    /// Converts between data in memory and its location on disk.
     pub fn map_data<T, E>(self, mut convert: impl FnMut(D) -> Result<T, E>) -> Result<Record<T>, E> {
         Ok(match self {
             Self::Fence(epoch) => Record::Fence(epoch),

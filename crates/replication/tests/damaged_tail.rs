@@ -22,7 +22,7 @@ fn create_replica(index: usize, tail: Option<&[Payload]>) -> Replica<()> {
     state.activated_epoch = Epoch(tail.is_some().into());
     for (data, sequence) in tail.into_iter().flatten().zip(1..) {
         let version = Version { epoch: Epoch(1), sequence: Sequence(sequence) };
-        let mutation = Mutation::Write { offset: 0, data: data.clone() };
+        let mutation = Mutation::Write { offset: 0, data: data.clone().into() };
         state.apply_record(
             Record::Append(Entry { version, write_id: None, modification_time: None, mutation }),
             drop,
@@ -71,7 +71,10 @@ fn activate_epoch(tails: [&[Payload]; 2]) -> Vec<Payload> {
             Output::Persist(record) => {
                 if let (2, Record::Activate(activation)) = (index, record) {
                     received.extend(
-                        activation.entries.iter().filter_map(|entry| entry.mutation.get_data().cloned()),
+                        activation
+                            .entries
+                            .iter()
+                            .filter_map(|entry| entry.mutation.get_data()?.get_payload().cloned()),
                     );
                 }
                 replicas[index].handle_durable(conditions);

@@ -178,7 +178,7 @@ impl ClientRead {
             }
             Ok(output) => responder.respond::<Read>(Ok(match fetched {
                 Some(fetched) => fetched.complete_read(self.range.start, output),
-                None => ReadResponse { data: output.data, size: output.size },
+                None => ReadResponse { data: output.data, references: output.references, size: output.size },
             })),
         }
     }

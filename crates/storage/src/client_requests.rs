@@ -3,7 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use stripefs_layout::{ClientId, Generation, MAX_FILE_SIZE, MAX_STRIPE_SIZE, ReplicaId};
+use stripefs_engine::ReplicaInfo;
+use stripefs_layout::{ClientId, Generation, MAX_FILE_SIZE, MAX_STRIPE_SIZE, ReplicaId, ShardId};
+use stripefs_protocol::coding::{ListReferences, ReferenceSlice};
 use stripefs_protocol::history::Data;
 use stripefs_protocol::page_lease::{Footprint, Subscribe, Subscribed};
 use stripefs_protocol::storage::{
@@ -16,6 +18,7 @@ use stripefs_rpc::Responder;
 use crate::backing::complete_map;
 use crate::client_read::ClientRead;
 use crate::driver::Driver;
+use crate::references::list_references;
 use crate::space::is_overwrite;
 use crate::target::Target;
 use crate::uncommitted::UncommittedState;
@@ -29,6 +32,8 @@ pub(crate) enum Continuation {
     Subscribe(Box<Subscribe>),
     Read(Arc<ClientRead>),
     Map(Range<u64>, Generation),
+    /// From this offset, with a fragment on this shard.
+    ListReferences(u64, Option<ShardId>),
     Stat,
     Configure,
 }
@@ -60,6 +65,15 @@ pub(crate) fn check_range(range: &Range<u64>, max_length: u64) -> Result<(), Sto
     Err(StorageError::InvalidRequest(reason))
 }
 
+/// A write has the whole codeword, so that none of its bytes can become live after the last one was overwritten.
+fn check_reference(offset: u64, slice: &ReferenceSlice) -> Result<(), StorageError> {
+    if !slice.is_valid() || slice.range != (0..slice.reference.length) {
+        let reason = format!("{slice:?} is not a whole codeword with data and parity on distinct shards");
+        return Err(StorageError::InvalidRequest(reason));
+    }
+    check_range(&(offset..offset.saturating_add(slice.get_length())), MAX_STRIPE_SIZE)
+}
+
 pub(crate) fn check_operation(operation: &Operation) -> Result<(), StorageError> {
     let (offset, data) = match operation {
         Operation::Write { offset, data }
@@ -70,6 +84,7 @@ pub(crate) fn check_operation(operation: &Operation) -> Result<(), StorageError>
         Operation::Punch { range } | Operation::WatchRange { range } => {
             return check_range(range, MAX_FILE_SIZE);
         }
+        Operation::WriteReference { offset, slice } => return check_reference(*offset, slice),
         Operation::CheckSpace => return Ok(()),
         Operation::Extend { size } => return check_range(&(0..*size), MAX_FILE_SIZE),
     };
@@ -98,13 +113,16 @@ impl Target {
         mut mutation: MutationRequest,
         token: Token,
     ) {
-        mutation.exceeds_budget = match &mutation.operation {
-            Operation::Write { offset, data } | Operation::WriteBack { offset, data, .. } => {
-                let range = *offset..offset + data.get_length();
+        let range = match &mutation.operation {
+            Operation::WriteBack { offset, data, .. } => Some(*offset..offset + data.get_length()),
+            operation => operation.get_overwritten_range(),
+        };
+        mutation.exceeds_budget = match range {
+            Some(range) => {
                 let check = self.read_store(move |store| is_overwrite(store, access.replica, range));
                 !check.await.unwrap_or(false)
             }
-            _ => true,
+            None => true,
         };
         self.pass_to_replica(access, RequestKind::Mutate(mutation), token);
     }
@@ -182,12 +200,7 @@ impl Token {
         // One thread reads and replies, which saves a hop back to a task.
         target.reads.clone().submit_read(move || {
             let store = &*target.store;
-            let get_stored_bytes = || {
-                store
-                    .get_replica_info(replica)
-                    .map(|info| info.owned_bytes)
-                    .map_err(|error| target.convert_error(error))
-            };
+            let get_info = || store.get_replica_info(replica).map_err(|error| target.convert_error(error));
             match (continuation, reply) {
                 (Continuation::Map(range, generation), _) => {
                     let target = target.clone();
@@ -197,24 +210,28 @@ impl Token {
                         )
                     })
                 }
+                (Continuation::ListReferences(offset, shard), _) => {
+                    responder.respond::<ListReferences>(list_references(&target, replica, offset, shard))
+                }
                 (_, Reply::Readable { attributes, .. }) => {
-                    let result = get_stored_bytes().map(|stored_bytes| StatResponse {
+                    let result = get_info().map(|info| StatResponse {
                         subscriptions,
                         attributes,
-                        stored_bytes,
+                        stored_bytes: info.owned_bytes,
                     });
                     responder.respond::<StatObject>(result);
                 }
                 (_, Reply::Configured { committed, attributes, complete_replicas, writes }) => {
-                    let create_status = |stored_bytes| ObjectStatus {
+                    let create_status = |info: ReplicaInfo| ObjectStatus {
                         committed,
                         attributes,
-                        stored_bytes,
+                        stored_bytes: info.owned_bytes,
+                        coded_bytes: info.coded_bytes,
                         complete_replicas,
                         // A freed object could not tell the writers of its successors about these subscribers.
                         writes: writes.filter(|_| subscriptions.is_empty()),
                     };
-                    responder.respond::<Configure>(get_stored_bytes().map(create_status));
+                    responder.respond::<Configure>(get_info().map(create_status));
                 }
                 (_, Reply::Mutated { .. }) => {}
             }

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use stripefs_layout::{MIB, Sequence};
 use stripefs_protocol::VersionSet;
-use stripefs_protocol::history::Extent;
+use stripefs_protocol::coding::Content;
+use stripefs_protocol::history::{Data, Extent};
+
 use stripefs_protocol::metadata::{Comparison, Discrepancy};
 use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::storage::{CompareReplicas, CopyPriority, Fetch, FetchResponse, StorageError};
@@ -65,9 +67,9 @@ fn find_extent(extents: &[Extent], offset: u64) -> (Option<&Extent>, u64) {
     }
 }
 
-fn get_bytes<'a>(extent: Option<&'a Extent>, range: &Range<u64>) -> Option<&'a [u8]> {
+fn select_content(extent: Option<&Extent>, range: &Range<u64>) -> Option<Content> {
     let Extent { range: Range { start, .. }, data, .. } = extent?;
-    data.as_ref()?.data.get((range.start - start) as usize..(range.end - start) as usize)
+    Some(data.as_ref()?.select_part(range.start - start..range.end - start))
 }
 
 /// Adds `range`, for which both responses are complete, to `comparison`, and keeps its first difference.
@@ -78,12 +80,12 @@ fn compare_chunks(responses: [&FetchResponse; 2], range: Range<u64>, comparison:
             responses.map(|response| find_extent(&response.extents, offset));
         let piece = offset..first_end.min(second_end).min(range.end);
         offset = piece.end;
-        let [first_bytes, second_bytes] = [first, second].map(|extent| get_bytes(extent, &piece));
-        let length = first_bytes.or(second_bytes).map_or(0, |bytes| bytes.len() as u64);
+        let [first_content, second_content] = [first, second].map(|extent| select_content(extent, &piece));
+        let length = first_content.as_ref().or(second_content.as_ref()).map_or(0, Data::get_length);
         let [first_version, second_version] =
             [first, second].map(|extent| extent.map(|extent| (!extent.is_fill, extent.sequence)));
         let older = responses[usize::from(first_version > second_version)];
-        if first_bytes == second_bytes {
+        if first_content == second_content {
             comparison.equal_bytes += length;
         } else if first_version == second_version
             || first_version.max(second_version).is_some_and(|(_, newest)| older.covered.contains(newest))
@@ -110,7 +112,7 @@ mod tests {
                 sequence: Sequence(sequence),
                 is_fill: false,
                 range: offset..offset + text.len() as u64,
-                data: (!text.starts_with('-')).then(|| Payload::new(text.into())),
+                data: (!text.starts_with('-')).then(|| Payload::new(text.into()).into()),
             })),
             end: u64::MAX,
             corrupt: None,

@@ -41,8 +41,9 @@ impl DamageList {
         replica: ReplicaId,
         entries: impl IntoIterator<Item = &'a Entry>,
     ) -> bool {
-        let damaged =
-            entries.into_iter().filter(|entry| entry.mutation.get_data().is_some_and(|data| data.is_damaged));
+        let damaged = entries
+            .into_iter()
+            .filter(|entry| entry.mutation.get_data().is_some_and(|data| data.is_damaged()));
         let mut has_damage = false;
         for extent in damaged.filter_map(Entry::get_extent) {
             tracing::warn!(%replica, range = ?extent.range, "an uncommitted write does not match its checksum");

@@ -17,6 +17,7 @@ mod node;
 mod options;
 mod page_leases;
 mod read_queue;
+mod references;
 mod registration;
 mod repair;
 mod reply_budget;

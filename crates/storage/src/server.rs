@@ -6,6 +6,7 @@ use stripefs_engine::Store;
 use stripefs_layout::{MAX_FILE_SIZE, MAX_STRIPE_SIZE, ServerId, TargetId};
 use stripefs_protocol::archive::UploadChunk;
 use stripefs_protocol::backing::{FillObject, MapReplica};
+use stripefs_protocol::coding::Content;
 use stripefs_protocol::history::Entry;
 use stripefs_protocol::metadata::{MetadataError, ReportStop, Traffic};
 use stripefs_protocol::page_lease::{CoordinatorId, Footprint, PeerEnvelope, SubscriptionHandover};
@@ -14,7 +15,8 @@ use stripefs_protocol::storage::{
     CatchUp, CompareReplicas, Configure, DeleteReplicas, Fetch, FindAbsentReplicas, FindDamagedReplicas,
     Forward, ListReplicas, MeasureLoad, Mutate, ObjectAccess, ReadClock, StorageError, StorageRequest,
 };
-use stripefs_protocol::{AccessMode, Call, Capability, CapabilityKey, Frame, Payload};
+use stripefs_protocol::{AccessMode, Call, Capability, CapabilityKey, Frame};
+
 use stripefs_replication::{MutationRequest, RequestKind};
 use stripefs_rpc::{CallError, MetadataClient, Peer, Responder, Role, Service, Transport};
 use stripefs_runtime::Runtime;
@@ -293,12 +295,20 @@ impl Service for StorageServer {
             StorageRequest::PutFragment(_)
             | StorageRequest::ReadFragment(_)
             | StorageRequest::FreeFragments(_)
-            | StorageRequest::ListReferences(_)
             | StorageRequest::SyncShard(_) => respond_with_error(
                 responder,
                 StorageError::InvalidRequest("this server stores no shards".into()),
             ),
             _ if peer.role != Role::Server => respond_with_error(responder, StorageError::PermissionDenied),
+            StorageRequest::ListReferences(call) => {
+                let continuation = Continuation::ListReferences(call.offset, call.shard);
+                self.submit_client_request(
+                    call.access,
+                    Ok(RequestKind::ReadReferences),
+                    continuation,
+                    responder,
+                );
+            }
             StorageRequest::Configure(configure) => self.configure_object(configure, responder),
             StorageRequest::ProbeTier(call) => {
                 archive::spawn_call(&self.node, call, responder, archive::probe_tier)
@@ -428,7 +438,7 @@ fn has_intact_data(message: &PeerMessage) -> bool {
         PeerBody::ToPrimary(MemberMessage::Fenced(summary)) => &summary.tail,
         _ => &[],
     };
-    entries.iter().filter_map(|entry| entry.mutation.get_data()).all(Payload::matches_checksum)
+    entries.iter().filter_map(|entry| entry.mutation.get_data()).all(Content::is_valid)
 }
 
 fn refuse_message(node: &Node, message: &PeerMessage, error: &StorageError) {

@@ -32,14 +32,16 @@ impl GrowthBudget {
 
     /// Charges the data of `operation`, and returns false if the budget was exhausted before.
     pub fn charge_operation(&self, operation: &Operation) -> bool {
-        // An overflow completes an append that was charged already.
-        let (Operation::Write { data, .. }
-        | Operation::WriteBack { data, .. }
-        | Operation::Append { data, .. }) = operation
-        else {
-            return true;
+        let length = match operation {
+            Operation::Write { data, .. }
+            | Operation::WriteBack { data, .. }
+            | Operation::Append { data, .. } => data.get_length(),
+            // The budget limits the growth of the pool, which stores the fragments.
+            Operation::WriteReference { slice, .. } => slice.get_length(),
+            // An overflow completes an append that was charged already.
+            _ => return true,
         };
-        let subtract_data = |bytes: u64| (bytes > 0).then(|| bytes.saturating_sub(data.get_length()));
+        let subtract_data = |bytes: u64| (bytes > 0).then(|| bytes.saturating_sub(length));
         self.0.fetch_update(Relaxed, Relaxed, subtract_data).is_ok()
     }
 }

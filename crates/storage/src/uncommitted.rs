@@ -2,12 +2,14 @@
 
 use std::ops::Range;
 
-use bytes::BytesMut;
+use bytes::Bytes;
 use stripefs_engine::ReadOutput;
 use stripefs_layout::{Sequence, intersect_ranges, merge_ranges, subtract_ranges};
-use stripefs_protocol::Payload;
-use stripefs_protocol::history::{Extent, ObjectAttributes};
-use stripefs_protocol::storage::{MapResponse, StorageError};
+use stripefs_protocol::coding::{Content, ReferenceSlice, list_inline_ranges};
+use stripefs_protocol::history::{Data, Extent, ObjectAttributes};
+use stripefs_protocol::storage::{MapResponse, ReadResponse, StorageError};
+
+use crate::references::InlineBuffer;
 
 /// The state of an object at the instant of a read's confirmation.
 pub(crate) struct UncommittedState {
@@ -22,6 +24,22 @@ fn remove_range(ranges: Vec<Range<u64>>, removed: &Range<u64>) -> Vec<Range<u64>
     ranges.into_iter().flat_map(|range| subtract_ranges(range, vec![removed.clone()])).collect()
 }
 
+/// Returns the file range `part` of `slice`, which starts at `offset`.
+fn select_slice(offset: u64, slice: &ReferenceSlice, part: Range<u64>) -> (u64, ReferenceSlice) {
+    (part.start, slice.select_part(part.start - offset..part.end - offset))
+}
+
+fn remove_references(
+    references: &[(u64, ReferenceSlice)],
+    removed: &Range<u64>,
+) -> Vec<(u64, ReferenceSlice)> {
+    let remainders = references.iter().flat_map(|(offset, slice)| {
+        let parts = subtract_ranges(*offset..offset + slice.get_length(), vec![removed.clone()]);
+        parts.into_iter().map(|part| select_slice(*offset, slice, part))
+    });
+    remainders.collect()
+}
+
 impl UncommittedState {
     /// `output` is the store's content of `range`. Fails if a later epoch has changed it since.
     pub fn apply_to_read(
@@ -33,23 +51,40 @@ impl UncommittedState {
             return Err(StorageError::NotReady);
         }
         let ObjectAttributes { size, append_end, .. } = self.attributes;
+        let stored = ReadResponse { data: output.data, references: output.references, size };
+        let stored_range = range.start..range.start + stored.get_length();
         let range = range.start..size.max(append_end).clamp(range.start, range.end);
-        let mut buffer = BytesMut::from(output.data.data);
-        buffer.resize((range.end - range.start) as usize, 0);
-        for extent in &self.extents {
-            let part = intersect_ranges(&range, &extent.range);
-            let get_indexes = |base: u64| (part.start - base) as usize..(part.end - base) as usize;
-            match &extent.data {
-                _ if part.is_empty() => {}
-                // Another replica may have it intact.
-                Some(data) if data.is_damaged => return Err(StorageError::NotReady),
-                Some(data) => buffer[get_indexes(range.start)]
-                    .copy_from_slice(&data.data[get_indexes(extent.range.start)]),
-                None => buffer[get_indexes(range.start)].fill(0),
+        let extents =
+            self.extents.iter().filter(|extent| !intersect_ranges(&range, &extent.range).is_empty());
+        let mut references = remove_references(&stored.references, &(range.end..u64::MAX));
+        for extent in extents.clone() {
+            references = remove_references(&references, &extent.range);
+            if let Some(Content::Reference(slice)) = &extent.data {
+                references.push(select_slice(
+                    extent.range.start,
+                    slice,
+                    intersect_ranges(&range, &extent.range),
+                ));
             }
+        }
+        references.sort_by_key(|(offset, _)| *offset);
+        let mut buffer = InlineBuffer::from_data(range.clone(), &references, Bytes::new());
+        for (part, index) in list_inline_ranges(stored_range, &stored.references) {
+            buffer.write_bytes(part.start, &stored.data.data[index..][..(part.end - part.start) as usize]);
+        }
+        for extent in extents {
+            match &extent.data {
+                // Another replica may have it intact.
+                Some(content) if content.is_damaged() => return Err(StorageError::NotReady),
+                Some(Content::Bytes(payload)) => buffer.write_bytes(extent.range.start, &payload.data),
+                Some(Content::Reference(_)) => {}
+                None => buffer.write_zeros(extent.range.clone()),
+            }
+        }
+        for extent in &self.extents {
             output.unfilled_ranges = remove_range(output.unfilled_ranges, &extent.range);
         }
-        Ok(ReadOutput { data: Payload::new(buffer.freeze()), size, ..output })
+        Ok(ReadOutput { data: buffer.into_payload(), references, size, ..output })
     }
 
     /// `map` describes the store from `start`.

@@ -79,6 +79,10 @@ impl From<&Operation> for MutationKind {
     fn from(operation: &Operation) -> Self {
         match *operation {
             Operation::Write { offset, ref data } => Self::Write { offset, length: data.get_length() },
+            // A repeated call may choose the other form for the same bytes.
+            Operation::WriteReference { offset, ref slice } => {
+                Self::Write { offset, length: slice.get_length() }
+            }
             Operation::Append { minimum_offset, is_exact, unit_end, ref data, .. } => {
                 Self::Append { minimum_offset, is_exact, unit_end, length: data.get_length() }
             }

@@ -37,12 +37,13 @@ impl OpenFile {
                     self.apply_operations(&view.layout, punches, lock_epoch).await
                 }
                 Operation::Append { .. }
+                | Operation::WriteReference { .. }
                 | Operation::CopyOverflow { .. }
                 | Operation::CheckSpace
                 | Operation::WriteBack { .. }
                 | Operation::WatchRange { .. } => {
                     unreachable!(
-                        "an append or a write-back pins its generation, and handles a refusal itself"
+                        "an append, a reference or a write-back pins its generation, and handles a refusal itself"
                     )
                 }
             }

@@ -59,7 +59,7 @@ impl Engine {
             if map_id == location.0 && found_bytes == offsets.end - offsets.start {
                 let mut reader = BlobReader(self.create_segment_reader());
                 reader.prefetch_parts(runs.iter().filter_map(Run::get_data_part));
-                return assemble_payload(offsets, runs.into_iter().map(Ok), |run, blob, buffer| {
+                return assemble_payload(offsets, &runs, |run, blob, buffer| {
                     reader.append_run(run, blob, buffer)
                 });
             }

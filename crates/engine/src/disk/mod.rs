@@ -44,6 +44,7 @@ use crate::assembly::{
     load_tail,
 };
 use crate::extent_map::Run;
+use crate::stored_content::convert_record;
 use crate::{
     Change, Completion, DamagedRanges, MappedRange, ReadOutput, ReplicaInfo, ShardInfo, Store, StoreError,
     StoredFragment,
@@ -181,7 +182,7 @@ impl Store for DiskStore {
     fn submit_change(&self, replica: ReplicaId, change: Change, completion: Completion) {
         let operation = match change {
             Change::Create(identity) => Operation::Create(identity),
-            Change::Apply(record) => Operation::Apply(record),
+            Change::Apply(record) => Operation::Apply(convert_record(record)),
             Change::Delete => Operation::Delete,
             Change::Shard(change) => Operation::Shard(change),
         };
@@ -209,7 +210,8 @@ impl Store for DiskStore {
 
     fn get_replica_info(&self, replica: ReplicaId) -> Result<ReplicaInfo, StoreError> {
         self.engine.inspect_replica(replica, |replica| {
-            build_replica_info(&replica.row.state, replica.row.stored_bytes, replica.row.owned_bytes)
+            let row = &replica.row;
+            build_replica_info(&row.state, row.stored_bytes, row.owned_bytes, row.coded_bytes)
         })
     }
 
@@ -227,9 +229,7 @@ impl Store for DiskStore {
         let runs: Vec<_> = engine.run_critical_io(|| snapshot.iterate_runs()?.collect())?;
         let mut reader = self.create_blob_reader();
         reader.prefetch_parts(runs.iter().filter_map(Run::get_data_part));
-        assemble_read(range, state, runs.into_iter().map(Ok), |run, blob, buffer| {
-            reader.append_run(run, blob, buffer)
-        })
+        assemble_read(range, state, &runs, |run, blob, buffer| reader.append_run(run, blob, buffer))
     }
 
     fn read_extents(

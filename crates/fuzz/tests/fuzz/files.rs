@@ -56,8 +56,10 @@ fn mutated_target_gives_an_error_or_the_written_data() {
         let directory = tempfile::tempdir().unwrap();
         let store = DiskStore::open(directory.path(), DiskOptions::default()).unwrap();
         let append_record = |index| {
-            let mutation =
-                Mutation::Write { offset: index * RECORD_SIZE, data: Payload::new(create_record(index)) };
+            let mutation = Mutation::Write {
+                offset: index * RECORD_SIZE,
+                data: Payload::new(create_record(index)).into(),
+            };
             let version = Version { epoch: Epoch(1), sequence: Sequence(index + 1) };
             Change::Apply(Record::Append(Entry {
                 version,

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use stripefs_layout::{Epoch, ReplicaId, Sequence, TargetId};
 use stripefs_protocol::Payload;
+use stripefs_protocol::coding::Content;
 use stripefs_protocol::history::Extent;
 use stripefs_protocol::object::{ObjectIdentity, ReplicaLocation};
 use stripefs_replication::{Conditions, Defect, Record, Replica, ReplicaOptions, ReplicaState};
@@ -26,6 +27,10 @@ pub fn get_location(index: NodeIndex) -> ReplicaLocation {
     }
 }
 
+fn get_value(content: &Content) -> u8 {
+    content.get_payload().unwrap().data[0]
+}
+
 pub fn create_payload(value: u8) -> Payload {
     Payload::new(Bytes::from(vec![value]))
 }
@@ -40,7 +45,7 @@ pub struct Disk {
 impl Disk {
     pub fn apply_record(&mut self, record: Record) {
         self.state.apply_record(record, |extent| {
-            self.byte = self.byte.max(extent.data.map(|data| (extent.sequence, data.data[0])));
+            self.byte = self.byte.max(extent.data.map(|data| (extent.sequence, get_value(&data))));
         });
     }
 
@@ -50,8 +55,7 @@ impl Disk {
 
     /// Returns the highest value that is stored, committed or not.
     pub fn get_highest_value(&self) -> u8 {
-        let tail =
-            self.state.tail.iter().filter_map(|entry| entry.mutation.get_data()).map(|data| data.data[0]);
+        let tail = self.state.tail.iter().filter_map(|entry| entry.mutation.get_data()).map(get_value);
         tail.fold(self.get_committed_value(), u8::max)
     }
 }
@@ -100,7 +104,7 @@ impl Node {
             sequence,
             is_fill: false,
             range: 0..1,
-            data: Some(create_payload(value)),
+            data: Some(create_payload(value).into()),
         });
         if !versions.is_empty() {
             self.replica.handle_import(extent.into_iter().collect(), versions);

@@ -146,7 +146,7 @@ fn list_cells(change: &Change) -> Vec<Cell> {
         Change::Apply(Record::Activate(activation)) => &activation.entries,
         _ => &[],
     };
-    let payloads = entries.iter().filter_map(|entry| entry.mutation.get_data());
+    let payloads = entries.iter().filter_map(|entry| entry.mutation.get_data()?.get_payload());
     payloads.flat_map(|payload: &Payload| decode_first_cells(&payload.data)).collect()
 }
 

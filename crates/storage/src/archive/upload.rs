@@ -99,18 +99,17 @@ impl SealedFile<'_> {
         let (start, end) = (first.start, last.end);
         self.target.scheduler.admit_bytes(IoClass::Copy(CopyPriority::Rebalance), end - start).await;
         let _permit = self.target.scheduler.acquire_upload_permit(end - start).await;
-        let payload = self
-            .call_primary(object, |access| Read { access, range: start..end, is_leased: false })
-            .await?
-            .data;
-        if !payload.is_intact() {
+        let response =
+            self.call_primary(object, |access| Read { access, range: start..end, is_leased: false }).await?;
+        if !response.data.is_intact() {
             return Err(SourceFailure(object, StorageError::ChecksumMismatch));
         }
+        let bytes =
+            response.assemble_data(start, Vec::new()).map_err(|error| SourceFailure(object, error))?;
         // A client reads zeros after the end of the response.
-        let clamp = |offset: u64| payload.data.len().min((offset - start) as usize);
-        let parts = data_ranges
-            .iter()
-            .map(|data| (data.start, payload.data.slice(clamp(data.start)..clamp(data.end))));
+        let clamp = |offset: u64| bytes.len().min((offset - start) as usize);
+        let parts =
+            data_ranges.iter().map(|data| (data.start, bytes.slice(clamp(data.start)..clamp(data.end))));
         Ok(parts.filter(|(_, data)| !data.is_empty()).collect())
     }
 

@@ -182,7 +182,7 @@ impl BackedObject {
             MAX_RUNNING_FILL_COUNT,
             |(offset, data)| async move {
                 let _slot = self.fill_slots.acquire().await;
-                self.commit_fill(Mutation::Fill { offset, data }).await
+                self.commit_fill(Mutation::Fill { offset, data: data.into() }).await
             },
         );
         let result = fills.await.map(|()| runtime.get_boot_time() - start_time);

@@ -48,7 +48,10 @@ impl FrozenSource {
         while !range.is_empty() {
             let page = object.read_page(range.clone(), priority).await?;
             range.start = page.end;
-            pieces.extend(page.pieces);
+            for (offset, content) in page.pieces {
+                // A reference must never read as a hole.
+                pieces.push((offset, content.get_payload().ok_or(StorageError::NotReady)?.clone()));
+            }
         }
         Ok(pieces)
     }

@@ -11,14 +11,15 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use stripefs_layout::{MIB, Stripe, merge_ranges, subtract_ranges};
+use stripefs_protocol::VersionSet;
 use stripefs_protocol::backing::{FrozenObject, MapReplica};
-use stripefs_protocol::history::{CommittedPrefix, Extent};
+use stripefs_protocol::coding::Content;
+use stripefs_protocol::history::{CommittedPrefix, Data, Extent};
 use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::storage::{CopyPriority, Fetch, FetchResponse, MapResponse, StorageError};
-use stripefs_protocol::{Payload, VersionSet};
+
 use stripefs_rpc::Lane;
 
-use super::source::Pieces;
 use crate::copy::fetch_extents;
 use crate::target::Target;
 
@@ -37,7 +38,7 @@ pub(super) struct FrozenReplicas<'a> {
 
 /// The object's data from the start of a range up to `end`.
 pub(super) struct Page {
-    pub pieces: Pieces,
+    pub pieces: Vec<(u64, Content)>,
     pub end: u64,
 }
 
@@ -69,7 +70,7 @@ impl FrozenReplicas<'_> {
         };
         let map_merged = async {
             let Page { pieces, end } = self.merge_replicas(range.clone(), CopyPriority::Blocking).await?;
-            let ranges = pieces.iter().map(|(offset, payload)| *offset..offset + payload.data.len() as u64);
+            let ranges = pieces.iter().map(|(offset, content)| *offset..offset + content.get_length());
             let data_ranges =
                 merge_ranges(ranges.flat_map(|range| stripe.list_owned_ranges(range)).collect());
             Some(MapResponse { data_ranges, end })
@@ -163,20 +164,17 @@ impl FrozenReplicas<'_> {
 }
 
 /// Returns the data before `end` of the extent with the highest precedence at each offset.
-fn select_visible_data(mut extents: Vec<Extent>, end: u64) -> Pieces {
+fn select_visible_data(mut extents: Vec<Extent>, end: u64) -> Vec<(u64, Content)> {
     extents.sort_by_key(|extent| (extent.is_fill, Reverse(extent.sequence)));
     // Disjoint, by their end offsets.
-    let mut visible = BTreeMap::<u64, (u64, Option<Payload>)>::new();
+    let mut visible = BTreeMap::<u64, (u64, Option<Content>)>::new();
     for Extent { range, data, .. } in extents {
         let later = visible.range(range.start..).map(|(end, (start, _))| *start..*end);
         let hidden_ranges = later.take_while(|hidden| hidden.start < range.end).collect();
         for part in subtract_ranges(range.start..range.end.min(end), hidden_ranges) {
-            let indexes = (part.start - range.start) as usize..(part.end - range.start) as usize;
-            visible.insert(
-                part.end,
-                (part.start, data.as_ref().map(|payload| Payload::new(payload.data.slice(indexes)))),
-            );
+            let indexes = part.start - range.start..part.end - range.start;
+            visible.insert(part.end, (part.start, data.as_ref().map(|content| content.select_part(indexes))));
         }
     }
-    visible.into_values().filter_map(|(offset, payload)| Some((offset, payload?))).collect()
+    visible.into_values().filter_map(|(offset, content)| Some((offset, content?))).collect()
 }

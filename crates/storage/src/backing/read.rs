@@ -4,14 +4,13 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::BytesMut;
 use stripefs_engine::{MappedRange, ReadOutput};
 use stripefs_layout::{MAX_FILE_SIZE, MIB, ReplicaId, intersect_ranges, merge_ranges, subtract_ranges};
-use stripefs_protocol::Payload;
 use stripefs_protocol::storage::{CopyPriority, MapResponse, ReadResponse, StorageError};
 
 use super::source::Pieces;
 use super::{BackedObject, access_backing, list_overlaps};
+use crate::references::InlineBuffer;
 use crate::target::Target;
 
 const MAX_STREAM_COUNT: usize = 64;
@@ -29,14 +28,18 @@ impl FetchedData {
     /// `output` is a read at `offset` that began after the fetch. Bytes never become unfilled, so the fetch
     /// covers it, and the result is the object's content at the instant of `output`.
     pub fn complete_read(&self, offset: u64, output: ReadOutput) -> ReadResponse {
-        let mut buffer = BytesMut::from(output.data.data);
+        let mut response =
+            ReadResponse { data: output.data, references: output.references, size: output.size };
+        let range = offset..offset + response.get_length();
+        let mut buffer = InlineBuffer::from_data(range, &response.references, response.data.data);
         for (start, payload) in &self.0 {
             for part in list_overlaps(&output.unfilled_ranges, *start..start + payload.data.len() as u64) {
-                let get_indexes = |base: u64| (part.start - base) as usize..(part.end - base) as usize;
-                buffer[get_indexes(offset)].copy_from_slice(&payload.data[get_indexes(*start)]);
+                let indexes = (part.start - start) as usize..(part.end - start) as usize;
+                buffer.write_bytes(part.start, &payload.data[indexes]);
             }
         }
-        ReadResponse { data: Payload::new(buffer.freeze()), size: output.size }
+        response.data = buffer.into_payload();
+        response
     }
 }
 

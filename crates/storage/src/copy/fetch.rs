@@ -5,6 +5,7 @@ use std::sync::Arc;
 use stripefs_engine::{Store, StoreError};
 use stripefs_layout::{MIB, ReplicaId};
 use stripefs_protocol::VersionSet;
+use stripefs_protocol::coding::Content;
 use stripefs_protocol::history::{Data, Extent};
 use stripefs_protocol::storage::{CopyPriority, Fetch, FetchResponse, StorageError};
 use stripefs_rpc::{CallError, Lane};
@@ -16,14 +17,17 @@ use crate::target::Target;
 const MAX_FETCH_BYTES: u64 = 16 * MIB;
 
 pub(crate) fn count_data_bytes(extents: &[Extent]) -> u64 {
-    extents.iter().filter_map(|extent| extent.data.as_ref()).map(Data::get_length).sum()
+    extents.iter().filter_map(|extent| extent.data.as_ref()).map(Content::get_encoded_size).sum()
 }
 
 pub(super) fn verify_extents(extents: &[Extent]) -> Result<(), StorageError> {
     let is_intact = |extent: &Extent| {
         let length = extent.range.end.checked_sub(extent.range.start);
         length.is_some()
-            && extent.data.as_ref().is_none_or(|data| Some(data.get_length()) == length && data.is_intact())
+            && extent
+                .data
+                .as_ref()
+                .is_none_or(|data| Some(data.get_length()) == length && data.is_valid() && !data.is_damaged())
     };
     if extents.iter().all(is_intact) { Ok(()) } else { Err(StorageError::ChecksumMismatch) }
 }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use stripefs_layout::{BootTime, FileId};
-use stripefs_protocol::history::{Data, Mutation};
+use stripefs_protocol::coding::Content;
+use stripefs_protocol::history::Mutation;
+
 use stripefs_protocol::storage::{LoadCounters, MeasureLoad, StorageError};
 use stripefs_replication::Record;
 
@@ -23,7 +25,7 @@ impl RecordLoad {
     pub fn new(record: &Record, now: BootTime) -> Self {
         match record {
             Record::Append(entry) => {
-                let size = entry.mutation.get_data().map(Data::get_length);
+                let size = entry.mutation.get_data().map(Content::get_encoded_size);
                 let is_write = size.is_some() && !matches!(entry.mutation, Mutation::Fill { .. });
                 Self { size: size.unwrap_or(0), write_start: is_write.then_some(now) }
             }

@@ -105,7 +105,7 @@ impl<'a> IndexTables<'a> {
             }
             *row_limit -= 1;
             let run: Run<Blob> = decode_row(row.into_io_result()?.1.value())?;
-            run.data.iter().for_each(|blob| usage.release_bytes(blob, run.get_data_length()));
+            run.get_bytes().iter().for_each(|blob| usage.release_bytes(blob, run.get_data_length()));
             last_end = Some(run.range.end);
         }
         if let Some(end) = last_end {

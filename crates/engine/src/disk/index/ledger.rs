@@ -19,6 +19,7 @@ use crate::disk::log::blob::Blob;
 use crate::disk::space::usage::UsageChanges;
 use crate::extent_map::ExtentMap;
 use crate::shard::{ShardState, build_replica_identity};
+use crate::stored_content::{StoredContent, wrap_bytes};
 use crate::{ShardChange, StoreError};
 
 /// What has changed since the last checkpoint started.
@@ -45,8 +46,9 @@ pub struct Ledger {
 }
 
 fn record_blob_owners(replica: ReplicaId, operation: &Operation<Blob>, usage: &mut UsageChanges) {
-    let mut record_entry = |entry: &Entry<Blob>| {
-        if let Some(Effect::Store { offset, data }) = entry.mutation.get_effect() {
+    let mut record_entry = |entry: &Entry<StoredContent<Blob>>| {
+        if let Some(Effect::Store { offset, data: StoredContent::Bytes(data) }) = entry.mutation.get_effect()
+        {
             usage.record_blob(replica, offset, data);
         }
     };
@@ -55,7 +57,9 @@ fn record_blob_owners(replica: ReplicaId, operation: &Operation<Blob>, usage: &m
         Operation::Apply(Record::Activate(activation)) => activation.entries.iter().for_each(record_entry),
         Operation::Apply(Record::Import { extents, .. }) => {
             for extent in extents {
-                extent.data.iter().for_each(|blob| usage.record_blob(replica, extent.range.start, blob));
+                if let Some(StoredContent::Bytes(blob)) = &extent.data {
+                    usage.record_blob(replica, extent.range.start, blob);
+                }
             }
         }
         Operation::Relocate { origin, copy, .. } => {
@@ -109,7 +113,7 @@ impl Ledger {
                 if let ShardChange::Put { data, .. } = &change {
                     changes.usage.record_blob(id, shard.state.get_next_offset(), data);
                 }
-                let record = shard.apply_change(&index, change)?;
+                let record = wrap_bytes(shard.apply_change(&index, change)?);
                 replica.apply_record(&index, record, &mut changes.usage)?
             }
             (Operation::Delete, Some(_)) => {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::{io, iter, mem};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use stripefs_protocol::history::{Entry, Mutation};
 use stripefs_protocol::object::ObjectIdentity;
 use stripefs_replication::{Record, ReplicaState};
@@ -15,6 +15,7 @@ use crate::disk::log::blob::Blob;
 use crate::disk::log::segments::LogPosition;
 use crate::disk::space::usage::UsageChanges;
 use crate::extent_map::{ExtentMap, Run};
+use crate::stored_content::StoredContent;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ReplicaRow {
@@ -24,7 +25,14 @@ pub struct ReplicaRow {
     pub mapped_end: u64,
     pub stored_bytes: u64,
     pub owned_bytes: u64,
-    pub state: ReplicaState<Blob>,
+    pub state: ReplicaState<StoredContent<Blob>>,
+    #[serde(deserialize_with = "deserialize_appended_count")]
+    pub coded_bytes: u64,
+}
+
+/// A row of format version 1 ends before this field.
+fn deserialize_appended_count<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    Ok(u64::deserialize(deserializer).unwrap_or(0))
 }
 
 /// The runs are in three layers: `active`, `frozen` and the index. Each hides the bytes of those below,
@@ -74,8 +82,10 @@ impl RunSnapshot {
     }
 }
 
-fn iterate_blobs<'a>(entries: impl IntoIterator<Item = &'a Entry<Blob>>) -> impl Iterator<Item = &'a Blob> {
-    entries.into_iter().filter_map(|entry| entry.mutation.get_data())
+fn iterate_blobs<'a>(
+    entries: impl IntoIterator<Item = &'a Entry<StoredContent<Blob>>>,
+) -> impl Iterator<Item = &'a Blob> {
+    entries.into_iter().filter_map(|entry| entry.mutation.get_data()?.get_bytes())
 }
 
 impl Replica {
@@ -85,6 +95,7 @@ impl Replica {
             mapped_end: 0,
             stored_bytes: 0,
             owned_bytes: 0,
+            coded_bytes: 0,
             state: ReplicaState::new(identity),
         })
     }
@@ -139,7 +150,7 @@ impl Replica {
     pub fn apply_record(
         &mut self,
         index: &Arc<IndexSnapshot>,
-        record: Record<Blob>,
+        record: Record<StoredContent<Blob>>,
         usage: &mut UsageChanges,
     ) -> io::Result<()> {
         let state = &mut Arc::make_mut(&mut self.row).state;
@@ -155,7 +166,7 @@ impl Replica {
         let added_entries = state.tail.iter().skip(retained_count);
         iterate_blobs(added_entries).for_each(|blob| usage.retain_bytes(blob, blob.length));
         for extent in extents {
-            if let Some(blob) = extent.data.as_ref().filter(|_| is_commit) {
+            if let Some(StoredContent::Bytes(blob)) = extent.data.as_ref().filter(|_| is_commit) {
                 usage.release_bytes(blob, blob.length);
             }
             self.store_run(index, Run::from_extent(extent), usage)?;
@@ -174,13 +185,15 @@ impl Replica {
         let parts = run.select_visible_parts(existing, |old| {
             row.stored_bytes -= old.get_data_length();
             row.owned_bytes -= old.count_owned_bytes(&row.state.identity.stripe);
-            old.data.iter().for_each(|blob| usage.release_bytes(blob, old.get_data_length()));
+            row.coded_bytes -= old.count_coded_bytes(&row.state.identity.stripe);
+            old.get_bytes().iter().for_each(|blob| usage.release_bytes(blob, old.get_data_length()));
         })?;
         for part in parts {
             row.stored_bytes += part.get_data_length();
             row.owned_bytes += part.count_owned_bytes(&row.state.identity.stripe);
+            row.coded_bytes += part.count_coded_bytes(&row.state.identity.stripe);
             row.mapped_end = row.mapped_end.max(part.range.end);
-            part.data.iter().for_each(|blob| usage.retain_bytes(blob, part.get_data_length()));
+            part.get_bytes().iter().for_each(|blob| usage.retain_bytes(blob, part.get_data_length()));
             self.active.overwrite_run(part);
         }
         Ok(())
@@ -205,6 +218,7 @@ impl Replica {
             | Mutation::Append { data, .. }
             | Mutation::Fill { data, .. }
             | Mutation::CopyOverflow { data, .. } = &mut entry.mutation
+                && let StoredContent::Bytes(data) = data
                 && (data.position, data.length) == (source, copy.length)
             {
                 usage.release_bytes(data, data.length);
@@ -215,10 +229,10 @@ impl Replica {
         let range = origin..origin.saturating_add(copy.length);
         for run in self.snapshot_runs(index, range, usize::MAX).iterate_runs()? {
             let run = run?;
-            if let Some(blob) = run.data.filter(|blob| blob.position == source) {
+            if let Some(blob) = run.get_bytes().copied().filter(|blob| blob.position == source) {
                 usage.release_bytes(&blob, run.get_data_length());
                 usage.retain_bytes(&copy, run.get_data_length());
-                self.active.overwrite_run(Run { origin, data: Some(copy), ..run });
+                self.active.overwrite_run(Run { origin, data: Some(StoredContent::Bytes(copy)), ..run });
             }
         }
         Ok(())

@@ -13,6 +13,7 @@ use super::blob::{Blob, compute_blob_size};
 use super::segments::LogPosition;
 use crate::ShardChange;
 use crate::disk::files::{Directory, File};
+use crate::stored_content::{EncodedBytes, StoredContent};
 
 /// No two batches share a sector, so a torn write cannot damage an earlier batch.
 pub const BATCH_ALIGNMENT: u64 = 4096;
@@ -21,9 +22,10 @@ pub const WATERMARK_NAME: &str = "watermark";
 
 /// `D` is the data in memory, its length in the log, or its [`Blob`].
 #[derive(Serialize, Deserialize)]
+#[serde(bound = "D: EncodedBytes")]
 pub enum Operation<D> {
     Create(ObjectIdentity),
-    Apply(Record<D>),
+    Apply(Record<StoredContent<D>>),
     Delete,
     /// Replaces the references to the blob at `source` by `copy`, which starts at file offset `origin`.
     Relocate {
@@ -46,7 +48,7 @@ impl<D> Operation<D> {
         match self {
             Self::Create(identity) => Operation::Create(identity),
             Self::Apply(record) => {
-                let Ok(record) = record.map_data(|data| Ok::<_, Infallible>(convert(data)));
+                let Ok(record) = record.map_data(|data| Ok::<_, Infallible>(data.map_bytes(&mut convert)));
                 Operation::Apply(record)
             }
             Self::Delete => Operation::Delete,

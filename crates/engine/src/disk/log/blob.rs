@@ -15,6 +15,7 @@ use super::segment_reader::{MIN_DIRECT_READ_BYTES, SegmentReader};
 use super::segments::LogPosition;
 use crate::StoreError;
 use crate::extent_map::Run;
+use crate::stored_content::EncodedBytes;
 
 pub const BLOCK_BYTES: u64 = 4096;
 const CHECKSUM_BYTES: u64 = 4;
@@ -33,6 +34,11 @@ impl Data for Blob {
     fn get_length(&self) -> u64 {
         self.length
     }
+}
+
+impl EncodedBytes for Blob {
+    const REFERENCE_MARKER: Self =
+        Self { position: LogPosition { segment: 0, offset: 0 }, length: u64::MAX, tag: 0 };
 }
 
 /// Returns the size on disk of a blob with `length` bytes of data.

@@ -66,7 +66,7 @@ fn a_flipped_bit_costs_one_block_across_restarts_and_compaction_until_it_is_repa
     assert_only_second_block_is_corrupt(&store);
 
     let expected = create_payload(1, 9000).data;
-    let data = Some(Payload::new(expected.slice(4096..8192)));
+    let data = Some(Payload::new(expected.slice(4096..8192)).into());
     let extents = vec![Extent { sequence: Sequence(1), is_fill: false, range: SECOND_BLOCK, data }];
     apply_change(&store, REPLICA, Change::Apply(Record::Import { extents, versions: VersionSet::default() }))
         .unwrap();
@@ -81,7 +81,7 @@ fn a_corrupt_tail_entry_is_loaded_as_damaged_and_commits_as_one_corrupt_block() 
     let store = open_without_maintenance(&disk.copy_disk()).unwrap();
     let tail = store.load_replica(REPLICA).unwrap().tail;
     assert_eq!(tail.len(), 1);
-    assert_eq!(tail[0].mutation.get_data(), Some(&Payload::new_damaged(RECORD_BYTES as usize)));
+    assert_eq!(tail[0].mutation.get_data(), Some(&Payload::new_damaged(RECORD_BYTES as usize).into()));
     store.commit_entries(REPLICA, Sequence(2));
     let expected = RECORD_BYTES + SECOND_BLOCK.start..RECORD_BYTES + SECOND_BLOCK.end;
     let result = store.read_range(REPLICA, 0..2 * RECORD_BYTES);
@@ -91,7 +91,7 @@ fn a_corrupt_tail_entry_is_loaded_as_damaged_and_commits_as_one_corrupt_block() 
 #[test]
 fn a_damaged_payload_is_stored_as_corrupt() {
     let (_disk, store) = create_store(0);
-    let mutation = Mutation::Write { offset: 0, data: Payload::new_damaged(9000) };
+    let mutation = Mutation::Write { offset: 0, data: Payload::new_damaged(9000).into() };
     apply_change(&store, REPLICA, create_append(1, mutation)).unwrap();
     store.commit_entries(REPLICA, Sequence(1));
     let result = store.read_range(REPLICA, 0..9000);
@@ -108,7 +108,7 @@ fn data_that_changes_in_memory_before_its_write_is_never_acknowledged() {
         let payload = create_payload(2, length);
         let mut bytes = payload.data.to_vec();
         bytes[offset] ^= 1;
-        let mutation = Mutation::Write { offset: 0, data: Payload { data: bytes.into(), ..payload } };
+        let mutation = Mutation::Write { offset: 0, data: Payload { data: bytes.into(), ..payload }.into() };
         let error = apply_change(&store, REPLICA, create_append(2, mutation)).unwrap_err();
         assert!(error.to_string().contains("changed in this server's memory"), "{error}");
         let store = open_without_maintenance(&disk.copy_disk()).unwrap();

@@ -49,7 +49,8 @@ fn unaligned_writes_that_span_several_huge_pages_survive_a_restart() {
     create_replica(&store, REPLICA);
     for sequence in 1..=12 {
         let data = create_payload(sequence, RECORD_BYTES as usize);
-        let change = create_append(sequence, Mutation::Write { offset: sequence * RECORD_BYTES, data });
+        let change =
+            create_append(sequence, Mutation::Write { offset: sequence * RECORD_BYTES, data: data.into() });
         store.submit_change(REPLICA, change, Box::new(Result::unwrap));
     }
     apply_change(&store, REPLICA, Change::Apply(Record::Commit(Sequence(12)))).unwrap();

@@ -44,7 +44,7 @@ fn a_restart_does_not_trust_the_cached_data_of_a_failed_flush() {
     let store = open_without_maintenance(&disk).unwrap();
     create_replica(&store, REPLICA);
     disk.lock_state().fails_flushes = true;
-    let mutation = Mutation::Write { offset: 0, data: create_payload(1, 100) };
+    let mutation = Mutation::Write { offset: 0, data: create_payload(1, 100).into() };
     apply_change(&store, REPLICA, create_append(1, mutation)).unwrap_err();
     drop(store);
     disk.lock_state().fails_flushes = false;
@@ -60,7 +60,7 @@ fn a_stuck_flush_is_reported_and_blocks_no_caller() {
     let disk = Arc::<SimulatedDisk>::default();
     let store = open_without_maintenance(&disk).unwrap();
     create_replica(&store, REPLICA);
-    let mutation = Mutation::Write { offset: 0, data: create_payload(1, 100) };
+    let mutation = Mutation::Write { offset: 0, data: create_payload(1, 100).into() };
     apply_change(&store, REPLICA, create_append(1, mutation)).unwrap();
 
     let gate = disk.flush_gate.write();

@@ -17,6 +17,7 @@ fn operations_and_rows_keep_their_encoding() {
         .add_root::<Checkpoint>("table checkpoint")
         .add_root::<ReplicaRow>("table replicas")
         .add_root::<Run<Blob>>("table extents")
+        .add_root::<stripefs_protocol::coding::ReferenceSlice>("after data with the maximum length")
         .add_root::<SegmentUsage>("table segments")
         .add_root::<Vec<BlobOwner>>("table owners")
         .assert_matches_file(concat!(env!("CARGO_MANIFEST_DIR"), "/target.schema"));

@@ -77,8 +77,12 @@ fn create_append(sequence: u64, mutation: Mutation) -> Change {
 /// Writes and commits `create_payload(sequence, ..)` at `range`.
 fn write_range(store: &dyn Store, replica: ReplicaId, sequence: u64, range: Range<u64>) {
     let data = create_payload(sequence, (range.end - range.start) as usize);
-    apply_change(store, replica, create_append(sequence, Mutation::Write { offset: range.start, data }))
-        .unwrap();
+    apply_change(
+        store,
+        replica,
+        create_append(sequence, Mutation::Write { offset: range.start, data: data.into() }),
+    )
+    .unwrap();
     store.commit_entries(replica, Sequence(sequence));
 }
 

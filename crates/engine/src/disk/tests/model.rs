@@ -2,9 +2,10 @@
 
 use rand::RngExt;
 use stripefs_protocol::VersionSet;
+use stripefs_protocol::coding::Content;
 use stripefs_protocol::history::Extent;
 
-use super::workload::{Workload, read_all_extents, read_contents};
+use super::workload::{Workload, create_reference, read_all_extents, read_contents, resolve_read};
 use super::*;
 use crate::MemoryStore;
 
@@ -32,7 +33,14 @@ fn compare_random_reads(workload: &mut Workload, store: &dyn Store) {
         let output = store.read_range(replica, range.clone()).unwrap();
         let extents = read_all_extents(store, replica, &versions, range.clone()).unwrap();
         let listing = store.list_replicas(Some(replica), 2).unwrap();
-        (output.data, output.size, extents, listing, map_bytes(store, replica, range.clone()))
+        (
+            output.data.clone(),
+            output.size,
+            resolve_read(range.start, output),
+            extents,
+            listing,
+            map_bytes(store, replica, range.clone()),
+        )
     });
     assert!(actual == expected, "reads of {range:?} differ");
 }
@@ -97,6 +105,8 @@ fn each_byte_keeps_the_last_extent_with_the_highest_sequence() {
         let range = start..workload.random.random_range(start..=200.min(start + 40));
         let sequence = step / 10 + workload.random.random_range(1..5);
         let data = workload.random.random_bool(0.8).then(|| create_payload(step, range.len()));
+        let reference =
+            (step % 3 == 0).then(|| Content::Reference(create_reference(step as u32, range.len() as u32)));
         for (index, byte) in
             expected[range.clone()].iter_mut().enumerate().filter(|(_, byte)| byte.0 <= sequence)
         {
@@ -106,7 +116,7 @@ fn each_byte_keeps_the_last_extent_with_the_highest_sequence() {
             sequence: Sequence(sequence),
             is_fill: false,
             range: range.start as u64..range.end as u64,
-            data,
+            data: data.map(|payload| reference.unwrap_or(payload.into())),
         }];
         apply_change(
             &store,
@@ -118,7 +128,7 @@ fn each_byte_keeps_the_last_extent_with_the_highest_sequence() {
             store.engine.write_checkpoint().unwrap();
         }
         assert_eq!(
-            store.read_range(REPLICA, 0..200).unwrap().data.data,
+            resolve_read(0, store.read_range(REPLICA, 0..200).unwrap()).data,
             expected.map(|byte| byte.1).as_slice()
         );
     }

@@ -121,7 +121,7 @@ fn prepare_write_that_needs_compaction(store: &DiskStore) -> Change {
     apply_change(store, REPLICA, Change::Apply(Record::Fence(Epoch(1)))).unwrap();
     let data = create_payload(0, 2 << 20);
     assert!(store.get_usage().available_bytes > 2 * data.data.len() as u64);
-    create_append(sequence + 1, Mutation::Write { offset: end, data })
+    create_append(sequence + 1, Mutation::Write { offset: end, data: data.into() })
 }
 
 #[test]

@@ -85,7 +85,7 @@ fn every_lasting_error_of_a_file_is_damage_that_can_be_repaired() {
         assert!(matches!(store.read_range(REPLICA, 0..100), Err(StoreError::Corrupt { .. })));
         assert_eq!(store.find_damaged_ranges(false).unwrap(), expected, "one read reports the whole file");
 
-        let data = Some(create_payload(1, RECORD_BYTES as usize));
+        let data = Some(create_payload(1, RECORD_BYTES as usize).into());
         let extents = vec![Extent { sequence: Sequence(1), is_fill: false, range: 0..RECORD_BYTES, data }];
         let import = Record::Import { extents, versions: VersionSet::default() };
         apply_change(&store, REPLICA, Change::Apply(import)).unwrap();

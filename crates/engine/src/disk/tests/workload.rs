@@ -6,17 +6,18 @@ use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use stripefs_layout::{Epoch, Generation, ReplicaId, Sequence, Version};
+use stripefs_layout::{Epoch, Generation, ReplicaId, Sequence, ShardId, Version};
+use stripefs_protocol::coding::{CodewordId, Content, FragmentPlacement, Reference, ReferenceSlice};
 use stripefs_protocol::history::{Entry, Extent, Mutation};
 use stripefs_protocol::object::{GenerationChange, ObjectIdentity};
 use stripefs_protocol::peer::Activation;
-use stripefs_protocol::storage::StoredReplica;
+use stripefs_protocol::storage::{ReadResponse, StoredReplica};
 use stripefs_protocol::{Payload, VersionSet};
 use stripefs_replication::{Record, ReplicaState};
 
 use super::create_payload;
 use crate::disk::space::compaction::create_completion;
-use crate::{Change, MemoryStore, Store, StoreError};
+use crate::{Change, MemoryStore, ReadOutput, Store, StoreError};
 
 const REPLICA_COUNT: u64 = 4;
 pub const FILE_BYTES: u64 = 100_000;
@@ -27,23 +28,60 @@ pub struct ReplicaContents {
     state: ReplicaState,
     extents: Vec<Extent>,
     data: Payload,
+    coded_bytes: u64,
+}
+
+/// Joins adjacent parts of one codeword, because stores may split them differently.
+fn join_slices(left: &mut ReferenceSlice, right: &ReferenceSlice) -> bool {
+    let is_adjacent = left.reference == right.reference && left.range.end == right.range.start;
+    if is_adjacent {
+        left.range.end = right.range.end;
+    }
+    is_adjacent
+}
+
+fn join_contents(left: &mut Option<Content>, right: &Option<Content>) -> bool {
+    match (left, right) {
+        (Some(Content::Bytes(left)), Some(Content::Bytes(right))) => {
+            *left = Payload::new([&*left.data, &*right.data].concat().into());
+            true
+        }
+        (Some(Content::Reference(left)), Some(Content::Reference(right))) => join_slices(left, right),
+        (left, right) => left.is_none() && right.is_none(),
+    }
 }
 
 /// Joins adjacent parts of one extent, because stores may split them differently.
 fn append_extent(extents: &mut Vec<Extent>, next: Extent) {
-    match extents.last_mut() {
-        Some(last)
-            if (last.sequence, last.range.end, last.data.is_some())
-                == (next.sequence, next.range.start, next.data.is_some()) =>
-        {
-            last.range.end = next.range.end;
-            last.data = last
-                .data
-                .take()
-                .zip(next.data)
-                .map(|(left, right)| Payload::new([left.data, right.data].concat().into()));
-        }
-        _ => extents.push(next),
+    if let Some(last) = extents.last_mut()
+        && (last.sequence, last.range.end) == (next.sequence, next.range.start)
+        && join_contents(&mut last.data, &next.data)
+    {
+        last.range.end = next.range.end;
+    } else {
+        extents.push(next);
+    }
+}
+
+/// Returns the bytes of a read, given that each codeword's data is `create_payload` of its first checksum.
+pub fn resolve_read(offset: u64, ReadOutput { data, references, size, .. }: ReadOutput) -> Payload {
+    let fetch_slice = |(_, ReferenceSlice { reference, range }): &(u64, ReferenceSlice)| {
+        let data = create_payload(reference.fragments[0].checksum.into(), reference.length as usize).data;
+        data.slice(range.start as usize..range.end as usize)
+    };
+    let fetched = references.iter().map(fetch_slice).collect();
+    Payload::new(ReadResponse { data, references, size }.assemble_data(offset, fetched).unwrap())
+}
+
+/// Returns a reference that [`resolve_read`] turns into `create_payload(seed, length)`.
+pub fn create_reference(seed: u32, length: u32) -> ReferenceSlice {
+    let create_placement =
+        |shard| FragmentPlacement { shard: ShardId(shard), stamp: Generation(1), checksum: seed };
+    let (codeword, fragments) =
+        (CodewordId(u128::from(seed).to_le_bytes()), (0..3).map(create_placement).collect());
+    ReferenceSlice {
+        reference: Arc::new(Reference { codeword, data_count: 2, length, fragments }),
+        range: 0..length,
     }
 }
 
@@ -73,7 +111,8 @@ pub fn read_contents(store: &dyn Store) -> Result<Vec<ReplicaContents>, StoreErr
         Ok(ReplicaContents {
             state: store.load_replica(listing.replica)?,
             extents: read_all_extents(store, listing.replica, &all_versions, 0..u64::MAX)?,
-            data: store.read_range(listing.replica, 0..u64::MAX)?.data,
+            data: resolve_read(0, store.read_range(listing.replica, 0..u64::MAX)?),
+            coded_bytes: store.get_replica_info(listing.replica)?.coded_bytes,
             listing,
         })
     };
@@ -103,8 +142,13 @@ impl Workload {
         start.next_multiple_of(alignment)..(start + length).next_multiple_of(alignment)
     }
 
-    fn create_data(&mut self, range: &Range<u64>) -> Payload {
-        create_payload(self.random.random(), (range.end - range.start) as usize)
+    fn create_data(&mut self, range: &Range<u64>) -> Content {
+        let (seed, length) = (self.random.random::<u32>(), range.end - range.start);
+        if self.random.random_bool(0.25) {
+            Content::Reference(create_reference(seed, length as u32 + 3).select_part(3..length + 3))
+        } else {
+            create_payload(seed.into(), length as usize).into()
+        }
     }
 
     fn create_entry(&mut self, epoch: Epoch, sequence: Sequence) -> Entry {

@@ -1,0 +1,31 @@
+//! What a primary does with the references that its object stores.
+
+mod inline_buffer;
+
+pub(crate) use inline_buffer::InlineBuffer;
+use stripefs_layout::{ReplicaId, ShardId};
+use stripefs_protocol::coding::{ReferencePage, ReferenceSlice};
+use stripefs_protocol::storage::StorageError;
+
+use crate::target::Target;
+
+/// A page of 8+2 references has about 1 MiB.
+const RUNS_PER_PAGE: usize = 4096;
+
+/// The primary must have confirmed a `ReadReferences` request. From then on references below the fences of that
+/// generation only disappear, so the pages need not be one snapshot. Reads the disk.
+pub(crate) fn list_references(
+    target: &Target,
+    replica: ReplicaId,
+    offset: u64,
+    shard: Option<ShardId>,
+) -> Result<ReferencePage, StorageError> {
+    let page = target.store.map_range(replica, offset..u64::MAX, RUNS_PER_PAGE);
+    let (runs, end) = page.map_err(|error| target.convert_error(error))?;
+    let is_selected = |slice: &ReferenceSlice| {
+        shard.is_none_or(|shard| slice.reference.fragments.iter().any(|fragment| fragment.shard == shard))
+    };
+    let slices =
+        runs.into_iter().filter_map(|run| Some((run.range.start, run.reference.filter(is_selected)?)));
+    Ok(ReferencePage { slices: slices.collect(), next_offset: (end < u64::MAX).then_some(end) })
+}
