@@ -155,7 +155,7 @@ impl Reconciler {
             Problem::DataLost { replica, range, is_conclusive } if object.is_member(replica) => {
                 self.handle_data_loss(object, range, is_conclusive)
             }
-            Problem::DataLost { .. } => {}
+            Problem::DataLost { .. } | Problem::ShardIncomplete(_) => {}
             Problem::ReplicaCorrupt(replica) => {
                 self.add_failure_report(object, replica, FailureKind::Corrupt, now)
             }

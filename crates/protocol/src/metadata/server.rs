@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{Epoch, ReplicaId, ServerId, TargetId};
+use stripefs_layout::{Epoch, ReplicaId, ServerId, ShardId, TargetId};
 
 use super::{
     DiskEvidence, FinalCounter, MetadataError, MetadataEvidence, MetadataPosition, MetadataRequest,
@@ -169,6 +169,8 @@ pub enum Problem {
     ReplicaCorrupt(ReplicaId),
     /// The primary refuses writes that add data, because its target's growth budget is exhausted.
     BudgetExhausted,
+    /// A fragment of the shard fails its checksum. The report's identity has only the file.
+    ShardIncomplete(ShardId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
