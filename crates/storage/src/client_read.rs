@@ -103,15 +103,10 @@ impl ClientRead {
     }
 
     fn read_store(&self, target: &Target) -> Result<ReadOutput, StoreError> {
-        let start_time = target.node.runtime.get_boot_time();
-        let number = target.read_meter.start_request(start_time);
-        let result = target.store.read_range(self.access.replica, self.range.clone());
-        let size = result.as_ref().map_or(0, |output| output.data.get_length());
-        let latency = target.node.runtime.get_boot_time() - start_time;
-        target.read_meter.finish_request(number, size, start_time + latency);
-        target.scheduler.record_request(size, latency);
-        target.traffic.reads.record_request(size, latency);
-        result
+        target.measure_read(
+            || target.store.read_range(self.access.replica, self.range.clone()),
+            |output| output.data.get_length(),
+        )
     }
 
     /// `fetched` is the backing's data, if an earlier try has found unfilled bytes.

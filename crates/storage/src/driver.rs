@@ -1,6 +1,7 @@
 //! Performs the outputs of one replica's state machine.
 
 use std::collections::VecDeque;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -161,8 +162,10 @@ impl Driver {
         // The store keeps the completion, so a strong reference would be a cycle.
         let target = Arc::downgrade(&self.target);
         let number = self.target.write_meter.start_request(self.conditions.now);
+        self.target.queued_bytes.fetch_add(load.size, Ordering::Relaxed);
         let completion = move |result| {
             if let Some(target) = target.upgrade() {
+                target.queued_bytes.fetch_sub(load.size, Ordering::Relaxed);
                 target.write_meter.finish_request(number, load.size, target.node.runtime.get_boot_time());
             }
             batch_sends(|| finish_record(&slot, load, result))

@@ -23,6 +23,7 @@ mod repair;
 mod reply_budget;
 mod scrub;
 mod server;
+mod shards;
 mod space;
 mod target;
 mod traffic;

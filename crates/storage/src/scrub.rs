@@ -14,6 +14,7 @@ use crate::copy::count_data_bytes;
 use crate::damage::{run_file_checks, run_repairs};
 use crate::io_class::IoClass;
 use crate::repair::repair_range;
+use crate::shards::report_corrupt_fragment;
 use crate::target::Target;
 
 const REPLICAS_PER_PAGE: usize = 256;
@@ -76,7 +77,16 @@ pub(crate) async fn scrub_range(target: &Arc<Target>, replica: ReplicaId, mut ra
             Ok((count_data_bytes(&extents), end))
         });
         let (size, end) = match result.await {
-            Ok(chunk) => chunk,
+            Ok((size, end)) => {
+                target.corrupt_fragments.forget_offsets(replica, range.start..end);
+                (size, end)
+            }
+            Err(StoreError::Corrupt { range: corrupt, .. })
+                if report_corrupt_fragment(target, replica, corrupt.clone()).await =>
+            {
+                target.corrupt_fragments.forget_offsets(replica, range.start..corrupt.start);
+                (0, corrupt.end)
+            }
             Err(StoreError::Corrupt { range: corrupt, sequence }) => {
                 let result = repair_range(target, replica, sequence, corrupt.clone()).await;
                 if pace == Pace::Repair && result == Err(StorageError::NotReady) {
@@ -88,7 +98,7 @@ pub(crate) async fn scrub_range(target: &Arc<Target>, replica: ReplicaId, mut ra
             Err(StoreError::Failed(_)) if pace == Pace::Repair => {
                 return target.damage.add_range(replica, range);
             }
-            Err(_) => return,
+            Err(_) => return target.corrupt_fragments.forget_offsets(replica, 0..u64::MAX),
         };
         grant.record_usage(size);
         range.start = end.max(range.start + 1);

@@ -7,6 +7,7 @@ use stripefs_layout::{MAX_FILE_SIZE, MAX_STRIPE_SIZE, ServerId, TargetId};
 use stripefs_protocol::archive::UploadChunk;
 use stripefs_protocol::backing::{FillObject, MapReplica};
 use stripefs_protocol::coding::Content;
+use stripefs_protocol::coding::FreeFragments;
 use stripefs_protocol::history::Entry;
 use stripefs_protocol::metadata::{MetadataError, ReportStop, Traffic};
 use stripefs_protocol::page_lease::{CoordinatorId, Footprint, PeerEnvelope, SubscriptionHandover};
@@ -38,7 +39,7 @@ use crate::registration::{register_server, store_positions};
 use crate::reply_budget::ReplyBudget;
 use crate::scrub::run_scrub;
 use crate::target::Target;
-use crate::{StorageOptions, archive};
+use crate::{StorageOptions, archive, shards};
 
 const REPLICAS_PER_PAGE: usize = 4096;
 
@@ -292,10 +293,21 @@ impl Service for StorageServer {
             | StorageRequest::PublishChange(_) => {
                 respond_with_error(responder, StorageError::PermissionDenied)
             }
-            StorageRequest::PutFragment(_)
-            | StorageRequest::ReadFragment(_)
-            | StorageRequest::FreeFragments(_)
-            | StorageRequest::SyncShard(_) => respond_with_error(
+            StorageRequest::PutFragment(call) => {
+                let check = shards::check_put(&self.capability_key, peer, &call);
+                match check.and_then(|()| self.find_target(call.location.target)) {
+                    Ok(target) => shards::put_fragment(target, call, responder),
+                    Err(error) => respond_with_error(responder, error),
+                }
+            }
+            StorageRequest::ReadFragment(call) => {
+                let check = shards::check_read(&self.capability_key, peer, &call);
+                match check.and_then(|()| self.find_target(call.location.target)) {
+                    Ok(target) => shards::read_fragment(target, &self.reply_budget, peer, call, responder),
+                    Err(error) => respond_with_error(responder, error),
+                }
+            }
+            StorageRequest::SyncShard(_) => respond_with_error(
                 responder,
                 StorageError::InvalidRequest("this server stores no shards".into()),
             ),
@@ -356,6 +368,11 @@ impl Service for StorageServer {
             StorageRequest::Forward(call) => {
                 self.spawn_call::<Forward, _>(call.destination.target, responder, |target| {
                     store_forwarded(target, call)
+                });
+            }
+            StorageRequest::FreeFragments(call) => {
+                self.spawn_call::<FreeFragments, _>(call.location.target, responder, |target| {
+                    shards::free_fragments(target, call)
                 });
             }
             StorageRequest::CompareReplicas(call) => {

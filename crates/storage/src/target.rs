@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
-use stripefs_engine::{Change, Store, StoreError};
+use stripefs_engine::{Change, ShardChange, Store, StoreError};
 use stripefs_layout::{BootTime, Epoch, ReplicaId, TargetId};
+use stripefs_protocol::coding::ShardIdentity;
 use stripefs_protocol::metadata::{DiskHealth, TargetRegistration};
 use stripefs_protocol::object::{ObjectIdentity, ReplicaLocation};
 use stripefs_protocol::storage::StorageError;
@@ -21,6 +22,7 @@ use crate::driver::Driver;
 use crate::io_class::IoScheduler;
 use crate::node::Node;
 use crate::read_queue::ReadQueue;
+use crate::shards::CorruptFragments;
 use crate::space::{GrowthBudget, RepairReservations};
 use crate::traffic::TrafficCounters;
 
@@ -66,8 +68,11 @@ pub(crate) struct Target {
     pub scheduler: Arc<IoScheduler>,
     /// The file data that has become durable since the server started.
     pub written_bytes: AtomicU64,
+    /// The file data that is not durable yet.
+    pub queued_bytes: AtomicU64,
     pub traffic: TrafficCounters,
     pub damage: DamageList,
+    pub corrupt_fragments: CorruptFragments,
     pub write_meter: DiskMeter,
     pub read_meter: DiskMeter,
     pub growth_budget: GrowthBudget,
@@ -90,8 +95,10 @@ impl Target {
             node,
             scheduler,
             written_bytes: AtomicU64::new(0),
+            queued_bytes: AtomicU64::new(0),
             traffic: TrafficCounters::default(),
             damage: DamageList::default(),
+            corrupt_fragments: CorruptFragments::default(),
             write_meter: DiskMeter::new(WRITE_DELAY_THRESHOLD),
             read_meter: DiskMeter::new(READ_DELAY_THRESHOLD),
             growth_budget: GrowthBudget::default(),
@@ -141,6 +148,23 @@ impl Target {
             // The server is stopping, and is about to drop this task too.
             Err(_) => std::future::pending().await,
         }
+    }
+
+    /// Runs an application's `read` on this thread, and counts it.
+    pub fn measure_read<T, E>(
+        &self,
+        read: impl FnOnce() -> Result<T, E>,
+        get_size: impl FnOnce(&T) -> u64,
+    ) -> Result<T, E> {
+        let start_time = self.node.runtime.get_boot_time();
+        let number = self.read_meter.start_request(start_time);
+        let result = read();
+        let size = result.as_ref().map_or(0, get_size);
+        let latency = self.node.runtime.get_boot_time() - start_time;
+        self.read_meter.finish_request(number, size, start_time + latency);
+        self.scheduler.record_request(size, latency);
+        self.traffic.reads.record_request(size, latency);
+        result
     }
 
     /// Runs `action` on the replica, at once if it is loaded. Actions on one replica keep their order.
@@ -245,6 +269,32 @@ impl Target {
         // A failure also fails the replica's next record, which is what its caller waits for.
         self.store.submit_change(replica, Change::Create(identity), Box::new(drop));
         Ok(ReplicaState::new(identity))
+    }
+
+    /// Creates the shard durably unless it exists. The controller referenced it at `epoch`.
+    pub async fn create_shard(
+        self: &Arc<Self>,
+        replica: ReplicaId,
+        identity: ShardIdentity,
+        epoch: Epoch,
+    ) -> Result<(), StorageError> {
+        match self.read_store(move |store| store.get_shard_info(replica)).await {
+            Err(StoreError::MissingReplica(_)) => {}
+            result => return result.map(drop).map_err(|error| self.convert_error(error)),
+        }
+        let creation = {
+            // A deletion that this check misses is submitted after the creation.
+            let table = self.table.read();
+            if table.deleted.contains(&replica) {
+                return Err(StorageError::MissingReplica(replica));
+            }
+            if epoch < table.lowest_creation_epoch {
+                return Err(StorageError::EpochTooOld(self.id));
+            }
+            self.node.seen_metadata.record_replica(replica);
+            self.apply_shard_change(replica, ShardChange::Create(identity))
+        };
+        creation.await
     }
 
     /// Takes a slot out of the table, and refuses everything that waits for it.

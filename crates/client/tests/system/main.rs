@@ -12,6 +12,7 @@ mod failures;
 mod files;
 mod fixture;
 mod fragmented_restore;
+mod fragments;
 mod hot_files;
 mod no_spare_domain;
 mod page_leases;

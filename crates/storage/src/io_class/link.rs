@@ -22,6 +22,8 @@ const BURST_DURATION: Duration = Duration::from_millis(10);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum TrafficClass {
     Application,
+    /// Applications' fragments. In a queue of their own, they do not delay the references that commit them.
+    Fragment,
     /// Writes that are forwarded to a migration destination.
     Forward,
     Copy,
@@ -31,7 +33,11 @@ impl TrafficClass {
     /// Copies are admitted by their I/O class before they queue here. Forwarded writes can have two
     /// destinations for each replicated write, and cannot slow their writers down if they lag.
     fn get_weight(self) -> u64 {
-        if self == Self::Application { 1 } else { 2 }
+        if self.is_application() { 1 } else { 2 }
+    }
+
+    fn is_application(self) -> bool {
+        matches!(self, Self::Application | Self::Fragment)
     }
 }
 
@@ -70,7 +76,7 @@ impl WaitTotal {
 /// A start-time fair queue.
 #[derive(Default)]
 struct Queues {
-    classes: [ClassQueue; 3],
+    classes: [ClassQueue; 4],
     virtual_time: u64,
     application_wait: WaitTotal,
 }
@@ -83,7 +89,9 @@ impl Queues {
     }
 
     fn pop_transfer(&mut self, now: BootTime) -> Option<Transfer> {
-        let classes = [TrafficClass::Application, TrafficClass::Forward, TrafficClass::Copy].into_iter();
+        let classes =
+            [TrafficClass::Application, TrafficClass::Fragment, TrafficClass::Forward, TrafficClass::Copy]
+                .into_iter();
         let (class, queue) = classes
             .zip(&mut self.classes)
             .filter(|(_, queue)| !queue.transfers.is_empty())
@@ -91,7 +99,7 @@ impl Queues {
         let transfer = queue.transfers.pop_front()?;
         self.virtual_time = queue.virtual_time;
         queue.virtual_time += transfer.size / class.get_weight();
-        if class == TrafficClass::Application && transfer.size > 0 {
+        if class.is_application() && transfer.size > 0 {
             self.application_wait.duration += now - transfer.queue_time;
             self.application_wait.count += 1;
         }

@@ -18,7 +18,7 @@ use crate::target::Target;
 pub(crate) struct RecordLoad {
     pub size: u64,
     /// When the record was submitted, if it is an application's write.
-    write_start: Option<BootTime>,
+    pub write_start: Option<BootTime>,
 }
 
 impl RecordLoad {

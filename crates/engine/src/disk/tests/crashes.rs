@@ -40,6 +40,7 @@ struct CrashTest {
     /// Continues from some of the crashes, and crashes again after every event of that run.
     crashes_again: bool,
     preallocates: bool,
+    has_shards: bool,
 }
 
 impl CrashTest {
@@ -56,6 +57,7 @@ impl CrashTest {
         };
         let mut acknowledgements = vec![Acknowledgement::default(), create_acknowledgement(&states)];
         let mut workload = Workload::new(self.seed, states.last().unwrap().1.take_snapshot());
+        workload.has_shards = self.has_shards;
         for round in 1..=self.round_count {
             workload.run_changes(&store, |model| states.push(capture_state(model)));
             acknowledgements.push(create_acknowledgement(&states));
@@ -141,8 +143,14 @@ fn check_segment_files(store: &DiskStore, disk: &SimulatedDisk) -> Result<(), St
         .map_or(Ok(()), |(name, _)| Err(format!("{name} has leaked")))
 }
 
-const CRASH_TEST: CrashTest =
-    CrashTest { seed: 0, round_count: 70, unflushed_prefix: None, crashes_again: true, preallocates: false };
+const CRASH_TEST: CrashTest = CrashTest {
+    seed: 0,
+    round_count: 70,
+    unflushed_prefix: None,
+    crashes_again: true,
+    preallocates: false,
+    has_shards: false,
+};
 
 #[test]
 fn a_crash_after_any_event_leaves_a_prefix_with_every_acknowledged_change() {
@@ -169,6 +177,15 @@ fn a_crash_while_segments_are_preallocated_loses_no_change() {
     let events = test.check_crashes(DiskImage::default(), vec![capture_state(&MemoryStore::new(0))]).unwrap();
     let is_preallocation = |event: &&Event| matches!(event, Event::ChangeName(NameChange::Rename(name, _)) if name == SPARE_SEGMENT_NAME);
     assert!(events.iter().filter(is_preallocation).count() >= 2);
+}
+
+#[test]
+fn a_crash_after_any_event_keeps_every_acknowledged_change_of_a_shard() {
+    let test = CrashTest { seed: 3, round_count: 60, has_shards: true, ..CRASH_TEST };
+    let check_crashes =
+        |test: CrashTest| test.check_crashes(DiskImage::default(), vec![capture_state(&MemoryStore::new(0))]);
+    check_crashes(test).unwrap();
+    assert!(check_crashes(CrashTest { unflushed_prefix: Some("segment-0"), ..test }).is_err());
 }
 
 #[test]

@@ -20,5 +20,6 @@ fn operations_and_rows_keep_their_encoding() {
         .add_root::<stripefs_protocol::coding::ReferenceSlice>("after data with the maximum length")
         .add_root::<SegmentUsage>("table segments")
         .add_root::<Vec<BlobOwner>>("table owners")
+        .add_root::<crate::shard::ShardState>("table shards")
         .assert_matches_file(concat!(env!("CARGO_MANIFEST_DIR"), "/target.schema"));
 }

@@ -9,6 +9,7 @@ mod failures;
 mod formats;
 mod index_pages;
 mod model;
+mod shards;
 mod simulated_disk;
 mod space;
 mod unreadable;

@@ -16,6 +16,7 @@ use stripefs_protocol::{Payload, VersionSet};
 use stripefs_replication::{Record, ReplicaState};
 
 use super::create_payload;
+use super::shards::{ShardContents, create_random_change, read_shard};
 use crate::disk::space::compaction::create_completion;
 use crate::{Change, MemoryStore, ReadOutput, Store, StoreError};
 
@@ -25,6 +26,7 @@ pub const FILE_BYTES: u64 = 100_000;
 #[derive(Debug, PartialEq)]
 pub struct ReplicaContents {
     listing: StoredReplica,
+    shard: Option<ShardContents>,
     state: ReplicaState,
     extents: Vec<Extent>,
     data: Payload,
@@ -108,9 +110,14 @@ pub fn read_contents(store: &dyn Store) -> Result<Vec<ReplicaContents>, StoreErr
     assert_eq!(usage.replica_count, listings.len() as u64);
     assert_eq!(usage.stored_bytes, listings.iter().map(|listing| listing.stored_bytes).sum::<u64>());
     let read_replica = |listing: StoredReplica| {
+        let shard = read_shard(store, listing.replica)?;
+        let mut extents = read_all_extents(store, listing.replica, &all_versions, 0..u64::MAX)?;
+        // A checkpoint drops the tombstones of a shard.
+        extents.retain(|extent| shard.is_none() || extent.data.is_some());
         Ok(ReplicaContents {
+            shard,
             state: store.load_replica(listing.replica)?,
-            extents: read_all_extents(store, listing.replica, &all_versions, 0..u64::MAX)?,
+            extents,
             data: resolve_read(0, store.read_range(listing.replica, 0..u64::MAX)?),
             coded_bytes: store.get_replica_info(listing.replica)?.coded_bytes,
             listing,
@@ -122,11 +129,13 @@ pub fn read_contents(store: &dyn Store) -> Result<Vec<ReplicaContents>, StoreErr
 pub struct Workload {
     pub random: StdRng,
     pub model: Arc<MemoryStore>,
+    /// Makes all replicas but the first shards.
+    pub has_shards: bool,
 }
 
 impl Workload {
     pub fn new(seed: u64, model: Arc<MemoryStore>) -> Self {
-        Self { random: StdRng::seed_from_u64(seed), model }
+        Self { random: StdRng::seed_from_u64(seed), model, has_shards: false }
     }
 
     pub fn choose_replica(&mut self) -> ReplicaId {
@@ -211,6 +220,9 @@ impl Workload {
         for _ in 0..self.random.random_range(1..5) {
             let replica = self.choose_replica();
             let change = match (self.random.random_range(0..50), self.model.load_replica(replica)) {
+                (_, state) if self.has_shards && replica.0 > 0 => {
+                    create_random_change(&mut self.random, state.is_ok())
+                }
                 (0, _) => Change::Delete,
                 (1, _) | (10.., Err(_)) => Change::Create(ObjectIdentity::default()),
                 (_, Err(_)) => Change::Apply(Record::Fence(Epoch(1))),

@@ -1,0 +1,155 @@
+//! The calls that write, read and free fragments.
+//!
+//! An application's write goes from the connection's thread to the store, and is answered by the thread that makes it
+//! durable. The store checks the shard's file and fence, so the server keeps no state for a shard.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use stripefs_engine::{FragmentWriter, ShardChange, StoreError};
+use stripefs_layout::MAX_STRIPE_SIZE;
+use stripefs_protocol::coding::{FreeFragments, PutFragment, ReadFragment, ShardLoad};
+use stripefs_protocol::history::Data;
+use stripefs_protocol::storage::StorageError;
+use stripefs_protocol::{AccessMode, Capability, CapabilityKey, Payload};
+use stripefs_rpc::{Peer, Responder, Role, batch_sends};
+
+use crate::client_requests::{check_range, respond_with_error};
+use crate::io_class::{Direction, IoClass, TrafficClass};
+use crate::reply_budget::ReplyBudget;
+use crate::target::Target;
+
+/// A server needs no capability, and only a server may name an I/O class.
+fn check_access(
+    key: &CapabilityKey,
+    peer: &Peer,
+    capability: Option<&Capability>,
+    has_priority: bool,
+) -> Result<(), StorageError> {
+    let is_permitted = capability.is_none_or(|capability| key.is_signer_of(capability))
+        && (peer.role == Role::Server || (capability.is_some() && !has_priority));
+    if is_permitted { Ok(()) } else { Err(StorageError::PermissionDenied) }
+}
+
+pub(crate) fn check_put(key: &CapabilityKey, peer: &Peer, call: &PutFragment) -> Result<(), StorageError> {
+    check_access(key, peer, call.capability.as_ref(), call.priority.is_some())?;
+    let permits_write = |capability: Capability| {
+        capability.mode == AccessMode::ReadWrite && capability.generation == call.key.stamp
+    };
+    if !call.capability.is_none_or(permits_write) {
+        return Err(StorageError::PermissionDenied);
+    }
+    let length = call.data.get_length();
+    if !(1..=MAX_STRIPE_SIZE).contains(&length) {
+        let reason = format!("a fragment has {length} bytes, expected 1 to {MAX_STRIPE_SIZE}");
+        return Err(StorageError::InvalidRequest(reason));
+    }
+    if call.data.is_intact() { Ok(()) } else { Err(StorageError::ChecksumMismatch) }
+}
+
+pub(crate) fn check_read(key: &CapabilityKey, peer: &Peer, call: &ReadFragment) -> Result<(), StorageError> {
+    check_access(key, peer, call.capability.as_ref(), call.priority.is_some())?;
+    check_range(&(call.range.start.into()..call.range.end.into()), MAX_STRIPE_SIZE)
+}
+
+/// `call` must have passed [`check_put`].
+pub(crate) fn put_fragment(target: &Arc<Target>, call: PutFragment, responder: Responder) {
+    let (size, owner) = (call.data.get_length(), target.clone());
+    let Some(priority) = call.priority else {
+        // A fragment that waits for a limited link is load too.
+        target.queued_bytes.fetch_add(size, Ordering::Relaxed);
+        return target.node.link.queue_transfer(
+            Direction::Receive,
+            TrafficClass::Fragment,
+            size,
+            move || {
+                owner.queued_bytes.fetch_sub(size, Ordering::Relaxed);
+                store_fragment(&owner, call, responder)
+            },
+        );
+    };
+    target.node.runtime.spawn(async move {
+        owner.scheduler.admit_bytes(IoClass::Copy(priority), size).await;
+        owner.node.link.wait_for_transfer(Direction::Receive, TrafficClass::Copy, size).await;
+        store_fragment(&owner, call, responder)
+    });
+}
+
+fn store_fragment(target: &Arc<Target>, call: PutFragment, responder: Responder) {
+    let PutFragment { location, capability, priority, key, data } = call;
+    if target.is_full() {
+        return respond_with_error(responder, StorageError::NoSpace);
+    }
+    let writer =
+        capability.map_or(FragmentWriter::Server, |capability| FragmentWriter::Client(capability.file));
+    let change = ShardChange::Put { key, writer, data };
+    target.submit_shard_change(location.replica, change, priority.is_none(), move |target, result| {
+        let get_load = |()| ShardLoad {
+            queued_bytes: target.queued_bytes.load(Ordering::Relaxed),
+            available_bytes: target.get_unreserved_bytes(),
+        };
+        batch_sends(|| responder.respond::<PutFragment>(result.map(get_load)))
+    });
+}
+
+/// `call` must have passed [`check_read`].
+pub(crate) fn read_fragment(
+    target: &Arc<Target>,
+    budget: &ReplyBudget,
+    peer: &Peer,
+    call: ReadFragment,
+    responder: Responder,
+) {
+    let (size, owner) = (call.range.len() as u64, target.clone());
+    let Some(priority) = call.priority else {
+        return budget.admit_read(peer.address, size, responder, move |responder| {
+            submit_read(owner, call, TrafficClass::Fragment, responder)
+        });
+    };
+    target.node.runtime.spawn(async move {
+        owner.scheduler.admit_bytes(IoClass::Copy(priority), size).await;
+        submit_read(owner, call, TrafficClass::Copy, responder)
+    });
+}
+
+/// One thread reads and replies, which saves a hop back to a task.
+fn submit_read(target: Arc<Target>, call: ReadFragment, class: TrafficClass, responder: Responder) {
+    target.reads.clone().submit_read(move || {
+        let read = || read_verified_range(&target, &call);
+        let result = match call.priority {
+            None => target.measure_read(read, Payload::get_length),
+            Some(_) => read(),
+        };
+        match result {
+            Ok(data) => {
+                target.node.link.queue_transfer(Direction::Send, class, data.get_length(), move || {
+                    responder.respond::<ReadFragment>(Ok(data))
+                })
+            }
+            Err(error) => respond_with_error(responder, error),
+        }
+    });
+}
+
+fn read_verified_range(target: &Target, call: &ReadFragment) -> Result<Payload, StorageError> {
+    let (replica, range) = (call.location.replica, call.range.clone());
+    if let Some(capability) = call.capability {
+        let info = target.store.get_shard_info(replica).map_err(|error| target.convert_error(error))?;
+        if info.identity.file != capability.file {
+            return Err(StorageError::PermissionDenied);
+        }
+    }
+    match target.store.read_fragment(replica, call.key, range.clone()) {
+        Ok(data) if data.data.len() == range.len() => Ok(data),
+        Ok(_) => Err(StorageError::InvalidRequest(format!("range {range:?} ends after the fragment"))),
+        Err(StoreError::Corrupt { range: offsets, .. }) => {
+            target.damage.add_range(replica, offsets);
+            Err(StorageError::DataLost(range.start.into()..range.end.into()))
+        }
+        Err(error) => Err(target.convert_error(error)),
+    }
+}
+
+pub(crate) async fn free_fragments(target: Arc<Target>, call: FreeFragments) -> Result<(), StorageError> {
+    target.apply_shard_change(call.location.replica, ShardChange::Delete(call.keys)).await
+}
