@@ -7,9 +7,8 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
-use stripefs_engine::{Change, ShardChange, Store, StoreError};
+use stripefs_engine::{Change, Store, StoreError};
 use stripefs_layout::{BootTime, Epoch, ReplicaId, TargetId};
-use stripefs_protocol::coding::ShardIdentity;
 use stripefs_protocol::metadata::{DiskHealth, TargetRegistration};
 use stripefs_protocol::object::{ObjectIdentity, ReplicaLocation};
 use stripefs_protocol::storage::StorageError;
@@ -22,7 +21,6 @@ use crate::driver::Driver;
 use crate::io_class::IoScheduler;
 use crate::node::Node;
 use crate::read_queue::ReadQueue;
-use crate::shards::CorruptFragments;
 use crate::space::{GrowthBudget, RepairReservations};
 use crate::traffic::TrafficCounters;
 
@@ -72,7 +70,6 @@ pub(crate) struct Target {
     pub queued_bytes: AtomicU64,
     pub traffic: TrafficCounters,
     pub damage: DamageList,
-    pub corrupt_fragments: CorruptFragments,
     pub write_meter: DiskMeter,
     pub read_meter: DiskMeter,
     pub growth_budget: GrowthBudget,
@@ -98,7 +95,6 @@ impl Target {
             queued_bytes: AtomicU64::new(0),
             traffic: TrafficCounters::default(),
             damage: DamageList::default(),
-            corrupt_fragments: CorruptFragments::default(),
             write_meter: DiskMeter::new(WRITE_DELAY_THRESHOLD),
             read_meter: DiskMeter::new(READ_DELAY_THRESHOLD),
             growth_budget: GrowthBudget::default(),
@@ -269,32 +265,6 @@ impl Target {
         // A failure also fails the replica's next record, which is what its caller waits for.
         self.store.submit_change(replica, Change::Create(identity), Box::new(drop));
         Ok(ReplicaState::new(identity))
-    }
-
-    /// Creates the shard durably unless it exists. The controller referenced it at `epoch`.
-    pub async fn create_shard(
-        self: &Arc<Self>,
-        replica: ReplicaId,
-        identity: ShardIdentity,
-        epoch: Epoch,
-    ) -> Result<(), StorageError> {
-        match self.read_store(move |store| store.get_shard_info(replica)).await {
-            Err(StoreError::MissingReplica(_)) => {}
-            result => return result.map(drop).map_err(|error| self.convert_error(error)),
-        }
-        let creation = {
-            // A deletion that this check misses is submitted after the creation.
-            let table = self.table.read();
-            if table.deleted.contains(&replica) {
-                return Err(StorageError::MissingReplica(replica));
-            }
-            if epoch < table.lowest_creation_epoch {
-                return Err(StorageError::EpochTooOld(self.id));
-            }
-            self.node.seen_metadata.record_replica(replica);
-            self.apply_shard_change(replica, ShardChange::Create(identity))
-        };
-        creation.await
     }
 
     /// Takes a slot out of the table, and refuses everything that waits for it.

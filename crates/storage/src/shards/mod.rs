@@ -4,5 +4,5 @@ mod changes;
 mod corruption;
 mod requests;
 
-pub(crate) use corruption::{CorruptFragments, report_corrupt_fragment};
+pub(crate) use corruption::report_corrupt_fragment;
 pub(crate) use requests::{check_put, check_read, free_fragments, put_fragment, read_fragment};
