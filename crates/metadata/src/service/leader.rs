@@ -12,8 +12,7 @@ use stripefs_controller_state::command::copies::check_copy_count;
 use stripefs_controller_state::list_revoked_names;
 use stripefs_layout::{BootTime, DEFAULT_COPY_COUNT, FileId, Generation};
 use stripefs_protocol::CapabilityKey;
-use stripefs_protocol::metadata::MetadataError;
-use stripefs_protocol::metadata::{Create, NewFile, SetStriping};
+use stripefs_protocol::metadata::{Create, MetadataError, NewFile, SetStriping};
 use stripefs_runtime::Runtime;
 
 use super::Replica;
@@ -60,7 +59,7 @@ impl LayoutLocks for SharedSessions {
 
     fn has_writers(&self, file: FileId) -> bool {
         let table = self.0.lock();
-        !table.is_recovered() || table.locks.has_writer(file)
+        table.may_have_unknown_writers() || table.locks.has_writer(file)
     }
 }
 

@@ -1,10 +1,10 @@
 //! Session expiry, layout locks and open files that are unlinked.
 
 use stripefs_consensus::LeaderChange;
-use stripefs_layout::{FileId, SessionId};
+use stripefs_layout::{ClientId, FileId, SessionId};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::*;
-use stripefs_protocol::timing::SESSION_TIMEOUT;
+use stripefs_protocol::timing::{PAGE_LEASE_DURATION, SESSION_TIMEOUT};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::*;
@@ -264,4 +264,26 @@ async fn an_eviction_survives_a_leader_change_and_keeps_the_locks_for_a_whole_le
     }
     assert!((35..40).contains(&lease_start.elapsed().as_secs()), "{:?}", lease_start.elapsed());
     fixture.call(EvictSession { session }).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_leader_waits_only_for_what_remains_of_a_dead_mounts_page_leases() {
+    for silence in [0, 1, 2, 4, 7, 20].map(|seconds| seconds * SECOND) {
+        let fixture = Fixture::start();
+        let file = fixture.create_file(ROOT, "file").await;
+        let description = ClientDescription { mount_point: Some("/mnt".into()), ..Default::default() };
+        let mount = fixture.call(OpenSession { client: ClientId(1), description }).await.unwrap();
+        let lease_end = Instant::now() + PAGE_LEASE_DURATION;
+        fixture.reassert_locks(mount, &[]).await.unwrap();
+        sleep(silence).await;
+        fixture.change_leader();
+        let start_time = Instant::now();
+        fixture.call(WaitForPageRecalls { session: None, file }).await.unwrap();
+        assert!(Instant::now() >= lease_end, "the lease has not expired after a silence of {silence:?}");
+        let duration = start_time.elapsed();
+        assert!(
+            silence < PAGE_LEASE_DURATION || duration < SECOND,
+            "{duration:?} after a silence of {silence:?}"
+        );
+    }
 }

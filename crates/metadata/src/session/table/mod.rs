@@ -10,7 +10,9 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use stripefs_layout::{BootTime, ClientId, FileId, Generation, SessionId};
 use stripefs_protocol::metadata::{LayoutLock, MetadataError, SessionState};
-use stripefs_protocol::timing::{MAX_CLOCK_RATE_ERROR, SESSION_TIMEOUT, WRITE_ATTEMPT_LIFETIME};
+use stripefs_protocol::timing::{
+    MAX_CLOCK_RATE_ERROR, PAGE_LEASE_DURATION, SESSION_TIMEOUT, WRITE_ATTEMPT_LIFETIME,
+};
 use tokio::sync::Notify;
 
 use self::page_leases::PageLeaseIndex;
@@ -52,6 +54,8 @@ struct Session {
     has_renewed: bool,
     /// Only a mount gets page leases.
     is_mount: bool,
+    /// The page leases that earlier leaders have granted have expired by then.
+    inherited_page_lease_end: BootTime,
     is_evicted: bool,
     answered_number: u64,
     acknowledged_number: u64,
@@ -86,6 +90,8 @@ impl Session {
             is_of_earlier_term: true,
             is_evicted,
             is_mount: description.mount_point.is_some(),
+            // No leader has extended them during the recorded silence.
+            inherited_page_lease_end: now + PAGE_LEASE_DURATION.saturating_sub(silence),
             ..Self::default()
         }
     }
@@ -107,6 +113,8 @@ pub(crate) struct SessionTable {
     pub locks: LayoutLockIndex,
     page_leases: PageLeaseIndex,
     unknown_session_count: usize,
+    /// Those of them that were not silent at the last confirmation.
+    awaited_session_count: usize,
     earlier_term_session_count: usize,
     recovery_time_left: Duration,
     confirmation_time: BootTime,
@@ -123,17 +131,15 @@ fn get_live_session(
 impl SessionTable {
     pub fn new(term: u64, inherited: Vec<(SessionId, SessionRecord)>, now: BootTime) -> Self {
         let session_count = inherited.len();
-        let mount_count =
-            inherited.iter().filter(|(_, record)| record.description.mount_point.is_some()).count();
+        let sessions =
+            inherited.into_iter().map(|(id, record)| (id, Session::from_record(record, now))).collect();
         Self {
             term,
-            sessions: inherited
-                .into_iter()
-                .map(|(id, record)| (id, Session::from_record(record, now)))
-                .collect(),
+            page_leases: PageLeaseIndex::new(&sessions),
+            sessions,
             locks: LayoutLockIndex::default(),
-            page_leases: PageLeaseIndex::new(mount_count, now),
             unknown_session_count: session_count,
+            awaited_session_count: session_count,
             earlier_term_session_count: session_count,
             recovery_time_left: if session_count == 0 { Duration::ZERO } else { MIN_RECOVERY_TIME },
             confirmation_time: now,
@@ -143,6 +149,12 @@ impl SessionTable {
     /// Returns whether the table has every lock that a client holds. Nothing is freed until it has.
     pub fn is_recovered(&self) -> bool {
         self.unknown_session_count == 0 && self.recovery_time_left.is_zero()
+    }
+
+    /// Returns whether a session that is not silent may still reassert a lock for writing. A seal is always safe, so
+    /// unlike a deletion it need not wait for the expiry of a dead client.
+    pub fn may_have_unknown_writers(&self) -> bool {
+        !self.recovery_time_left.is_zero() || self.awaited_session_count > 0
     }
 
     pub fn has_session_of_earlier_term(&self) -> bool {
@@ -185,7 +197,7 @@ impl SessionTable {
         let Some(session) = self.sessions.remove(&id) else { return };
         self.unknown_session_count -= usize::from(session.has_unknown_locks);
         self.earlier_term_session_count -= usize::from(session.is_of_earlier_term);
-        self.page_leases.unknown_mount_count -= usize::from(session.has_unknown_locks && session.is_mount);
+        self.page_leases.forget_unknown_leases(id, &session);
         for &file in session.locked_files.keys() {
             self.page_leases.remove_lease(file, id);
             self.locks.set_lock(file, Holder::Session(id), None);
@@ -267,6 +279,10 @@ impl SessionTable {
             session.silence += interval.min(now - session.contact_time);
             (session.silence >= release_timeout).then_some(id)
         });
-        ended.collect()
+        let ended = ended.collect();
+        let is_awaited =
+            |session: &&Session| session.has_unknown_locks && session.silence < SILENT_STATE_THRESHOLD;
+        self.awaited_session_count = self.sessions.values().filter(is_awaited).count();
+        ended
     }
 }

@@ -1,15 +1,15 @@
 //! The page leases that the leader grants with layout locks, on files that no other client can change without
 //! asking it: those that are sealed or have no objects. They last `PAGE_LEASE_DURATION` from a session's renewal.
 
-use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use stripefs_layout::{BootTime, ClientId, FileId, Generation, SessionId};
 use stripefs_protocol::timing::{PAGE_LEASE_DURATION, PAGE_LEASE_POLL_INTERVAL, SESSION_POLL_INTERVAL};
 
-use super::SessionTable;
+use super::{Session, SessionTable};
 
 /// A client acknowledges a recall with its next renewal, so the one in flight is not held for long.
 const RECALL_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -25,15 +25,20 @@ struct LeasedFile {
 #[derive(Default)]
 pub(super) struct PageLeaseIndex {
     files: FxHashMap<FileId, LeasedFile>,
-    /// The leases of earlier leaders have expired by then.
-    grace_end: BootTime,
-    /// The mounts whose leases from earlier leaders are not known yet.
-    pub(super) unknown_mount_count: usize,
+    /// The mounts whose leases from earlier leaders are not known yet, by the time at which those have expired.
+    unknown_mounts: BTreeSet<(BootTime, SessionId)>,
 }
 
 impl PageLeaseIndex {
-    pub(super) fn new(unknown_mount_count: usize, now: BootTime) -> Self {
-        Self { files: FxHashMap::default(), grace_end: now + PAGE_LEASE_DURATION, unknown_mount_count }
+    pub(super) fn new(sessions: &BTreeMap<SessionId, Session>) -> Self {
+        let mounts = sessions.iter().filter(|(_, session)| session.is_mount);
+        let unknown_mounts = mounts.map(|(&id, session)| (session.inherited_page_lease_end, id)).collect();
+        Self { files: FxHashMap::default(), unknown_mounts }
+    }
+
+    /// Follows the session's first complete list of locks, or its end.
+    pub(super) fn forget_unknown_leases(&mut self, id: SessionId, session: &Session) {
+        self.unknown_mounts.remove(&(session.inherited_page_lease_end, id));
     }
 
     fn update_file<T>(&mut self, file: FileId, update: impl FnOnce(&mut LeasedFile) -> T) -> T {
@@ -164,7 +169,7 @@ impl SessionTable {
     /// an earlier leader has granted.
     pub fn has_pending_page_recall(&self, file: FileId, writer: Option<SessionId>, now: BootTime) -> bool {
         let mut recalls = self.page_leases.files.get(&file).into_iter().flat_map(|state| &state.recalls);
-        (now < self.page_leases.grace_end && self.page_leases.unknown_mount_count > 0)
+        self.page_leases.unknown_mounts.last().is_some_and(|&(expiry, _)| now < expiry)
             || recalls.any(|(&id, &expiry)| now < expiry && Some(id) != writer)
     }
 

@@ -114,7 +114,7 @@ impl SessionTable {
         }
         let session = get_live_session(&mut self.sessions, request.session)?;
         session.has_renewed = true;
-        self.page_leases.unknown_mount_count -= usize::from(session.has_unknown_locks && session.is_mount);
+        self.page_leases.forget_unknown_leases(request.session, session);
         self.unknown_session_count -= usize::from(std::mem::take(&mut session.has_unknown_locks));
         Ok(Some(new_files))
     }
