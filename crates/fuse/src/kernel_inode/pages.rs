@@ -17,8 +17,9 @@ use crate::convert::to_errno;
 const MEMORY_DIVISOR: usize = 8;
 /// The number of pages that one eviction drops. A file with fewer copies is not evicted.
 const EVICTION_PAGE_COUNT: usize = 4096;
-/// Well below the duration of a lease.
-const DEFERRAL_TIMEOUT: Duration = Duration::from_millis(500);
+/// Bounds the wait for a size change that has its reply, and may itself be waiting for the page.
+const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(1);
+const SIZE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Well below the time for which other mounts wait past the end of a lease.
 const LOST_LEASE_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -34,6 +35,8 @@ pub(super) struct Pages {
     is_evicting: bool,
     /// The reads and write-backs that await their reply, and so block an invalidation of their pages.
     locked_ranges: Vec<Range<u64>>,
+    /// The reads that wait for the size. They fetch their data afterwards, so an invalidation omits their pages.
+    parked_ranges: Vec<Range<u64>>,
     /// The number of running [`KernelInode::invalidate_unlocked_pages`] calls.
     sweep_count: usize,
 }
@@ -45,6 +48,7 @@ impl Pages {
             writable_mapping_count: 0,
             is_evicting: false,
             locked_ranges: Vec::new(),
+            parked_ranges: Vec::new(),
             sweep_count: 0,
         }
     }
@@ -60,13 +64,36 @@ impl Pages {
     }
 }
 
-/// A read or write-back that awaits its reply.
-struct LockedRange<'a>(&'a KernelInode, Range<u64>);
+fn overlaps(first: &Range<u64>, second: &Range<u64>) -> bool {
+    first.start < second.end && second.start < first.end
+}
 
-impl Drop for LockedRange<'_> {
+/// Returns the parts of `range` outside `omitted_ranges`.
+fn subtract_ranges(range: Range<u64>, omitted_ranges: &[Range<u64>]) -> Vec<Range<u64>> {
+    let mut parts = vec![range];
+    for omitted in omitted_ranges {
+        let split = |part: Range<u64>| {
+            [part.start..part.end.min(omitted.start), part.start.max(omitted.end)..part.end]
+        };
+        parts = parts.into_iter().flat_map(split).collect();
+        parts.retain(|part| !part.is_empty());
+    }
+    parts.retain(|part| !part.is_empty());
+    parts
+}
+
+/// Keeps a range in one of the lists of [`Pages`].
+struct ListedRange<'a> {
+    inode: &'a KernelInode,
+    get_list: fn(&mut Pages) -> &mut Vec<Range<u64>>,
+    range: Range<u64>,
+}
+
+impl Drop for ListedRange<'_> {
     fn drop(&mut self) {
-        let ranges = &mut self.0.pages.lock().locked_ranges;
-        if let Some(index) = ranges.iter().position(|range| *range == self.1) {
+        let mut pages = self.inode.pages.lock();
+        let ranges = (self.get_list)(&mut pages);
+        if let Some(index) = ranges.iter().position(|range| *range == self.range) {
             ranges.swap_remove(index);
         }
     }
@@ -83,14 +110,41 @@ impl KernelInode {
         self.pages.lock().copies.restore_copy(record, copy);
     }
 
-    fn lock_range(self: &Arc<Self>, range: Range<u64>) -> LockedRange<'_> {
+    fn lock_range(self: &Arc<Self>, range: Range<u64>) -> ListedRange<'_> {
         let mut pages = self.pages.lock();
         pages.locked_ranges.push(range.clone());
         if pages.sweep_count > 0 {
             let (inode, rest) = (self.clone(), pages.find_unlocked_range(range.end));
             tokio::spawn(async move { inode.send_invalidation(rest).await });
         }
-        LockedRange(self, range)
+        ListedRange { inode: self, get_list: |pages| &mut pages.locked_ranges, range }
+    }
+
+    /// Waits until the kernel's size ends the file within a short page, whose zeros would be data otherwise. Returns
+    /// false if the kernel cannot get that size before the read's reply.
+    async fn park_read(self: &Arc<Self>, range: Range<u64>) -> Result<bool> {
+        self.pages.lock().parked_ranges.push(range.clone());
+        let _parked_range = ListedRange { inode: self, get_list: |pages| &mut pages.parked_ranges, range };
+        self.state_change.notify_waiters();
+        self.wait_for_true_size().await?;
+        self.wait_until(|state| !state.has_deferred_size() || !state.has_size_change()).await?;
+        let deadline = Instant::now() + DEFERRAL_TIMEOUT;
+        while self.state.lock().has_deferred_size() && !self.state.lock().has_size_change() {
+            // A truncate sets the size and then waits for this page, so no request shows that it has done so.
+            let forced_size = self.state.lock().find_forced_size();
+            if let Some(size) = forced_size {
+                let status =
+                    self.context.connection.query_cached_status(self.build_passive_call().await?).await;
+                if status.is_ok_and(|status| status.stx_size == size) {
+                    return Ok(false);
+                }
+            }
+            if Instant::now() >= deadline {
+                return Ok(false);
+            }
+            tokio::time::sleep(SIZE_POLL_INTERVAL).await;
+        }
+        Ok(true)
     }
 
     /// Reads into the page cache. The kernel fills a short page with zeros, and returns those up to its size.
@@ -103,23 +157,26 @@ impl KernelInode {
         let range = offset..offset.saturating_add(length as u64);
         let _locked_range = self.lock_range(range.clone());
         self.change_state(CacheState::record_page_read);
-        self.wait_for_true_size().await?;
-        let level = match self.pages.lock().writable_mapping_count {
-            0 => PageLeaseLevel::Pages,
-            _ => PageLeaseLevel::WritablePages,
-        };
         let lease = self.lease.get().ok_or(fuser::Errno::EBADF)?;
-        let data = lease.read_pages(file, level, offset, length).await.map_err(to_errno)?;
-        if data.len() < length {
-            self.change_state(|state| state.record_end_of_file(offset + data.len() as u64));
-            self.wait_for_true_size().await?;
-            // The size change that defers the size may be waiting for a mount that waits for this page.
-            let size_update = self.wait_until(|state| !state.has_deferred_size());
-            if tokio::time::timeout(DEFERRAL_TIMEOUT, size_update).await.is_err() && data.is_empty() {
-                // A fault then gets `SIGBUS`, as any past the end of the file does.
-                return Err(fuser::Errno::EIO);
+        let (mut must_park, mut awaits_deferred_size) = (self.state.lock().may_be_inflated(), true);
+        let data = loop {
+            if must_park {
+                awaits_deferred_size = self.park_read(range.clone()).await?;
             }
-        }
+            let level = match self.pages.lock().writable_mapping_count {
+                0 => PageLeaseLevel::Pages,
+                _ => PageLeaseLevel::WritablePages,
+            };
+            let data = lease.read_pages(file, level, offset, length).await.map_err(to_errno)?;
+            must_park = data.len() < length
+                && self.change_state(|state| {
+                    state.record_end_of_file(offset + data.len() as u64);
+                    state.may_be_inflated() || awaits_deferred_size && state.has_deferred_size()
+                });
+            if !must_park {
+                break data;
+            }
+        };
         let mut pages = self.pages.lock();
         if pages.writable_mapping_count > 0 {
             pages.copies.record_pages(&self.context.store, range, &data);
@@ -206,9 +263,27 @@ impl KernelInode {
     }
 
     async fn send_invalidation(&self, range: Range<u64>) {
-        if range.is_empty() {
-            return;
+        loop {
+            let parts = subtract_ranges(range.clone(), &self.pages.lock().parked_ranges);
+            let wait_for_parked_read = async {
+                loop {
+                    let state_change = self.state_change.notified();
+                    let is_blocked = |parked: Range<u64>| parts.iter().any(|part| overlaps(part, &parked));
+                    if self.pages.lock().parked_ranges.iter().any(|parked| is_blocked(parked.clone())) {
+                        return;
+                    }
+                    state_change.await;
+                }
+            };
+            tokio::select! {
+                biased;
+                _ = join_all(parts.iter().map(|part| self.notify_invalidation(part.clone()))) => return,
+                () = wait_for_parked_read => {}
+            }
         }
+    }
+
+    async fn notify_invalidation(&self, range: Range<u64>) {
         let (connection, file) = (self.context.connection.clone(), self.file);
         match self.context.connection.run_blocking(move || connection.invalidate_pages(file, &range)).await {
             Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
@@ -216,5 +291,17 @@ impl KernelInode {
             }
             _ => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn invalidation_omits_only_the_parked_ranges() {
+        assert_eq!(subtract_ranges(10..50, &[20..30, 0..12, 45..99, 60..70]), [12..20, 30..45]);
+        assert_eq!(subtract_ranges(10..50, &[0..5, 5..50]), []);
+        assert_eq!(subtract_ranges(10..10, &[]), []);
     }
 }

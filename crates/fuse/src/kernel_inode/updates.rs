@@ -184,7 +184,7 @@ impl KernelInode {
         Ok(())
     }
 
-    async fn build_passive_call(self: &Arc<Self>) -> Result<OwnCall> {
+    pub(super) async fn build_passive_call(self: &Arc<Self>) -> Result<OwnCall> {
         let attributes = self.attributes.lock().clone();
         let attributes = match attributes {
             Some(attributes) => attributes,
@@ -235,8 +235,8 @@ impl KernelInode {
         if recall.is_lost {
             self.handle_lost_lease().await;
         } else {
-            for range in recall.ranges {
-                self.invalidate_pages(range).await;
+            for range in &recall.ranges {
+                self.invalidate_pages(range.clone()).await;
             }
         }
         if recall.is_lost || recall.size.is_some() || recall.truncate_offset.is_some() {
@@ -244,6 +244,10 @@ impl KernelInode {
             let version = self.change_state(|state| state.record_recall(recall.is_lost));
             if !recall.is_lost {
                 self.wait_for_acknowledgement(version).await;
+                // A read since the first invalidation may have filled pages past the end. Later ones wait.
+                if self.state.lock().has_deferred_size() {
+                    self.invalidate_pages(recall.truncate_offset.unwrap_or(0)..u64::MAX).await;
+                }
             }
         }
     }

@@ -232,6 +232,38 @@ fn store_through_a_mapping_keeps_remote_writes_to_the_same_page() {
     }
 }
 
+/// The kernel cannot lower its size while its own truncate waits for a third mount.
+#[test]
+fn sendfile_ends_at_a_remote_truncate_while_a_local_one_waits() {
+    const SIZE: usize = 40_000;
+    let cluster = start_cluster(3);
+    let files = [0, 1, 2].map(|mount_index| cluster.open_file(mount_index, "file"));
+    let truncated_file = cluster.open_file(0, "file");
+    let _reader = File::open(cluster.get_path(0, "file")).unwrap();
+    for round in 0..40 {
+        files[1].write_all_at(&[1; SIZE], 0).unwrap();
+        let is_paused = round == 0;
+        let paused_mount = stripefs::local::NodeName::for_mount(2);
+        if is_paused {
+            cluster.pause_node(paused_mount).unwrap();
+        }
+        thread::scope(|scope| {
+            scope.spawn(|| truncated_file.set_len(16).unwrap());
+            let remote_truncate = scope.spawn(|| files[1].set_len(16).unwrap());
+            loop {
+                let is_truncated = remote_truncate.is_finished();
+                let content = read_with_sendfile(&files[0], 0, SIZE);
+                if is_truncated {
+                    break assert_eq!(content, [1; 16], "round {round}");
+                }
+            }
+        });
+        if is_paused {
+            cluster.resume_node(paused_mount).unwrap();
+        }
+    }
+}
+
 #[test]
 fn unwritten_store_does_not_replace_a_later_remote_write() {
     let directory = SharedDirectory::create();

@@ -230,6 +230,22 @@ fn sendfile_returns_only_written_bytes_while_threads_extend_the_last_pages() {
 }
 
 #[test]
+fn only_offsets_from_an_inflated_size_append() {
+    let directory = SharedDirectory::create();
+    let mut file = create_inflated_file(&directory, "file");
+    rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::APPEND).unwrap();
+    file.write_all(b"first").unwrap();
+    rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::empty()).unwrap();
+    file.write_all(b"second").unwrap();
+    let source = open_file(&directory.get_path(0, "source"));
+    source.write_all_at(b"third", 0).unwrap();
+    assert_eq!(rustix::fs::copy_file_range(&source, None, &file, None, 100), Ok(5));
+    assert_eq!(get_errno(file.write_at(b"x", i64::MAX as u64 - 1)), libc::EFBIG);
+    let expected = [CONTENT, b"firstsecondthird"].concat();
+    assert_eq!((file.metadata().unwrap().len(), read_content(&file)), (expected.len() as u64, expected));
+}
+
+#[test]
 fn first_page_read_ends_the_inflation_beside_changes_of_the_root_directory() {
     let directory = SharedDirectory::create();
     let path = directory.cluster.get_path(0, format!("{}-sibling", directory.name));

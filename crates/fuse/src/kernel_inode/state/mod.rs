@@ -272,6 +272,18 @@ impl CacheState {
         self.acknowledged_version > self.applied_version
     }
 
+    pub(super) fn has_size_change(&self) -> bool {
+        self.lock_holders.contains(&LockHolder::SizeChange)
+    }
+
+    /// Returns the size in an unapplied forced reply that includes every acknowledged change.
+    pub(super) fn find_forced_size(&self) -> Option<u64> {
+        match self.unapplied_reply?.kind {
+            ReplyKind::Forced { size, version } if version >= self.acknowledged_version => Some(size),
+            _ => None,
+        }
+    }
+
     /// Records a read into the page cache, which must wait while [`Self::may_be_inflated`].
     pub(super) fn record_page_read(&mut self) {
         self.users.has_pages = true;

@@ -43,10 +43,6 @@ pub(super) struct Update {
 }
 
 impl CacheState {
-    fn has_size_change(&self) -> bool {
-        self.lock_holders.contains(&LockHolder::SizeChange)
-    }
-
     pub(super) fn wants_inflation(&self) -> bool {
         self.can_inflate
             && self.users.permit_inflation()
