@@ -267,7 +267,7 @@ impl Primary {
         // The duplicate check comes first: an original that has a version is not undone by any refusal.
         let original = find_original(local, request.id).transpose();
         let (version, result) = match original
-            .unwrap_or_else(|| self.assign_version(local, generation, request))
+            .unwrap_or_else(|| self.assign_version(local, requests, generation, request))
         {
             Ok((version, offset)) => (version, Ok(Reply::Mutated { offset })),
             // A refused append moves to another object, which cannot detect a duplicate. So the entries
@@ -306,6 +306,7 @@ impl Primary {
     fn assign_version<T>(
         &mut self,
         local: &mut LocalReplica<T>,
+        requests: &mut Requests<T>,
         generation: Generation,
         request: MutationRequest,
     ) -> Result<(Option<Version>, u64), StorageError> {
@@ -313,10 +314,14 @@ impl Primary {
             return Err(StorageError::StaleGeneration { current: self.head.generation });
         }
         let clock = ServerClock { registration: local.options.registration, time: local.conditions.now };
-        if request.deadline.registration != clock.registration || request.deadline.time < clock.time {
+        if request.deadline.registration != clock.registration
+            || request.deadline.time < clock.time
+            || requests.refused_attempts.contains(&request.get_attempt_id())
+        {
             return Err(StorageError::DeadlineExpired(clock));
         }
         if request.exceeds_budget {
+            requests.refused_attempts.insert(request.get_attempt_id());
             local.report_problem(Problem::BudgetExhausted);
             return Err(StorageError::NoSpace);
         }

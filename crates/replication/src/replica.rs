@@ -14,8 +14,8 @@ use crate::primary::Primary;
 use crate::progress::MemberFailure;
 use crate::requests::{Blocker, Requests};
 use crate::{
-    BLOCKED_TICKS, Conditions, Output, REPORT_TICKS, Record, ReplicaOptions, ReplicaState, Request,
-    SILENCE_TICKS,
+    BLOCKED_TICKS, Conditions, MutationRequest, Output, REPORT_TICKS, Record, ReplicaOptions, ReplicaState,
+    Request, SILENCE_TICKS,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -92,6 +92,11 @@ impl<T> Replica<T> {
         let is_provisional =
             self.provisional_epoch.is_some_and(|epoch| epoch >= self.local.state.fenced_epoch);
         self.requests.is_empty() && self.local.unflushed.is_empty() && !is_provisional
+    }
+
+    /// Records that the driver has refused an attempt, so that no duplicate of it gets a version.
+    pub fn record_refusal(&mut self, request: &MutationRequest) {
+        self.requests.refused_attempts.insert(request.get_attempt_id());
     }
 
     pub fn handle_request(&mut self, conditions: Conditions, request: Request<T>) {

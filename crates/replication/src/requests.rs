@@ -1,13 +1,13 @@
 //! The requests that a replica has accepted and not yet answered. They outlive a change of epoch.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
-use stripefs_layout::{Generation, Sequence, Version};
+use stripefs_layout::{BootTime, ClientId, Generation, Sequence, Version};
 use stripefs_protocol::object::GenerationChange;
 use stripefs_protocol::storage::StorageError;
 
 use crate::local::LocalReplica;
-use crate::{BLOCKED_TICKS, REPORT_TICKS, Reply, Request, RequestKind};
+use crate::{BLOCKED_TICKS, MutationRequest, REPORT_TICKS, Reply, Request, RequestKind};
 
 /// What a deferred request waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -41,8 +41,20 @@ pub(crate) struct UnconfirmedRead<T> {
     pub required: Sequence,
 }
 
+/// The deadline comes first, so that the earliest one is the first in a set.
+pub(crate) type AttemptId = (BootTime, ClientId, u64);
+
+impl MutationRequest {
+    pub(crate) fn get_attempt_id(&self) -> AttemptId {
+        (self.deadline.time, self.id.client, self.id.number)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Requests<T> {
+    /// Were refused for a reason that can end before their deadline. The client may have reported the failure, so
+    /// a duplicate must be refused too.
+    pub refused_attempts: BTreeSet<AttemptId>,
     /// Waiting for the controller.
     pub deferred: Vec<Deferred<T>>,
     /// Mutations waiting for capacity in the tail: the overdue ones and then the others, each in order of arrival.
@@ -61,6 +73,7 @@ pub(crate) struct Requests<T> {
 impl<T> Requests<T> {
     pub fn new() -> Self {
         Self {
+            refused_attempts: BTreeSet::new(),
             deferred: Vec::new(),
             unassigned: VecDeque::new(),
             uncommitted: VecDeque::new(),
@@ -73,6 +86,7 @@ impl<T> Requests<T> {
 
     pub fn is_empty(&self) -> bool {
         self.deferred.is_empty()
+            && self.refused_attempts.is_empty()
             && self.unassigned.is_empty()
             && self.uncommitted.is_empty()
             && self.reads.is_empty()
@@ -114,6 +128,9 @@ impl<T> Requests<T> {
 
     /// Ages the deferred requests, and refuses those that have waited too long.
     pub fn expire_deferred(&mut self, local: &mut LocalReplica<T>, is_serving: bool) {
+        while self.refused_attempts.first().is_some_and(|attempt| attempt.0 < local.conditions.now) {
+            self.refused_attempts.pop_first();
+        }
         self.deferred.iter_mut().for_each(|deferred| deferred.tick_count += 1);
         let has_expired = |deferred: &mut Deferred<T>| match deferred.blocker {
             Blocker::NotReady => deferred.tick_count >= BLOCKED_TICKS,
@@ -123,7 +140,12 @@ impl<T> Requests<T> {
         for expired in self.deferred.extract_if(.., has_expired) {
             let token = expired.request.token;
             match expired.blocker {
-                Blocker::NoSpace => local.send_reply(token, Err(StorageError::NoSpace)),
+                Blocker::NoSpace => {
+                    if let RequestKind::Mutate(mutation) = &expired.request.kind {
+                        self.refused_attempts.insert(mutation.get_attempt_id());
+                    }
+                    local.send_reply(token, Err(StorageError::NoSpace))
+                }
                 Blocker::NotReady if is_serving => local.send_reply(token, Err(StorageError::NotReady)),
                 Blocker::NotReady => local.refuse_as_not_primary(token),
             }

@@ -146,7 +146,10 @@ impl Target {
                     &token.continuation
                 {
                     let holders = driver.subscriptions.list_writable(change.client, driver.conditions.now);
-                    if !holders.is_empty() {
+                    if let RequestKind::Mutate(mutation) = &kind
+                        && !holders.is_empty()
+                    {
+                        driver.replica.record_refusal(mutation);
                         return respond_with_error(token.responder, StorageError::WritablePagesHeld(holders));
                     }
                 }
