@@ -176,7 +176,7 @@ all in the older convergence check and none in it.
 
 ## Page leases and the supervisor
 
-**Not clean at 49c38b6**, the last commit audited. No run lost, corrupted or repeated an acknowledged write. But the kernel's cache
+**Not clean at 49c38b6**, the last commit audited with all faults. No run lost, corrupted or repeated an acknowledged write. But the kernel's cache
 still gave rare old sizes and bytes, one deadlock remained, and stalls passed 5 s.
 
 The scenarios `pages`, `mapped` and `append-flag` are new. On 5b332e5 they found 25 violations in 10 s: old bytes, zeros, old sizes and `EAGAIN`.
@@ -195,6 +195,7 @@ under 0.7 s, and the stalls cluster at the page lease's 3.5 s, so CPU starvation
 | 31 | 49c38b6 | As run 29; it stopped after 20 faults | 0.4 million | 20, 27, 28 |
 | 32 | 49c38b6 | 200 s, 23 pauses and leader kills | 0.4 million | 29 |
 | 33 | 49c38b6 | 150 s, 26 kills and pauses, saturation | 0.5 million | 25, 30 |
+| 34 | aa82776 | As run 29; it stopped after 28 faults | | 27, with a truncate in place of the punch |
 
 | | Finding | At 49c38b6 |
 |---|---|---|
@@ -229,8 +230,8 @@ The harness had three faults of its own:
 | An unreadable sector, buffered and direct | **Looser in one figure:** it may cost two blocks instead of one, because the engine now gives up the sector's whole page. Stricter otherwise: all other bytes are verified, and failing reads are counted. |
 | A corrupt tail entry | As strict. Corrupt bytes must still never be read, and the damage must now be one block. |
 | A flipped bit in the index | As strict. The offsets follow the new layout, and include the checksum tables. |
-| Simulator: a crashed client's write | **Looser than needed:** after one client's slow link, every client's write may land for 64 s instead of 4 s. |
-| Simulator: names | **Looser than needed:** a replaced file's attributes are accepted without the documented limit of 5 s. |
+| Simulator: a crashed client's write | **Looser than needed:** after one client's slow link, every client's write may land for 64 s instead of 4 s. It now applies to that client alone. |
+| Simulator: names | **Looser than needed:** a replaced file's attributes are accepted without the documented limit of 5 s. They now end 6 s after the rename returns; 1,500 seeds pass with both rules. |
 | Simulator: an append's overflow | Looser: it may be split at the bounds of any concurrent change. Stricter: it must be whole, and overwrite nothing. |
 | `only_offsets_from_an_inflated_size_append` | **Deleted**, although writes at such a position are still documented to append. |
 | Read-only write sets, low-space rebalancing, the inflation of the size | The expectations follow intended changes of behaviour. |

@@ -175,7 +175,9 @@ impl Scenario {
             let handle = self.client.open_file(&ROOT_USER, file.id, READ_WRITE_MASK).await?;
             let size = self.workload.observe_size(&file, handle.get_size()).await?;
             self.workload.read_cells(&handle, &file, 0..size + 1).await?;
-            self.workload.run_call(&self.client, &handle, &file, CallKind::Write).await?;
+            self.workload
+                .run_call(Host::Administrator, &self.client, &handle, &file, CallKind::Write)
+                .await?;
             handle.close().await?;
         }
         Ok(())
@@ -187,7 +189,9 @@ impl Scenario {
         // A restripe would complete the overflow of a crashed client's append, as this append does.
         self.require_success("an append", async {
             let handle = self.client.open_file(&ROOT_USER, file.id, READ_WRITE_MASK).await?;
-            self.workload.run_call(&self.client, &handle, &file, CallKind::Append).await?;
+            self.workload
+                .run_call(Host::Administrator, &self.client, &handle, &file, CallKind::Append)
+                .await?;
             handle.close().await
         })
         .await?;

@@ -142,10 +142,13 @@ impl Network {
         self.state.lock().slow_uplinks.insert(host, uplink);
     }
 
-    /// Returns whether any client has had a slow link, and whether one has it now.
-    pub fn get_slow_uplink_state(&self) -> (bool, bool) {
-        let uplinks = &self.state.lock().slow_uplinks;
-        (!uplinks.is_empty(), uplinks.values().any(|uplink| !uplink.delay.is_zero()))
+    pub fn has_been_slow(&self, host: Host) -> bool {
+        self.state.lock().slow_uplinks.contains_key(&host)
+    }
+
+    /// Returns whether any client has a slow link now.
+    pub fn has_slow_uplink(&self) -> bool {
+        self.state.lock().slow_uplinks.values().any(|uplink| !uplink.delay.is_zero())
     }
 
     fn get_uplink_delay(&self, (source, _, lane): (Host, Host, Lane)) -> Duration {

@@ -14,8 +14,7 @@ use crate::platform::{Host, SlowUplink};
 impl Workload {
     /// Returns after how long the next mutation is cancelled, if it is.
     pub(super) fn draw_kill_delay(&self) -> Option<Duration> {
-        let (random, (_, is_slow)) =
-            (self.cluster.get_random(), self.cluster.network.get_slow_uplink_state());
+        let (random, is_slow) = (self.cluster.get_random(), self.cluster.network.has_slow_uplink());
         let is_permitted = !self.is_single_fault.load(Relaxed) && !self.is_stopping.load(Relaxed);
         let (probability, milliseconds) = if is_slow { (0.7, 5000.0..90_000.0) } else { (0.1, 0.1..5000.0) };
         (is_permitted && random.draw_bool(probability)).then(|| random.draw_duration(milliseconds))
@@ -63,7 +62,7 @@ impl Workload {
         let write = handle.write_at(convert_to_bytes(offset), encode_cells(cell..cell + 1));
         let slow_link = SlowLink::start(self, host, delay);
         let operation = Operation::Write { offset, cells: cell..cell + 1 };
-        self.run_mutation_until(client, file, operation, write, Some(kill_delay)).await?;
+        self.run_mutation_until(host, client, file, operation, write, Some(kill_delay)).await?;
         drop(slow_link);
         // A late write shows as a change between these reads.
         self.read_cells(&observer_handle, file, offset..offset + 1).await?;

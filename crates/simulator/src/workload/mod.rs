@@ -98,6 +98,7 @@ pub(crate) struct Workload {
 /// Closes the interval of a mutation whose client crashes.
 struct RunningMutation<'a> {
     workload: &'a Workload,
+    host: Host,
     file: &'a TestFile,
     index: usize,
 }
@@ -107,7 +108,7 @@ impl Drop for RunningMutation<'_> {
         let event = &mut self.file.events.lock()[self.index];
         // Only a truncate has no deadline.
         if event.end == Time::MAX && !matches!(event.operation, Operation::Truncate { .. }) {
-            let (has_been_slow, _) = self.workload.cluster.network.get_slow_uplink_state();
+            let has_been_slow = self.workload.cluster.network.has_been_slow(self.host);
             let lifetime = if has_been_slow { MAX_EXTENDED_LIFETIME } else { WRITE_ATTEMPT_LIFETIME };
             let lifetime = lifetime.mul_f64(1.0 + 2.0 * MAX_CLOCK_RATE_ERROR);
             event.end = self.workload.cluster.executor.get_time() + lifetime;
@@ -192,7 +193,7 @@ impl Workload {
             let mount = self.cluster.add_client(Host::Client(index), wait_policy, Some("/mount".into()));
             let (workload, worker_token) = (self.clone(), self.worker_token.clone());
             process.spawn_task(async move {
-                workload.run_mount(&mount, wait_policy).await;
+                workload.run_mount(Host::Client(index), &mount, wait_policy).await;
                 _ = mount.close().await;
                 drop(worker_token);
             });
@@ -220,7 +221,9 @@ impl Workload {
                     }
                 }
                 while !workload.is_stopping.load(Relaxed) {
-                    workload.use_file(&client, &workload.choose_file(), wait_policy).await;
+                    workload
+                        .use_file(Host::Client(index), &client, &workload.choose_file(), wait_policy)
+                        .await;
                     workload.cluster.sleep_randomly(1.0..2000.0).await;
                 }
                 if let Some(client) = Arc::into_inner(client) {
@@ -233,7 +236,7 @@ impl Workload {
     }
 
     /// Opens `file`, makes a random number of calls, and closes it.
-    async fn use_file(&self, client: &Client, file: &TestFile, wait_policy: WaitPolicy) {
+    async fn use_file(&self, host: Host, client: &Client, file: &TestFile, wait_policy: WaitPolicy) {
         let random = self.cluster.get_random();
         // A client that only reads one range for a long time notices a deposed primary that still answers.
         let polling = (READ_MASK, &[(CallKind::ReadHotRange, 1)][..], 150);
@@ -261,7 +264,7 @@ impl Workload {
             });
             let name = format!("{kind:?}");
             if let Err(error) =
-                self.limit_duration(&name, file.id, self.run_call(client, &handle, file, kind)).await
+                self.limit_duration(&name, file.id, self.run_call(host, client, &handle, file, kind)).await
             {
                 self.check_error(&name, file, &error, wait_policy, true);
             }
@@ -329,6 +332,7 @@ impl Workload {
 
     pub async fn run_call(
         &self,
+        host: Host,
         client: &Client,
         handle: &File,
         file: &TestFile,
@@ -366,7 +370,7 @@ impl Workload {
             CallKind::Write => {
                 let cells = allocate_cells();
                 let call = handle.write_at(convert_to_bytes(offset), encode_cells(cells.clone()));
-                self.run_mutation(client, file, Operation::Write { offset, cells }, call).await
+                self.run_mutation(host, client, file, Operation::Write { offset, cells }, call).await
             }
             CallKind::Append => {
                 let cells = allocate_cells();
@@ -380,16 +384,17 @@ impl Workload {
                     }
                     handle.append_data(data).await
                 };
-                self.run_mutation(client, file, Operation::Append { offset: None, cells }, call).await
+                self.run_mutation(host, client, file, Operation::Append { offset: None, cells }, call).await
             }
             CallKind::Punch => {
                 let range = offset..offset + length;
                 let call = handle.punch_hole(convert_to_bytes(range.start)..convert_to_bytes(range.end));
-                self.run_mutation(client, file, Operation::Punch { range }, call).await
+                self.run_mutation(host, client, file, Operation::Punch { range }, call).await
             }
             CallKind::Truncate => {
                 let size = if random.draw_bool(0.2) { 0 } else { offset };
                 self.run_mutation(
+                    host,
                     client,
                     file,
                     Operation::Truncate { size },
@@ -400,7 +405,7 @@ impl Workload {
             CallKind::Extend => {
                 let call =
                     handle.allocate_range(convert_to_bytes(offset)..convert_to_bytes(offset + 1), true);
-                self.run_mutation(client, file, Operation::Extend { size: offset + 1 }, call).await
+                self.run_mutation(host, client, file, Operation::Extend { size: offset + 1 }, call).await
             }
         }
     }
@@ -451,16 +456,18 @@ impl Workload {
 
     async fn run_mutation(
         &self,
+        host: Host,
         client: &Client,
         file: &TestFile,
         operation: Operation,
         call: impl Future<Output = Result<impl MutationOutput, Error>>,
     ) -> Result<(), Error> {
-        self.run_mutation_until(client, file, operation, call, self.draw_kill_delay()).await
+        self.run_mutation_until(host, client, file, operation, call, self.draw_kill_delay()).await
     }
 
     async fn run_mutation_until(
         &self,
+        host: Host,
         client: &Client,
         file: &TestFile,
         operation: Operation,
@@ -468,7 +475,7 @@ impl Workload {
         kill_delay: Option<Duration>,
     ) -> Result<(), Error> {
         let start = self.start_call(file, &operation);
-        let running = RunningMutation { workload: self, file, index: file.events.lock().len() };
+        let running = RunningMutation { workload: self, host, file, index: file.events.lock().len() };
         file.events.lock().push(Event {
             operation,
             start,

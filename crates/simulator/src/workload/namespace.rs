@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -15,6 +16,7 @@ use stripefs_client::{
 };
 
 use crate::Violation;
+use crate::platform::Time;
 use crate::workload::{ROOT_USER, Workload};
 
 const NAMES: [&[u8]; 6] = [b"a", b"b", b"c", b"d", b"e", b"f"];
@@ -22,6 +24,8 @@ const ATTRIBUTE_NAME: &[u8] = b"security.selinux";
 const READER: User = User { uid: 1, gid: 1, supplementary_groups: Vec::new() };
 /// Spans the time after a change during which the leader grants no lease.
 const CHANGE_INTERVAL_MILLISECONDS: std::ops::Range<f64> = 1.0..3000.0;
+/// The leader remembers a replaced file for 5 s. The rest allows for its clock's rate and its maintenance interval.
+const REPLACED_FILE_RETENTION: Duration = Duration::from_secs(6);
 
 /// A file, which its group ID identifies.
 type Group = u32;
@@ -31,8 +35,8 @@ struct State {
     entries: BTreeMap<&'static [u8], Group>,
     owners: BTreeMap<Group, u32>,
     labelled_files: Vec<Group>,
-    /// The files from which a rename has taken a name.
-    replaced_files: Vec<Group>,
+    /// The files from which a rename has taken a name, each with the end of its retention once that rename has returned.
+    replaced_files: BTreeMap<Group, Option<Time>>,
     is_private: bool,
 }
 
@@ -69,10 +73,10 @@ impl State {
         }
     }
 
-    fn permits_answer(&self, query: Query, answer: Answer) -> bool {
+    fn permits_answer(&self, query: Query, answer: Answer, start: Time) -> bool {
         let expected = self.answer_query(query);
         // The leader briefly remembers the last attributes of a replaced file, for a call that has looked it up.
-        let is_remembered = matches!(query, Query::Attributes(group) if self.replaced_files.contains(&group)
+        let is_remembered = matches!(query, Query::Attributes(group) if self.replaced_files.get(&group).is_some_and(|end| end.is_none_or(|end| start <= end))
             && answer == Answer::File { group, owner: self.owners[&group], link_count: 0 });
         answer == expected || is_remembered && expected == Answer::Refusal(FileError::StaleHandle)
     }
@@ -137,7 +141,7 @@ impl TestDirectory {
             result.await.map_err(|error| {
                 Violation::UnexpectedError(format!("a change of the directory: {error:?}"))
             })?;
-            self.end_change();
+            self.end_change(workload.cluster.executor.get_time());
             if workload.cluster.get_random().draw_bool(0.7) {
                 workload.cluster.sleep_randomly(CHANGE_INTERVAL_MILLISECONDS).await;
             }
@@ -145,9 +149,13 @@ impl TestDirectory {
         Ok(())
     }
 
-    fn end_change(&self) {
+    fn end_change(&self, now: Time) {
         let mut history = self.history.lock();
-        history.known_index = history.states.len() - 1;
+        let index = history.states.len() - 1;
+        history.known_index = index;
+        for end in history.states[index].replaced_files.values_mut() {
+            end.get_or_insert(now + REPLACED_FILE_RETENTION);
+        }
     }
 
     /// Adds the next state, and returns its index.
@@ -185,7 +193,9 @@ impl TestDirectory {
             1 if other_group != Some(group) => {
                 self.begin_change(|state, _| {
                     state.entries.remove(name);
-                    state.replaced_files.extend(state.entries.insert(other_name, group));
+                    state
+                        .replaced_files
+                        .extend(state.entries.insert(other_name, group).map(|group| (group, None)));
                 });
                 client.rename_entry(user, self.id, name, self.id, other_name, RenameMode::Replace).await
             }
@@ -232,13 +242,13 @@ impl TestDirectory {
                 1 if !recent_files.is_empty() => Query::Label(*random.choose_item(&recent_files)),
                 _ => Query::Lookup { name, is_root: random.draw_bool(0.7) },
             };
-            let first_index = self.history.lock().known_index;
+            let start = (self.history.lock().known_index, workload.cluster.executor.get_time());
             let result = match workload
                 .limit_duration("QueryDirectory", self.id, self.send_query(client, query))
                 .await
             {
-                Ok(answer) => self.check_answer(query, answer, first_index),
-                Err(Error::File(error)) => self.check_answer(query, Answer::Refusal(error), first_index),
+                Ok(answer) => self.check_answer(query, answer, start),
+                Err(Error::File(error)) => self.check_answer(query, Answer::Refusal(error), start),
                 Err(Error::Unreachable { .. }) if !workload.is_single_fault.load(Relaxed) => Ok(()),
                 Err(error) => Err(Violation::UnexpectedError(format!("{query:?}: {error:?}"))),
             };
@@ -269,10 +279,15 @@ impl TestDirectory {
         Ok(Answer::File { group: gid, owner: uid, link_count: link_count as usize })
     }
 
-    fn check_answer(&self, query: Query, answer: Answer, first_index: usize) -> Result<(), Violation> {
+    fn check_answer(
+        &self,
+        query: Query,
+        answer: Answer,
+        (first_index, start): (usize, Time),
+    ) -> Result<(), Violation> {
         let mut history = self.history.lock();
         let index = (first_index..history.states.len())
-            .find(|&index| history.states[index].permits_answer(query, answer));
+            .find(|&index| history.states[index].permits_answer(query, answer, start));
         let index = index.ok_or_else(|| {
             Violation::StaleMetadata(format!(
                 "{query:?} returned {answer:?}, which fits no state from {first_index} on"
@@ -280,5 +295,22 @@ impl TestDirectory {
         })?;
         history.known_index = history.known_index.max(index);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replaced_file_has_attributes_only_until_its_retention_ends() {
+        let permits_attributes = |end_seconds: Option<u64>, start_seconds| {
+            let replaced_files = [(1, end_seconds.map(Time::from_secs))].into();
+            let state = State { owners: [(1, 0)].into(), replaced_files, ..State::default() };
+            let answer = Answer::File { group: 1, owner: 0, link_count: 0 };
+            state.permits_answer(Query::Attributes(1), answer, Time::from_secs(start_seconds))
+        };
+        assert!(permits_attributes(None, 100) && permits_attributes(Some(6), 6));
+        assert!(!permits_attributes(Some(6), 7));
     }
 }
