@@ -224,7 +224,7 @@ impl OpenFile {
         offset: u64,
     ) -> Outcome {
         let (range, size) = Footprint::new(&mutation.operation).get_effect(offset);
-        self.publish_recovered_mutation(range, SizeBound { generation: capability.generation, size });
+        self.publish_foreign_change(range, SizeBound { generation: capability.generation, size });
         Outcome::Applied { offset }
     }
 

@@ -206,8 +206,8 @@ impl OpenFile {
         });
     }
 
-    /// Queues the recall of a mutation that a predecessor has committed, and may not have published.
-    pub(super) fn publish_recovered_mutation(self: &Arc<Self>, range: Range<u64>, size: SizeBound) {
+    /// Queues the recall of a change that another client or a predecessor has committed, and may not have published.
+    pub(super) fn publish_foreign_change(self: &Arc<Self>, range: Range<u64>, size: SizeBound) {
         let deadline = self.context.runtime.get_boot_time() + PAGE_LEASE_DURATION;
         self.update_batch(|_, batch| {
             batch.leader_deadline = Some(deadline);

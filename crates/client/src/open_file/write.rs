@@ -9,6 +9,7 @@ use futures::stream::FuturesUnordered;
 use stripefs_layout::{Layout, ObjectId, intersect_ranges};
 use stripefs_protocol::Payload;
 use stripefs_protocol::metadata::FileError;
+use stripefs_protocol::page_lease::SizeBound;
 use stripefs_protocol::storage::Operation;
 
 use super::mutate::{Mutation, Outcome};
@@ -65,8 +66,13 @@ impl OpenFile {
         // Later stripe units may hold only uncopied overflow. The last one is punched past the size, because
         // a write can extend it meanwhile, and each call is atomic within a unit.
         let last_unit = snapshot.size.checked_sub(1).and_then(|offset| layout.get_unit(offset));
-        let range = range.start..range.end.min(last_unit.map_or(0, |unit| unit.range.end));
-        self.apply_operations(layout, list_punches(layout, range).into_iter(), lock_epoch).await
+        let end = range.end.min(last_unit.map_or(0, |unit| unit.range.end));
+        self.apply_operations(layout, list_punches(layout, range.start..end).into_iter(), lock_epoch).await?;
+        if range.start.max(end) < range.end {
+            // A truncate that is still running may have removed the rest, without having recalled its pages yet.
+            self.publish_foreign_change(range.start.max(end)..range.end, SizeBound::default());
+        }
+        Ok(())
     }
 
     /// `range` is not empty.

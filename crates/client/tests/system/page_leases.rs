@@ -416,3 +416,24 @@ async fn a_holder_without_a_session_hears_of_a_write_after_a_restripe() {
     writer.write_at(0, create_data(2, 10)).await.unwrap();
     assert!(mount.content.lock().page.is_none());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_punch_past_the_end_recalls_the_pages_that_a_running_truncate_has_removed() {
+    let cluster = Cluster::start().await;
+    let (truncater, link, mount) = start_writer_and_mount(&cluster).await;
+    let (puncher, _) = cluster.open_file().await;
+    // The mount could otherwise learn of the truncate from its own requests.
+    mount.link.set_interceptor(|request| match request {
+        Request::Storage(StorageRequest::Subscribe(_)) => Fault::Delay(PROMPT_REPLY_TIME),
+        _ => Fault::None,
+    });
+    link.set_interceptor(|request| match request {
+        Request::Storage(StorageRequest::PublishChange(_)) => Fault::Delay(Duration::from_secs(1)),
+        _ => Fault::None,
+    });
+    let truncate = tokio::spawn(async move { truncater.set_size(0).await });
+    while !puncher.read_at(0, 10).await.unwrap().is_empty() {}
+    puncher.punch_hole(0..10).await.unwrap();
+    assert_eq!(mount.content.lock().page, None);
+    truncate.await.unwrap().unwrap();
+}
