@@ -17,9 +17,10 @@ use crate::convert::to_errno;
 const MEMORY_DIVISOR: usize = 8;
 /// The number of pages that one eviction drops. A file with fewer copies is not evicted.
 const EVICTION_PAGE_COUNT: usize = 4096;
-/// Bounds the wait for a size change that has its reply, and may itself be waiting for the page.
-const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(1);
-const SIZE_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// Bounds a read's wait for the size. A size change that has its reply keeps the kernel from applying a size, and
+/// may itself be waiting for the page.
+const PARK_TIMEOUT: Duration = Duration::from_millis(500);
+const SIZE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Well below the time for which other mounts wait past the end of a lease.
 const LOST_LEASE_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -121,30 +122,44 @@ impl KernelInode {
     }
 
     /// Waits until the kernel's size ends the file within a short page, whose zeros would be data otherwise. Returns
-    /// false if the kernel cannot get that size before the read's reply.
+    /// false if the kernel cannot get a newer size before the read's reply. It waits without a timeout only for the
+    /// cluster and for requests that need no page.
     async fn park_read(self: &Arc<Self>, range: Range<u64>) -> Result<bool> {
+        let is_read_ahead = range.end - range.start > rustix::param::page_size() as u64;
         self.pages.lock().parked_ranges.push(range.clone());
         let _parked_range = ListedRange { inode: self, get_list: |pages| &mut pages.parked_ranges, range };
         self.state_change.notify_waiters();
-        self.wait_for_true_size().await?;
-        self.wait_until(|state| !state.has_deferred_size() || !state.has_size_change()).await?;
-        let deadline = Instant::now() + DEFERRAL_TIMEOUT;
-        while self.state.lock().has_deferred_size() && !self.state.lock().has_size_change() {
-            // A truncate sets the size and then waits for this page, so no request shows that it has done so.
-            let forced_size = self.state.lock().find_forced_size();
-            if let Some(size) = forced_size {
-                let status =
-                    self.context.connection.query_cached_status(self.build_passive_call().await?).await;
-                if status.is_ok_and(|status| status.stx_size == size) {
-                    return Ok(false);
-                }
+        let is_current = |state: &CacheState| !state.may_be_inflated() && !state.has_deferred_size();
+        let mut deadline = None;
+        loop {
+            if self.state.lock().has_size_change() {
+                deadline = None;
             }
-            if Instant::now() >= deadline {
+            self.wait_until(|state| is_current(state) || !state.has_size_change()).await?;
+            if let Ok(result) = tokio::time::timeout(SIZE_POLL_INTERVAL, self.wait_until(is_current)).await {
+                return result.map(|()| true);
+            }
+            // The update needs the same servers, so the timeout starts when they answer.
+            if deadline.is_none() {
+                self.context.client.get_attributes(self.file).await.map_err(to_errno)?;
+            }
+            let is_late = Instant::now() >= *deadline.get_or_insert_with(|| Instant::now() + PARK_TIMEOUT);
+            let forced_size = self.state.lock().find_forced_size();
+            if forced_size.is_none() && !is_late {
+                continue;
+            }
+            // A truncate sets the size and then waits for this page, so no request shows that it has done so.
+            let status = self.context.connection.query_cached_status(self.build_passive_call().await?).await;
+            let cached_size = status.ok().map(|status| status.stx_size);
+            if forced_size.is_some() && cached_size == forced_size {
                 return Ok(false);
             }
-            tokio::time::sleep(SIZE_POLL_INTERVAL).await;
+            if is_late {
+                // The kernel hides the failure of a read-ahead, and reads the page again after the size change.
+                let must_fail = is_read_ahead || cached_size.is_some_and(|size| size >= INFLATED_SIZE);
+                return if must_fail { Err(fuser::Errno::EIO) } else { Ok(false) };
+            }
         }
-        Ok(true)
     }
 
     /// Reads into the page cache. The kernel fills a short page with zeros, and returns those up to its size.
@@ -158,24 +173,25 @@ impl KernelInode {
         let _locked_range = self.lock_range(range.clone());
         self.change_state(CacheState::record_page_read);
         let lease = self.lease.get().ok_or(fuser::Errno::EBADF)?;
-        let (mut must_park, mut awaits_deferred_size) = (self.state.lock().may_be_inflated(), true);
+        let mut can_park = true;
         let data = loop {
-            if must_park {
-                awaits_deferred_size = self.park_read(range.clone()).await?;
-            }
+            // A running inflation returns the lease.
+            let mut must_park = self.state.lock().may_be_inflated();
             let level = match self.pages.lock().writable_mapping_count {
                 0 => PageLeaseLevel::Pages,
                 _ => PageLeaseLevel::WritablePages,
             };
             let data = lease.read_pages(file, level, offset, length).await.map_err(to_errno)?;
-            must_park = data.len() < length
-                && self.change_state(|state| {
+            if data.len() < length {
+                must_park |= self.change_state(|state| {
                     state.record_end_of_file(offset + data.len() as u64);
-                    state.may_be_inflated() || awaits_deferred_size && state.has_deferred_size()
+                    state.may_be_inflated() || state.has_deferred_size()
                 });
-            if !must_park {
+            }
+            if !must_park || !can_park {
                 break data;
             }
+            can_park = self.park_read(range.clone()).await?;
         };
         let mut pages = self.pages.lock();
         if pages.writable_mapping_count > 0 {

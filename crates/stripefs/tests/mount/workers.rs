@@ -404,6 +404,32 @@ fn resent_hole_punch_and_page_read_do_not_wait_for_each_other() {
 }
 
 #[test]
+fn page_reads_and_truncates_end_although_the_worker_is_killed() {
+    run_with_cluster("defaults", |cluster| {
+        let files = [0, 0, 0, 1].map(|mount_index| cluster.open_file(mount_index, "file"));
+        let is_stopped = std::sync::atomic::AtomicBool::new(false);
+        let repeat_call = |rank: usize| {
+            for round in (0..).take_while(|_| !is_stopped.load(std::sync::atomic::Ordering::SeqCst)) {
+                match rank {
+                    0 | 1 => assert!(read_with_sendfile(&files[rank], 0, MIB).iter().all(|byte| *byte <= 1)),
+                    2 => files[2].set_len(round % 3 * 5000).unwrap(),
+                    _ => files[3].write_all_at(&[1; 100], round % 7 * 4000).unwrap(),
+                }
+            }
+        };
+        thread::scope(|scope| {
+            let callers = [0, 1, 2, 3].map(|rank| scope.spawn(move || repeat_call(rank)));
+            for _ in 0..6 {
+                inject_fault(cluster, KILL);
+                files[0].metadata().unwrap();
+            }
+            is_stopped.store(true, std::sync::atomic::Ordering::SeqCst);
+            wait_until("all calls return", || callers.iter().all(|caller| caller.is_finished()));
+        });
+    });
+}
+
+#[test]
 fn mappings_stay_coherent_across_each_kind_of_replacement() {
     run_with_cluster("defaults", |cluster| {
         let [local, remote] = [0, 1].map(|mount_index| cluster.open_file(mount_index, "file"));
