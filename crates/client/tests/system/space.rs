@@ -10,6 +10,8 @@ use stripefs_layout::{ComponentChange, MAX_FILE_SIZE, MIB, MigrationId, ServerId
 use stripefs_protocol::metadata::{
     ArchiveAction, CheckServerStop, GetMigrations, MigrationPhase, ServerState, SetServerState, StopBlocker,
 };
+use stripefs_protocol::storage::{StorageError, StorageRequest};
+use stripefs_rpc::{CallError, Lane, Transport};
 use tokio::time::{Instant, timeout};
 
 use crate::fixture::*;
@@ -318,4 +320,34 @@ async fn a_released_file_that_does_not_fit_is_readable_and_restored_once_it_fits
     sleep_seconds(30).await;
     assert_eq!(setup.list_stored_bytes().iter().sum::<u64>(), 64 * MIB);
     assert_records(&file, 32 * MIB).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_duplicate_of_an_attempt_that_failed_for_lack_of_space_never_takes_effect() {
+    let cluster = Cluster::start().await;
+    let (client, link) = cluster.start_client(WaitPolicy::Timeout);
+    let file = open_striped(&client, 1).await;
+    file.write_at(0, create_data(1, 10)).await.unwrap();
+    cluster.disks.iter().for_each(|disk| disk.set_capacity(disk.get_usage().stored_bytes));
+    let (sender, attempts) = std::sync::mpsc::channel();
+    link.set_interceptor(move |request| {
+        if let Request::Storage(StorageRequest::Mutate(attempt)) = request {
+            sender.send(attempt.clone()).unwrap();
+        }
+        Fault::None
+    });
+    assert_eq!(file.write_at(0, create_data(2, UNIT)).await.unwrap_err().get_errno(), libc::ENOSPC);
+    link.clear_interceptor();
+
+    cluster.disks.iter().for_each(|disk| disk.set_capacity(1000 * MIB));
+    let StripingReport::File { objects, .. } = client.get_striping(file.get_id()).await.unwrap() else {
+        panic!("not a file")
+    };
+    let duplicate = attempts.try_iter().last().unwrap();
+    let transport: Arc<dyn Transport> = link;
+    let (other, _) = cluster.open_file().await;
+    other.write_at(0, create_data(3, 10)).await.unwrap();
+    let result = transport.call(objects[0].replicas[0].location.address, Lane::Control, duplicate).await;
+    assert!(matches!(result, Err(CallError::Service(StorageError::DeadlineExpired(_)))), "{result:?}");
+    assert_eq!(read_runs(&file).await, [(3, 10)]);
 }
