@@ -125,13 +125,16 @@ impl OpenFile {
         let append = async move {
             // Keeps the object after a restripe, until the overflow is copied.
             let _in_flight = file.allocate_write_number(origin);
+            let origin_stripe = file.get_view().layout.find_stripe(origin);
             let result = file.apply_mutation(mutation).await.map(Outcome::get_offset);
             match result {
                 Ok(Some(offset)) => {
                     let data = data.data.slice((unit_end - offset) as usize..);
                     let generation = capability.generation;
                     let overflow = Overflow { origin, generation, offset: unit_end, data, is_appender: true };
-                    file.context.retry_without_timeout(|| file.finish_overflow(&overflow)).await?;
+                    file.context
+                        .retry_without_timeout(|| file.finish_overflow(&overflow, origin_stripe))
+                        .await?;
                 }
                 // An attempt without an answer may have been stored.
                 Err(Error::LockLost(_) | Error::Unreachable { .. }) => {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stripefs_layout::{Generation, ObjectId, subtract_ranges};
+use stripefs_layout::{Generation, ObjectId, Stripe, subtract_ranges};
 use stripefs_protocol::history::ObjectAttributes;
 use stripefs_protocol::metadata::{FileError, ListFreedTruncates};
 use stripefs_protocol::storage::{MapObject, Operation};
@@ -27,6 +27,22 @@ pub(super) struct Overflow {
     pub(super) is_appender: bool,
 }
 
+impl Overflow {
+    fn get_range(&self) -> Range<u64> {
+        self.offset..self.offset + self.data.len() as u64
+    }
+}
+
+/// Returns the overflows that clients had copied to the `frozen` objects, and the one that the swap completed.
+fn list_copied_ranges(frozen: &[ObjectAttributes]) -> Vec<Range<u64>> {
+    // The last truncate gave the file a size that no object may have reached.
+    let last_truncate = frozen.iter().filter_map(|attributes| attributes.truncates.last()).max();
+    let truncated_size = last_truncate.map_or(0, |(_, size)| *size);
+    let size = frozen.iter().map(|attributes| attributes.size).fold(truncated_size, u64::max);
+    let copied_ranges = frozen.iter().flat_map(|attributes| attributes.copied_overflows.iter().cloned());
+    copied_ranges.chain(frozen.iter().map(|attributes| size..attributes.append_end)).collect()
+}
+
 impl Snapshot {
     /// Returns the object with the last uncopied overflow, and the part of it after the file's end.
     fn find_uncopied_overflow(&self) -> Option<(ObjectId, Range<u64>)> {
@@ -45,45 +61,70 @@ impl OpenFile {
             if let Some(response) = self.read_object(view, origin, range).await? {
                 let (generation, data) = (view.get_generation(), response.data.data);
                 let overflow = Overflow { origin, generation, offset, data, is_appender: false };
-                self.write_overflow(view, &overflow, u64::MAX).await?;
+                self.write_overflow(view, &overflow, overflow.get_range()).await?;
             }
         }
     }
 
-    /// Copies the overflow of this client's append, except what a later truncate has discarded.
-    pub(super) async fn finish_overflow(self: &Arc<Self>, overflow: &Overflow) -> Result<()> {
-        let (mut view, mut limit) = (self.get_view(), Some(u64::MAX));
-        limit.take_if(|_| view.get_generation() != overflow.generation);
+    /// Copies the overflow of this client's append, except what a later truncate has discarded. `origin_stripe` is
+    /// the stripe of its origin.
+    pub(super) async fn finish_overflow(
+        self: &Arc<Self>,
+        overflow: &Overflow,
+        origin_stripe: Option<Stripe>,
+    ) -> Result<()> {
+        let mut view = self.get_view();
+        let mut uncopied = (view.get_generation() == overflow.generation).then(|| vec![overflow.get_range()]);
         loop {
-            if let Some(limit) = limit
-                && (limit <= overflow.offset || self.write_overflow(&view, overflow, limit).await?)
-            {
-                return Ok(());
+            if let Some(mut ranges) = uncopied {
+                ranges.reverse();
+                while let Some(range) = ranges.last()
+                    && self.write_overflow(&view, overflow, range.clone()).await?
+                {
+                    ranges.pop();
+                }
+                if ranges.is_empty() {
+                    return Ok(());
+                }
             }
             let snapshot = self.query_snapshot().await?;
-            (view, limit) = (snapshot.view.clone(), self.find_truncate_offset(&snapshot, overflow).await?);
+            uncopied = self.list_uncopied_ranges(&snapshot, overflow, origin_stripe).await?;
+            view = snapshot.view.clone();
         }
     }
 
-    /// Returns the offset from which truncates up to `snapshot` have discarded `overflow`, which is `u64::MAX`
-    /// without one. Returns `None` if `snapshot` is outdated.
-    async fn find_truncate_offset(
+    /// Returns the parts of `overflow` that no truncate up to `snapshot` has discarded, and that no restripe has
+    /// taken over: a hole in those is newer. Returns `None` if `snapshot` is outdated.
+    async fn list_uncopied_ranges(
         self: &Arc<Self>,
         snapshot: &Snapshot,
-        &Overflow { origin, generation, .. }: &Overflow,
-    ) -> Result<Option<u64>> {
+        overflow @ &Overflow { origin, generation, .. }: &Overflow,
+        origin_stripe: Option<Stripe>,
+    ) -> Result<Option<Vec<Range<u64>>>> {
+        let mut copied_ranges = Vec::new();
         let view = &snapshot.view;
         let mut objects: Vec<_> =
             snapshot.objects.iter().map(|(object, stat)| (*object, stat.attributes.clone())).collect();
         // Only the objects that a restripe has replaced know the truncates before it.
         if view.is_replaced(origin) {
+            let mut frozen_attributes = Vec::new();
             for frozen in &view.frozen_objects {
                 match self.stat_object(view, frozen.route.object).await {
-                    Ok(Some((object, stat))) => objects.push((object, stat.attributes)),
+                    Ok(Some((object, stat))) => {
+                        frozen_attributes.push(stat.attributes.clone());
+                        objects.push((object, stat.attributes));
+                    }
                     Ok(None) => return Ok(None),
                     Err(Error::ObjectFreed { .. }) => {}
                     Err(error) => return Err(error),
                 }
+            }
+            // Without the size of every frozen object, the overflow that the swap completed is unknown.
+            if frozen_attributes.len() == view.frozen_objects.len() && view.get_object(origin).is_ok() {
+                copied_ranges = list_copied_ranges(&frozen_attributes);
+                copied_ranges.extend(
+                    origin_stripe.iter().flat_map(|stripe| stripe.list_owned_ranges(overflow.get_range())),
+                );
             }
             for (object, truncates) in
                 self.context.call_metadata(ListFreedTruncates { file: self.id }).await?
@@ -95,18 +136,18 @@ impl OpenFile {
             }
         }
         let offsets = objects.iter().map(|(_, attributes)| attributes.get_truncate_offset_since(generation));
-        Ok(Some(offsets.fold(u64::MAX, u64::min)))
+        let range = overflow.offset..offsets.fold(overflow.get_range().end, u64::min);
+        Ok(Some(subtract_ranges(range, copied_ranges)))
     }
 
-    /// Writes `overflow` up to `limit` in ascending order, so that the size never passes a missing piece. Returns
+    /// Writes `range` of `overflow` in ascending order, so that the size never passes a missing piece. Returns
     /// false if `view` is outdated.
     async fn write_overflow(
         self: &Arc<Self>,
         view: &LayoutView,
         overflow: &Overflow,
-        limit: u64,
+        range: Range<u64>,
     ) -> Result<bool> {
-        let range = overflow.offset..limit.min(overflow.offset + overflow.data.len() as u64);
         if !view.is_writable(range.clone()) {
             self.get_writable_view(range).await?;
             return Ok(false);

@@ -151,6 +151,20 @@ async fn the_swap_completes_an_uncopied_overflow_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_delayed_appender_does_not_refill_a_hole_in_its_completed_overflow() {
+    for is_copied_before_swap in [false, true] {
+        let runs = interrupt_overflow(async |setup| {
+            if is_copied_before_swap {
+                setup.file.append_data(create_data(3, 10)).await.unwrap();
+            }
+            setup.finish_restripe().await;
+            setup.file.punch_hole(2 * UNIT..5 * UNIT).await.unwrap();
+        });
+        assert_eq!(runs.await[..3], [(1, UNIT), (2, UNIT), (0, 3 * UNIT)]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_overflow_that_a_write_has_passed_is_copied_to_the_new_objects() {
     let runs = interrupt_overflow(async |setup| {
         setup.file.write_at(5 * UNIT, create_data(3, 10)).await.unwrap();
