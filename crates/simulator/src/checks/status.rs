@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use stripefs_client::{Client, Error, FileId, StripingReport};
-use stripefs_layout::ServerId;
+use stripefs_layout::{Layout, ServerId};
 use stripefs_protocol::metadata::{
     ClusterStatus, ListUnreadableFiles, ObjectReport, ReplicaReport, ReplicaRole, ServerState, ServerStatus,
     UnreadableCause,
@@ -14,7 +14,7 @@ use stripefs_protocol::metadata::{
 
 use crate::Violation;
 use crate::platform::Host;
-use crate::workload::Workload;
+use crate::workload::{READ_MASK, ROOT_USER, Workload};
 
 /// A leader that is not new may count a silent server as up for this long.
 const DETECTION_TIME: Duration = Duration::from_secs(2);
@@ -22,14 +22,16 @@ const DETECTION_TIME: Duration = Duration::from_secs(2);
 const MAX_DUPLICATE_DELAY: Duration = Duration::from_secs(20);
 const COMPARISON_COUNT: usize = 3;
 
-/// Each file with its copy count and its objects.
-type Layouts = Vec<(FileId, u8, Vec<ObjectReport>)>;
+/// Each file with its copy count, its objects and its layout.
+type Layouts = Vec<(FileId, u8, Vec<ObjectReport>, Layout)>;
 
 /// What is true while the servers are stopped.
 struct Outage {
     stopped: BTreeSet<SocketAddr>,
     /// The file and the servers of each object whose replicas were all on stopped servers before they stopped.
     unavailable_objects: Vec<(FileId, Vec<ServerId>)>,
+    /// The files in which that is true of frozen objects only. Their restripe has finished, so no read needs them.
+    readable_files: BTreeSet<FileId>,
 }
 
 fn convert_error(error: Error) -> Violation {
@@ -62,8 +64,8 @@ pub(crate) async fn check_outage_status(workload: &Workload, client: &Client) ->
 async fn fetch_layouts(workload: &Workload, client: &Client) -> Result<Layouts, Error> {
     let mut layouts = Vec::new();
     for file in workload.list_linked_files() {
-        if let StripingReport::File { objects, .. } = client.get_striping(file.id).await? {
-            layouts.push((file.id, file.copy_count.load(Relaxed), objects));
+        if let StripingReport::File { objects, layout, .. } = client.get_striping(file.id).await? {
+            layouts.push((file.id, file.copy_count.load(Relaxed), objects, layout));
         }
     }
     Ok(layouts)
@@ -71,16 +73,34 @@ async fn fetch_layouts(workload: &Workload, client: &Client) -> Result<Layouts, 
 
 impl Outage {
     fn new(stopped: BTreeSet<SocketAddr>, layouts: &Layouts) -> Self {
-        let mut unavailable_objects = Vec::new();
-        for (file, _, objects) in layouts {
-            for ObjectReport { replicas, .. } in objects {
-                if replicas.iter().all(|replica| stopped.contains(&replica.location.address)) {
+        let (mut unavailable_objects, mut readable_files) = (Vec::new(), BTreeSet::new());
+        for (file, _, objects, layout) in layouts {
+            for ObjectReport { object, replicas, .. } in objects {
+                if !replicas.iter().all(|replica| stopped.contains(&replica.location.address)) {
+                    continue;
+                }
+                if layout.components.iter().any(|component| component.objects.contains(object)) {
                     unavailable_objects
                         .push((*file, replicas.iter().map(|replica| replica.server).collect()));
+                } else {
+                    readable_files.insert(*file);
                 }
             }
         }
-        Self { stopped, unavailable_objects }
+        unavailable_objects.iter().for_each(|(file, _)| _ = readable_files.remove(file));
+        Self { stopped, unavailable_objects, readable_files }
+    }
+
+    /// Proves that the status is right to omit `readable_files`.
+    async fn read_files(&self, workload: &Workload, client: &Client) -> Result<(), Error> {
+        for file in workload.list_linked_files().iter().filter(|file| self.readable_files.contains(&file.id))
+        {
+            let handle = client.open_file(&ROOT_USER, file.id, READ_MASK).await?;
+            let size = workload.observe_size(file, handle.get_size()).await?;
+            workload.read_cells(&handle, file, 0..size + 1).await?;
+            handle.close().await?;
+        }
+        Ok(())
     }
 
     fn find_wrong_server<'a>(&self, status: &'a ClusterStatus) -> Option<&'a ServerStatus> {
@@ -130,6 +150,9 @@ impl Outage {
         {
             return report(format!("expected unavailable files {files:?}, listed {listed_files:?}"));
         }
+        if data.suspension.is_none() {
+            self.read_files(workload, client).await.map_err(convert_error)?;
+        }
         // A failover that was never activated can also make a server without data needed.
         let is_needed = |server: &ServerId| data.needed_servers.contains(server);
         if !self.unavailable_objects.iter().all(|(_, holders)| holders.iter().any(is_needed))
@@ -154,7 +177,7 @@ impl Outage {
                 && matches!(replica.role, ReplicaRole::Primary | ReplicaRole::Backup)
                 && !self.stopped.contains(&replica.location.address)
         };
-        let objects = layouts.iter().flat_map(|(_, copy_count, objects)| {
+        let objects = layouts.iter().flat_map(|(_, copy_count, objects, _)| {
             objects.iter().filter(|object| {
                 object.replicas.iter().filter(is_running_copy).count() < usize::from(*copy_count)
             })

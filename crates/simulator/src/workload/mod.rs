@@ -30,7 +30,7 @@ pub(crate) static ROOT_USER: User = User { uid: 0, gid: 0, supplementary_groups:
 const CELL_COUNT: usize = 6 * CELLS_PER_UNIT;
 /// The documented limit for a link on which shorter deadlines expire.
 const MAX_EXTENDED_LIFETIME: Duration = Duration::from_secs(64);
-const READ_MASK: u8 = 4;
+pub(crate) const READ_MASK: u8 = 4;
 pub(crate) const READ_WRITE_MASK: u8 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
