@@ -3,15 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stripefs_layout::{BootTime, ObjectId, Version};
+use stripefs_layout::{BootTime, Generation, ObjectId, Version};
 use stripefs_protocol::Capability;
 use stripefs_protocol::history::WriteId;
 use stripefs_protocol::metadata::{FindFreedWrite, FreedWrite};
-use stripefs_protocol::page_lease::{Footprint, SizeBound};
+use stripefs_protocol::page_lease::Footprint;
 use stripefs_protocol::storage::{Mutate, Operation, StorageError};
 use stripefs_rpc::{CallError, Lane, RpcError};
 
 use super::attempt::AttemptError;
+use super::publish::ReachedSize;
 use super::{LockEpoch, OpenFile};
 use crate::handover::MutationStep;
 use crate::numbers::InFlightNumber;
@@ -77,7 +78,7 @@ impl OpenFile {
         let mut attempts = Attempts::new(&self.context, Some(self.id));
         let (id, _in_flight) = if let Some(record) = step.get_record() {
             if let Some(offset) = record.applied_offset {
-                return Ok(self.recover_applied_mutation(&mutation, record.capability, offset));
+                return Ok(self.recover_applied_mutation(&mutation, offset));
             }
             attempts.begin_attempt(record.expiry)?;
             attempts.end_attempt(true);
@@ -121,6 +122,8 @@ impl OpenFile {
         let mut retry = Retry::new(policy, context.runtime.get_boot_time());
         // The capability of the last attempt that may have a version.
         let mut unresolved_capability = step.get_record().map(|record| record.capability);
+        // No attempt that may have a version had an earlier generation. A predecessor has recorded only its last.
+        let mut first_generation = unresolved_capability.map(|_| Generation::default());
         if unresolved_capability.is_some() {
             // A recovered file has no routes yet.
             self.get_writable_view(0..0).await?;
@@ -142,7 +145,7 @@ impl OpenFile {
             };
             let capability = pinned_capability.unwrap_or(view.capability);
             let Ok(target) = view.get_object(object) else {
-                return Box::pin(self.find_freed_outcome(mutation, id, capability)).await;
+                return Box::pin(self.find_freed_outcome(mutation, id)).await;
             };
             let sample =
                 target.server.clock.fetch_sample(context, target.route.primary.address, Lane::Data(object.0));
@@ -169,11 +172,13 @@ impl OpenFile {
             };
             attempts.begin_attempt(expiry)?;
             step.record_attempt((object, &mutation.operation), (id, capability), expiry);
+            let is_generation_known =
+                *first_generation.get_or_insert(capability.generation) == capability.generation;
             let error = match self.send_attempt(target, Lane::Data(object.0), call).await {
                 Ok(response) => {
                     target.server.clock.record_sample(response.clock, context.runtime.get_boot_time());
                     let (range, size) = Footprint::new(&mutation.operation).get_effect(response.offset);
-                    let size = SizeBound { generation: capability.generation, size };
+                    let size = ReachedSize::new(is_generation_known.then_some(capability.generation), size);
                     self.publish_mutation(&view, object, (range, size), &response.subscriptions);
                     return Ok(Outcome::Applied { offset: response.offset });
                 }
@@ -183,7 +188,7 @@ impl OpenFile {
             if is_ambiguous(&error) {
                 unresolved_capability = Some(capability);
             } else if let CallError::Service(StorageError::StaleGeneration { .. }) = error {
-                unresolved_capability = None;
+                (unresolved_capability, first_generation) = (None, None);
             }
             match error {
                 CallError::Service(StorageError::UnitFull { .. }) => return Ok(Outcome::Refused),
@@ -216,28 +221,18 @@ impl OpenFile {
         }
     }
 
-    /// Follows the discovery that `mutation` was applied with `capability`, although no reply said so.
-    fn recover_applied_mutation(
-        self: &Arc<Self>,
-        mutation: &Mutation,
-        capability: Capability,
-        offset: u64,
-    ) -> Outcome {
+    /// Follows the discovery that `mutation` was applied, although no reply said so.
+    fn recover_applied_mutation(self: &Arc<Self>, mutation: &Mutation, offset: u64) -> Outcome {
         let (range, size) = Footprint::new(&mutation.operation).get_effect(offset);
-        self.publish_foreign_change(range, SizeBound { generation: capability.generation, size });
+        self.publish_foreign_change(range, ReachedSize::new(None, size));
         Outcome::Applied { offset }
     }
 
     /// The session has expired during `mutation`, so no layout lock has kept its replaced object.
-    async fn find_freed_outcome(
-        self: &Arc<Self>,
-        mutation: &Mutation,
-        id: WriteId,
-        capability: Capability,
-    ) -> Result<Outcome> {
+    async fn find_freed_outcome(self: &Arc<Self>, mutation: &Mutation, id: WriteId) -> Result<Outcome> {
         let (file, object) = (self.id, mutation.object);
         match self.context.call_metadata(FindFreedWrite { file, object, id }).await? {
-            FreedWrite::Applied { offset } => Ok(self.recover_applied_mutation(mutation, capability, offset)),
+            FreedWrite::Applied { offset } => Ok(self.recover_applied_mutation(mutation, offset)),
             FreedWrite::NotApplied => Ok(Outcome::Refused),
             FreedWrite::Forgotten => Err(Error::ObjectFreed { file, object }),
         }

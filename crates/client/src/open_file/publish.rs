@@ -50,21 +50,44 @@ async fn repeat_until<T, E, F: Future<Output = Result<T, E>>>(
     runtime.run_with_timeout(deadline - runtime.get_boot_time(), calls).await.ok()
 }
 
+/// What mutations prove about the file's size.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ReachedSize {
+    bound: SizeBound,
+    /// The file may have grown beyond `bound`, which only its objects know.
+    needs_query: bool,
+}
+
+impl ReachedSize {
+    /// `generation` is `None` if the mutation may have committed in any of several. A truncate between them may have cut
+    /// `size`, and a holder that was told it would ignore the real growth up to it.
+    pub(super) fn new(generation: Option<Generation>, size: u64) -> Self {
+        match generation {
+            Some(generation) => Self { bound: SizeBound { generation, size }, needs_query: false },
+            None => Self { bound: SizeBound::default(), needs_query: size > 0 },
+        }
+    }
+
+    fn merge_size(self, other: Self) -> Self {
+        Self { bound: self.bound.max(other.bound), needs_query: self.needs_query || other.needs_query }
+    }
+}
+
 #[derive(Clone, Default)]
 struct Change {
     ranges: Vec<Range<u64>>,
-    size: SizeBound,
+    size: ReachedSize,
     /// After this time no holder can be unaware of the change.
     deadline: BootTime,
 }
 
 impl Change {
-    fn merge_change(&mut self, ranges: &[Range<u64>], size: SizeBound, deadline: BootTime) {
+    fn merge_change(&mut self, ranges: &[Range<u64>], size: ReachedSize, deadline: BootTime) {
         self.ranges.extend(ranges.iter().filter(|range| !range.is_empty()).cloned());
         if self.ranges.len() > 2 * MAX_RECALLED_RANGE_COUNT {
             self.ranges = coalesce_ranges(std::mem::take(&mut self.ranges));
         }
-        (self.size, self.deadline) = (self.size.max(size), self.deadline.max(deadline));
+        (self.size, self.deadline) = (self.size.merge_size(size), self.deadline.max(deadline));
     }
 }
 
@@ -139,7 +162,7 @@ impl Publications {
         &self,
         deliveries: &mut Deliveries,
         subscribers: &Subscribers,
-        (ranges, size): (&[Range<u64>], SizeBound),
+        (ranges, size): (&[Range<u64>], ReachedSize),
         client: ClientId,
         now: BootTime,
     ) {
@@ -147,8 +170,8 @@ impl Publications {
             let mut ranges = ranges;
             if let Some(Subscriber { coordinator, level, sole_client }) = subscriber {
                 ranges = if level == PageLeaseLevel::Size { &[] } else { ranges };
-                let is_size_known =
-                    self.published_sizes.get(&coordinator).is_some_and(|known| size <= *known);
+                let is_size_known = !size.needs_query
+                    && self.published_sizes.get(&coordinator).is_some_and(|known| size.bound <= *known);
                 if sole_client == Some(client) || (is_size_known && ranges.iter().all(Range::is_empty)) {
                     continue;
                 }
@@ -180,14 +203,14 @@ impl OpenFile {
         self: &Arc<Self>,
         view: &LayoutView,
         object: ObjectId,
-        (range, size): (Range<u64>, SizeBound),
+        (range, size): (Range<u64>, ReachedSize),
         subscriptions: &[Subscription],
     ) {
         let now = self.context.runtime.get_boot_time();
         let mut subscribers = convert_subscriptions(subscriptions, now);
         let ranges = std::slice::from_ref(&range);
         self.update_batch(|state, batch| {
-            state.own_size = state.own_size.max(size);
+            state.own_size = state.own_size.max(size.bound);
             state.queue_leader_wait(batch);
             if now < state.inheritance_end
                 && state.inherited.as_ref().is_none_or(|known| !known.is_empty())
@@ -207,7 +230,7 @@ impl OpenFile {
     }
 
     /// Queues the recall of a change that another client or a predecessor has committed, and may not have published.
-    pub(super) fn publish_foreign_change(self: &Arc<Self>, range: Range<u64>, size: SizeBound) {
+    pub(super) fn publish_foreign_change(self: &Arc<Self>, range: Range<u64>, size: ReachedSize) {
         let deadline = self.context.runtime.get_boot_time() + PAGE_LEASE_DURATION;
         self.update_batch(|_, batch| {
             batch.leader_deadline = Some(deadline);
@@ -232,7 +255,7 @@ impl OpenFile {
         let Some(file) = repeat_until(context, deadline, fetch_file).await.flatten() else { return };
         // A holder that hears of a later generation asks the objects what it has changed.
         file.update_batch(|_, batch| {
-            batch.unaddressed.get_or_insert_default().merge_change(&[], SizeBound::default(), deadline)
+            batch.unaddressed.get_or_insert_default().merge_change(&[], ReachedSize::default(), deadline)
         });
         file.wait_for_recalls().await
     }
@@ -334,11 +357,20 @@ impl OpenFile {
         }
     }
 
-    async fn deliver_change(&self, coordinator: Option<CoordinatorId>, change: Change) {
+    async fn deliver_change(self: &Arc<Self>, coordinator: Option<CoordinatorId>, change: Change) {
         let (context, Change { ranges, size, deadline }) = (&self.context, change);
         let Some(coordinator) = coordinator else {
             return context.runtime.sleep(deadline - context.runtime.get_boot_time()).await;
         };
+        let (mut size, needs_query) = (size.bound, size.needs_query);
+        if needs_query {
+            let Some((view, current_size)) =
+                repeat_until(context, deadline, || self.query_layout_and_size()).await
+            else {
+                return;
+            };
+            size = size.max(SizeBound { generation: view.get_generation(), size: current_size });
+        }
         let (capability, ranges) = (self.get_view().capability, coalesce_ranges(ranges));
         let call = PublishChange {
             capability,
@@ -366,7 +398,7 @@ impl OpenFile {
             return;
         };
         let mut state = self.publications.lock();
-        let size = change.size.max(SizeBound { generation, size: 0 });
+        let size = change.size.merge_size(ReachedSize::new(Some(generation), 0));
         let now = self.context.runtime.get_boot_time();
         state.address_change(deliveries, &subscribers, (&change.ranges, size), self.context.id, now);
         if state.newest_object == newest_object {

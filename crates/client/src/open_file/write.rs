@@ -9,10 +9,10 @@ use futures::stream::FuturesUnordered;
 use stripefs_layout::{Layout, ObjectId, intersect_ranges};
 use stripefs_protocol::Payload;
 use stripefs_protocol::metadata::FileError;
-use stripefs_protocol::page_lease::SizeBound;
 use stripefs_protocol::storage::Operation;
 
 use super::mutate::{Mutation, Outcome};
+use super::publish::ReachedSize;
 use super::{LockEpoch, MAX_CONCURRENT_PIECE_COUNT, OpenFile};
 use crate::Result;
 
@@ -70,7 +70,7 @@ impl OpenFile {
         self.apply_operations(layout, list_punches(layout, range.start..end).into_iter(), lock_epoch).await?;
         if range.start.max(end) < range.end {
             // A truncate that is still running may have removed the rest, without having recalled its pages yet.
-            self.publish_foreign_change(range.start.max(end)..range.end, SizeBound::default());
+            self.publish_foreign_change(range.start.max(end)..range.end, ReachedSize::default());
         }
         Ok(())
     }

@@ -323,6 +323,34 @@ async fn a_change_whose_writer_dies_after_the_commit_is_recalled() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_write_that_is_recognized_as_a_duplicate_after_a_truncate_publishes_the_real_size() {
+    for is_committed_before_truncate in [true, false] {
+        let cluster = Cluster::start().await;
+        let (writer, link, mount) = start_writer_and_mount(&cluster).await;
+        let (other, _) = cluster.open_file().await;
+        let mut loses_reply = is_committed_before_truncate;
+        link.set_interceptor(move |request| match request {
+            Request::Storage(StorageRequest::Mutate(_)) if std::mem::take(&mut loses_reply) => {
+                Fault::LoseReply(Duration::ZERO)
+            }
+            Request::Storage(StorageRequest::Mutate(_)) => Fault::Refuse,
+            _ => Fault::None,
+        });
+        let truncate = async {
+            sleep(PROMPT_REPLY_TIME).await;
+            other.set_size(5).await.unwrap();
+            // The writer's next attempt has the generation of the truncate.
+            assert_eq!(writer.read_at(0, 100).await.unwrap().len(), 5);
+            link.clear_interceptor();
+        };
+        tokio::join!(writer.write_at(0, create_data(2, 100)), truncate).0.unwrap();
+        assert_eq!(mount.get_size(), if is_committed_before_truncate { 5 } else { 100 });
+        other.write_at(0, create_data(3, 50)).await.unwrap();
+        assert_eq!(mount.get_size(), if is_committed_before_truncate { 50 } else { 100 });
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn leases_outlast_a_metadata_outage() {
     for is_sealed in [false, true] {
         let cluster = Cluster::start().await;
