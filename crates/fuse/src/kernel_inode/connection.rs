@@ -44,8 +44,8 @@ struct StoreMessage {
 pub(super) struct OwnCall {
     pub(super) inode: Weak<KernelInode>,
     pub(super) attributes: Attributes,
-    /// The kernel should apply `attributes`.
-    pub(super) is_refresh: bool,
+    /// The kernel should apply `attributes` while this is alive. A call can outlast its refresh.
+    pub(super) refresh: Weak<()>,
 }
 
 pub(crate) struct Connection {

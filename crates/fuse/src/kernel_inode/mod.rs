@@ -363,6 +363,11 @@ impl PendingWrite<'_> {
         let (inode, id) = (self.inode, self.id);
         // The kernel drops only the pages at its own offset, and before Linux 6.12 only before the write.
         inode.invalidate_pages(range.clone()).await;
+        if let Some(size) = inode.change_state(|state| state.prepare_write_reply(id?))
+            && let Err(error) = inode.send_size(size).await
+        {
+            tracing::warn!(file = %inode.file, size, "cannot raise the kernel's size: {error}");
+        }
         self.id = None;
         let version = inode.change_state(|state| state.end_write(id?, Some(range.end), Instant::now()));
         if let Some(version) = version {

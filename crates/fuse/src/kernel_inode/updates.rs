@@ -115,17 +115,19 @@ impl KernelInode {
         }
     }
 
+    /// Raises the kernel's size to `size`, and makes it discard the replies that could lower it again.
+    pub(super) fn send_size(&self, size: u64) -> impl Future<Output = io::Result<()>> + use<> {
+        let (connection, file) = (self.context.connection.clone(), self.file);
+        let notifier = connection.clone();
+        let raise = move || notifier.displace_replies(file).and_then(|()| notifier.raise_size(file, size));
+        async move { connection.run_blocking(raise).await }
+    }
+
     async fn raise_size(self: &Arc<Self>, old_size: u64, size: u64) -> Result<()> {
         if self.run_unless_size_is_unknown(self.invalidate_pages(old_size..u64::MAX)).await.is_none() {
             return Ok(());
         }
-        let (connection, file) = (self.context.connection.clone(), self.file);
-        let mut notification = Box::pin(async move {
-            let notifier = connection.clone();
-            let raise =
-                move || notifier.displace_replies(file).and_then(|()| notifier.raise_size(file, size));
-            connection.run_blocking(raise).await
-        });
+        let mut notification = Box::pin(self.send_size(size));
         let Some(result) = self.run_unless_size_is_unknown(&mut notification).await else {
             // Its thread may not have started yet, and then raises the size after the next update.
             let inode = self.clone();
@@ -140,7 +142,7 @@ impl KernelInode {
             // The reply to `CREATE` has not been applied yet.
             Err(error) if error.kind() == io::ErrorKind::NotFound => sleep(RETRY_INTERVAL).await,
             Err(error) => {
-                tracing::warn!(%file, size, "cannot raise the kernel's size: {error}");
+                tracing::warn!(file = %self.file, size, "cannot raise the kernel's size: {error}");
                 return Err(Errno::EIO);
             }
         }
@@ -155,7 +157,12 @@ impl KernelInode {
 
     async fn refresh_attributes(self: &Arc<Self>) -> Result<()> {
         let attributes = self.query_attributes().await?;
-        let call = OwnCall { inode: Arc::downgrade(self), attributes: attributes.clone(), is_refresh: true };
+        let refresh = Arc::new(());
+        let call = OwnCall {
+            inode: Arc::downgrade(self),
+            attributes: attributes.clone(),
+            refresh: Arc::downgrade(&refresh),
+        };
         // An older reply could be applied after the refresh, if that finds nothing to change.
         _ = self.context.connection.displace_replies(self.file);
         let mut calls = FuturesUnordered::new();
@@ -190,7 +197,7 @@ impl KernelInode {
             Some(attributes) => attributes,
             None => self.query_attributes().await?,
         };
-        Ok(OwnCall { inode: Arc::downgrade(self), attributes, is_refresh: false })
+        Ok(OwnCall { inode: Arc::downgrade(self), attributes, refresh: Weak::new() })
     }
 
     async fn inflate_size(self: &Arc<Self>) -> Result<()> {
@@ -269,11 +276,11 @@ impl KernelInode {
 impl Connection {
     /// Returns the reply to the `LOOKUP` of `name` in the secret directory.
     pub(crate) fn resolve_own_name(&self, name: &[u8]) -> Option<Attributes> {
-        let OwnCall { inode, mut attributes, is_refresh } = self.find_own_call(name)?;
-        let size = inode
-            .upgrade()
-            .filter(|_| is_refresh)
-            .and_then(|inode| inode.state.lock().get_refresh_size(attributes.size));
+        let OwnCall { inode, mut attributes, refresh } = self.find_own_call(name)?;
+        let size = inode.upgrade().and_then(|inode| {
+            let mut state = inode.state.lock();
+            refresh.upgrade().and_then(|_| state.get_refresh_size(attributes.size))
+        });
         match size {
             Some(size) => attributes.size = size,
             // It fails only if the kernel has no such inode, and so nothing to keep.

@@ -146,6 +146,28 @@ fn bytes_that_a_call_has_revealed_are_within_the_kernels_size() {
     });
 }
 
+/// The kernel does not raise its size for an asynchronous write that was within the size at its submission.
+#[test]
+fn asynchronous_write_extends_a_file_that_is_truncated_meanwhile() {
+    let directory = SharedDirectory::create();
+    let files = directory.open_on_both_mounts("file");
+    let writer = open_with_flags(&directory.get_path(0, "file"), libc::O_RDWR | libc::O_DIRECT);
+    // A reader keeps the size from being inflated.
+    let _reader = File::open(directory.get_path(0, "file")).unwrap();
+    for round in 0..100 {
+        files[0].set_len(4096).unwrap();
+        thread::scope(|scope| {
+            let truncate = scope.spawn(|| files[round % 2].set_len(0).unwrap());
+            while !truncate.is_finished() {
+                assert_eq!(write_with_ring(&writer, 0, &[1; 100], 0).unwrap(), 100);
+                if get_cached_size(&files[0]) == 0 {
+                    assert_eq!(files[1].metadata().unwrap().len(), 0, "round {round}");
+                }
+            }
+        });
+    }
+}
+
 /// The outage expires the leases while some updates of the size wait for a page that a read has locked.
 #[test]
 fn page_reads_of_growing_files_continue_after_a_storage_outage() {

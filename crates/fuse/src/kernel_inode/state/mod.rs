@@ -7,6 +7,7 @@
 //!   change (`truncate`, `fallocate`, `copy_file_range`) is running. `stat` reports the reply even then, except that
 //!   Linux 7.3 reports the cached size during a size change.
 //! - The reply to `SETATTR` or `LINK` is *forced*: it always replaces the size.
+//! - An asynchronous write that is within the size at its submission outlives its lock, and never raises the size.
 //! - The caller's thread applies a reply when it wakes, and then releases the inode lock. So only a later request
 //!   from that thread or under that lock shows that a reply has been applied.
 
@@ -116,6 +117,8 @@ pub(super) struct CacheState {
     can_inflate: bool,
     /// The kernel's size may be anything, until a refresh or a forced reply.
     is_size_unknown: bool,
+    /// The largest size that the kernel may have had before it was lowered.
+    size_before_shrink: u64,
     needs_refresh: bool,
     /// The sizes that an append may have read whose request has not arrived yet. The kernel omits `RWF_APPEND`.
     append_offsets: Option<Bounds>,
@@ -150,6 +153,7 @@ impl CacheState {
             is_inflated: false,
             can_inflate: true,
             is_size_unknown: size.is_none(),
+            size_before_shrink: 0,
             needs_refresh: false,
             append_offsets: None,
             append_continuation: None,
@@ -292,8 +296,15 @@ impl CacheState {
     /// Records a short read into the page cache, with which the kernel may lower its size.
     pub(super) fn record_end_of_file(&mut self, offset: u64) {
         if offset < self.size.min {
+            self.record_shrink();
             self.widen_size(offset);
         }
+    }
+
+    /// Precedes a reply that may lower the kernel's size.
+    fn record_shrink(&mut self) {
+        self.size_before_shrink =
+            self.size_before_shrink.max(self.get_size().map_or(u64::MAX, |size| size.max));
     }
 
     fn widen_size(&mut self, size: u64) {
@@ -355,6 +366,7 @@ impl CacheState {
 
     /// Stops updates until the forced reply. Attributes from before `get_version` changed are too old for it.
     pub(super) fn freeze(&mut self) {
+        self.record_shrink();
         (self.is_frozen, self.update) = (true, None);
         self.is_size_unknown |= std::mem::take(&mut self.is_inflated);
     }
@@ -422,6 +434,7 @@ impl CacheState {
     pub(super) fn add_lock_holder(&mut self, holder: LockHolder) {
         self.record_applied_reply();
         self.lock_holders.push(holder);
+        self.mark_overtaken_writes();
         self.append_continuation = None;
         if holder == LockHolder::SizeChange {
             self.probes = self.probes.map(|(count, time)| (count - 1, time)).filter(|(count, _)| *count > 0);

@@ -206,6 +206,7 @@ impl CacheState {
         let update =
             self.update.filter(|update| update.phase == Phase::Refreshing && !self.has_size_change())?;
         let size = size.max(update.local_end);
+        self.record_shrink();
         self.include_append_offsets(Bounds::new(size));
         Some(size)
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Instant;
 
-use super::{CacheState, INFLATED_SIZE, ReplyKind, Version, Writer};
+use super::{CacheState, INFLATED_SIZE, LockHolder, ReplyKind, Version, Writer};
 
 /// Where a direct write begins, relative to the sizes at which the kernel may have placed an append.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +23,8 @@ pub(super) struct Write {
     writer: Writer,
     is_exclusive: bool,
     pub(super) is_positional: bool,
+    /// It is asynchronous, and overlaps a request whose forced reply may lack its extension.
+    is_overtaken: bool,
     start_version: Version,
 }
 
@@ -53,9 +55,42 @@ impl CacheState {
         self.retire_append_offsets();
         self.write_count += 1;
         let start_version = self.requested_version;
-        let write = Write { range, position, writer, is_exclusive, is_positional: false, start_version };
+        let write = Write {
+            range,
+            position,
+            writer,
+            is_exclusive,
+            is_positional: false,
+            is_overtaken: false,
+            start_version,
+        };
         self.writes.push((self.write_count, write));
+        self.mark_overtaken_writes();
         (self.write_count, position)
+    }
+
+    pub(super) fn mark_overtaken_writes(&mut self) {
+        if self.lock_holders.iter().any(|holder| *holder != LockHolder::Other) {
+            self.writes.iter_mut().for_each(|(_, write)| write.is_overtaken = true);
+        }
+    }
+
+    /// Follows the commit of a write. Returns the size to raise the kernel's to, if the reply may not do that: the
+    /// write may be asynchronous, and the size may have been lowered since its submission.
+    pub(crate) fn prepare_write_reply(&mut self, id: u64) -> Option<u64> {
+        let (_, write) = self.writes.iter().rev().find(|(other, _)| *other == id)?;
+        let end = write.range.end;
+        if write.is_overtaken || write.position == WritePosition::Inflated || self.is_inflated {
+            return None;
+        }
+        if let Some(update) = &mut self.update {
+            update.local_end = update.local_end.max(end);
+        }
+        let may_be_lower = end > self.size.min || self.update.is_some() || self.is_size_unknown;
+        (may_be_lower && end <= self.size_before_shrink).then(|| {
+            self.widen_size(end.max(self.size.min));
+            end
+        })
     }
 
     /// Records that a write is no append.
@@ -91,6 +126,11 @@ impl CacheState {
             // The reply raises the size past the inflated one, whatever the kernel has now.
             self.record_unknown_size(now);
             return None;
+        }
+        if write.is_overtaken {
+            // Only a query can tell whether the write or a truncate took effect last.
+            self.widen_size(write.range.end.max(self.size.min));
+            return Some(self.request_update());
         }
         self.record_extension(write.range.end, write.start_version, Some(write.writer), now);
         if write.is_exclusive || !write.is_positional {
