@@ -44,6 +44,14 @@ The price: after a reboot, an object that was being written waits while its othe
 The first plan keyed the tmpfs record by registration epoch. Two clusters started from one copied directory reach the same
 epochs, so it is keyed by the process's random incarnation.
 
+Three wrong guesses, each found by rare simulator seeds:
+
+| Guess | Result | Now |
+|---|---|---|
+| A member that refuses a fence will never answer | A failed disk refused too, so the restarted disk counted alone and a write was lost. | Only a working disk says `Missing`. The others say `Offline`, and are awaited. |
+| A restarted disk has every replica that was seen to exist | It became the only member of a read-only write set, which nothing could then fence. | A missing replica serves no read, so that answer fences such a set. |
+| A disk that registers has its process in its label | After a failed label write, the next start counted it as displaced. | The server reports the label as written, and the run extends the previous one. |
+
 ## Checks
 
 The simulator used to skip rollbacks that it judged undetectable. It now injects all of them. `--defect skip-metadata-check`,

@@ -91,8 +91,9 @@ pub fn is_object_lost(cluster: &ClusterMap, object: &ObjectRecord) -> bool {
 
 /// Returns whether a read-only write set has lost all members. It committed nothing, so new replicas can take the
 /// history from an abandoned one, such as a replica whose disk failed and returned.
-fn is_write_set_lost(cluster: &ClusterMap, object: &ObjectRecord) -> bool {
-    object.write_set.is_read_only && object.list_members().all(|member| cluster.is_lost(member.target))
+fn is_write_set_lost(cluster: &ClusterMap, object: &ObjectRecord, failures: &ObjectFailures) -> bool {
+    let is_lost = |member: &Replica| cluster.is_lost(member.target) || failures.missing.contains(&member.id);
+    object.write_set.is_read_only && object.list_members().all(is_lost)
 }
 
 impl FailoverPlanner<'_> {
@@ -107,7 +108,7 @@ impl FailoverPlanner<'_> {
             object.list_replicas(write_set).any(|replica| {
                 cluster.is_reachable(replica.target)
                     && cluster.is_reliable(replica.target, write_set.epoch)
-                    && !failures.missing.contains(&replica.id)
+                    && (write_set.is_read_only || !failures.missing.contains(&replica.id))
             })
         });
         if !can_activate {
@@ -261,7 +262,7 @@ impl FailoverPlanner<'_> {
                 .any(|destination| cluster.get_domain(destination.target) == cluster.get_domain(target));
             let penalty = (list_residents().count(), displaces_destination, load.get_counts(cluster, target));
             (!is_excluded
-                && (!peers.is_empty() || is_write_set_lost(cluster, object))
+                && (!peers.is_empty() || is_write_set_lost(cluster, object, failures))
                 && self.is_compatible(target, peers, link_memory_ticks))
             .then_some(penalty)
         });

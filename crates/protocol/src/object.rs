@@ -53,6 +53,8 @@ pub struct PriorWriteSet {
     pub members: Vec<Member>,
     /// In the order of `members`. It may change within an epoch.
     pub trust: Vec<DiskTrust>,
+    /// It has committed nothing, so a fence only has to stop its reads.
+    pub is_read_only: bool,
 }
 
 /// The write sets are immutable for one `epoch`.

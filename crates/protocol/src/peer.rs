@@ -74,8 +74,10 @@ pub enum Refusal {
     Superseded,
     /// The epoch is older than the member's registration, or than a deletion on its target.
     EpochTooOld,
-    /// The replica does not exist, or its disk has failed.
+    /// The target's disk works, and does not have the replica.
     Missing,
+    /// The target's disk has failed, or is not at this address. It may return with the replica.
+    Offline,
 }
 
 /// Orders histories: the highest position contains every acknowledged mutation.

@@ -114,6 +114,8 @@ impl Fencing {
             let participant = self.list_participants(std::slice::from_ref(member)).next();
             let summary = match participant.and_then(|participant| participant.answer.as_ref()) {
                 Some(Ok(summary)) => summary,
+                // A replica that does not exist confirms no read.
+                Some(Err(Refusal::Missing)) if prior.is_read_only => return true,
                 Some(Err(Refusal::Missing)) => continue,
                 _ => {
                     awaited_count += usize::from(*trust != DiskTrust::Lost);

@@ -25,7 +25,7 @@ impl MemberFailure {
     pub fn get_problem(self) -> Problem {
         match self {
             Self::Silent(location) => Problem::MemberUnreachable(location),
-            Self::Refused(location, Refusal::Missing) => Problem::MemberMissing(location),
+            Self::Refused(location, Refusal::Missing | Refusal::Offline) => Problem::MemberMissing(location),
             Self::Refused(_, Refusal::EpochTooOld | Refusal::Superseded) => Problem::EpochTooOld,
             Self::Unreliable(_) => Problem::NotReady,
         }
@@ -34,7 +34,9 @@ impl MemberFailure {
     pub fn get_error(self) -> StorageError {
         match self {
             Self::Silent(location) => StorageError::MemberUnreachable(location),
-            Self::Refused(location, Refusal::Missing) => StorageError::MissingReplica(location.replica),
+            Self::Refused(location, Refusal::Missing | Refusal::Offline) => {
+                StorageError::MissingReplica(location.replica)
+            }
             Self::Refused(location, _) => StorageError::EpochTooOld(location.target),
             Self::Unreliable(_) => StorageError::NotReady,
         }

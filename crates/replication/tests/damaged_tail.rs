@@ -46,6 +46,7 @@ fn activate_epoch(tails: [&[Payload]; 2]) -> Vec<Payload> {
         prior_write_sets: vec![PriorWriteSet {
             epoch: Epoch(1),
             trust: vec![DiskTrust::Full; 2],
+            is_read_only: false,
             members: (0..2).map(get_member).collect(),
         }],
     };

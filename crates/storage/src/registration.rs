@@ -110,8 +110,12 @@ pub(crate) async fn register_server(
     let registration = loop {
         match metadata.call(request.clone(), None).await {
             Err(CallError::Service(MetadataError::StaleRegistration { current })) => {
-                // Labelled first, so that the leader never expects an incarnation that the disk lacks.
+                // Labelled first, and reported again because that can fail, so that the leader never expects an
+                // incarnation that the disk lacks.
                 join_all(stores.iter().map(|store| update_label(runtime, store, add_incarnation))).await;
+                for (disk, store) in request.disks.iter_mut().zip(stores) {
+                    disk.incarnations = store.get_label().incarnations;
+                }
                 request.server.previous_registration = current;
             }
             Err(CallError::Service(MetadataError::Suspended(suspension @ Suspension::Unverified))) => {

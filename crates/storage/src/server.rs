@@ -460,8 +460,11 @@ fn has_intact_data(message: &PeerMessage) -> bool {
 
 fn refuse_message(node: &Node, message: &PeerMessage, error: &StorageError) {
     if let PeerBody::ToMember(_) = message.body {
-        let refusal =
-            if let StorageError::EpochTooOld(_) = error { Refusal::EpochTooOld } else { Refusal::Missing };
+        let refusal = match error {
+            StorageError::EpochTooOld(_) => Refusal::EpochTooOld,
+            StorageError::MissingReplica(_) => Refusal::Missing,
+            _ => Refusal::Offline,
+        };
         let body = PeerBody::ToPrimary(MemberMessage::Refuse(refusal));
         node.send_message(
             PeerMessage { from: message.to, to: message.from, epoch: message.epoch, body },

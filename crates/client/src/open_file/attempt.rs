@@ -163,15 +163,23 @@ impl OpenFile {
                 | StorageError::ChecksumMismatch
                 | StorageError::Archive(ArchiveError::Unavailable(_))
                 | StorageError::DeadlineExpired(_) => None,
-                // The cached route can be outdated either way.
+                // The cached route can be outdated either way. The error of an object that was freed since is void.
                 StorageError::DataLost(_)
-                    if !self.fetch_view(None).await?.get_object(object)?.route.is_damaged =>
+                    if !self
+                        .fetch_view(None)
+                        .await?
+                        .get_object(object)
+                        .is_ok_and(|target| target.route.is_damaged) =>
                 {
                     None
                 }
                 StorageError::NoSpace
                     if retry.get_unreachable_duration() < NO_SPACE_TIMEOUT
-                        && !self.fetch_view(None).await?.get_object(object)?.route.is_full =>
+                        && !self
+                            .fetch_view(None)
+                            .await?
+                            .get_object(object)
+                            .is_ok_and(|target| target.route.is_full) =>
                 {
                     None
                 }

@@ -29,7 +29,7 @@ const SERVER_COUNT: u8 = 4;
 const METADATA_HOST: u8 = 100;
 const LATENCY: Duration = Duration::from_millis(1);
 
-fn get_address(host: u8) -> SocketAddr {
+pub fn get_address(host: u8) -> SocketAddr {
     ([127, 0, 0, host], 1).into()
 }
 
@@ -171,7 +171,8 @@ impl Cluster {
         configure: impl Fn(u8, &mut StorageOptions),
     ) -> Self {
         let runtime = Runtime::new(VirtualEnvironment::new());
-        let (disks, change_durations) = (1..=SERVER_COUNT).map(start_disk).unzip();
+        let (disks, change_durations) =
+            (1..=SERVER_COUNT).map(|host| start_disk(MemoryStore::new(host.into()))).unzip();
         let mut cluster = Self {
             runtime: runtime.clone(),
             services: Services::default(),
@@ -186,24 +187,37 @@ impl Cluster {
             Some(TierLocation::Directory { path: "/tier".into(), link: Default::default() });
         options.controller.archive_chunk_size = UNIT as u32;
         let metadata = MetadataService::start(runtime.clone(), link, store, options);
-        cluster.services.lock().insert(get_address(METADATA_HOST), metadata.clone());
+        cluster.services.lock().insert(get_address(METADATA_HOST), metadata);
         for host in 1..=SERVER_COUNT {
-            // The link of a server works only while its address is taken.
-            cluster.services.lock().insert(get_address(host), metadata.clone());
-            let link = cluster.create_link(Role::Server, host);
-            let metadata =
-                MetadataClient::new(runtime.clone(), link.clone(), vec![get_address(METADATA_HOST)]);
-            let mut options = StorageOptions::new(format!("server-{host}"), get_address(host));
-            options.tier_opener = TierOpener::from_tier(Arc::new(cluster.tier.clone()));
-            configure(host, &mut options);
-            cluster.server_links.push(link.clone());
-            let disk = cluster.disks[usize::from(host) - 1].clone();
-            let server = StorageServer::start(runtime.clone(), link, metadata, options, vec![disk]);
-            let server = server.await.unwrap();
-            cluster.services.lock().insert(get_address(host), server);
+            let link = cluster.start_server(host, &configure).await;
+            cluster.server_links.push(link);
         }
         sleep_seconds(1).await;
         cluster
+    }
+
+    async fn start_server(&self, host: u8, configure: impl Fn(u8, &mut StorageOptions)) -> Arc<Link> {
+        // The link of a server works only while its address is taken.
+        let placeholder = self.services.lock()[&get_address(METADATA_HOST)].clone();
+        self.services.lock().insert(get_address(host), placeholder);
+        let link = self.create_link(Role::Server, host);
+        let metadata =
+            MetadataClient::new(self.runtime.clone(), link.clone(), vec![get_address(METADATA_HOST)]);
+        let mut options = StorageOptions::new(format!("server-{host}"), get_address(host));
+        options.tier_opener = TierOpener::from_tier(Arc::new(self.tier.clone()));
+        configure(host, &mut options);
+        let disk = self.disks[usize::from(host) - 1].clone();
+        let server = StorageServer::start(self.runtime.clone(), link.clone(), metadata, options, vec![disk]);
+        let server = server.await.unwrap();
+        self.services.lock().insert(get_address(host), server);
+        link
+    }
+
+    /// Replaces the server at `index` by a new process on `disk`, as after a reboot.
+    pub async fn restart_server(&mut self, index: usize, disk: Arc<MemoryStore>) {
+        self.server_links[index].set_interceptor(|_| Fault::Refuse);
+        (self.disks[index], self.change_durations[index]) = start_disk(disk);
+        self.server_links[index] = self.start_server(index as u8 + 1, |_, _| {}).await;
     }
 
     fn create_link(&self, role: Role, host: u8) -> Arc<Link> {
@@ -282,11 +296,11 @@ pub fn list_runs(data: &[u8]) -> Vec<(u8, u64)> {
     data.chunk_by(|left, right| left == right).map(|run| (run[0], run.len() as u64)).collect()
 }
 
-fn start_disk(host: u8) -> (Arc<MemoryStore>, Arc<Mutex<Duration>>) {
+fn start_disk(store: Arc<MemoryStore>) -> (Arc<MemoryStore>, Arc<Mutex<Duration>>) {
     let change_duration = Arc::new(Mutex::new(Duration::ZERO));
     let shared_duration = change_duration.clone();
     let get_duration = move || *shared_duration.lock();
-    let (store, signal) = (MemoryStore::new(host.into()), Arc::new(Notify::new()));
+    let signal = Arc::new(Notify::new());
     let (disk, waker) = (store.clone(), signal.clone());
     store.set_wake_callback(move || waker.notify_one());
     tokio::spawn(async move {

@@ -15,6 +15,7 @@ mod fragmented_restore;
 mod fragments;
 mod hot_files;
 mod no_spare_domain;
+mod old_state;
 mod page_leases;
 mod paths;
 mod restripe;

@@ -19,7 +19,7 @@ const MAX_RUN_COUNT: usize = 32;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AdmitServer {
     pub register: Register,
-    /// The incarnations in the label of each disk.
+    /// The incarnations in the label of each disk. A disk that lacks the server's own has failed.
     pub disk_incarnations: Vec<Vec<u64>>,
     pub final_counters: Vec<FinalCounter>,
 }
@@ -103,7 +103,14 @@ pub fn admit_server(transaction: &mut dyn Transaction, command: AdmitServer) -> 
             // No disk has reached this counter, so `register_server` starts a rollback epoch.
             *observed_counter = u64::MAX;
         }
-        outcomes.push((identity.disk, lineage, verdict));
+        // A disk that failed before it was labelled stores nothing in this run, which thus extends its last one.
+        let incarnation = match verdict {
+            Verdict::Proven | Verdict::Unproven if !incarnations.contains(&request.incarnation) => {
+                lineage.runs.last().map(|run| run.incarnation)
+            }
+            _ => Some(request.incarnation),
+        };
+        outcomes.push((identity.disk, lineage, verdict, incarnation));
     }
 
     let current = previous.map_or(Epoch::default(), |server| server.registration);
@@ -116,7 +123,7 @@ pub fn admit_server(transaction: &mut dyn Transaction, command: AdmitServer) -> 
     let registration = Counters::load(transaction)?.last_epoch;
     for (id, target) in TARGETS.scan_rows(transaction, &(), None, usize::MAX)? {
         let Some(index) = outcomes.iter().position(|(disk, ..)| *disk == target.disk) else { continue };
-        let (_, mut lineage, verdict) = outcomes.swap_remove(index);
+        let (_, mut lineage, verdict, incarnation) = outcomes.swap_remove(index);
         if matches!(verdict, Verdict::Unproven | Verdict::Displaced(_)) {
             lineage.unproven_epoch = registration;
             lineage.add_check(TargetCheck::Restart);
@@ -128,13 +135,13 @@ pub fn admit_server(transaction: &mut dyn Transaction, command: AdmitServer) -> 
                 lineage.runs.last().map(|run| run.retained_epochs.clone()).unwrap_or_default()
             }
         };
-        lineage.runs.push(DiskRun {
-            incarnation: request.incarnation,
+        lineage.runs.extend(incarnation.map(|incarnation| DiskRun {
+            incarnation,
             registration,
             end_counter: 0,
             rollback_epoch: target.rollback_epoch,
             retained_epochs,
-        });
+        }));
         lineage.runs.drain(..lineage.runs.len().saturating_sub(MAX_RUN_COUNT));
         TARGET_LINEAGES.put_row(transaction, &id, &lineage);
     }
@@ -149,7 +156,7 @@ pub fn finish_target_check(
     check: TargetCheck,
 ) -> Result<(), UpdateError> {
     let mut lineage = TARGET_LINEAGES.get_row(transaction, &target)?.unwrap_or_default();
-    if lineage.runs.last().is_some_and(|run| run.registration <= registration) {
+    if lineage.runs.last().is_none_or(|run| run.registration <= registration) {
         lineage.pending_checks.retain(|pending| *pending != check);
         TARGET_LINEAGES.put_row(transaction, &target, &lineage);
         let counters = Counters::load(transaction)?;

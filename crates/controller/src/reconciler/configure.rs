@@ -73,6 +73,7 @@ fn build_configuration(step: &Step, object: &ObjectRecord) -> ObjectConfiguratio
                 epoch: prior.epoch,
                 members: list_members(prior),
                 trust: assess_disks(step, object, prior),
+                is_read_only: prior.is_read_only,
             })
             .collect(),
     }

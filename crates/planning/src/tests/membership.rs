@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use stripefs_controller_state::command::Command;
+use stripefs_controller_state::command::lineage::AdmitServer;
 use stripefs_controller_state::command::membership::{HeartbeatSample, Register};
 use stripefs_layout::{Epoch, ReplicaId, TargetId};
 use stripefs_protocol::metadata::{MetadataError, RegisterServer, ServerState};
@@ -36,6 +37,23 @@ fn a_counter_below_the_recorded_or_observed_one_is_a_rollback() {
     let request = RegisterServer { previous_registration, ..build_registration(0, 3, 25) };
     let register = Register { request, observed_counters: vec![26] };
     fixture.apply_command(&Command::RegisterServer(register)).unwrap();
+    assert_eq!(get_rollback_epoch(&fixture), fixture.cluster.get_registration(FIRST));
+}
+
+#[test]
+fn a_disk_that_failed_before_it_was_labelled_is_not_displaced_at_the_next_start() {
+    // Each start is an incarnation and the disk's label. The disk fails in incarnations 1 and 3.
+    let starts = [(1, vec![]), (2, vec![2]), (3, vec![2]), (4, vec![2, 4]), (5, vec![2, 5])];
+    let mut fixture = Fixture::new(1);
+    for (incarnation, label) in starts {
+        assert_eq!(get_rollback_epoch(&fixture), Epoch(0), "before incarnation {incarnation}");
+        let previous_registration = fixture.cluster.get_registration(FIRST);
+        let request = RegisterServer { previous_registration, ..build_registration(0, incarnation, 50) };
+        let register = Register { request, observed_counters: vec![0] };
+        let command = AdmitServer { register, disk_incarnations: vec![label], final_counters: Vec::new() };
+        fixture.apply_command(&Command::AdmitServer(command)).unwrap();
+    }
+    // Incarnation 4 did label another copy of the disk.
     assert_eq!(get_rollback_epoch(&fixture), fixture.cluster.get_registration(FIRST));
 }
 

@@ -95,6 +95,7 @@ impl System {
         configuration.prior_write_sets.extend((!members.is_empty()).then_some(PriorWriteSet {
             epoch,
             trust: vec![DiskTrust::Full; members.len()],
+            is_read_only: false,
             members,
         }));
         let configure = Configure {

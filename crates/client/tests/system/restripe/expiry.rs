@@ -8,6 +8,11 @@ use stripefs_protocol::storage::StorageRequest;
 use super::{Setup, wait_until};
 use crate::fixture::*;
 
+async fn wait_until_freed(setup: &Setup) {
+    sleep_seconds(40).await;
+    wait_until("the old objects are freed", async || setup.list_objects().await.len() == 2).await;
+}
+
 /// Cuts off `call` at its first mutation of `mutation_index`, which arrives if `is_delivered`. Runs `other_calls`
 /// before and after a restripe, and lets `call` finish once the old objects are freed.
 async fn cut_off_during_restripe(
@@ -34,8 +39,7 @@ async fn cut_off_during_restripe(
         other_calls(&setup.file, false).await;
         setup.finish_restripe().await;
         other_calls(&setup.file, true).await;
-        sleep_seconds(40).await;
-        wait_until("the old objects are freed", async || setup.list_objects().await.len() == 2).await;
+        wait_until_freed(&setup).await;
         link.clear_interceptor();
     };
     tokio::join!(call(&writer), restripe);
@@ -52,6 +56,31 @@ async fn a_write_takes_effect_once() {
         );
         assert_eq!(runs.await, [(expected, 10), (1, UNIT - 10)]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_a_freed_object_refused_for_space_is_repeated() {
+    let setup = Setup::start(1).await;
+    let (client, link) = setup.cluster.start_client(WaitPolicy::Forever);
+    let (writer, mut is_cut_off) = (open_striped(&client, 3).await, false);
+    writer.write_at(0, create_data(1, 10)).await.unwrap();
+    link.set_interceptor(move |request| {
+        let fault = if is_cut_off { Fault::Refuse } else { Fault::None };
+        is_cut_off |= matches!(request, Request::Storage(StorageRequest::Mutate(_)));
+        fault
+    });
+    setup.cluster.disks.iter().for_each(|disk| disk.set_capacity(0));
+    let restripe = async {
+        sleep_seconds(10).await;
+        setup.cluster.disks.iter().for_each(|disk| disk.set_capacity(1 << 30));
+        sleep_seconds(1).await;
+        setup.finish_restripe().await;
+        wait_until_freed(&setup).await;
+        assert_eq!(read_runs(&setup.file).await, [(1, UNIT)]);
+        link.clear_interceptor();
+    };
+    assert_eq!(tokio::join!(writer.write_at(UNIT, create_data(2, 10)), restripe).0, Ok(()));
+    assert_eq!(read_runs(&setup.file).await, [(1, UNIT), (2, 10)]);
 }
 
 #[tokio::test(start_paused = true)]
