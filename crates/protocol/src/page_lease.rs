@@ -45,6 +45,26 @@ pub struct HolderId {
     pub number: u64,
 }
 
+/// Summarizes the unreleased holders of one file at one coordinator, in a constant size.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HolderDigest {
+    /// Rises whenever a holder enrolls, is released or expires.
+    pub version: u64,
+    /// Zero means that every holder that has enrolled up to `version` has left.
+    pub count: u64,
+    /// The wrapping sum of their [`HolderId::number`], which is random.
+    pub checksum: u64,
+}
+
+impl HolderDigest {
+    /// Keeps the later of the two.
+    pub fn merge_digest(&mut self, other: Self) {
+        if (other.version, other.count == 0) > (self.version, self.count == 0) {
+            *self = other;
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Subscriber {
     pub coordinator: CoordinatorId,
@@ -58,6 +78,15 @@ pub struct Subscription {
     /// `None` stands for the subscriptions that a restart may have forgotten. A writer waits for their expiry.
     pub subscriber: Option<Subscriber>,
     pub remaining_time: Duration,
+    /// Of the subscriber's coordinator. Every holder that relies on the subscription has enrolled up to its version.
+    pub holders: HolderDigest,
+}
+
+impl Subscription {
+    /// Returns whether no holder relies on it any more.
+    pub fn is_unused(&self) -> bool {
+        self.subscriber.is_some() && self.holders.count == 0
+    }
 }
 
 /// What a replica tells another about its subscriptions.
@@ -128,8 +157,22 @@ pub struct ChangeCursor {
 pub struct Subscribe {
     pub access: ObjectAccess,
     pub subscriber: Subscriber,
+    /// From the last reply of the subscriber's coordinator.
+    pub holders: HolderDigest,
     pub client: ClientId,
     pub cursor: Option<ChangeCursor>,
+}
+
+/// Tells the file's oldest object that a holder has left `coordinator`. Writers that cannot reach the coordinator learn
+/// there when all have. It is confirmed by the write set like a read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unsubscribe {
+    pub access: ObjectAccess,
+    pub coordinator: CoordinatorId,
+    /// From the last reply of `coordinator`.
+    pub holders: HolderDigest,
+    /// The holder, if `holders` still counts it because its release got no answer.
+    pub counted_holder: Option<HolderId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -187,6 +230,9 @@ pub struct Recalls {
     /// Every recalled range that the holder has not acknowledged.
     pub ranges: Vec<Range<u64>>,
     pub size: SizeBound,
+    pub holders: HolderDigest,
+    /// The version of `holders` that has added this holder. It changes if the holder returns after its expiry.
+    pub enrollment_version: u64,
     /// Other clients hold leases here too.
     pub is_shared: bool,
     /// For how long after the request's arrival the reported subscriptions in the generation of `size` last.
@@ -196,6 +242,7 @@ pub struct Recalls {
     pub requests_report: bool,
 }
 
+/// Returns the coordinator with its remaining holders.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReleasePageLease {
     pub capability: Capability,

@@ -21,7 +21,8 @@ use crate::coding::{
 use crate::history::{CommittedPrefix, Data, Extent, ObjectAttributes, WriteId, WriteTable};
 use crate::object::{GenerationChange, ObjectConfiguration, ObjectIdentity, ReplicaLocation};
 use crate::page_lease::{
-    PollRecalls, PublishChange, Recalls, ReleasePageLease, SizeBound, Subscribe, Subscribed, Subscription,
+    CoordinatorId, HolderDigest, PollRecalls, PublishChange, Recalls, ReleasePageLease, SizeBound, Subscribe,
+    Subscribed, Subscription, Unsubscribe,
 };
 use crate::{Capability, Payload, VersionSet, define_requests};
 
@@ -35,7 +36,8 @@ define_requests! {
         MapObject => MapResponse,
         Subscribe => Subscribed,
         PollRecalls => Recalls,
-        ReleasePageLease => (),
+        ReleasePageLease => (CoordinatorId, HolderDigest),
+        Unsubscribe => (),
         PublishChange => SizeBound,
         PutFragment => ShardLoad,
         ReadFragment => Payload,

@@ -7,7 +7,7 @@ use stripefs_engine::ReplicaInfo;
 use stripefs_layout::{ClientId, Generation, MAX_FILE_SIZE, MAX_STRIPE_SIZE, ReplicaId, ShardId};
 use stripefs_protocol::coding::{ListReferences, ReferenceSlice};
 use stripefs_protocol::history::Data;
-use stripefs_protocol::page_lease::{Footprint, Subscribe, Subscribed};
+use stripefs_protocol::page_lease::{Footprint, Subscribe, Subscribed, Unsubscribe};
 use stripefs_protocol::storage::{
     Configure, MapObject, MapResponse, Mutate, MutateResponse, ObjectAccess, ObjectStatus, Operation,
     StatObject, StatResponse, StorageError,
@@ -30,6 +30,7 @@ pub(crate) enum Continuation {
     /// `None` for a fill.
     Mutate(Option<ClientChange>),
     Subscribe(Box<Subscribe>),
+    Unsubscribe(Box<Unsubscribe>),
     Read(Arc<ClientRead>),
     Map(Range<u64>, Generation),
     /// From this offset, with a fragment on this shard.
@@ -140,7 +141,10 @@ impl Target {
                 if let Continuation::Subscribe(call) = &token.continuation
                     && access.capability.generation >= driver.replica.get_generation()
                 {
-                    driver.subscriptions.add_subscriber(call.subscriber, driver.conditions.now);
+                    driver.subscriptions.add_subscriber(call, driver.conditions.now);
+                }
+                if let Continuation::Unsubscribe(call) = &token.continuation {
+                    driver.subscriptions.remove_holder(call);
                 }
                 if let Continuation::Mutate(Some(change @ ClientChange { needs_write_back: true, .. })) =
                     &token.continuation
@@ -187,6 +191,7 @@ impl Token {
                     driver.subscriptions.list_changes(epoch, call.client, call.cursor, create_log_id);
                 return responder.respond::<Subscribe>(Ok(Subscribed { attributes, cursor, changed_ranges }));
             }
+            (Continuation::Unsubscribe(_), Ok(_)) => return responder.respond::<Unsubscribe>(Ok(())),
             (continuation, Ok(reply)) => (continuation, reply),
             (_, Err(error)) => return respond_with_error(responder, error),
         };

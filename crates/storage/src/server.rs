@@ -279,6 +279,10 @@ impl Service for StorageServer {
                 let (access, continuation) = (call.access, Continuation::Subscribe(Box::new(call)));
                 self.submit_client_request(access, Ok(RequestKind::ReadAttributes), continuation, responder);
             }
+            StorageRequest::Unsubscribe(call) => {
+                let (access, continuation) = (call.access, Continuation::Unsubscribe(Box::new(call)));
+                self.submit_client_request(access, Ok(RequestKind::ReadAttributes), continuation, responder);
+            }
             StorageRequest::PollRecalls(call) if is_signed(&call.capability) => {
                 self.node.coordinators.poll_recalls(call, responder)
             }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use stripefs_handover::{Persistent, Record, RecordKind};
 use stripefs_layout::FileId;
 use stripefs_protocol::Capability;
-use stripefs_protocol::page_lease::{HolderId, ReleasePageLease};
+use stripefs_protocol::page_lease::{CoordinatorId, HolderDigest, HolderId, ReleasePageLease};
 use stripefs_rpc::Lane;
 
 use crate::Client;
@@ -30,7 +30,8 @@ impl Persistent for PageLeaseRecord {
 impl PageLeaseRecord {
     fn release_lease(&self, context: &Arc<Context>) {
         let Self { coordinator, capability, holder } = *self;
-        context.release_page_lease(coordinator, ReleasePageLease { capability, holder });
+        let (owner, call) = (context.clone(), ReleasePageLease { capability, holder });
+        context.runtime.spawn(async move { _ = owner.release_page_lease(coordinator, call).await });
     }
 }
 
@@ -48,14 +49,16 @@ impl Context {
         }
     }
 
-    /// Releases the lease in the background. If that fails, the lease expires.
-    pub(crate) fn release_page_lease(self: &Arc<Self>, coordinator: SocketAddr, call: ReleasePageLease) {
-        let context = self.clone();
-        self.runtime.spawn(async move {
-            let holder = call.holder;
-            _ = context.transport.call(coordinator, Lane::Control, call).await;
-            context.handover.get().and_then(|handover| handover.page_leases.lock().remove(&holder));
-        });
+    /// Returns the coordinator with its remaining holders, or `None` if it fails and the lease must expire there.
+    pub(crate) async fn release_page_lease(
+        &self,
+        coordinator: SocketAddr,
+        call: ReleasePageLease,
+    ) -> Option<(CoordinatorId, HolderDigest)> {
+        let holder = call.holder;
+        let result = self.transport.call(coordinator, Lane::Control, call).await;
+        self.handover.get().and_then(|handover| handover.page_leases.lock().remove(&holder));
+        result.ok()
     }
 }
 

@@ -18,6 +18,7 @@ use stripefs_protocol::timing::{
 use stripefs_rpc::Lane;
 
 use super::OpenFile;
+use super::departure::Departure;
 use super::size::MAX_CONCURRENT_STAT_COUNT;
 use crate::page_lease::{LeaseState, ObjectReplies, PageCache, PageRecall};
 use crate::session::LeaderLease;
@@ -30,7 +31,7 @@ const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Something that protects the lease, and that other clients' changes wait for until it is released.
 enum Protection {
     Leader(LeaderLease),
-    Coordinator(SocketAddr, HolderId),
+    Coordinator(Departure),
 }
 
 #[derive(Default)]
@@ -55,9 +56,15 @@ impl Shared {
     }
 
     fn leave_coordinator(&mut self) {
-        self.lease.leave_coordinator();
-        let coordinator = self.coordinator.take();
-        self.replaced.extend(coordinator.map(|(address, holder)| Protection::Coordinator(address, holder)));
+        let enrollment = self.lease.leave_coordinator();
+        let create_departure = |(address, holder)| Departure { holder, address: Some(address), enrollment };
+        self.replaced.extend(self.coordinator.take().map(create_departure).map(Protection::Coordinator));
+    }
+
+    fn record_poll_reply(&mut self, holder: HolderId, level: PageLeaseLevel, reply: &Recalls) {
+        if let enrollment @ Some(_) = self.lease.record_poll_reply(level, reply) {
+            self.replaced.push(Protection::Coordinator(Departure { holder, address: None, enrollment }));
+        }
     }
 
     /// Returns whether it has a lease of the leader that is not recalled.
@@ -155,9 +162,8 @@ impl LeaseHolder {
     fn release_protection(&self, protection: Protection) {
         match protection {
             Protection::Leader(lease) => drop(lease),
-            Protection::Coordinator(address, holder) => {
-                let call = ReleasePageLease { capability: self.file.get_view().capability, holder };
-                self.file.context.release_page_lease(address, call);
+            Protection::Coordinator(departure) => {
+                self.file.context.runtime.spawn(self.file.clone().announce_departure(departure))
             }
         }
     }
@@ -375,7 +381,7 @@ impl LeaseHolder {
                 })
             });
             let Some(call) = call else { return Ok(()) };
-            let (level, send_time) = (call.level, context.runtime.get_boot_time());
+            let (holder, level, send_time) = (call.holder, call.level, context.runtime.get_boot_time());
             let has_news =
                 |shared: &Shared| shared.lease.requested_level > Some(level) || shared.lease.has_report();
             let result = tokio::select! {
@@ -391,7 +397,7 @@ impl LeaseHolder {
                 }
             };
             retry = context.start_retry();
-            self.update_state(|shared, _| shared.lease.record_poll_reply(level, &reply));
+            self.update_state(|shared, _| shared.record_poll_reply(holder, level, &reply));
             if reply.size.generation > file.get_generation() {
                 file.request_refresh(None);
             }
@@ -415,13 +421,13 @@ impl LeaseHolder {
         let (file, context) = (&self.file, &self.file.context);
         let mut cursors = BTreeMap::<ObjectId, ChangeCursor>::new();
         loop {
-            let (subscriber, coordinator_time, send_time) = self
+            let (subscriber, (holders, coordinator_time), send_time) = self
                 .wait_for_state(|shared, now| match shared.lease.plan_subscription(context.id) {
-                    Some((subscriber, time, due_time))
+                    Some((subscriber, sample, due_time))
                         if due_time <= now
                             || file.get_generation() > shared.lease.get_known_size().generation =>
                     {
-                        Ok((subscriber, time, now))
+                        Ok((subscriber, sample, now))
                     }
                     plan => Err(plan.map(|(_, _, due_time)| due_time)),
                 })
@@ -433,7 +439,8 @@ impl LeaseHolder {
             let subscribe = |index: usize| {
                 let object = view.objects[index].route.object;
                 let cursor = cursors.get(&object).copied();
-                let build_call = move |access| Subscribe { access, subscriber, client: context.id, cursor };
+                let build_call =
+                    move |access| Subscribe { access, subscriber, holders, client: context.id, cursor };
                 file.query_object(&view, object, Lane::Control, build_call, |_| true)
             };
             let results: Vec<_> = stream::iter(0..view.objects.len())
@@ -452,6 +459,7 @@ impl LeaseHolder {
             view.raise_known_size(size);
             let objects = ObjectReplies {
                 subscriber,
+                holder_version: holders.version,
                 send_time,
                 coordinator_time,
                 size: SizeBound { generation: view.get_generation(), size },

@@ -3,6 +3,7 @@
 mod append;
 mod attempt;
 mod cached_read;
+mod departure;
 mod lease_holder;
 mod locks;
 mod mutate;

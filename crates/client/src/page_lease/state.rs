@@ -20,6 +20,8 @@ const SHARED_RESERVE: Duration = Duration::from_millis(1250);
 /// What all objects of one generation have answered to a subscription.
 pub(crate) struct ObjectReplies {
     pub(crate) subscriber: Subscriber,
+    /// The [`HolderDigest::version`] of the requests.
+    pub(crate) holder_version: u64,
     pub(crate) send_time: BootTime,
     /// A time on the coordinator's clock that preceded `send_time`.
     pub(crate) coordinator_time: BootTime,
@@ -181,8 +183,9 @@ impl LeaseState {
         }
     }
 
-    pub(crate) fn leave_coordinator(&mut self) {
-        self.enrollment = None;
+    /// Returns the coordinator that has answered, with its holders.
+    pub(crate) fn leave_coordinator(&mut self) -> Option<(CoordinatorId, HolderDigest)> {
+        self.enrollment.take().map(|enrollment| (enrollment.reply.coordinator, enrollment.reply.holders))
     }
 
     /// Returns what the next poll tells the coordinator.
@@ -209,9 +212,21 @@ impl LeaseState {
     }
 
     /// Records a reply to a poll with `level`. [`Self::apply_recalls`] follows.
-    pub(crate) fn record_poll_reply(&mut self, level: PageLeaseLevel, reply: &Recalls) {
+    ///
+    /// If the server has restarted, returns its previous ID with the holders that it had.
+    pub(crate) fn record_poll_reply(
+        &mut self,
+        level: PageLeaseLevel,
+        reply: &Recalls,
+    ) -> Option<(CoordinatorId, HolderDigest)> {
         let reply = Recalls { ranges: Vec::new(), ..*reply };
-        self.enrollment.take_if(|enrollment| enrollment.reply.coordinator != reply.coordinator);
+        let has_restarted = self
+            .enrollment
+            .as_ref()
+            .is_some_and(|enrollment| enrollment.reply.coordinator != reply.coordinator);
+        let previous = has_restarted.then(|| self.leave_coordinator()).flatten();
+        // The objects must learn of a holder's return before it relies on shared subscriptions.
+        self.enrollment.take_if(|enrollment| enrollment.reply.enrollment_version != reply.enrollment_version);
         let enrollment = self.enrollment.get_or_insert_with(|| Enrollment {
             reply: reply.clone(),
             level,
@@ -226,6 +241,7 @@ impl LeaseState {
         });
         enrollment.is_report_requested |= reply.requests_report;
         (enrollment.reply, enrollment.level) = (reply, level);
+        previous
     }
 
     /// Returns whether a subscription has succeeded in the generation of the last reply, or in a later one. Only
@@ -256,8 +272,12 @@ impl LeaseState {
         self.extend_by_enrollment(now);
     }
 
-    /// Returns the subscriber of the next subscription, a time on the coordinator's clock, and when it is due.
-    pub(crate) fn plan_subscription(&self, client: ClientId) -> Option<(Subscriber, BootTime, BootTime)> {
+    /// Returns the subscriber of the next subscription, the coordinator's holders and clock at one instant, and when
+    /// the subscription is due.
+    pub(crate) fn plan_subscription(
+        &self,
+        client: ClientId,
+    ) -> Option<(Subscriber, (HolderDigest, BootTime), BootTime)> {
         let enrollment = self.enrollment.as_ref()?;
         let Enrollment { ref reply, level, .. } = *enrollment;
         let sole_client = (!reply.is_shared).then_some(client);
@@ -272,12 +292,24 @@ impl LeaseState {
             }
             _ => BootTime::default(),
         };
-        Some((Subscriber { coordinator: reply.coordinator, level, sole_client }, reply.time, due_time))
+        Some((
+            Subscriber { coordinator: reply.coordinator, level, sole_client },
+            (reply.holders, reply.time),
+            due_time,
+        ))
     }
 
     pub(crate) fn apply_subscription(&mut self, objects: ObjectReplies, now: BootTime) {
-        let ObjectReplies { subscriber, send_time, coordinator_time, size, is_sealed, own_size, replies } =
-            objects;
+        let ObjectReplies {
+            subscriber,
+            holder_version,
+            send_time,
+            coordinator_time,
+            size,
+            is_sealed,
+            own_size,
+            replies,
+        } = objects;
         let known_size = self.known_size;
         let mut ranges = Vec::new();
         if !is_sealed || size.generation != known_size.generation {
@@ -309,7 +341,9 @@ impl LeaseState {
             self.recall_growth(if size <= own_size { known_size } else { size }, ranges);
         }
         let Some(enrollment) = self.enrollment.as_mut() else { return };
-        if enrollment.reply.coordinator == subscriber.coordinator {
+        if enrollment.reply.coordinator == subscriber.coordinator
+            && enrollment.reply.enrollment_version <= holder_version
+        {
             enrollment.subscription = Some((subscriber, send_time));
             if std::mem::take(&mut enrollment.is_report_requested) && subscriber.sole_client.is_none() {
                 enrollment.report = Some(SubscriptionReport { start_time: coordinator_time, size });
@@ -357,6 +391,7 @@ mod tests {
         let cursor = ChangeCursor { log: 0, change_count: 0 };
         let objects = ObjectReplies {
             subscriber: Subscriber { coordinator, level: PageLeaseLevel::Size, sole_client: None },
+            holder_version: 0,
             send_time: now,
             coordinator_time: now,
             size: SizeBound { generation: Generation(3), size },

@@ -24,6 +24,7 @@ pub(super) enum Output<T> {
 
 struct Holder<T> {
     level: PageLeaseLevel,
+    enrollment_version: u64,
     expiry: BootTime,
     /// A released holder stays until its expiry, so that a delayed poll does not bring it back.
     is_released: bool,
@@ -47,6 +48,7 @@ pub(super) struct Coordinator<T> {
     holders: BTreeMap<HolderId, Holder<T>>,
     /// The number of unreleased holders of each client.
     holder_counts: BTreeMap<ClientId, usize>,
+    digest: HolderDigest,
     round: u64,
     /// The size as of the current round.
     size: SizeBound,
@@ -70,7 +72,8 @@ impl<T> Coordinator<T> {
             id,
             holders: BTreeMap::new(),
             holder_counts: BTreeMap::new(),
-            // Starting from the clock keeps rounds unique when the server forgets the file and learns it again.
+            // Starting from the clock keeps rounds and versions rising when the server forgets the file and learns it again.
+            digest: HolderDigest { version: now.0, ..HolderDigest::default() },
             round: now.0,
             size: SizeBound::default(),
             published_size: SizeBound::default(),
@@ -96,9 +99,13 @@ impl<T> Coordinator<T> {
         let is_new = !self.holders.contains_key(&poll.holder);
         if is_new {
             *self.holder_counts.entry(poll.holder.client).or_default() += 1;
+            let HolderDigest { version, count, checksum } = self.digest;
+            let checksum = checksum.wrapping_add(poll.holder.number);
+            self.digest = HolderDigest { version: version + 1, count: count + 1, checksum };
         }
         self.answer_poll(poll.holder, now);
-        let holder = self.holders.entry(poll.holder).or_insert_with(|| Holder::new(poll.level));
+        let holder =
+            self.holders.entry(poll.holder).or_insert_with(|| Holder::new(poll.level, self.digest.version));
         let is_urgent = is_new || progress.is_none() || report.is_some() || poll.level > holder.level;
         (holder.level, holder.expiry) = (holder.level.max(poll.level), now + PAGE_LEASE_DURATION);
         holder.poll = Some((token, now));
@@ -117,12 +124,14 @@ impl<T> Coordinator<T> {
         }
     }
 
-    pub fn handle_release(&mut self, id: HolderId, now: BootTime) {
+    /// Returns the remaining holders.
+    pub fn handle_release(&mut self, id: HolderId, now: BootTime) -> HolderDigest {
         self.answer_poll(id, now);
         self.release_holder(id);
-        let holder = self.holders.entry(id).or_insert_with(|| Holder::new(PageLeaseLevel::Size));
+        let holder = self.holders.entry(id).or_insert_with(|| Holder::new(PageLeaseLevel::Size, 0));
         (holder.is_released, holder.expiry) = (true, now + PAGE_LEASE_DURATION);
         self.advance_rounds(now);
+        self.digest
     }
 
     pub fn handle_publication(&mut self, token: T, change: PublishChange, now: BootTime) {
@@ -165,6 +174,12 @@ impl<T> Coordinator<T> {
     fn release_holder(&mut self, id: HolderId) {
         let Some(holder) = self.holders.get_mut(&id).filter(|holder| !holder.is_released) else { return };
         holder.is_released = true;
+        let HolderDigest { version, count, checksum } = self.digest;
+        self.digest = HolderDigest {
+            version: version + 1,
+            count: count - 1,
+            checksum: checksum.wrapping_sub(id.number),
+        };
         self.awaited_holder_count -= usize::from(holder.round_deadline.take().is_some());
         self.holder_counts.entry(id.client).and_modify(|count| *count -= 1);
         if self.holder_counts.get(&id.client) == Some(&0) {
@@ -238,6 +253,8 @@ impl<T> Coordinator<T> {
             round: holder.round,
             ranges: holder.unacknowledged_ranges.clone(),
             size,
+            holders: self.digest,
+            enrollment_version: holder.enrollment_version,
             is_shared,
             shared_subscription_time: expiry - arrival_time,
             requests_report,
@@ -247,9 +264,10 @@ impl<T> Coordinator<T> {
 }
 
 impl<T> Holder<T> {
-    fn new(level: PageLeaseLevel) -> Self {
+    fn new(level: PageLeaseLevel, enrollment_version: u64) -> Self {
         Self {
             level,
+            enrollment_version,
             expiry: BootTime::default(),
             is_released: false,
             round: 0,

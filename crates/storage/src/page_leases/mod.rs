@@ -46,21 +46,22 @@ impl Coordinators {
         Arc::new(Self { runtime, id, skips_recall_wait, files: Mutex::default() })
     }
 
-    fn run_action(
+    fn run_action<R>(
         self: &Arc<Self>,
         file: FileId,
-        action: impl FnOnce(&mut Coordinator<Responder>, BootTime),
-    ) {
+        action: impl FnOnce(&mut Coordinator<Responder>, BootTime) -> R,
+    ) -> R {
         let mut files = self.files.lock();
         let (now, was_idle) = (self.runtime.get_boot_time(), files.is_empty());
         let coordinator = files.entry(file).or_insert_with(|| Coordinator::new(self.id, now));
-        action(coordinator, now);
+        let result = action(coordinator, now);
         let outputs = std::mem::take(&mut coordinator.outputs);
         drop(files);
         send_outputs(outputs);
         if was_idle {
             self.runtime.spawn(self.clone().run_ticks());
         }
+        result
     }
 
     /// Ends when no file is left. Nothing else removes files, so at most one of these tasks runs.
@@ -88,10 +89,10 @@ impl Coordinators {
     }
 
     pub fn release_lease(self: &Arc<Self>, release: ReleasePageLease, responder: Responder) {
-        self.run_action(release.capability.file, |coordinator, now| {
+        let holders = self.run_action(release.capability.file, |coordinator, now| {
             coordinator.handle_release(release.holder, now)
         });
-        responder.respond::<ReleasePageLease>(Ok(()));
+        responder.respond::<ReleasePageLease>(Ok((self.id, holders)));
     }
 
     pub fn publish_change(self: &Arc<Self>, change: PublishChange, mut responder: Responder) {

@@ -1,7 +1,7 @@
 //! The subscriptions of one replica. They are in memory only, and travel with the replication messages, so that
 //! every primary knows those that an earlier one has confirmed.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use stripefs_layout::{BootTime, ClientId, Epoch, ReplicaId};
@@ -23,6 +23,27 @@ struct ChangeLog {
     changes: VecDeque<(ClientId, Range<u64>)>,
 }
 
+/// The holders of one coordinator.
+#[derive(Default)]
+struct Holders {
+    digest: HolderDigest,
+    /// The numbers of those that have left without an answer from the coordinator. Only the primary knows them.
+    departed_numbers: BTreeSet<u64>,
+}
+
+impl Holders {
+    /// Each departed holder has merged a digest that counted it, so none has enrolled after `digest.version`.
+    fn merge_digest(&mut self, digest: HolderDigest) {
+        self.digest.merge_digest(digest);
+        let HolderDigest { version, count, checksum } = self.digest;
+        if self.departed_numbers.len() as u64 == count
+            && self.departed_numbers.iter().copied().fold(0, u64::wrapping_add) == checksum
+        {
+            *self = Self { digest: HolderDigest { version, ..HolderDigest::default() }, ..Self::default() };
+        }
+    }
+}
+
 pub(crate) struct Subscriptions {
     registration: Epoch,
     /// The subscriptions that this server forgot at its start have expired by then.
@@ -30,6 +51,8 @@ pub(crate) struct Subscriptions {
     skips_handover: bool,
     skips_change_log: bool,
     expiries: BTreeMap<Option<Subscriber>, BootTime>,
+    /// Has each coordinator of `expiries`.
+    holders: BTreeMap<CoordinatorId, Holders>,
     /// The epoch that this replica was last told to activate.
     configured_epoch: Epoch,
     /// The write sets before that epoch. Once a member of one has answered, it has the time until which the
@@ -47,15 +70,30 @@ impl Subscriptions {
             skips_handover: options.has_defect(PageLeaseDefect::SkipHandover),
             skips_change_log: options.has_defect(PageLeaseDefect::SkipChangeLog),
             expiries,
+            holders: BTreeMap::new(),
             configured_epoch,
             prior_write_sets,
             log,
         }
     }
 
-    fn extend_expiry(&mut self, subscriber: Option<Subscriber>, expiry: BootTime) {
+    fn extend_expiry(&mut self, subscriber: Option<Subscriber>, holders: HolderDigest, expiry: BootTime) {
         let known_expiry = self.expiries.entry(subscriber).or_default();
         *known_expiry = expiry.max(*known_expiry);
+        if let Some(subscriber) = subscriber {
+            self.holders.entry(subscriber.coordinator).or_default().merge_digest(holders);
+        }
+    }
+
+    fn remove_expired(&mut self, now: BootTime) {
+        self.expiries.retain(|_, expiry| now < *expiry);
+        self.holders
+            .retain(|id, _| self.expiries.keys().flatten().any(|subscriber| subscriber.coordinator == *id));
+    }
+
+    fn get_digest(&self, subscriber: Option<Subscriber>) -> HolderDigest {
+        let holders = subscriber.and_then(|subscriber| self.holders.get(&subscriber.coordinator));
+        holders.map(|holders| holders.digest).unwrap_or_default()
     }
 
     fn get_unknown_expiry(&self) -> BootTime {
@@ -67,7 +105,11 @@ impl Subscriptions {
         known
             .chain([(None, self.get_unknown_expiry())])
             .filter(|(_, expiry)| now < *expiry)
-            .map(|(subscriber, expiry)| Subscription { subscriber, remaining_time: expiry - now })
+            .map(|(subscriber, expiry)| Subscription {
+                subscriber,
+                remaining_time: expiry - now,
+                holders: self.get_digest(subscriber),
+            })
             .collect()
     }
 
@@ -77,14 +119,24 @@ impl Subscriptions {
             subscriber.level == PageLeaseLevel::WritablePages && subscriber.sole_client != Some(writer)
         };
         let mut subscriptions = self.list_unexpired(now);
-        subscriptions.retain(|subscription| subscription.subscriber.is_some_and(is_writable));
+        subscriptions.retain(|subscription| {
+            !subscription.is_unused() && subscription.subscriber.is_some_and(is_writable)
+        });
         subscriptions
     }
 
     /// Precedes the confirmation of a [`Subscribe`] request, which thus carries it to the write set.
-    pub fn add_subscriber(&mut self, subscriber: Subscriber, now: BootTime) {
-        self.expiries.retain(|_, expiry| now < *expiry);
-        self.extend_expiry(Some(subscriber), now + PAGE_LEASE_DURATION);
+    pub fn add_subscriber(&mut self, call: &Subscribe, now: BootTime) {
+        self.remove_expired(now);
+        self.extend_expiry(Some(call.subscriber), call.holders, now + PAGE_LEASE_DURATION);
+    }
+
+    /// Precedes the confirmation of `call`, like [`Self::add_subscriber`].
+    pub fn remove_holder(&mut self, call: &Unsubscribe) {
+        if let Some(holders) = self.holders.get_mut(&call.coordinator) {
+            holders.departed_numbers.extend(call.counted_holder.map(|holder| holder.number));
+            holders.merge_digest(call.holders);
+        }
     }
 
     /// Precedes the fencing for `configuration`, whose primary is this replica.
@@ -92,7 +144,7 @@ impl Subscriptions {
         if configuration.epoch <= self.configured_epoch {
             return;
         }
-        self.extend_expiry(None, self.get_unknown_expiry());
+        self.extend_expiry(None, HolderDigest::default(), self.get_unknown_expiry());
         self.configured_epoch = configuration.epoch;
         self.prior_write_sets =
             configuration.prior_write_sets.iter().map(|set| (set.clone(), None)).collect();
@@ -130,10 +182,10 @@ impl Subscriptions {
         if self.skips_handover {
             return;
         } else if !handover.subscriptions.is_empty() {
-            self.expiries.retain(|_, expiry| now < *expiry);
+            self.remove_expired(now);
         }
-        for Subscription { subscriber, remaining_time } in handover.subscriptions {
-            self.extend_expiry(subscriber, now + remaining_time.min(PAGE_LEASE_DURATION));
+        for Subscription { subscriber, remaining_time, holders } in handover.subscriptions {
+            self.extend_expiry(subscriber, holders, now + remaining_time.min(PAGE_LEASE_DURATION));
         }
         if let Some((registration, remaining_time)) = handover.restart
             && message.epoch == self.configured_epoch
