@@ -114,6 +114,9 @@ impl Leader {
             (false, false) => self.confirm_term().await?,
         }
         self.check_session(request.session).await?;
+        if !request.is_idle {
+            self.end_silence(request.session).await?;
+        }
         let holder = table.lock().extend_leases(&request, self.runtime.get_boot_time());
         let recall =
             table.lock().wait_for_recall(holder).filter(|_| is_held && request.holder == Some(holder));

@@ -25,6 +25,15 @@ impl Leader {
         Ok(())
     }
 
+    /// Precedes the extension of read leases, which a later leader takes for expired after a recorded silence.
+    pub async fn end_silence(&self, session: SessionId) -> Result<()> {
+        while !self.with_sessions(|table| table.end_silence(session, self.runtime.get_boot_time()))? {
+            self.runtime.sleep(SILENCE_POLL_INTERVAL).await;
+            self.confirm_term().await?;
+        }
+        Ok(())
+    }
+
     pub async fn open_session(&self, credential_name: &str, request: OpenSession) -> Result<SessionId> {
         let client = request.client;
         // A retry must not leave a session behind, because a new leader would wait for it to expire.

@@ -4,7 +4,7 @@ use stripefs_consensus::LeaderChange;
 use stripefs_layout::{ClientId, FileId, SessionId};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::*;
-use stripefs_protocol::timing::{PAGE_LEASE_DURATION, SESSION_TIMEOUT};
+use stripefs_protocol::timing::{LEASE_DURATION, PAGE_LEASE_DURATION, SESSION_TIMEOUT};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::*;
@@ -285,5 +285,29 @@ async fn a_new_leader_waits_only_for_what_remains_of_a_dead_mounts_page_leases()
             silence < PAGE_LEASE_DURATION || duration < SECOND,
             "{duration:?} after a silence of {silence:?}"
         );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_leader_waits_for_the_read_leases_of_a_session_unless_it_was_silent() {
+    for renews_leases in [false, true] {
+        let fixture = Fixture::start();
+        let session = fixture.open_session(1).await;
+        let mut lease_end = Instant::now();
+        for _ in 0..5 {
+            sleep(SECOND).await;
+            if renews_leases {
+                lease_end = Instant::now() + LEASE_DURATION;
+                fixture
+                    .call(RenewLeases { session, holder: None, recall_count: 0, is_idle: false })
+                    .await
+                    .unwrap();
+            }
+        }
+        fixture.change_leader();
+        let start_time = Instant::now();
+        fixture.create_file(ROOT, "file").await;
+        assert!(Instant::now() >= lease_end);
+        assert_eq!(start_time.elapsed() < SECOND, !renews_leases);
     }
 }

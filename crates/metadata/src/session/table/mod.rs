@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use stripefs_layout::{BootTime, ClientId, FileId, Generation, SessionId};
 use stripefs_protocol::metadata::{LayoutLock, MetadataError, SessionState};
 use stripefs_protocol::timing::{
-    MAX_CLOCK_RATE_ERROR, PAGE_LEASE_DURATION, SESSION_TIMEOUT, WRITE_ATTEMPT_LIFETIME,
+    LEASE_DURATION, MAX_CLOCK_RATE_ERROR, PAGE_LEASE_DURATION, SESSION_TIMEOUT, WRITE_ATTEMPT_LIFETIME,
 };
 use tokio::sync::Notify;
 
@@ -87,7 +87,7 @@ impl Session {
             silence: silence.min(limit),
             recorded_silence: silence,
             has_unknown_locks: true,
-            is_of_earlier_term: true,
+            is_of_earlier_term: silence < LEASE_DURATION,
             is_evicted,
             is_mount: description.mount_point.is_some(),
             // No leader has extended them during the recorded silence.
@@ -131,16 +131,20 @@ fn get_live_session(
 impl SessionTable {
     pub fn new(term: u64, inherited: Vec<(SessionId, SessionRecord)>, now: BootTime) -> Self {
         let session_count = inherited.len();
-        let sessions =
+        let sessions: BTreeMap<_, _> =
             inherited.into_iter().map(|(id, record)| (id, Session::from_record(record, now))).collect();
         Self {
             term,
             page_leases: PageLeaseIndex::new(&sessions),
+            earlier_term_session_count: sessions
+                .values()
+                .filter(|session| session.is_of_earlier_term)
+                .count(),
             sessions,
             locks: LayoutLockIndex::default(),
             unknown_session_count: session_count,
             awaited_session_count: session_count,
-            earlier_term_session_count: session_count,
+
             recovery_time_left: if session_count == 0 { Duration::ZERO } else { MIN_RECOVERY_TIME },
             confirmation_time: now,
         }
