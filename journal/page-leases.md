@@ -44,3 +44,7 @@ All are from virtual time, and count messages or simulated seconds.
   write back its dirty pages, so two mounts would wait for each other. The writer waits in a request of its own.
 - **A size that equals the last reported one needs no recall.** The holder's own truncate had lowered its kernel's size in between,
   and objects that were created later did not know of it. One seed of 3,000 found that. Every new generation now reports its size.
+- **A new leader knows nothing about a mount that has not reasserted.** It has the session's recorded silence. Without it, each
+  leader change within 36 s of a mount's death stalled truncates for 4.4 s, and no file was sealed until the session had expired.
+- **An `open` that ends with a seal has waited for the leader.** It had waited 15 s for a thread. The task of a released holder spun
+  until the file was sealed, and the tasks that it woke stayed in its worker's LIFO slot. A prompt seal usually hid that.
