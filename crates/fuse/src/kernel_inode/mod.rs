@@ -4,10 +4,11 @@
 //! `copy_file_range` use the size, all without a request. So when a change returns on any mount, this kernel holds no
 //! older page and no older size: the mount has a lease on them, and updates the kernel before it answers a recall.
 //!
-//! `state` decides what to do, `updates` and `pages` do it through `connection`, and this module is the interface of
+//! `state` decides what to do, `updates`, `growth` and `pages` do it through `connection`, and this module is the interface of
 //! the requests. `users` has the one exception, the inflated size of a file that concurrent writers extend.
 
 mod connection;
+mod growth;
 mod page_copies;
 mod pages;
 mod state;
@@ -303,6 +304,7 @@ impl LockedRequest {
     /// Precedes the reply to `fallocate` or `copy_file_range`, which has changed `range` and may have extended the file.
     pub(crate) async fn complete_change(&self, range: Range<u64>, extends: bool) {
         let end = if extends { range.end } else { 0 };
+        self.inode.prepare_extension(end).await;
         self.inode.change_state(|state| state.record_allocation(end, self.start_version, Instant::now()));
         // No update of the size ends before this request. After the reply, the kernel drops or zeroes `range` itself.
         self.inode.run_unless_size_is_unknown(self.inode.invalidate_pages(range)).await;
@@ -363,6 +365,7 @@ impl PendingWrite<'_> {
         let (inode, id) = (self.inode, self.id);
         // The kernel drops only the pages at its own offset, and before Linux 6.12 only before the write.
         inode.invalidate_pages(range.clone()).await;
+        inode.prepare_extension(range.end).await;
         if let Some(size) = inode.change_state(|state| state.prepare_write_reply(id?))
             && let Err(error) = inode.send_size(size).await
         {

@@ -40,6 +40,8 @@ pub(super) struct Pages {
     parked_ranges: Vec<Range<u64>>,
     /// The number of running [`KernelInode::invalidate_unlocked_pages`] calls.
     sweep_count: usize,
+    /// The kernel's size, while a step raises it.
+    pub(super) growth_offset: Option<u64>,
 }
 
 impl Pages {
@@ -51,11 +53,24 @@ impl Pages {
             locked_ranges: Vec::new(),
             parked_ranges: Vec::new(),
             sweep_count: 0,
+            growth_offset: None,
         }
     }
 
     pub(super) fn remove_copies(&mut self) {
         self.copies.clear();
+    }
+
+    pub(super) fn has_writable_mapping(&self) -> bool {
+        self.writable_mapping_count > 0
+    }
+
+    pub(super) fn has_parked_reads(&self) -> bool {
+        !self.parked_ranges.is_empty()
+    }
+
+    pub(super) fn is_growing_into(&self, range: &Range<u64>) -> bool {
+        self.has_writable_mapping() && self.growth_offset.is_some_and(|offset| offset < range.end)
     }
 
     /// Returns the range from `start` to the next locked one.
@@ -84,7 +99,7 @@ fn subtract_ranges(range: Range<u64>, omitted_ranges: &[Range<u64>]) -> Vec<Rang
 }
 
 /// Keeps a range in one of the lists of [`Pages`].
-struct ListedRange<'a> {
+pub(super) struct ListedRange<'a> {
     inode: &'a KernelInode,
     get_list: fn(&mut Pages) -> &mut Vec<Range<u64>>,
     range: Range<u64>,
@@ -121,14 +136,29 @@ impl KernelInode {
         ListedRange { inode: self, get_list: |pages| &mut pages.locked_ranges, range }
     }
 
+    pub(super) fn park_range(&self, range: Range<u64>) -> ListedRange<'_> {
+        self.pages.lock().parked_ranges.push(range.clone());
+        self.state_change.notify_waiters();
+        ListedRange { inode: self, get_list: |pages| &mut pages.parked_ranges, range }
+    }
+
+    /// Waits for `condition`, which may depend on the parked reads and on the growth.
+    pub(super) async fn wait_for_pages(&self, condition: impl Fn(&Pages) -> bool) {
+        loop {
+            let state_change = self.state_change.notified();
+            if condition(&self.pages.lock()) {
+                return;
+            }
+            state_change.await;
+        }
+    }
+
     /// Waits until the kernel's size ends the file within a short page, whose zeros would be data otherwise. Returns
     /// false if the kernel cannot get a newer size before the read's reply. It waits without a timeout only for the
     /// cluster and for requests that need no page.
     async fn park_read(self: &Arc<Self>, range: Range<u64>) -> Result<bool> {
         let is_read_ahead = range.end - range.start > rustix::param::page_size() as u64;
-        self.pages.lock().parked_ranges.push(range.clone());
-        let _parked_range = ListedRange { inode: self, get_list: |pages| &mut pages.parked_ranges, range };
-        self.state_change.notify_waiters();
+        let _parked_range = self.park_range(range);
         let is_current = |state: &CacheState| !state.may_be_inflated() && !state.has_deferred_size();
         let mut deadline = None;
         loop {
@@ -175,6 +205,7 @@ impl KernelInode {
         let lease = self.lease.get().ok_or(fuser::Errno::EBADF)?;
         let mut can_park = true;
         let data = loop {
+            self.wait_for_growth(&range).await;
             // A running inflation returns the lease.
             let mut must_park = self.state.lock().may_be_inflated();
             let level = match self.pages.lock().writable_mapping_count {
@@ -281,16 +312,9 @@ impl KernelInode {
     async fn send_invalidation(&self, range: Range<u64>) {
         loop {
             let parts = subtract_ranges(range.clone(), &self.pages.lock().parked_ranges);
-            let wait_for_parked_read = async {
-                loop {
-                    let state_change = self.state_change.notified();
-                    let is_blocked = |parked: Range<u64>| parts.iter().any(|part| overlaps(part, &parked));
-                    if self.pages.lock().parked_ranges.iter().any(|parked| is_blocked(parked.clone())) {
-                        return;
-                    }
-                    state_change.await;
-                }
-            };
+            let is_blocking = |parked: &Range<u64>| parts.iter().any(|part| overlaps(part, parked));
+            let wait_for_parked_read =
+                self.wait_for_pages(|pages| pages.parked_ranges.iter().any(is_blocking));
             tokio::select! {
                 biased;
                 _ = join_all(parts.iter().map(|part| self.notify_invalidation(part.clone()))) => return,

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use fuser::Errno;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::{FuturesUnordered, StreamExt};
 use rustix::fs::Statx;
 use stripefs_client::{Attributes, Error, PageCache, PageLeaseLevel, PageRecall};
@@ -124,11 +124,10 @@ impl KernelInode {
     }
 
     async fn raise_size(self: &Arc<Self>, old_size: u64, size: u64) -> Result<()> {
-        if self.run_unless_size_is_unknown(self.invalidate_pages(old_size..u64::MAX)).await.is_none() {
-            return Ok(());
-        }
+        let Some(growth) = self.begin_growth(old_size).await else { return Ok(()) };
         let mut notification = Box::pin(self.send_size(size));
-        let Some(result) = self.run_unless_size_is_unknown(&mut notification).await else {
+        let Some(result) = self.run_unless_size_is_unknown(growth.run_raise(size, &mut notification)).await
+        else {
             // Its thread may not have started yet, and then raises the size after the next update.
             let inode = self.clone();
             tokio::spawn(async move {
@@ -157,6 +156,8 @@ impl KernelInode {
 
     async fn refresh_attributes(self: &Arc<Self>) -> Result<()> {
         let attributes = self.query_attributes().await?;
+        let old_size = self.state.lock().get_min_size().filter(|size| *size < attributes.size);
+        let _growth = OptionFuture::from(old_size.map(|size| self.begin_growth(size))).await;
         let refresh = Arc::new(());
         let call = OwnCall {
             inode: Arc::downgrade(self),

@@ -13,6 +13,7 @@ mod coherence;
 mod extension;
 mod followers;
 mod locks;
+mod mapped_end;
 mod outage;
 mod permissions;
 mod posix;

@@ -184,6 +184,10 @@ impl CacheState {
         (!self.may_be_inflated()).then_some(self.size)
     }
 
+    pub(super) fn get_min_size(&self) -> Option<u64> {
+        self.get_size().map(|size| size.min)
+    }
+
     pub(super) fn has_size(&self, size: u64) -> bool {
         self.get_size() == Some(Bounds::new(size))
     }

@@ -1,0 +1,81 @@
+//! Raises the kernel's size without exposing zeros in the last page.
+//!
+//! That page has zeros after the size at which it was filled. Since Linux 6.17, a write-back also zeroes it after the
+//! kernel's size (`iomap_writeback_handle_eof`), and sends those zeros if the size has risen meanwhile. So the page is
+//! dropped before the size rises, and where a program can store to it, no read fills it again in between.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::KernelInode;
+
+const SIZE_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// Parks the reads of pages after the kernel's size until it is dropped.
+pub(super) struct Growth<'a>(&'a Arc<KernelInode>);
+
+impl Drop for Growth<'_> {
+    fn drop(&mut self) {
+        self.0.pages.lock().growth_offset = None;
+        self.0.state_change.notify_waiters();
+    }
+}
+
+impl Growth<'_> {
+    /// Runs `raise`, which sets the size to `size` and then waits for the last page. So the parked reads continue
+    /// as soon as the kernel shows that size.
+    pub(super) async fn run_raise<T>(self, size: u64, raise: impl Future<Output = T>) -> T {
+        let inode = self.0;
+        let release_reads = async move {
+            inode.wait_for_pages(|pages| pages.has_parked_reads()).await;
+            while let Ok(call) = inode.build_passive_call().await
+                && let Ok(status) = inode.context.connection.query_cached_status(call).await
+                && status.stx_size < size
+            {
+                tokio::time::sleep(SIZE_POLL_INTERVAL).await;
+            }
+            drop(self);
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            result = raise => result,
+            result = release_reads => result,
+        }
+    }
+}
+
+impl KernelInode {
+    /// Drops the pages from `old_size` on. Returns `None` if the size becomes unknown first. Only a step may call it.
+    pub(super) async fn begin_growth(self: &Arc<Self>, old_size: u64) -> Option<Growth<'_>> {
+        self.pages.lock().growth_offset = Some(old_size);
+        let growth = Growth(self);
+        self.run_unless_size_is_unknown(self.invalidate_pages(old_size..u64::MAX)).await.map(|()| growth)
+    }
+
+    /// Precedes each fetch of a page read. A later growth waits for that read, and then drops its pages.
+    pub(super) async fn wait_for_growth(&self, range: &Range<u64>) {
+        // The check is repeated once the read is no longer parked, because an invalidation omits a parked one.
+        while self.pages.lock().is_growing_into(range) {
+            let _parked_range = self.park_range(range.clone());
+            self.wait_for_pages(|pages| !pages.is_growing_into(range)).await;
+        }
+    }
+
+    /// Precedes a reply with which the kernel would raise its size to `end` by itself, at an unknown time.
+    pub(super) async fn prepare_extension(self: &Arc<Self>, end: u64) {
+        if !self.pages.lock().has_writable_mapping() {
+            return;
+        }
+        let page_size = rustix::param::page_size() as u64;
+        let version = self.change_state(|state| {
+            let ends_within_page = !state.get_min_size()?.is_multiple_of(page_size);
+            (state.has_pages() && ends_within_page).then(|| state.prepare_read_reply(end))?
+        });
+        if let Some(version) = version {
+            // The change is stored, and a failed update is repeated.
+            _ = self.wait_until(|state| state.is_acknowledged(version) || !state.has_handles()).await;
+        }
+    }
+}
