@@ -210,6 +210,7 @@ pub struct HolderProgress {
 }
 
 /// Starts or extends a holder's lease at this server for `PAGE_LEASE_DURATION`, and waits briefly for a recall.
+/// Returns `None` if the holder of `progress` has expired, so that a delayed poll starts no lease.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PollRecalls {
     pub capability: Capability,

@@ -35,7 +35,7 @@ define_requests! {
         StatObject => StatResponse,
         MapObject => MapResponse,
         Subscribe => Subscribed,
-        PollRecalls => Recalls,
+        PollRecalls => Option<Recalls>,
         ReleasePageLease => (CoordinatorId, HolderDigest),
         Unsubscribe => (),
         PublishChange => SizeBound,

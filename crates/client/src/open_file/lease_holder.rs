@@ -234,10 +234,10 @@ impl LeaseHolder {
         }
     }
 
-    /// Ends only with the client.
+    /// Ends with the client or the release. After that no step would yield, so the loop would occupy its thread.
     async fn keep_protection(self: &Arc<Self>) {
         let mut backoff = RETRY_DELAY;
-        loop {
+        while !self.shared.lock().is_released {
             let retry_delay = std::mem::replace(&mut backoff, RETRY_DELAY);
             let result = match Box::pin(self.find_leader_lease()).await {
                 Ok(true) => {
@@ -390,7 +390,11 @@ impl LeaseHolder {
                 () = self.wait_until(has_news) => continue,
             };
             let reply = match result {
-                Ok(reply) => reply,
+                Ok(Some(reply)) => reply,
+                Ok(None) => {
+                    self.update_state(|shared, _| shared.leave_coordinator());
+                    continue;
+                }
                 Err(error) => {
                     file.prepare_retry(&mut retry, &view, target.route.object, error).await?;
                     continue;

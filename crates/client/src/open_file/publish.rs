@@ -22,14 +22,23 @@ use crate::context::Context;
 use crate::{Error, Result};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How often a writer that waits for a coordinator asks whether all of its holders have left it.
+const DEPARTURE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_REMEMBERED_COORDINATOR_COUNT: usize = 16;
 
-/// Subscribers, each with the local time of its expiry.
-type Subscribers = Vec<(Option<Subscriber>, BootTime)>;
+/// Subscriptions, each with the local time of its expiry.
+type Subscribers = Vec<(Subscription, BootTime)>;
 
 fn convert_subscriptions(subscriptions: &[Subscription], now: BootTime) -> Subscribers {
     let get_expiry = |subscription: &Subscription| now + subscription.remaining_time.min(PAGE_LEASE_DURATION);
-    subscriptions.iter().map(|subscription| (subscription.subscriber, get_expiry(subscription))).collect()
+    subscriptions.iter().map(|subscription| (*subscription, get_expiry(subscription))).collect()
+}
+
+fn insert_bounded<T>(map: &mut BTreeMap<CoordinatorId, T>, coordinator: CoordinatorId, value: T) {
+    if map.len() >= MAX_REMEMBERED_COORDINATOR_COUNT {
+        map.clear();
+    }
+    map.insert(coordinator, value);
 }
 
 /// Returns the first success of `call`, or `None` at `deadline`.
@@ -79,6 +88,8 @@ struct Change {
     size: ReachedSize,
     /// After this time no holder can be unaware of the change.
     deadline: BootTime,
+    /// The holders that must hear of it have enrolled at their coordinator up to this [`HolderDigest::version`].
+    holder_version: u64,
 }
 
 impl Change {
@@ -116,6 +127,8 @@ pub(super) struct Publications {
     is_running: bool,
     /// A size that all holders of each coordinator know.
     published_sizes: BTreeMap<CoordinatorId, SizeBound>,
+    /// The [`HolderDigest::version`] up to which all holders of each coordinator have left it.
+    departed_versions: BTreeMap<CoordinatorId, u64>,
     own_size: SizeBound,
     /// The generation of the newest grant for writing.
     writable_generation: Generation,
@@ -166,7 +179,9 @@ impl Publications {
         client: ClientId,
         now: BootTime,
     ) {
-        for &(subscriber, expiry) in subscribers.iter().filter(|(_, expiry)| now < *expiry) {
+        let is_in_use =
+            |(subscription, expiry): &&(Subscription, BootTime)| now < *expiry && !subscription.is_unused();
+        for &(Subscription { subscriber, holders, .. }, expiry) in subscribers.iter().filter(is_in_use) {
             let mut ranges = ranges;
             if let Some(Subscriber { coordinator, level, sole_client }) = subscriber {
                 ranges = if level == PageLeaseLevel::Size { &[] } else { ranges };
@@ -177,7 +192,9 @@ impl Publications {
                 }
             }
             let coordinator = subscriber.map(|subscriber| subscriber.coordinator);
-            deliveries.entry(coordinator).or_default().merge_change(ranges, size, expiry);
+            let change = deliveries.entry(coordinator).or_default();
+            change.merge_change(ranges, size, expiry);
+            change.holder_version = change.holder_version.max(holders.version);
         }
     }
 }
@@ -307,14 +324,20 @@ impl OpenFile {
     /// Makes the holders of `subscriptions` write back their dirty pages in `range`.
     ///
     /// It gives up on a coordinator that it cannot reach, since the wait after the commit is then long enough.
-    pub(super) async fn recall_dirty_pages(&self, range: Range<u64>, subscriptions: &[Subscription]) {
-        let (context, mut expiries) = (&self.context, BTreeMap::<_, BootTime>::new());
-        for (subscriber, expiry) in convert_subscriptions(subscriptions, context.runtime.get_boot_time()) {
+    pub(super) async fn recall_dirty_pages(
+        self: &Arc<Self>,
+        range: Range<u64>,
+        subscriptions: &[Subscription],
+    ) {
+        let (context, mut expiries) = (&self.context, BTreeMap::<_, (BootTime, u64)>::new());
+        for (Subscription { subscriber, holders, .. }, expiry) in
+            convert_subscriptions(subscriptions, context.runtime.get_boot_time())
+        {
             let Some(subscriber) = subscriber else { continue };
-            let latest_expiry = expiries.entry(subscriber.coordinator).or_default();
-            *latest_expiry = expiry.max(*latest_expiry);
+            let latest = expiries.entry(subscriber.coordinator).or_default();
+            *latest = (expiry.max(latest.0), holders.version.max(latest.1));
         }
-        let recall = |(coordinator, expiry): (CoordinatorId, BootTime)| {
+        let recall = |(coordinator, (expiry, holder_version)): (CoordinatorId, (BootTime, u64))| {
             let call = PublishChange {
                 capability: self.get_view().capability,
                 coordinator,
@@ -323,7 +346,8 @@ impl OpenFile {
                 level: PageLeaseLevel::WritablePages,
                 size: SizeBound::default(),
             };
-            let reply = context.transport.call(coordinator.address, Lane::Control, call);
+            let reply = async move { context.transport.call(coordinator.address, Lane::Control, call).await };
+            let reply = self.wait_for_coordinator(coordinator, holder_version, reply);
             context.runtime.run_with_timeout(expiry - context.runtime.get_boot_time(), reply)
         };
         join_all(expiries.into_iter().map(recall)).await;
@@ -358,7 +382,7 @@ impl OpenFile {
     }
 
     async fn deliver_change(self: &Arc<Self>, coordinator: Option<CoordinatorId>, change: Change) {
-        let (context, Change { ranges, size, deadline }) = (&self.context, change);
+        let (context, Change { ranges, size, deadline, holder_version }) = (&self.context, change);
         let Some(coordinator) = coordinator else {
             return context.runtime.sleep(deadline - context.runtime.get_boot_time()).await;
         };
@@ -381,12 +405,39 @@ impl OpenFile {
             size,
         };
         let send_call = || context.transport.call(coordinator.address, Lane::Control, call.clone());
-        if let Some(size) = repeat_until(&self.context, deadline, send_call).await {
-            let sizes = &mut self.publications.lock().published_sizes;
-            if sizes.len() >= MAX_REMEMBERED_COORDINATOR_COUNT {
-                sizes.clear();
+        let reply = repeat_until(&self.context, deadline, send_call);
+        if let Some(size) = self.wait_for_coordinator(coordinator, holder_version, reply).await.flatten() {
+            insert_bounded(&mut self.publications.lock().published_sizes, coordinator, size);
+        }
+    }
+
+    /// Returns `reply`, or `None` once every holder that has enrolled up to `holder_version` has left `coordinator`.
+    async fn wait_for_coordinator<T>(
+        self: &Arc<Self>,
+        coordinator: CoordinatorId,
+        holder_version: u64,
+        reply: impl Future<Output = T>,
+    ) -> Option<T> {
+        let wait_for_departures = async {
+            while self.publications.lock().departed_versions.get(&coordinator) < Some(&holder_version) {
+                self.context.runtime.sleep(DEPARTURE_POLL_INTERVAL).await;
+                let Ok((_, subscribers)) = Box::pin(self.query_oldest_objects()).await else { continue };
+                let unused =
+                    subscribers.iter().map(|(subscription, _)| subscription).filter(|subscription| {
+                        subscription.is_unused()
+                            && subscription
+                                .subscriber
+                                .is_some_and(|subscriber| subscriber.coordinator == coordinator)
+                    });
+                if let Some(version) = unused.map(|subscription| subscription.holders.version).max() {
+                    insert_bounded(&mut self.publications.lock().departed_versions, coordinator, version);
+                }
             }
-            sizes.insert(coordinator, size);
+        };
+        tokio::select! {
+            biased;
+            () = wait_for_departures => None,
+            reply = reply => Some(reply),
         }
     }
 

@@ -1,5 +1,6 @@
 //! No mount caches a page or a size that a returned change has replaced, and few messages achieve that.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -9,7 +10,7 @@ use parking_lot::Mutex;
 use stripefs_client::*;
 use stripefs_protocol::metadata::{MetadataRequest, SessionRequest};
 use stripefs_protocol::storage::{Mutate, Operation, StorageRequest};
-use stripefs_protocol::timing::{PAGE_LEASE_DURATION, PAGE_LEASE_MARGIN};
+use stripefs_protocol::timing::{PAGE_LEASE_DURATION, PAGE_LEASE_MARGIN, SILENCE_TIMEOUT};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::*;
@@ -464,4 +465,65 @@ async fn a_punch_past_the_end_recalls_the_pages_that_a_running_truncate_has_remo
     puncher.punch_hole(0..10).await.unwrap();
     assert_eq!(mount.content.lock().page, None);
     truncate.await.unwrap().unwrap();
+}
+
+async fn find_coordinator(mount: &Mount) -> SocketAddr {
+    let Ok(StripingReport::File { objects, .. }) = mount.client.get_striping(mount.file.get_id()).await
+    else {
+        panic!("the file has no layout")
+    };
+    objects[0].replicas[0].location.address
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stopped_coordinator_delays_writers_only_until_its_holders_have_left() {
+    for offset in [0, UNIT, 2 * UNIT] {
+        let cluster = Cluster::start().await;
+        let (writer, _, mount) = start_writer_and_mount(&cluster).await;
+        let (size_holder, closed_mount) = (Mount::start(&cluster).await, Mount::start(&cluster).await);
+        mount.lease.acquire(PageLeaseLevel::WritablePages).await.unwrap();
+        sleep_seconds(5).await;
+        let coordinator = find_coordinator(&mount).await;
+        closed_mount.lease.release();
+        sleep(4 * INVALIDATION_TIME).await;
+        closed_mount.link.set_interceptor(|_| Fault::Refuse);
+        cluster.stop_server(coordinator);
+        let duration = measure_duration(writer.write_at(offset, create_data(2, 20))).await;
+        assert!(duration < SILENCE_TIMEOUT + 2 * PROMPT_REPLY_TIME, "offset {offset}: {duration:?}");
+        assert_eq!((mount.get_size(), size_holder.get_size()), (offset + 20, offset + 20));
+        assert!(offset > 0 || mount.content.lock().page.is_none());
+        assert_eq!((mount.content.lock().loss_time, size_holder.content.lock().loss_time), (None, None));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_waits_for_a_holder_that_is_cut_off_with_its_coordinator() {
+    for lease_age in [0, 5] {
+        let cluster = Cluster::start().await;
+        let (writer, _, mount) = start_writer_and_mount(&cluster).await;
+        let size_holder = Mount::start(&cluster).await;
+        // An older holder relies on shared subscriptions.
+        sleep_seconds(lease_age).await;
+        cluster.stop_server(find_coordinator(&mount).await);
+        size_holder.link.set_interceptor(|_| Fault::Refuse);
+        writer.write_at(0, create_data(2, 20)).await.unwrap();
+        assert!(size_holder.content.lock().loss_time.is_some(), "the lease was {lease_age} s old");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_poll_does_not_revive_an_expired_holder() {
+    let cluster = Cluster::start().await;
+    let (writer, _, mount) = start_writer_and_mount(&cluster).await;
+    let closed_mount = Mount::start(&cluster).await;
+    sleep_seconds(1).await;
+    closed_mount.link.set_interceptor(|request| match request {
+        Request::Storage(StorageRequest::PollRecalls(_)) => Fault::Delay(Duration::from_secs(6)),
+        _ => Fault::None,
+    });
+    sleep_seconds(1).await;
+    closed_mount.lease.release();
+    sleep_seconds(6).await;
+    assert!(measure_duration(writer.write_at(0, create_data(2, 20))).await < PROMPT_REPLY_TIME);
+    assert_eq!(mount.get_size(), 20);
 }

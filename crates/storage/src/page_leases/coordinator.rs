@@ -18,6 +18,7 @@ const REPORT_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub(super) enum Output<T> {
     Recalls(T, Recalls),
+    Expired(T),
     /// With a size that every holder knows.
     Published(T, SizeBound),
 }
@@ -97,7 +98,9 @@ impl<T> Coordinator<T> {
         let progress = poll.progress.filter(|progress| progress.coordinator == self.id);
         let report = progress.and_then(|progress| progress.report).filter(|report| report.start_time <= now);
         let is_new = !self.holders.contains_key(&poll.holder);
-        if is_new {
+        if is_new && progress.is_some() {
+            return self.outputs.push(Output::Expired(token));
+        } else if is_new {
             *self.holder_counts.entry(poll.holder.client).or_default() += 1;
             let HolderDigest { version, count, checksum } = self.digest;
             let checksum = checksum.wrapping_add(poll.holder.number);

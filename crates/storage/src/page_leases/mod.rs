@@ -33,7 +33,8 @@ fn send_outputs(outputs: Vec<Output<Responder>>) {
     batch_sends(|| {
         for output in outputs {
             match output {
-                Output::Recalls(responder, recalls) => responder.respond::<PollRecalls>(Ok(recalls)),
+                Output::Recalls(responder, recalls) => responder.respond::<PollRecalls>(Ok(Some(recalls))),
+                Output::Expired(responder) => responder.respond::<PollRecalls>(Ok(None)),
                 Output::Published(responder, size) => responder.respond::<PublishChange>(Ok(size)),
             }
         }
