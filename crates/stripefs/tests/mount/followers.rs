@@ -19,6 +19,7 @@ fn assert_growth_is_visible(directory: &SharedDirectory, writer: &File, reader: 
     writer.write_all_at(b"a", size).unwrap();
     assert_eq!(read_asynchronously(reader, size..size + 100), b"a");
     writer.write_all_at(b"b", size + 1).unwrap();
+    assert_eq!(get_cached_size(reader), size + 2, "{reader:?} with {:?}", rustix::fs::fcntl_getfl(reader));
     assert_eq!(read_with_ring(reader, size + 1..size + 100), b"b");
     let copy = open_file(&directory.get_path(1, "copy"));
     writer.write_all_at(b"c", size + 2).unwrap();

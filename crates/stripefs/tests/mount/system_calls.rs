@@ -40,7 +40,20 @@ fn run_asynchronous_request(
     unsafe {
         check_result(libc::syscall(libc::SYS_io_setup, 1, &raw mut context))?;
         let result = check_result(libc::syscall(libc::SYS_io_submit, context, 1, &&request)).and_then(|_| {
-            check_result(libc::syscall(libc::SYS_io_getevents, context, 1, 1, &raw mut event, 0usize))
+            // The end of one of this thread's rings interrupts the wait.
+            loop {
+                match check_result(libc::syscall(
+                    libc::SYS_io_getevents,
+                    context,
+                    1,
+                    1,
+                    &raw mut event,
+                    0usize,
+                )) {
+                    Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                    result => break result,
+                }
+            }
         });
         libc::syscall(libc::SYS_io_destroy, context);
         result?;
@@ -72,7 +85,12 @@ fn run_ring_request(request: squeue::Entry, uses_worker: bool) -> io::Result<usi
     let mut ring = IoUring::new(1)?;
     // SAFETY: the kernel validates the buffer's address, and the buffer outlives this call.
     unsafe { ring.submission().push(&request.flags(flags)) }.unwrap();
-    ring.submit_and_wait(1)?;
+    ring.submit()?;
+    // The end of one of this thread's earlier rings interrupts the wait.
+    while ring.completion().is_empty() {
+        ring.submit_and_wait(1)
+            .or_else(|error| if error.kind() == io::ErrorKind::Interrupted { Ok(0) } else { Err(error) })?;
+    }
     let result = ring.completion().next().unwrap().result();
     usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result))
 }
