@@ -24,6 +24,10 @@ The secret names were first in the root directory. A test hung: one lookup waite
 `mkdir` queued behind it, and the lookup that would have released the page queued behind the `mkdir`. They now have their own directory.
 The fault harness found that a probe's timeout must start at its reply: a slow query let it expire, and `ftruncate` waited forever.
 
+**A page read that waits for the size** first had no timeout, and deadlocked with a truncate that waited for its page. A timeout alone
+then failed `sendfile` with `EIO` while a third mount was paused. Now invalidations go around such a read, which reads again afterwards,
+and its timeout runs only while no local size change is pending.
+
 **`stat` during a truncate** returns the cached size on 7.3, and the kernel refuses to lower it meanwhile. Two mounts that truncate at
 once would deadlock. So the recall is acknowledged, and `stat` replies wait in its place. The capability probe that precedes every size
 change ends an inflation first. Six processes on each of four mounts truncated and called `fstat` and `lseek`: 95,170 calls with 1,900
@@ -36,12 +40,30 @@ writers (`file.c:1357`). A node ID for each opener avoids only the second, and a
 that is too large loses no data. Neither alternative was built.
 
 The inflation starts when a second thread opens the file for writing, because each writer chooses its lock before the mount sees it.
-Attribute replies are displaced by an invalidation, so `stat` no longer ends it. `drain-mpi` with 2 GiB on tmpfs, alternating:
+Attribute replies are displaced by an invalidation, so `stat` no longer ends it.
 
-| File | MiB/s | Slowest write, ms |
+Release builds on an otherwise idle machine with 32 cores, three alternating runs. Each cell has the median MiB/s, the range, and the
+median of the slowest write in ms. The host was busy during the third run of 49c38b6.
+
+| Case | 5b332e5 | 49c38b6 |
 |---|---|---|
-| Empty | 1,836, 2,418 | 567, 456 |
-| Presized | 2,380, 2,200 | 516, 505 |
+| `drain-mpi`, tmpfs | 1,357 (1,314-1,534), 2,557 | 2,119 (1,590-2,332), 554 |
+| The same, presized | 2,285 (2,059-2,306), 472 | 2,018 (1,900-2,187), 493 |
+| `drain-mpi`, disk | 757 (729-807), 2,502 | 1,117 (1,009-1,165), 770 |
+| The same, presized | 1,141 (1,105-1,155), 788 | 1,134 (823-1,149), 877 |
+| `drain-growing`, tmpfs | 2,330 (744-2,526), 498 | 2,308 (1,838-2,386), 553 |
+| `drain-growing`, disk | 1,221 (884-1,242), 670 | 1,122 (1,085-1,161), 733 |
+| `drain-small`, tmpfs | 1,407 (1,326-1,442), 22 | 1,295 (1,193-1,321), 49 |
+| `drain-small`, disk | 561 (549-584), 34 | 570 (485-605), 53 |
+| `drain`, tmpfs, first pass | 2,708 (2,391-2,759), 106 | 2,640 (2,477-2,729), 113 |
+| 32 mounts, `O_RDWR`, 512 processes, 1 MiB | 2,761 (2,586-2,779), 1,366 | 2,664 (2,550-2,872), 500 |
+| The same, 32 processes, 1 MiB | 2,370 (2,227-2,405), 70 | 2,288 (1,526-2,292), 70 |
+| The same, 64 processes, 47,008 B | 1,210 (1,117-1,244), 27 | 1,180 (1,173-1,180), 41 |
+| The same, 32 processes, 47,008 B | 981 (907-986), 21 | 850 (750-893), 95 |
+
+So the first writes are as fast as a presized file's, but small records on tmpfs are 8 to 13% slower than before. The two commits also
+differ in the supervisor, the leases and the servers, and the loss was not attributed. A profile of the mounts showed no single cause: no
+function of this design has over 0.3% of the samples. In the last row, which takes about a second, the slowest write alone explains half.
 
 ## `io_uring` at the offset -1
 

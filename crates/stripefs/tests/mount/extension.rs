@@ -223,9 +223,17 @@ fn sendfile_returns_only_written_bytes_while_threads_extend_the_last_pages() {
     for round in 0..15 {
         let file = open_file(&directory.get_path(0, &round.to_string()));
         let mut copy = Vec::new();
-        probe_during_extension(&file, |_| copy = read_with_sendfile(&file, 0, MIB));
+        // `sendfile` can follow the writers without ever reaching the end.
+        const MAX_LENGTH: usize = 64 << 10;
+        let mut size = 0;
+        probe_during_extension(&file, |_| {
+            copy = read_with_sendfile(&file, 0, MAX_LENGTH);
+            size = file.metadata().unwrap().len();
+        });
+        assert!(copy.len() as u64 <= size, "round {round}: {} bytes of {size}", copy.len());
         // A record that is still in flight is a hole, but a file always ends with a record.
-        assert_eq!(copy.last().filter(|byte| **byte != 1), None, "round {round}: {} bytes", copy.len());
+        let last_byte = copy.last().filter(|_| copy.len() < MAX_LENGTH);
+        assert_eq!(last_byte.filter(|byte| **byte != 1), None, "round {round}: {} bytes", copy.len());
     }
 }
 
