@@ -1,4 +1,4 @@
-//! The code, which is a stored format: `docs/coding.md` specifies it.
+//! The code, which is a stored format: `docs/storage-format.md` specifies it.
 
 use std::sync::{Arc, LazyLock};
 
@@ -71,6 +71,17 @@ mod tests {
                 );
             }
         }
+    }
+
+    /// With the Vandermonde rows (1, 0), (1, 1), (1, 2) and (1, 3), the parity rows are (3, 2) and (2, 3).
+    #[test]
+    fn parity_follows_the_documented_matrix() {
+        let geometry = Geometry { data_count: 2, parity_count: 2 };
+        let fragments = encode_fragments(&Bytes::from_static(&[1, 0, 0x80, 0, 1]), geometry).unwrap();
+        assert_eq!(
+            fragments[1..],
+            [[0, 1, 0], [3, 2, 0x9d], [2, 3, 0x1d]].map(|bytes| Bytes::from(bytes.to_vec()))
+        );
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use stripefs_engine::ReplicaInfo;
 use stripefs_layout::{ClientId, Generation, MAX_FILE_SIZE, MAX_STRIPE_SIZE, ReplicaId, ShardId};
-use stripefs_protocol::coding::{ListReferences, ReferenceSlice};
+use stripefs_protocol::coding::ListReferences;
 use stripefs_protocol::history::Data;
 use stripefs_protocol::page_lease::{Footprint, Subscribe, Subscribed, Unsubscribe};
 use stripefs_protocol::storage::{
@@ -66,15 +66,6 @@ pub(crate) fn check_range(range: &Range<u64>, max_length: u64) -> Result<(), Sto
     Err(StorageError::InvalidRequest(reason))
 }
 
-/// A write has the whole codeword, so that none of its bytes can become live after the last one was overwritten.
-fn check_reference(offset: u64, slice: &ReferenceSlice) -> Result<(), StorageError> {
-    if !slice.is_valid() || slice.range != (0..slice.reference.length) {
-        let reason = format!("{slice:?} is not a whole codeword with data and parity on distinct shards");
-        return Err(StorageError::InvalidRequest(reason));
-    }
-    check_range(&(offset..offset.saturating_add(slice.get_length())), MAX_STRIPE_SIZE)
-}
-
 pub(crate) fn check_operation(operation: &Operation) -> Result<(), StorageError> {
     let (offset, data) = match operation {
         Operation::Write { offset, data }
@@ -85,7 +76,12 @@ pub(crate) fn check_operation(operation: &Operation) -> Result<(), StorageError>
         Operation::Punch { range } | Operation::WatchRange { range } => {
             return check_range(range, MAX_FILE_SIZE);
         }
-        Operation::WriteReference { offset, slice } => return check_reference(*offset, slice),
+        // No reader could resolve it.
+        Operation::WriteReference { .. } => {
+            return Err(StorageError::InvalidRequest(
+                "the write is a reference, but the file has no shards".into(),
+            ));
+        }
         Operation::CheckSpace => return Ok(()),
         Operation::Extend { size } => return check_range(&(0..*size), MAX_FILE_SIZE),
     };

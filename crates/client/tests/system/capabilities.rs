@@ -4,9 +4,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use stripefs_client::*;
+use stripefs_layout::{Coding, Generation, Geometry, ShardId};
 use stripefs_protocol::CapabilityKey;
+use stripefs_protocol::coding::{CodewordId, FragmentPlacement, Reference, ReferenceSlice};
 use stripefs_protocol::metadata::GetLayout;
-use stripefs_protocol::storage::{DeleteReplicas, ListReplicas, Read, StorageError, StorageRequest};
+use stripefs_protocol::storage::{
+    DeleteReplicas, ListReplicas, Operation, Read, StorageError, StorageRequest,
+};
 use stripefs_rpc::{CallError, Lane, Transport};
 
 use crate::fixture::*;
@@ -66,5 +70,44 @@ async fn storage_server_checks_the_capability_and_the_role() {
         transport.call(address, Lane::Control, ListReplicas { target, after: None }).await.map(drop),
         denied
     );
+    assert_eq!(read_runs(&file).await, [(1, 10)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_code_and_a_reference_are_refused_because_no_file_has_shards() {
+    let cluster = Cluster::start().await;
+    let (client, link) = cluster.start_client(WaitPolicy::Timeout);
+    let coding = Coding::Fixed(Geometry { data_count: 2, parity_count: 1 });
+    let options = OpenOptions {
+        striping: Some(Striping { coding, ..Striping::default() }),
+        ..OpenOptions::for_creating(0o644)
+    };
+    let error = client.open_path(ROOT, "/coded", &options).await.err().unwrap();
+    assert!(error.to_string().contains("code 2+1 is not available"), "{error}");
+
+    let (file, (sender, writes)) = (open_striped(&client, 1).await, std::sync::mpsc::channel());
+    link.set_interceptor(move |request| {
+        if let Request::Storage(StorageRequest::Mutate(write)) = request {
+            sender.send(write.clone()).unwrap();
+        }
+        Fault::None
+    });
+    file.write_at(0, create_data(1, 10)).await.unwrap();
+    link.clear_interceptor();
+    let place_fragment =
+        |shard| FragmentPlacement { shard: ShardId(shard), stamp: Generation(1), checksum: 0 };
+    let fragments = (0..3).map(place_fragment).collect();
+    let reference =
+        Arc::new(Reference { codeword: CodewordId([1; 16]), data_count: 2, length: 10, fragments });
+    let mut write = writes.try_iter().last().unwrap();
+    write.id.number += 1;
+    write.operation =
+        Operation::WriteReference { offset: 0, slice: ReferenceSlice { reference, range: 0..10 } };
+    let StripingReport::File { objects, .. } = client.get_striping(file.get_id()).await.unwrap() else {
+        panic!("not a file")
+    };
+    let transport: Arc<dyn Transport> = link;
+    let result = transport.call(objects[0].replicas[0].location.address, Lane::Control, write).await;
+    assert!(matches!(result, Err(CallError::Service(StorageError::InvalidRequest(_)))), "{result:?}");
     assert_eq!(read_runs(&file).await, [(1, 10)]);
 }
