@@ -527,3 +527,25 @@ async fn a_delayed_poll_does_not_revive_an_expired_holder() {
     assert!(measure_duration(writer.write_at(0, create_data(2, 20))).await < PROMPT_REPLY_TIME);
     assert_eq!(mount.get_size(), 20);
 }
+
+/// Another thread can release a lease while its task runs. The interceptor runs within that task.
+#[tokio::test(start_paused = true)]
+async fn a_release_during_a_poll_ends_the_task_of_the_lease() {
+    let cluster = Cluster::start().await;
+    let (_writer, _, Mount { link, lease, .. }) = start_writer_and_mount(&cluster).await;
+    let lease = Arc::new(lease);
+    let mut unreleased_lease = Some(lease.clone());
+    link.set_interceptor(move |request| {
+        if let Request::Storage(StorageRequest::PollRecalls(_)) = request
+            && let Some(lease) = unreleased_lease.take()
+        {
+            // A higher level ends the poll, so the task continues without a wait.
+            assert!(futures::FutureExt::now_or_never(lease.acquire(PageLeaseLevel::WritablePages)).is_none());
+            lease.release();
+        }
+        Fault::None
+    });
+    sleep_seconds(1).await;
+    assert_eq!(Arc::strong_count(&lease), 1, "the lease was released");
+    assert!(measure_duration(lease.acquire(PageLeaseLevel::Size)).await < PROMPT_REPLY_TIME);
+}
