@@ -119,7 +119,13 @@ impl KernelInode {
     pub(super) fn send_size(&self, size: u64) -> impl Future<Output = io::Result<()>> + use<> {
         let (connection, file) = (self.context.connection.clone(), self.file);
         let notifier = connection.clone();
-        let raise = move || notifier.displace_replies(file).and_then(|()| notifier.raise_size(file, size));
+        let raise = move || {
+            notifier.displace_replies(file)?;
+            notifier.raise_size(file, size)?;
+            // The store leaves an invalid page. A thread that fills such a page uses it even if it was dropped before
+            // the thread woke, and would take its zeros for the data of a later extension.
+            notifier.invalidate_pages(file, &(size - 1..size))
+        };
         async move { connection.run_blocking(raise).await }
     }
 
