@@ -2,7 +2,7 @@
 
 **Conclusion.** A mount holds a lease on each open file's size and pages, and updates its kernel before it acknowledges a
 recall. A file that concurrent writers extend has an inflated size and no lease. Of 88 cases that compare two mounts with one
-local directory, 47 failed before. Now 84 pass, 3 lack a program on the test machine, and `ETXTBSY` stays local to a mount.
+local directory, 47 failed before. Now 86 pass, 1 lacks a program on the test machine, and `ETXTBSY` stays local to a mount.
 
 **Problem.** The mount guessed what a caller did and repaired the kernel afterwards, with polls, pauses and `stat` calls through
 other processes' descriptors. Node.js stored 512 KiB of 2 MiB, write-backs erased other mounts' bytes, and `ftell` returned 5e18.
@@ -32,6 +32,20 @@ and its timeout runs only while no local size change is pending.
 once would deadlock. So the recall is acknowledged, and `stat` replies wait in its place. The capability probe that precedes every size
 change ends an inflation first. Six processes on each of four mounts truncated and called `fstat` and `lseek`: 95,170 calls with 1,900
 truncates had no history that was not linearizable.
+
+## Zeros in a growing last page
+
+The harness saw zeros after a returned extension, on a mount that stored to the same page. The first guess was a dirty page that
+survived its invalidation. The cause is that since Linux 6.17 a write-back zeroes the last page after the kernel's size. A page that was
+read between the invalidation and the raise lost the new bytes. Both tests in `mapped_end.rs` failed within 5 s.
+
+| Option | Outcome |
+|---|---|
+| Invalidate again after the raise | Not built. Zeros stay visible until then, and a write-back that is sent after the raise stores them. |
+| Park the reads from the invalidation until `statx` shows the size | Chosen. A local extension also runs this update before its reply, which costs it a size query if the file is open with `O_RDWR`, has pages, and ends within one. |
+
+Old bytes after a returned punch had another cause. A running truncate had emptied the file, so the punch changed and recalled nothing.
+It now recalls the part of its range that lies past the end.
 
 ## The inflated size stays for concurrent writers
 
@@ -98,6 +112,7 @@ that its own user could run, except `ETXTBSY`.
 | `RWF_APPEND` and `RWF_NOAPPEND` without `/proc` | `file.c:1103` sends the descriptor's flags only. | A conditional append, or an error |
 | The truncate after a failed asynchronous write | `file.c:3153` sends the fields of `ftruncate`. | Refused unless it changes nothing |
 | A store before its write-back | `file.c:2591` sends no request. | Invisible to other mounts until then |
+| Zeros at the end of a `sendfile` during an extending write | `filemap.c:2943` reads the size after it has taken the page, which may have been dropped since. | A stress test failed 5 of 84 runs, and 1 of 96 once the raise dropped its own invalid page (load over 100). The cause of the rest is inferred from the source. |
 | `ETXTBSY` | `open.c:881` counts writers in the local inode. | Local to a mount. A cluster-wide lock was not built. |
 
 Not solved: if two mounts truncate a file at once while both have dirty mapped pages of it, each invalidation waits for a write-back
