@@ -70,6 +70,8 @@ async fn a_write_that_a_freed_object_refused_for_space_is_repeated() {
         fault
     });
     setup.cluster.disks.iter().for_each(|disk| disk.set_capacity(0));
+    // Once heartbeats show that no disk has space, the controller keeps the primary.
+    sleep_seconds(2).await;
     let restripe = async {
         sleep_seconds(10).await;
         setup.cluster.disks.iter().for_each(|disk| disk.set_capacity(1 << 30));
