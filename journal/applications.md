@@ -1,5 +1,7 @@
 # Real applications, the kernel's cache, and fuzzing
 
+This describes 0.1.0. [kernel-cache.md](kernel-cache.md) replaced its polls and its refreshes of the kernel's size and pages.
+
 **Problem.** Climate software must give the same bytes as on a local disk while its files migrate, and the mount had
 three known wrong answers that come from the kernel's cached size.
 

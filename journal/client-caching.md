@@ -1,5 +1,7 @@
 # Client caching
 
+The section "The kernel's size" describes 0.1.0. [kernel-cache.md](kernel-cache.md) has the design that replaced it.
+
 **Problem.** Nothing was cached. An open at depth d cost 2d + 2 metadata requests, each confirmed by a quorum, and
 each small read was a confirmed round trip. [protocol.md](../docs/protocol.md#read-leases) describes the leases.
 

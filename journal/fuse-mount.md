@@ -1,5 +1,7 @@
 # The mount
 
+This describes 0.1.0. [kernel-cache.md](kernel-cache.md) replaced its rules for the inflated size, and [late-writes.md](late-writes.md) its wait after a kill.
+
 **Problem.** Hundreds of processes per node extend one file through FUSE, and every mount must see their bytes
 without `fsync` or `close`. Direct I/O with zero timeouts gives that for `read` and `stat`. The kernel still keeps
 a size for each inode, serializes writes past it, and sometimes acts on it.

@@ -28,7 +28,7 @@ forces a seal and swaps in the command that ends it.
 | One complete replica of an old object is always within reach | A read stalled for over 5 s behind one failed link | The standby and its replacement are read together. |
 | A reader can wait for a chunk of 1 MiB, and a second replica may be asked after 400 ms | 1 of 6,000 seeds: on a slow link, small reads caused 3.7 MB of fetches and one took over 5 s | Chunks of 256 KiB, and a delay of 1 s. |
 | A punch that an old object refuses can be split by the cached layout | 1 of 6,000 seeds lost a punch | After a release that layout has no objects. The punch now restores the file first. |
-| The layout lock always keeps the old object for a retry | 1 of 1,000 seeds: the session had expired | Not solved. Sending the write again could undo a newer one, so the call fails. Keeping the old objects past the session would block drains. |
+| The layout lock always keeps the old object for a retry | 1 of 1,000 seeds: the session had expired | Not solved in 0.1.0, where the call fails: sending the write again could undo a newer one, and keeping the old objects past the session would block drains. The write's outcome [now outlives the object](late-writes.md#the-outcome-of-a-write-to-a-freed-object). |
 
 ## Measurements
 

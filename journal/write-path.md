@@ -1,5 +1,7 @@
 # Speed of the write path
 
+The first section describes 0.1.0. [kernel-cache.md](kernel-cache.md) replaced its delay of a burst of opens.
+
 All figures are MiB/s on idle 32-core VMs, with 8 servers and 4 mounts. Unless stated, each is one run of 2 to 4 GiB, and
 equal settings differed by up to 10%. Compare only within a table. "Small" is `small-strided`, and "wide" is `wide-strided`.
 Variants were temporary patches unless a commit is named.
