@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use stripefs_layout::{MAX_FILE_SIZE, ObjectId};
 use stripefs_protocol::Payload;
 use stripefs_protocol::metadata::FileError;
-use stripefs_protocol::storage::Operation;
+use stripefs_protocol::storage::{Operation, StorageError};
 
 use super::mutate::{Mutation, Outcome};
 use super::overflow::Overflow;
@@ -129,7 +129,16 @@ impl OpenFile {
             let result = file.apply_mutation(mutation).await.map(Outcome::get_offset);
             match result {
                 Ok(Some(offset)) => {
-                    let data = data.data.slice((unit_end - offset) as usize..);
+                    let length = data.data.len() as u64;
+                    let Some(stored_length) = unit_end.checked_sub(offset).filter(|stored| *stored <= length)
+                    else {
+                        let reason = format!(
+                            "the reply's offset {offset} does not put the append across offset {unit_end}"
+                        );
+                        let error = StorageError::InvalidRequest(reason);
+                        return Err(Error::Storage { file: file.id, object: origin, error });
+                    };
+                    let data = data.data.slice(stored_length as usize..);
                     let generation = capability.generation;
                     let overflow = Overflow { origin, generation, offset: unit_end, data, is_appender: true };
                     file.context
