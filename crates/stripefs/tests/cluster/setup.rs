@@ -139,7 +139,8 @@ fn mount_helper_returns_once_mounted_and_its_process_ends_with_the_mount() {
     assert_contains(&fs::read_to_string("/proc/self/mounts").unwrap(), &expected);
     fs::write(machines.get_path("mnt/file"), "content").unwrap();
     machines.mount();
-    assert_eq!(count_processes_using(&machines.get_path("client")), 1, "a repeated call starts no process");
+    let process_count = count_processes_using(&machines.get_path("client"));
+    assert_eq!(process_count, 2, "a repeated call adds no process to the supervisor and its worker");
     machines.unmount();
     wait_until("the mount's process has exited", || count_processes_using(&machines.get_path("client")) == 0);
 
