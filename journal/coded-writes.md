@@ -14,8 +14,8 @@ should encode each large write, send the fragments to the least loaded shards, a
 | Crate `coding`: codec, choice of shards, hedged writes, degraded and hedged reads | Tested against shards in memory |
 | References in replication and in both stores; `ListReferences` | Done, but `check_operation` refuses `WriteReference` |
 | Shards in both stores; `PutFragment`, `ReadFragment`, `FreeFragments` | Done. Reverting f04d394 restores their creation. |
-| `SyncShard` on the server | Draft 4aae998, not run |
-| Groups, syncs and moves in the controller | Draft c459266, not run |
+| `SyncShard` on the server | Draft 4aae998, never compiled |
+| Groups, syncs and moves in the controller | Draft c459266, never compiled |
 | The client's hooks | Draft 5e8e362, not compiled |
 | Prompt frees; references in restripes and uploads; coded fills; repack; commands; simulator | Not begun |
 

@@ -257,3 +257,9 @@ these promises, or only in part:
 | The limits on hard links and locks | Not reached | No test names their errors. |
 | Archive tiers, failed flushes, rollback and corruption | On one machine only. Run 19 had no tier, so it released no file. | The simulator |
 | Clock rates | Equal on real machines | The simulator |
+
+## After page leases
+
+Six harness runs at 12a79c7 all had violations; eight at a995c8c had no wrong result. Of 25 simulator ranges of 4,000 seeds at a995c8c,
+20 finished and five reached their timeout. Eleven seeds failed. [guarantees.md](../docs/guarantees.md#known-violations) lists ten.
+The other, 73077, is a false difference in `mirror verify`: a covered version was absent while its overwrite was uncommitted.

@@ -20,3 +20,6 @@ These were compared by reasoning; only the last was built.
 | Serve the tail without committing it | Chosen. Its cost: if that disk is lost too, an unacknowledged write that a read has seen can disappear until its client repeats it. |
 
 The store does not record that an epoch is read-only, so such a primary is not unloaded. A restart needs a new epoch anyway.
+
+**Open fault (seed 36581).** The write also vanishes if the lone copy's server only restarts: `drop_ended_read_only_sets` drops the
+provisional set when it registers again. A change would alter the replay of a version 1 command, so the fix needs a new command.
