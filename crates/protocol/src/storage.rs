@@ -455,6 +455,8 @@ pub struct FetchResponse {
     /// The versions that the source held before it read `extents`.
     pub covered: VersionSet,
     pub committed: CommittedPrefix,
+    /// The last version that the source had received when the request arrived, committed or not.
+    pub last_sequence: Sequence,
     pub stored_bytes: u64,
     /// Bytes that the source could not forward to the subscriber since its previous fetch.
     pub skipped_bytes: u64,

@@ -85,10 +85,14 @@ fn compare_chunks(responses: [&FetchResponse; 2], range: Range<u64>, comparison:
         let [first_version, second_version] =
             [first, second].map(|extent| extent.map(|extent| (!extent.is_fill, extent.sequence)));
         let older = responses[usize::from(first_version > second_version)];
+        // A catch-up covers a version without its bytes if a later one has overwritten them at the source. That
+        // later one can still be in this replica's tail.
+        let must_hold =
+            |version| older.covered.contains(version) && older.last_sequence <= older.committed.last;
         if first_content == second_content {
             comparison.equal_bytes += length;
         } else if first_version == second_version
-            || first_version.max(second_version).is_some_and(|(_, newest)| older.covered.contains(newest))
+            || first_version.max(second_version).is_some_and(|(_, newest)| must_hold(newest))
         {
             comparison.discrepancy.get_or_insert(Discrepancy::Different(piece));
         } else {
@@ -118,6 +122,7 @@ mod tests {
             corrupt: None,
             covered: VersionSet::from_prefix(Sequence(covered)),
             committed: Default::default(),
+            last_sequence: Default::default(),
             stored_bytes: 0,
             skipped_bytes: 0,
         });
@@ -136,6 +141,23 @@ mod tests {
         assert_eq!(compare_replicas([old, (1, &[(1, 0, "ab"), (1, 2, "cdef")])]), (6, 0, None));
         let newer: Replica = (4, &[(1, 0, "ab"), (2, 2, "XY"), (3, 4, "--"), (4, 9, "Z")]);
         assert_eq!(compare_replicas([old, newer]), (2, 5, None));
+    }
+
+    #[test]
+    fn a_covered_version_may_be_absent_while_its_overwrite_is_uncommitted() {
+        let range = 0..2;
+        let data = Some(Payload::new("ab".into()).into());
+        let extents = vec![Extent { sequence: Sequence(1), is_fill: false, range: range.clone(), data }];
+        let mut caught_up =
+            FetchResponse { covered: VersionSet::from_prefix(Sequence(1)), ..Default::default() };
+        caught_up.committed.last = Sequence(1);
+        let other = FetchResponse { extents, ..caught_up.clone() };
+        for (last_sequence, expected) in [(1, Some(Discrepancy::Different(range.clone()))), (2, None)] {
+            let mut comparison = Comparison::default();
+            caught_up.last_sequence = Sequence(last_sequence);
+            compare_chunks([&caught_up, &other], range.clone(), &mut comparison);
+            assert_eq!(comparison.discrepancy, expected);
+        }
     }
 
     #[test]

@@ -392,6 +392,7 @@ mod tests {
                 end,
                 corrupt: None,
                 covered: VersionSet::from_prefix(Sequence(last)),
+                last_sequence: Sequence(last),
                 committed: Default::default(),
                 stored_bytes: 0,
                 skipped_bytes: 0,

@@ -56,11 +56,12 @@ pub(crate) async fn serve_fetch(
         // A serving primary always has records in flight, and none that the caller needs.
         (
             driver.get_file(),
+            driver.replica.get_state().get_last_sequence(),
             skipped_bytes,
             (!driver.replica.is_serving()).then(|| driver.wait_until_flushed()),
         )
     });
-    let (file, skipped_bytes, flush) = preparation.await?;
+    let (file, last_sequence, skipped_bytes, flush) = preparation.await?;
     if let Some(flush) = flush {
         flush.await?;
     }
@@ -84,7 +85,7 @@ pub(crate) async fn serve_fetch(
     let size = count_data_bytes(&response.extents);
     grant.into_iter().for_each(|grant| grant.record_usage(size));
     target.node.link.wait_for_transfer(Direction::Send, TrafficClass::Copy, size).await;
-    Ok(FetchResponse { skipped_bytes, ..response })
+    Ok(FetchResponse { last_sequence, skipped_bytes, ..response })
 }
 
 fn read_response(store: &dyn Store, fetch: &Fetch) -> Result<FetchResponse, StoreError> {
@@ -121,6 +122,7 @@ fn read_response(store: &dyn Store, fetch: &Fetch) -> Result<FetchResponse, Stor
         covered: info.covered,
         committed: info.committed,
         stored_bytes: info.stored_bytes,
+        last_sequence: Default::default(),
         skipped_bytes: 0,
     })
 }
