@@ -44,3 +44,11 @@ A primary has no extent index, so it cannot skip the written bytes itself. The p
 loses to every earlier truncate. A copy that is conditional on the object's last version would starve beside other writers. So the
 primary watches only the overflow's range while the client maps its holes. That also replaced the code that asked the old objects of a
 restripe which parts they had copied.
+
+## An overflow that was lost to a merged truncate
+
+An object keeps its last 16 ascending truncates, and merged older ones into the lower offset and the later generation. A stalled
+appender then took a truncate from before its append for a later one. An unbounded list would grow with every extending `ftruncate`,
+and travels in each size query. A truncate offset in each entry of the write table would change the disk format. Instead two
+truncates are not merged while an entry of the write table starts between their offsets, which is where an append between them
+starts. A file without appends still keeps 16.

@@ -1,6 +1,6 @@
 //! The mutations of an object, and the state that follows from them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,7 @@ const MAX_EPOCH_START_COUNT: usize = 64;
 const MAX_WRITER_COUNT: usize = 16_384;
 /// An appender that is delayed by more overflows than this writes its own again, although it was copied.
 const MAX_COPIED_OVERFLOW_COUNT: usize = 8;
-/// Beyond this, the two oldest truncates count as one.
+/// Beyond this, consecutive truncates count as one, unless an appender needs to tell them apart.
 const MAX_TRUNCATE_COUNT: usize = 16;
 
 /// File data in memory ([`Content`]), or its location on disk.
@@ -232,7 +232,8 @@ impl ObjectAttributes {
         self.modification_time = self.modification_time.max(entry.modification_time);
     }
 
-    /// Returns the offset from which truncates after `generation` have discarded bytes, or `u64::MAX`.
+    /// Returns the offset from which truncates after `generation` have discarded bytes, or `u64::MAX`. It is
+    /// exact for the generation of a running append to this object, and otherwise a lower bound.
     pub fn get_truncate_offset_since(&self, generation: Generation) -> u64 {
         self.truncates.iter().find(|truncate| truncate.0 > generation).map_or(u64::MAX, |truncate| truncate.1)
     }
@@ -246,9 +247,6 @@ impl ObjectAttributes {
         });
         self.truncates.retain(|truncate| truncate.1 < offset);
         self.truncates.push((self.generation, offset));
-        if self.truncates.len() > MAX_TRUNCATE_COUNT {
-            self.truncates[0].0 = self.truncates.remove(1).0;
-        }
     }
 }
 
@@ -324,6 +322,33 @@ impl ObjectState {
         self.sequence = entry.version.sequence;
         self.attributes.apply_entry(entry);
         self.writes.apply_entry(entry);
+        if let Mutation::ChangeGeneration(_) = entry.mutation {
+            self.merge_truncates();
+        }
+    }
+
+    fn merge_truncates(&mut self) {
+        let ObjectAttributes { append_end, truncates, .. } = &mut self.attributes;
+        if truncates.len() <= MAX_TRUNCATE_COUNT {
+            return;
+        }
+        let writes = self.writes.0.values().flat_map(|writer| &writer.writes);
+        let append_offsets: BTreeSet<_> =
+            writes.map(|write| write.offset).filter(|offset| offset < append_end).collect();
+        let mut index = 0;
+        while index + MAX_TRUNCATE_COUNT < truncates.len() {
+            // An append between two truncates that the second has not discarded starts between their offsets.
+            // It stays in the write table until its overflow is copied.
+            if append_offsets
+                .range(truncates[index].1..)
+                .next()
+                .is_some_and(|start| *start < truncates[index + 1].1)
+            {
+                index += 1;
+            } else {
+                truncates[index].0 = truncates.remove(index + 1).0;
+            }
+        }
     }
 }
 

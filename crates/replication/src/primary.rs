@@ -398,6 +398,12 @@ impl Primary {
         let version = Version { epoch: self.epoch, sequence: local.state.get_last_sequence().get_next() };
         let (write_id, modification_time) = origin.unzip();
         let entry = Entry { version, write_id, modification_time, mutation };
+        if self.head.generation == local.state.committed.attributes.generation
+            && matches!(entry.mutation, Mutation::ChangeGeneration(_))
+        {
+            // Only the committed state merges old truncates.
+            self.head.truncates.clone_from(&local.state.committed.attributes.truncates);
+        }
         self.head.apply_entry(&entry);
         if let Some(effect) = entry.mutation.get_effect().filter(|_| origin.is_some()) {
             self.range_watches.record_change(&effect.get_range());

@@ -135,7 +135,17 @@ impl OpenFile {
                 return Err(Error::ObjectFreed { file: self.id, object: origin });
             }
         }
-        let offsets = objects.iter().map(|(_, attributes)| attributes.get_truncate_offset_since(generation));
+        // Of the objects that existed at the append, only the origin keeps its truncates apart from earlier ones.
+        let origin_attributes = objects.iter().find(|(object, _)| *object == origin);
+        let last_origin_truncate = origin_attributes.and_then(|(_, attributes)| attributes.truncates.last());
+        let later_generation = last_origin_truncate.map_or(generation, |truncate| truncate.0.max(generation));
+        let offsets = objects.iter().map(|(object, attributes)| {
+            attributes.get_truncate_offset_since(if *object == origin {
+                generation
+            } else {
+                later_generation
+            })
+        });
         let range = overflow.offset..offsets.fold(overflow.get_range().end, u64::min);
         Ok(Some(subtract_ranges(range, copied_ranges)))
     }

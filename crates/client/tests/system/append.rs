@@ -199,3 +199,27 @@ async fn one_of_several_conditional_appends_at_the_same_offset_writes() {
     }
     assert_eq!(read_runs(&files[0]).await, expected);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_overflow_is_copied_up_to_the_lowest_of_many_truncates() {
+    for kept_length in [5, UNIT + 5, 2 * UNIT] {
+        let cluster = Cluster::start().await;
+        let ((first, link), (second, _)) = (cluster.open_file().await, cluster.open_file().await);
+        first.append_data(create_data(9, 10)).await.unwrap();
+        first.set_size(0).await.unwrap();
+        link.set_interceptor(|request| match get_operation(request) {
+            Some(Operation::CopyOverflow { .. }) => Fault::Refuse,
+            _ => Fault::None,
+        });
+        let truncates = async {
+            sleep_seconds(1).await;
+            second.set_size(kept_length).await.unwrap();
+            for size in 3 * UNIT - 40..=3 * UNIT {
+                second.set_size(size).await.unwrap();
+            }
+            link.clear_interceptor();
+        };
+        assert_eq!(tokio::join!(first.append_data(create_data(1, 2 * UNIT)), truncates).0, Ok(0));
+        assert_eq!(read_runs(&second).await, [(1, kept_length), (0, 3 * UNIT - kept_length)]);
+    }
+}
