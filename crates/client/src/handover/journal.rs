@@ -1,12 +1,14 @@
 //! Records the IDs of a call's changes before they are sent. A successor that repeats the call uses the same IDs,
 //! so the servers apply each change once.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
+use futures::FutureExt;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stripefs_handover::{Persistent, Record, RecordKind, Store};
-use stripefs_layout::{BootTime, FileId, ObjectId, Version};
+use stripefs_layout::{BootTime, FileId, Layout, ObjectId, Stripe, Version};
 use stripefs_protocol::Capability;
 use stripefs_protocol::history::{Data, WriteId};
 use stripefs_protocol::metadata::RequestId;
@@ -15,6 +17,7 @@ use stripefs_protocol::storage::Operation;
 use crate::Client;
 use crate::context::Context;
 use crate::numbers::InFlightNumber;
+use crate::open_file::OpenFile;
 
 tokio::task_local! {
     static CURRENT_JOURNAL: Journal;
@@ -68,7 +71,7 @@ pub(crate) enum MutationKind {
     Write { offset: u64, length: u64 },
     Append { minimum_offset: u64, is_exact: bool, unit_end: u64, length: u64 },
     CopyOverflow { offset: u64, length: u64, is_appender: bool },
-    Punch { offset: u64 },
+    Punch { offset: u64, end: u64 },
     Extend { size: u64 },
     CheckSpace,
     WriteBack { offset: u64, length: u64, read_version: Option<Version> },
@@ -89,7 +92,7 @@ impl From<&Operation> for MutationKind {
             Operation::CopyOverflow { offset, ref data, is_appender, .. } => {
                 Self::CopyOverflow { offset, length: data.get_length(), is_appender }
             }
-            Operation::Punch { ref range } => Self::Punch { offset: range.start },
+            Operation::Punch { ref range } => Self::Punch { offset: range.start, end: range.end },
             Operation::Extend { size } => Self::Extend { size },
             Operation::CheckSpace => Self::CheckSpace,
             Operation::WriteBack { offset, ref data, read_version } => {
@@ -104,6 +107,8 @@ impl From<&Operation> for MutationKind {
 pub(crate) struct MutationRecord {
     pub(super) call: u64,
     pub(crate) object: ObjectId,
+    /// That of `object`, which no layout has after a restripe.
+    pub(crate) stripe: Option<Stripe>,
     pub(crate) kind: MutationKind,
     pub(crate) id: WriteId,
     /// That of the last attempt.
@@ -127,7 +132,20 @@ impl MutationRecord {
 pub(super) struct RecoveredMutation {
     pub(super) record: Record<MutationRecord>,
     pub(super) value: MutationRecord,
+    pub(super) file: Weak<OpenFile>,
     pub(super) _layout_hold: InFlightNumber,
+}
+
+impl RecoveredMutation {
+    /// Ends once the mutation was applied or never is.
+    pub(super) fn cancel(&self) -> impl Future<Output = ()> + use<> {
+        let (file, value) = (self.file.upgrade(), self.value.clone());
+        async move {
+            if let Some(file) = file {
+                file.cancel_mutation(value).await;
+            }
+        }
+    }
 }
 
 /// The records of one call.
@@ -164,7 +182,20 @@ pub struct Journal(Arc<JournalState>);
 impl Journal {
     /// Records the changes that `call` makes in its own task.
     pub fn record_call<F: Future>(&self, call: F) -> impl Future<Output = F::Output> + use<F> {
-        CURRENT_JOURNAL.scope(self.clone(), call)
+        let journal = self.clone();
+        CURRENT_JOURNAL.scope(self.clone(), call).then(|result| async move {
+            if !journal.0.steps.lock().recovered_mutations.is_empty() {
+                Box::pin(journal.cancel_recovered_mutations()).await;
+            }
+            result
+        })
+    }
+
+    /// A repetition can make other mutations than its predecessor, whose attempts must not arrive after it.
+    async fn cancel_recovered_mutations(&self) {
+        let cancellations: Vec<_> =
+            self.0.steps.lock().recovered_mutations.iter().map(RecoveredMutation::cancel).collect();
+        join_all(cancellations).await;
     }
 
     /// Returns whether a predecessor has performed the current call as an append (true) or at an offset (false),
@@ -264,7 +295,7 @@ impl MutationStep {
                 && pinned_capability.is_none_or(|pinned| pinned.generation == value.capability.generation)
         };
         if let Some(recovered) = journal.steps.lock().recovered_mutations.extract_if(.., is_same).next() {
-            let RecoveredMutation { record, value, _layout_hold: layout_hold } = recovered;
+            let RecoveredMutation { record, value, _layout_hold: layout_hold, .. } = recovered;
             (step.record, step.value, step.layout_hold) = (Some(record), Some(value), Some(layout_hold));
         }
         step
@@ -283,6 +314,7 @@ impl MutationStep {
     /// Must precede the sending of each attempt.
     pub(crate) fn record_attempt(
         &mut self,
+        layout: &Layout,
         (object, operation): (ObjectId, &Operation),
         (id, capability): (WriteId, Capability),
         expiry: BootTime,
@@ -290,7 +322,9 @@ impl MutationStep {
         let Some(Journal(journal)) = &self.journal else { return };
         let (call, kind) = (journal.call, MutationKind::from(operation));
         let expiry = self.value.as_ref().map_or(expiry, |earlier| earlier.expiry.max(expiry));
-        let value = MutationRecord { call, object, kind, id, capability, expiry, applied_offset: None };
+        let stripe = self.value.as_ref().map_or_else(|| layout.find_stripe(object), |earlier| earlier.stripe);
+        let value =
+            MutationRecord { call, object, stripe, kind, id, capability, expiry, applied_offset: None };
         match &mut self.record {
             Some(record) => record.update(&value),
             None => self.record = Some(journal.store.insert(&value)),

@@ -139,7 +139,12 @@ impl Context {
         let mut files = BTreeMap::new();
         for (record, value) in handover.store.take_records::<MutationRecord>()? {
             let Some(file) = self.find_open_file(value.capability.file) else { continue };
-            let step = RecoveredMutation { record, value, _layout_hold: file.hold_frozen_objects() };
+            let step = RecoveredMutation {
+                record,
+                value,
+                file: Arc::downgrade(&file),
+                _layout_hold: file.hold_frozen_objects(),
+            };
             calls.entry(step.value.call).or_default().recovered_mutations.push(step);
             files.insert(file.id, self.clone());
         }
@@ -201,19 +206,14 @@ impl Client {
     #[doc(hidden)]
     pub async fn cancel_recovered_calls(&self) {
         let (context, Some(handover)) = (&self.context, self.context.handover.get()) else { return };
-        let (mut clients, mut mutations) = (std::collections::BTreeSet::new(), Vec::new());
+        let (mut clients, mut cancellations) = (std::collections::BTreeSet::new(), Vec::new());
         for steps in handover.recovered_calls.lock().values() {
             clients.extend(steps.list_change_ids().map(|id| id.client));
-            mutations.extend(steps.recovered_mutations.iter().map(|step| step.value.clone()));
+            cancellations.extend(steps.recovered_mutations.iter().map(RecoveredMutation::cancel));
         }
         // The leader refuses every request below a client's watermark.
         let fences = clients.into_iter().map(|client| {
             context.send_empty_change(RequestId { client, number: FENCE_NUMBER, watermark: FENCE_NUMBER })
-        });
-        let cancellations = mutations.into_iter().map(|record| async move {
-            if let Some(file) = context.find_open_file(record.capability.file) {
-                file.cancel_mutation(record).await;
-            }
         });
         futures::join!(join_all(fences), join_all(cancellations));
         drop(self.take_recovered_calls());

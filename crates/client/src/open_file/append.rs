@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use stripefs_layout::{MAX_FILE_SIZE, ObjectId};
+use stripefs_layout::{MAX_FILE_SIZE, ObjectId, Stripe};
 use stripefs_protocol::Payload;
 use stripefs_protocol::metadata::FileError;
 use stripefs_protocol::storage::{Operation, StorageError};
@@ -86,7 +86,7 @@ impl OpenFile {
                 continue;
             }
             let mutation = Mutation { object, operation, capability: Some(view.capability), lock_epoch };
-            if let Some(offset) = self.apply_append(mutation).await? {
+            if let Some(offset) = self.apply_append(mutation, view.layout.find_stripe(object)).await? {
                 return Ok(Some(offset));
             }
         }
@@ -115,7 +115,11 @@ impl OpenFile {
     }
 
     /// Applies the append `mutation` wholly or not at all. Returns its offset, or `None` if it was refused.
-    pub(super) async fn apply_append(self: &Arc<Self>, mutation: Mutation) -> Result<Option<u64>> {
+    pub(super) async fn apply_append(
+        self: &Arc<Self>,
+        mutation: Mutation,
+        origin_stripe: Option<Stripe>,
+    ) -> Result<Option<u64>> {
         let (Operation::Append { unit_end, data, .. }, Some(capability), true) =
             (mutation.operation.clone(), mutation.capability, mutation.operation.can_overflow())
         else {
@@ -125,7 +129,6 @@ impl OpenFile {
         let append = async move {
             // Keeps the object after a restripe, until the overflow is copied.
             let _in_flight = file.allocate_write_number(origin);
-            let origin_stripe = file.get_view().layout.find_stripe(origin);
             let result = file.apply_mutation(mutation).await.map(Outcome::get_offset);
             match result {
                 Ok(Some(offset)) => {

@@ -9,6 +9,7 @@ mod locks;
 mod mutate;
 mod overflow;
 mod publish;
+mod punch;
 mod read;
 mod replay;
 mod restore;

@@ -171,7 +171,7 @@ impl OpenFile {
                 operation: mutation.operation.clone(),
             };
             attempts.begin_attempt(expiry)?;
-            step.record_attempt((object, &mutation.operation), (id, capability), expiry);
+            step.record_attempt(&view.layout, (object, &mutation.operation), (id, capability), expiry);
             let is_generation_known =
                 *first_generation.get_or_insert(capability.generation) == capability.generation;
             let error = match self.send_attempt(target, Lane::Data(object.0), call).await {

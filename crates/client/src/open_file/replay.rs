@@ -10,7 +10,8 @@ use stripefs_protocol::storage::Operation;
 use stripefs_protocol::{AccessMode, CapabilityKey, Payload};
 
 use super::mutate::Mutation;
-use super::write::slice_payload;
+use super::punch::Punch;
+use super::write::{ObjectOperation, slice_payload};
 use super::{LockEpoch, OpenFile};
 use crate::Result;
 use crate::context::Context;
@@ -51,6 +52,22 @@ impl OpenFile {
         pieces.filter(|(_, piece)| range.start <= piece.start && piece.end <= range.end).collect()
     }
 
+    pub(super) fn list_recovered_punches(&self) -> Vec<Punch> {
+        let to_punch = |record: MutationRecord| match (record.kind, record.stripe) {
+            (MutationKind::Punch { offset, end }, Some(stripe)) => {
+                Some(Punch { object: record.object, stripe, range: offset..end })
+            }
+            _ => None,
+        };
+        list_recovered_mutations(self.id).into_iter().filter_map(to_punch).collect()
+    }
+
+    /// Returns the object to which a predecessor has sent an extension to `size`.
+    pub(super) fn find_recovered_extension(&self, size: u64) -> Option<ObjectId> {
+        let mut records = list_recovered_mutations(self.id).into_iter();
+        records.find(|record| record.kind == MutationKind::Extend { size }).map(|record| record.object)
+    }
+
     /// Writes `data`, of which a predecessor has sent `pieces`, possibly in another layout than `layout`.
     pub(super) async fn repeat_write(
         self: &Arc<Self>,
@@ -65,10 +82,11 @@ impl OpenFile {
         }
         let operations: Vec<_> = (pieces.into_iter())
             .map(|(object, range)| {
-                (object, Operation::Write { offset: range.start, data: slice_payload(&data, offset, &range) })
+                let data = slice_payload(&data, offset, &range);
+                ObjectOperation::new(object, Operation::Write { offset: range.start, data })
             })
             .collect();
-        self.apply_operations(layout, operations.into_iter(), lock_epoch).await
+        self.apply_operations(operations.into_iter(), lock_epoch).await
     }
 
     /// Completes a predecessor's append of `data`, and returns its offset. Returns `None` if it has sent none, or
@@ -84,6 +102,7 @@ impl OpenFile {
             kind: MutationKind::Append { minimum_offset, is_exact, unit_end, .. },
             object,
             capability,
+            stripe,
             ..
         }) = list_recovered_mutations(self.id).into_iter().find(is_same)
         else {
@@ -91,7 +110,7 @@ impl OpenFile {
         };
         let operation = Operation::Append { minimum_offset, is_exact, unit_end, data: data.clone() };
         let mutation = Mutation { object, operation, capability: Some(capability), lock_epoch };
-        self.apply_append(mutation).await
+        self.apply_append(mutation, stripe).await
     }
 
     /// Returns once the predecessor's mutation was applied or never is. An empty one with its ID makes its

@@ -3,19 +3,19 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use stripefs_layout::{Layout, ObjectId};
+use stripefs_layout::Stripe;
 use stripefs_protocol::storage::Operation;
 
-use super::write::list_punches;
+use super::punch::list_punches;
+use super::write::ObjectOperation;
 use super::{LockEpoch, OpenFile};
 use crate::Result;
 
 impl OpenFile {
-    /// Applies `operation`, which `object` of `old_layout` never applies, to the objects that own its bytes now.
+    /// Applies `operation`, which the replaced object of `stripe` never applies, to the objects that own its bytes now.
     pub(super) fn split_again<'a>(
         self: &'a Arc<Self>,
-        old_layout: &'a Layout,
-        object: ObjectId,
+        stripe: Option<Stripe>,
         operation: Operation,
         lock_epoch: LockEpoch,
     ) -> BoxFuture<'a, Result<()>> {
@@ -30,11 +30,11 @@ impl OpenFile {
                         view = self.get_view();
                     }
                     // The other old objects may have punched their units, which may have been written since.
-                    let stripe = old_layout.find_stripe(object);
                     let ranges = stripe.iter().flat_map(|stripe| stripe.list_owned_ranges(range.clone()));
-                    let punches: Box<dyn Iterator<Item = _> + Send> =
-                        Box::new(ranges.flat_map(|range| list_punches(&view.layout, range)));
-                    self.apply_operations(&view.layout, punches, lock_epoch).await
+                    let punches: Box<dyn Iterator<Item = _> + Send> = Box::new(
+                        ranges.flat_map(|range| list_punches(&view.layout, range)).map(ObjectOperation::from),
+                    );
+                    self.apply_operations(punches, lock_epoch).await
                 }
                 Operation::Append { .. }
                 | Operation::WriteReference { .. }

@@ -25,3 +25,4 @@ mod sessions;
 mod slow_disks;
 mod space;
 mod status;
+mod worker;

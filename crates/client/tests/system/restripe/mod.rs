@@ -3,6 +3,7 @@
 mod calls;
 mod expiry;
 mod fill;
+mod handover;
 
 use std::sync::Arc;
 use std::time::Duration;
