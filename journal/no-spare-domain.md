@@ -21,5 +21,12 @@ These were compared by reasoning; only the last was built.
 
 The store does not record that an epoch is read-only, so such a primary is not unloaded. A restart needs a new epoch anyway.
 
-**Open fault (seed 36581).** The write also vanishes if the lone copy's server only restarts: `drop_ended_read_only_sets` drops the
-provisional set when it registers again. A change would alter the replay of a version 1 command, so the fix needs a new command.
+## A restart of the lone copy (seed 36581)
+
+The first version treated such a write set like a sealed file's: its server's next registration stops its reads, so it was dropped
+from the sets to fence. If that server was then out of reach and the other copy returned, the next epoch took the other copy's
+history, which lacked a write that a read had returned.
+
+A write set now records whether it began in an unsealed file. Such a **provisional** set is fenced until its disk is lost, removed or
+rolled back. That costs no availability that the object had before the restart. A new command was expected to be necessary, but is
+not: version 1 made read-only sets only for sealed files, and its Boolean encodes like the first two variants of `AccessMode`.

@@ -75,8 +75,9 @@ pub fn list_unfenced_write_sets<'a>(
     object: &'a ObjectRecord,
 ) -> impl Iterator<Item = &'a WriteSet> {
     object.prior_write_sets.iter().chain([&object.write_set]).filter(|write_set| {
-        let has_registered = |replica: &Replica| cluster.get_registration(replica.target) > write_set.epoch;
-        !(write_set.is_read_only && object.list_replicas(write_set).any(has_registered))
+        let targets = object.list_replicas(write_set).map(|member| member.target);
+        write_set
+            .needs_fence(targets.map(|id| (&cluster.get_target(id).record, &cluster.get_server(id).record)))
     })
 }
 
@@ -93,7 +94,7 @@ pub fn is_object_lost(cluster: &ClusterMap, object: &ObjectRecord) -> bool {
 /// history from an abandoned one, such as a replica whose disk failed and returned.
 fn is_write_set_lost(cluster: &ClusterMap, object: &ObjectRecord, failures: &ObjectFailures) -> bool {
     let is_lost = |member: &Replica| cluster.is_lost(member.target) || failures.missing.contains(&member.id);
-    object.write_set.is_read_only && object.list_members().all(is_lost)
+    object.write_set.is_read_only() && object.list_members().all(is_lost)
 }
 
 impl FailoverPlanner<'_> {
@@ -108,7 +109,7 @@ impl FailoverPlanner<'_> {
             object.list_replicas(write_set).any(|replica| {
                 cluster.is_reachable(replica.target)
                     && cluster.is_reliable(replica.target, write_set.epoch)
-                    && (write_set.is_read_only || !failures.missing.contains(&replica.id))
+                    && (write_set.is_read_only() || !failures.missing.contains(&replica.id))
             })
         });
         if !can_activate {
@@ -156,7 +157,7 @@ impl FailoverPlanner<'_> {
         // A surviving member makes it likely that the next epoch can fence this one, even if this one is
         // never activated.
         let has_survivor = draft.kept.iter().any(|replica| object.is_member(replica.id));
-        if !has_survivor && !object.write_set.is_read_only {
+        if !has_survivor && !object.write_set.is_read_only() {
             return None;
         }
         self.fill_write_set(&mut draft, self.record.get_copy_count(), false);

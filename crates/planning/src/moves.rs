@@ -101,7 +101,7 @@ pub fn plan_moves(
                 let (server_count, target_count) = load.get_counts(cluster, target);
                 let is_used_by_file = old_load.get_counts(cluster, target).0 > 0;
                 let is_suitable = !is_in_use
-                    && !object.write_set.is_read_only
+                    && !object.write_set.is_read_only()
                     && (is_drain || candidates.is_listed(target));
                 let has_room = load.has_room(cluster, target, required_bytes)
                     && (cluster.is_same_pool(source.target, target)

@@ -9,7 +9,7 @@ use crate::failover::{is_object_lost, list_unfenced_write_sets};
 
 fn is_unproven(cluster: &ClusterMap, target: TargetId, write_set: &WriteSet) -> bool {
     // A read-only write set commits nothing that a disk could forget.
-    !write_set.is_read_only && cluster.get_target(target).lineage.unproven_epoch > write_set.epoch
+    !write_set.is_read_only() && cluster.get_target(target).lineage.unproven_epoch > write_set.epoch
 }
 
 /// Returns what the answer of `member` proves about the history of `write_set`.

@@ -85,3 +85,40 @@ async fn a_file_that_is_closed_or_truncated_meanwhile_stays_readable() {
         assert_eq!(read_file().await, [(1, 30), (0, 30)]);
     }
 }
+
+/// Cuts the server at `index` off in both directions, and returns a function that restores the inbound one.
+fn partition_server(cluster: &Cluster, index: usize) -> Box<dyn FnOnce()> {
+    cluster.server_links[index].set_interceptor(|_| Fault::Refuse);
+    cluster.disconnect_server(get_address(index as u8 + 1))
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unacknowledged_write_that_was_read_survives_a_restart_of_the_lone_copy() {
+    let mut cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let file = open_striped(&client, 1).await;
+    file.write_at(0, create_data(1, 100)).await.unwrap();
+    let primary = list_replica_addresses(&client, file.get_id()).await[0];
+    let (survivors, others): (Vec<_>, Vec<_>) =
+        (0..cluster.disks.len()).partition(|&index| get_address(index as u8 + 1) == primary);
+    let connections: Vec<_> = others.iter().map(|&index| partition_server(&cluster, index)).collect();
+    // Only the primary stores this write, and its client never repeats it.
+    assert!(timeout(Duration::from_millis(100), file.write_at(0, create_data(2, 10))).await.is_err());
+    sleep_seconds(20).await;
+    let expected = [(2, 10), (1, 90)];
+    assert_eq!(timeout(CALL_TIMEOUT, read_runs(&file)).await.unwrap(), expected);
+
+    let survivor = survivors[0];
+    drop(partition_server(&cluster, survivor));
+    sleep_seconds(20).await;
+    others.iter().for_each(|&index| cluster.server_links[index].clear_interceptor());
+    connections.into_iter().for_each(|connect| connect());
+    sleep_seconds(20).await;
+    // The server registers, and fails again before any epoch has fenced it.
+    cluster.restart_server(survivor, cluster.disks[survivor].recover_from_crash(0)).await;
+    let connect_survivor = partition_server(&cluster, survivor);
+    assert_eq!(timeout(CALL_TIMEOUT, read_runs(&file)).await.ok(), None);
+    cluster.server_links[survivor].clear_interceptor();
+    connect_survivor();
+    assert_eq!(timeout(CALL_TIMEOUT, read_runs(&file)).await.unwrap(), expected);
+}

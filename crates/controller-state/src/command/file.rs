@@ -10,7 +10,7 @@ use crate::error::check_condition;
 use crate::migration::backing::BackingChange;
 use crate::migration::{self, MigrationChange};
 use crate::record::tables::TargetCounts;
-use crate::record::{FileUpdate, ObjectRecord, Replica, SealState, TargetMembership, WriteSet};
+use crate::record::{AccessMode, FileUpdate, ObjectRecord, Replica, SealState, TargetMembership, WriteSet};
 
 /// Applies all of `changes` or none.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -149,7 +149,7 @@ pub fn allocate_components(
                 stripe_index,
                 stripe: Stripe::new(component, stripe_index, stripe_count),
                 replicas,
-                write_set: WriteSet { epoch, members, is_read_only: false },
+                write_set: WriteSet { epoch, members, mode: AccessMode::ReadWrite },
                 is_activated: false,
                 prior_write_sets: Vec::new(),
                 failover_time: None,

@@ -8,7 +8,9 @@ use stripefs_layout::{Epoch, ObjectId, ReplicaId, TargetId, Timestamp};
 
 use crate::UpdateError;
 use crate::error::check_condition;
-use crate::record::{FileRecord, FileUpdate, ObjectRecord, Replica, Role, TargetMembership, WriteSet};
+use crate::record::{
+    AccessMode, FileRecord, FileUpdate, ObjectRecord, Replica, Role, TargetMembership, WriteSet,
+};
 
 /// Further damage in an object is found again once these ranges are repaired.
 pub const MAX_DAMAGED_RANGE_COUNT: usize = 16;
@@ -65,13 +67,13 @@ pub fn apply_change(
     change: ObjectChange,
     now: Timestamp,
 ) -> Result<(), UpdateError> {
-    let permits_read_only =
-        update.record.is_immutable() || matches!(change, ObjectChange::ReconfigureReadOnly(_));
+    let is_immutable = update.record.is_immutable();
+    let permits_read_only = is_immutable || matches!(change, ObjectChange::ReconfigureReadOnly(_));
     let object = get_object_in_epoch(&mut update.record, object, epoch)?;
     match change {
         ObjectChange::RecordActivation { complete_replicas } => {
             object.is_activated = true;
-            if !object.write_set.is_read_only {
+            if !object.write_set.is_read_only() {
                 object.prior_write_sets.clear();
             }
             for replica in
@@ -118,11 +120,12 @@ pub fn apply_change(
                 }
             }
             let epoch = update.counters.allocate_epoch();
-            start_epoch(
-                update.transaction,
-                object,
-                WriteSet { epoch, members, is_read_only: plan.is_read_only },
-            )?;
+            let mode = match (plan.is_read_only, is_immutable) {
+                (false, _) => AccessMode::ReadWrite,
+                (true, true) => AccessMode::Sealed,
+                (true, false) => AccessMode::Provisional,
+            };
+            start_epoch(update.transaction, object, WriteSet { epoch, members, mode })?;
         }
         ObjectChange::AddDamage(range) => {
             if object.damaged_ranges.len() < MAX_DAMAGED_RANGE_COUNT
@@ -156,11 +159,13 @@ pub fn start_epoch(
     Ok(drop_ended_read_only_sets(view, object)?)
 }
 
-/// Drops the read-only prior write sets that can serve no more reads, so that the loss of their only disk
-/// does not block the activation of replicas that hold the same history.
+/// Drops the read-only prior write sets that need no fence, so that the loss of their only disk does not
+/// block the activation of replicas that hold every acknowledged write.
 fn drop_ended_read_only_sets(view: &dyn View, object: &mut ObjectRecord) -> Result<(), StoreError> {
     for prior in std::mem::take(&mut object.prior_write_sets) {
-        if !prior.is_read_only || is_write_set_unchanged(view, object, &prior)? {
+        let members = object.list_replicas(&prior).map(|member| TargetMembership::load(view, member.target));
+        let members: Vec<_> = members.collect::<Result<_, _>>()?;
+        if prior.needs_fence(members.iter().map(|member| (&member.target, &member.server))) {
             object.prior_write_sets.push(prior);
         }
     }

@@ -92,7 +92,7 @@ pub(crate) fn freeze_objects(
     )?;
     record.start_barrier(None, false);
     for (object, &(_, sequence)) in record.objects.iter_mut().zip(sequences) {
-        check_condition(!object.write_set.is_read_only, "an object cannot commit a generation")?;
+        check_condition(!object.write_set.is_read_only(), "an object cannot commit a generation")?;
         object.freeze = Some(Freeze { generation: record.generation, sequence });
     }
     Ok(())

@@ -5,7 +5,7 @@ use stripefs_layout::ReplicaId;
 use super::get_unswapped_migration;
 use crate::UpdateError;
 use crate::command::object::start_epoch;
-use crate::record::{FileRecord, FileUpdate, WriteSet};
+use crate::record::{AccessMode, FileRecord, FileUpdate, WriteSet};
 
 /// Returns the destinations that are outside their write sets.
 pub fn list_unmirrored_destinations(record: &FileRecord) -> impl Iterator<Item = ReplicaId> + '_ {
@@ -29,7 +29,11 @@ pub(super) fn mirror_destinations(
         members
             .extend(object.list_destinations().map(|replica| replica.id).filter(|&id| !object.is_member(id)));
         if members != object.write_set.members {
-            start_epoch(update.transaction, object, WriteSet { epoch, members, is_read_only: false })?;
+            start_epoch(
+                update.transaction,
+                object,
+                WriteSet { epoch, members, mode: AccessMode::ReadWrite },
+            )?;
         }
     }
     Ok(())
@@ -41,7 +45,11 @@ pub(super) fn leave_mirror(update: &mut FileUpdate) -> Result<(), UpdateError> {
     for object in &mut update.record.objects {
         let members: Vec<_> = object.list_copies().map(|copy| copy.id).collect();
         if members != object.write_set.members {
-            start_epoch(update.transaction, object, WriteSet { epoch, members, is_read_only: false })?;
+            start_epoch(
+                update.transaction,
+                object,
+                WriteSet { epoch, members, mode: AccessMode::ReadWrite },
+            )?;
         }
     }
     Ok(())

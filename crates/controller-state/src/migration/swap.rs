@@ -7,7 +7,7 @@ use super::{get_unswapped_migration, update_report};
 use crate::UpdateError;
 use crate::command::object::{get_object_in_epoch, is_write_set_unchanged, start_epoch};
 use crate::error::check_condition;
-use crate::record::{FileUpdate, ObjectRecord, Replica, Role, WriteSet};
+use crate::record::{AccessMode, FileUpdate, ObjectRecord, Replica, Role, WriteSet};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObjectSwap {
@@ -84,7 +84,7 @@ fn commit_swap(update: &mut FileUpdate, swaps: &[ObjectSwap], moved_bytes: u64) 
                 role => role,
             };
         }
-        start_epoch(update.transaction, object, WriteSet { epoch, members, is_read_only: false })?;
+        start_epoch(update.transaction, object, WriteSet { epoch, members, mode: AccessMode::ReadWrite })?;
     }
     check_condition(!update.record.objects.iter().any(is_moving), "the swap omits an object")?;
 

@@ -4,18 +4,50 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{Epoch, FileId, ObjectId, ReplicaId, Stripe, Timestamp};
+use stripefs_protocol::metadata::ServerState;
 use stripefs_protocol::object::ObjectIdentity;
 
-use super::{Freeze, Replica};
+use super::{Freeze, Replica, ServerRecord, TargetRecord};
+
+/// Format version 1 has a Boolean here, which encodes like the first two variants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AccessMode {
+    ReadWrite,
+    /// Too small to take writes. It commits nothing, and began in a sealed generation, so the earlier write sets
+    /// hold the same history.
+    Sealed,
+    /// Too small to take writes. It commits nothing, but serves a tail that the other copies may lack.
+    Provisional,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteSet {
     pub epoch: Epoch,
     /// The first is the primary.
     pub members: Vec<ReplicaId>,
-    /// Too small to take writes. It exists only in a sealed generation and commits nothing, so the earlier
-    /// write sets still hold the whole history, and it must be fenced only to stop its reads.
-    pub is_read_only: bool,
+    pub mode: AccessMode,
+}
+
+impl WriteSet {
+    pub fn is_read_only(&self) -> bool {
+        self.mode != AccessMode::ReadWrite
+    }
+
+    /// Returns whether a later epoch must fence this write set, given the records of its `members`.
+    pub fn needs_fence<'a>(
+        &self,
+        mut members: impl Iterator<Item = (&'a TargetRecord, &'a ServerRecord)>,
+    ) -> bool {
+        match self.mode {
+            AccessMode::ReadWrite => true,
+            // A registration has stopped its reads.
+            AccessMode::Sealed => members.all(|(_, server)| server.registration <= self.epoch),
+            // Reads have seen its tail, which the history must include as long as any disk has it.
+            AccessMode::Provisional => members.any(|(target, server)| {
+                !target.is_lost && server.state != ServerState::Removed && target.rollback_epoch <= self.epoch
+            }),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,7 +143,7 @@ impl ObjectRecord {
         let previous = std::mem::replace(&mut self.write_set, write_set);
         // A fenced member of an earlier subset also fences `previous`, and is reliable for its later epoch.
         let is_implied = self.prior_write_sets.iter().any(|prior| {
-            (!prior.is_read_only || previous.is_read_only)
+            (!prior.is_read_only() || prior.mode == previous.mode)
                 && prior.members.iter().all(|member| previous.members.contains(member))
         });
         if !is_implied {

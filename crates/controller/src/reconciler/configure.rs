@@ -73,7 +73,7 @@ fn build_configuration(step: &Step, object: &ObjectRecord) -> ObjectConfiguratio
                 epoch: prior.epoch,
                 members: list_members(prior),
                 trust: assess_disks(step, object, prior),
-                is_read_only: prior.is_read_only,
+                is_read_only: prior.is_read_only(),
             })
             .collect(),
     }
@@ -105,7 +105,7 @@ impl Reconciler {
                     backing,
                     groups: Vec::new(),
                     generation_changes,
-                    is_provisional: object.write_set.is_read_only && !record.is_immutable(),
+                    is_provisional: object.write_set.is_read_only() && !record.is_immutable(),
                     is_frozen: object.freeze.is_some(),
                 };
                 let (object, epoch) = (object.id, object.get_epoch());
@@ -141,7 +141,7 @@ impl Reconciler {
                     if state.is_primary_complete {
                         self.space.sizes.measured_bytes.insert(object.id, status.stored_bytes);
                     }
-                    state.is_provisional = object.write_set.is_read_only;
+                    state.is_provisional = object.write_set.is_read_only();
                     state.status = Some((generation, status));
                 }
                 tracker.reports.record_activation();

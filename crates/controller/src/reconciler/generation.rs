@@ -109,7 +109,7 @@ impl Reconciler {
             }
         }
         let state = &mut self.generation;
-        let can_seal = !step.record.objects.iter().any(|object| object.write_set.is_read_only);
+        let can_seal = !step.record.objects.iter().any(|object| object.write_set.is_read_only());
         if step.record.seal_state != SealState::Unsealed {
             // Readers would wait for the seal, and the seal for another failure domain.
             if step.record.seal_state == SealState::Sealing && !can_seal && !step.record.is_released() {
@@ -141,7 +141,7 @@ fn plan_write(step: &Step, ranges: &[Range<u64>], seed: u64) -> Result<FileChang
     let (record, min_copies) = (step.record, step.controller.options.min_copies);
     // A sealed file is cheaper to read, and a write to that object would wait anyway.
     let is_sealed = record.seal_state == SealState::Sealed;
-    if let Some(object) = record.objects.iter().find(|object| is_sealed && object.write_set.is_read_only) {
+    if let Some(object) = record.objects.iter().find(|object| is_sealed && object.write_set.is_read_only()) {
         let reason =
             format!("object {} has replicas in fewer than {min_copies} available failure domains", object.id);
         return Err(MetadataError::Unavailable(reason));

@@ -46,7 +46,7 @@ impl Reconciler {
             && record.objects.iter().all(|object| {
                 let primary = object.get_primary();
                 object.is_activated
-                    && !object.write_set.is_read_only
+                    && !object.write_set.is_read_only()
                     && primary.is_complete
                     && cluster.is_available(primary.target)
             });

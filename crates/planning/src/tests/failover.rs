@@ -121,7 +121,7 @@ fn without_a_spare_domain_writes_wait_unless_one_copy_is_allowed() {
     fixture.min_copies = 1;
     fixture.reconfigure_object(&ObjectFailures::default());
     assert_eq!(fixture.list_member_targets(), [primary]);
-    assert!(!fixture.get_object().write_set.is_read_only);
+    assert!(!fixture.get_object().write_set.is_read_only());
 }
 
 #[test]
@@ -131,7 +131,7 @@ fn a_sealed_file_stays_readable_on_one_copy_which_no_later_epoch_needs() {
     let (original, sealed_generation) = (fixture.get_object().write_set, fixture.get_record().generation);
     fixture.fail_over(&[backup]);
     fixture.activate_objects();
-    assert!(fixture.get_object().write_set.is_read_only);
+    assert!(fixture.get_object().write_set.is_read_only());
     fixture.run_transaction(|transaction| truncate_file(transaction, FILE, 0, NOW)).unwrap();
     let changes = fixture.get_record().list_generation_changes(&fixture.get_object());
     assert_eq!(
@@ -227,6 +227,23 @@ fn an_abandoned_replica_is_the_source_after_the_loss_of_a_read_only_write_set() 
     fixture.set_server_state(primary, ServerState::Removed);
     fixture.fail_over(&[primary]);
     let object = fixture.get_object();
-    assert!(!object.write_set.is_read_only && object.list_members().all(|member| member.is_replacement));
+    assert!(!object.write_set.is_read_only() && object.list_members().all(|member| member.is_replacement));
     assert!(object.list_standbys().any(|standby| standby.target == backup));
+}
+
+#[test]
+fn a_provisional_write_set_is_fenced_until_its_disk_is_lost() {
+    let (mut fixture, primary, backup) = create_object(2);
+    let original = fixture.get_object().write_set;
+    fixture.fail_over(&[backup]);
+    fixture.activate_objects();
+    fixture.register_server(build_registration(primary.0, 1, 1000)).unwrap();
+    fixture.register_server(build_registration(2, 0, 0)).unwrap();
+    fixture.set_down_targets(&[primary]);
+    assert_eq!(fixture.plan_reconfiguration(&ObjectFailures::default()), None);
+
+    fixture.set_server_state(primary, ServerState::Removed);
+    fixture.fail_over(&[primary]);
+    assert_eq!(fixture.list_member_targets(), [backup, TargetId(2)]);
+    assert_eq!(fixture.get_object().prior_write_sets, [original]);
 }
