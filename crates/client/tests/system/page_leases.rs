@@ -260,6 +260,22 @@ async fn a_holder_that_is_cut_off_invalidates_before_the_writer_stops_waiting() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_new_session_does_not_revive_the_lease_of_a_deleted_file() {
+    let cluster = Cluster::start().await;
+    let mount = Mount::start(&cluster).await;
+    mount.link.set_interceptor(|_| Fault::Refuse);
+    let (writer, _) = cluster.start_client(WaitPolicy::Forever);
+    open_striped(&writer, 3).await.write_at(0, create_data(1, 10)).await.unwrap();
+    writer.remove_path(ROOT, "/file").await.unwrap();
+    // The expiry of the mount's session permits the deletion.
+    sleep_seconds(60).await;
+    mount.link.clear_interceptor();
+    sleep_seconds(10).await;
+    let result = mount.lease.get_size().await;
+    assert!(result.is_err(), "the size from before the write is served: {result:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_released_lease_delays_no_writer_and_can_be_acquired_again() {
     let cluster = Cluster::start().await;
     let (writer, _, mount) = start_writer_and_mount(&cluster).await;

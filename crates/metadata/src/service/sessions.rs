@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stripefs_consensus::View;
 use stripefs_controller_state::get_file_summary;
-use stripefs_layout::{FileId, SessionId};
+use stripefs_layout::{FileId, Generation, SessionId};
 use stripefs_protocol::metadata::{ClientDescription, CloseSession, OpenSession, RenewSession, Renewal};
 
 use super::Leader;
@@ -102,17 +102,15 @@ impl Leader {
         let read = move |view: &dyn View| {
             let mut generations = Vec::new();
             for file in files {
-                generations.push((
-                    file,
-                    get_file_summary(view, file)?.map(|summary| summary.generation).unwrap_or_default(),
-                ));
+                generations.push((file, get_file_summary(view, file)?.map(|summary| summary.generation)));
             }
             Ok(generations)
         };
         for (file, generation) in self.read_applied_state(read).await? {
             self.with_sessions(|table| {
-                table.revoke_locks(file, generation);
-                table.verify_page_lease(session, file, generation);
+                table.revoke_locks(file, generation.unwrap_or_default());
+                // A deleted file may have reached any generation after the client's previous session expired.
+                table.verify_page_lease(session, file, generation.unwrap_or(Generation(u64::MAX)));
             });
         }
         Ok(())

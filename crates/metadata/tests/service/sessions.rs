@@ -289,6 +289,26 @@ async fn a_new_leader_waits_only_for_what_remains_of_a_dead_mounts_page_leases()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_page_lease_is_recalled_while_the_recall_of_an_older_one_is_unacknowledged() {
+    let fixture = Fixture::start();
+    let file = fixture.create_file(ROOT, "file").await;
+    let description = ClientDescription { mount_point: Some("/mnt".into()), ..Default::default() };
+    let session = fixture.call(OpenSession { client: ClientId(1), description }).await.unwrap();
+    let mut renewal = fixture.reassert_locks(session, &[]).await.unwrap();
+    assert!(fixture.call(AcquirePageLease { session, file }).await.unwrap().has_page_lease);
+    // The mount's own truncate leaves its first lease in place.
+    truncate_file(&fixture, file).await;
+    let grant = fixture.call(AcquirePageLease { session, file }).await.unwrap();
+    assert!(grant.has_page_lease);
+    for generation in [grant.capability.generation, grant.capability.generation.get_next()] {
+        fixture.call(WaitForPageRecalls { session: None, file }).await.unwrap();
+        renewal = renew_session(&fixture, session, &renewal, &[]).await;
+        assert_eq!(renewal.page_recalls, [(file, generation)]);
+        truncate_file(&fixture, file).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_new_leader_waits_for_the_read_leases_of_a_session_unless_it_was_silent() {
     for renews_leases in [false, true] {
         let fixture = Fixture::start();

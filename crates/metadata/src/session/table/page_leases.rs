@@ -16,7 +16,7 @@ const RECALL_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 struct LeasedFile {
-    /// The generation in which each lease that is not recalled was granted.
+    /// For each session, a lower bound of the generations of its leases that are not recalled.
     leases: BTreeMap<SessionId, Generation>,
     /// The expiry of each lease whose recall is not acknowledged.
     recalls: BTreeMap<SessionId, BootTime>,
@@ -93,11 +93,7 @@ impl SessionTable {
         };
         self.page_leases.update_file(file, |state| {
             match session.page_recalls.get(&file) {
-                // The client can hold a later lease beside the recalled one.
-                Some(&recalled) if generation < recalled => {
-                    state.leases.entry(id).or_insert(recalled);
-                    return;
-                }
+                Some(&recalled) if generation < recalled => return,
                 Some(_) if !is_outdated => {
                     _ = (session.page_recalls.remove(&file), state.recalls.remove(&id))
                 }
@@ -134,7 +130,6 @@ impl SessionTable {
                 .is_some_and(|lease| *lease < generation)
         {
             self.recall_page_lease(id, file, generation);
-            self.page_leases.update_file(file, |state| state.leases.insert(id, generation));
         }
     }
 
@@ -144,8 +139,10 @@ impl SessionTable {
         *recalled = generation.max(*recalled);
         session.notify_client();
         let expiry = session.contact_time + PAGE_LEASE_DURATION;
-        self.page_leases
-            .update_file(file, |state| (state.leases.remove(&id), state.recalls.insert(id, expiry)));
+        // The client can hold a later lease beside the recalled one, and the next change must recall that too.
+        self.page_leases.update_file(file, |state| {
+            (state.leases.insert(id, generation), state.recalls.insert(id, expiry))
+        });
     }
 
     /// Recalls the leases on `file` from before `generation`, except those of `writer`.
