@@ -198,6 +198,7 @@ pub(crate) fn collect_mapped_ranges<D: Data + Clone>(
         ranges.push(MappedRange {
             reference: run.get_slice(),
             range: run.range,
+            sequence: run.sequence,
             is_tombstone: run.data.is_none(),
         });
     }

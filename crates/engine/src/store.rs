@@ -84,6 +84,7 @@ pub struct ReadOutput {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MappedRange {
     pub range: Range<u64>,
+    pub sequence: Sequence,
     pub is_tombstone: bool,
     pub reference: Option<ReferenceSlice>,
 }

@@ -14,7 +14,7 @@ use crate::object::GenerationChange;
 const MAX_EPOCH_START_COUNT: usize = 64;
 /// Beyond this, an object forgets the writes of its least recent client.
 const MAX_WRITER_COUNT: usize = 16_384;
-/// An appender that is delayed by more overflows than this writes its own again, although it was copied.
+/// An appender that is delayed by more overflows than this must map the object to learn that its own was copied.
 const MAX_COPIED_OVERFLOW_COUNT: usize = 8;
 /// Beyond this, consecutive truncates count as one, unless an appender needs to tell them apart.
 const MAX_TRUNCATE_COUNT: usize = 16;

@@ -172,6 +172,7 @@ pub enum Operation {
         size: u64,
     },
     /// Changes nothing, but is refused for lack of space as a write is. It precedes an append that overflows.
+    /// The reply's `offset` is the object's last sequence.
     CheckSpace,
     /// A `Write` of dirty pages, which does not wait for other clients' dirty pages.
     WriteBack {
@@ -274,6 +275,8 @@ pub struct StatResponse {
 pub struct MapObject {
     pub access: ObjectAccess,
     pub range: Range<u64>,
+    /// Bytes that a mutation after this one has erased count as data.
+    pub erased_since: Option<Sequence>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

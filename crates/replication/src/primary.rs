@@ -325,7 +325,9 @@ impl Primary {
             local.report_problem(Problem::BudgetExhausted);
             return Err(StorageError::NoSpace);
         }
-        let Some(mutation) = self.create_mutation(local, request.operation)? else { return Ok((None, 0)) };
+        let Some(mutation) = self.create_mutation(local, request.operation)? else {
+            return Ok((None, local.state.get_last_sequence().0));
+        };
         let offset = mutation.get_offset();
         let origin = Some((request.id, request.modification_time));
         Ok((Some(self.append_entry(local, origin, mutation, request.deadline.time)), offset))

@@ -32,7 +32,7 @@ pub(crate) enum Continuation {
     Subscribe(Box<Subscribe>),
     Unsubscribe(Box<Unsubscribe>),
     Read(Arc<ClientRead>),
-    Map(Range<u64>, Generation),
+    Map(Box<MapObject>),
     /// From this offset, with a fragment on this shard.
     ListReferences(u64, Option<ShardId>),
     Stat,
@@ -206,12 +206,10 @@ impl Token {
             let store = &*target.store;
             let get_info = || store.get_replica_info(replica).map_err(|error| target.convert_error(error));
             match (continuation, reply) {
-                (Continuation::Map(range, generation), _) => {
+                (Continuation::Map(call), _) => {
                     let target = target.clone();
                     target.node.runtime.clone().spawn(async move {
-                        responder.respond::<MapObject>(
-                            map_data(target, replica, range, generation, uncommitted).await,
-                        )
+                        responder.respond::<MapObject>(map_data(target, replica, *call, uncommitted).await)
                     })
                 }
                 (Continuation::ListReferences(offset, shard), _) => {
@@ -258,8 +256,7 @@ fn check_generation(target: &Target, replica: ReplicaId, generation: Generation)
 async fn map_data(
     target: Arc<Target>,
     replica: ReplicaId,
-    range: Range<u64>,
-    generation: Generation,
+    MapObject { access, range, erased_since }: MapObject,
     uncommitted: Option<UncommittedState>,
 ) -> Result<MapResponse, StorageError> {
     let (checked_target, start) = (target.clone(), range.start);
@@ -273,9 +270,13 @@ async fn map_data(
             return Err(StorageError::NotReady);
         }
         let page = store.map_range(replica, range, MAX_MAPPED_RANGE_COUNT).map_err(convert_error)?;
-        check_generation(&checked_target, replica, generation).map(|()| (info.attributes.backed_range, page))
+        check_generation(&checked_target, replica, access.capability.generation)
+            .map(|()| (info.attributes.backed_range, page))
     });
-    let (backed_range, (runs, end)) = local_map.await?;
+    let (backed_range, (mut runs, end)) = local_map.await?;
+    for run in &mut runs {
+        run.is_tombstone &= erased_since.is_none_or(|sequence| run.sequence <= sequence);
+    }
     let map = complete_map(&target, replica, start..end, runs, backed_range).await?;
     Ok(match uncommitted {
         Some(state) => state.apply_to_map(start, map),

@@ -264,8 +264,7 @@ impl Service for StorageServer {
             }
             StorageRequest::MapObject(map) => {
                 let kind = check_range(&map.range, MAX_FILE_SIZE).map(|()| RequestKind::ReadData);
-                let continuation = Continuation::Map(map.range, map.access.capability.generation);
-                self.submit_client_request(map.access, kind, continuation, responder);
+                self.submit_client_request(map.access, kind, Continuation::Map(Box::new(map)), responder);
             }
             StorageRequest::StatObject(stat) => {
                 self.submit_client_request(

@@ -6,13 +6,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use stripefs_layout::{MAX_FILE_SIZE, ObjectId, Stripe};
+use stripefs_layout::{MAX_FILE_SIZE, ObjectId, Sequence};
 use stripefs_protocol::Payload;
 use stripefs_protocol::metadata::FileError;
 use stripefs_protocol::storage::{Operation, StorageError};
 
 use super::mutate::{Mutation, Outcome};
-use super::overflow::Overflow;
+use super::overflow::{Overflow, OverflowDestination, OverflowPlan};
 use super::size::Snapshot;
 use super::view::LayoutView;
 use super::{LockEpoch, OpenFile};
@@ -80,45 +80,51 @@ impl OpenFile {
             let operation = Operation::Append { minimum_offset, is_exact, unit_end, data: data.clone() };
             // The append can start as late as the unit's end.
             let overflow_range = unit_end..(unit_end + length).min(MAX_FILE_SIZE);
-            if operation.can_overflow()
-                && !self.prepare_overflow(&view, object, overflow_range, lock_epoch).await?
-            {
-                continue;
-            }
+            let plan = match operation.can_overflow() {
+                true => self.prepare_overflow(&view, object, overflow_range, lock_epoch).await?,
+                false => Some(OverflowPlan::default()),
+            };
+            let Some(plan) = plan else { continue };
             let mutation = Mutation { object, operation, capability: Some(view.capability), lock_epoch };
-            if let Some(offset) = self.apply_append(mutation, view.layout.find_stripe(object)).await? {
+            if let Some(offset) = self.apply_append(mutation, plan).await? {
                 return Ok(Some(offset));
             }
         }
     }
 
     /// Fails unless `range` can take an overflow from `origin`, since no error can withdraw a stored append.
-    /// Returns false if `view` is outdated.
+    /// Returns `None` if `view` is outdated.
     async fn prepare_overflow(
         self: &Arc<Self>,
         view: &LayoutView,
         origin: ObjectId,
         range: Range<u64>,
         lock_epoch: LockEpoch,
-    ) -> Result<bool> {
+    ) -> Result<Option<OverflowPlan>> {
         if !view.is_writable(range.clone()) {
-            return self.get_writable_view(range).await.map(|_| false);
+            return self.get_writable_view(range).await.map(|_| None);
         }
         let objects: BTreeSet<_> = view.layout.split_range(range).filter_map(|piece| piece.object).collect();
-        let check_space = |object| {
+        let check_space = |object| async move {
             let (operation, capability) = (Operation::CheckSpace, Some(view.capability));
-            self.apply_mutation(Mutation { object, operation, capability, lock_epoch })
+            let outcome = self.apply_mutation(Mutation { object, operation, capability, lock_epoch }).await?;
+            let state = outcome.get_offset().map(Sequence).zip(view.layout.find_stripe(object));
+            Ok::<_, Error>(state.map(|(sequence, stripe)| OverflowDestination { object, stripe, sequence }))
         };
-        let outcomes =
+        let destinations =
             try_join_all(objects.into_iter().filter(|object| *object != origin).map(check_space)).await?;
-        Ok(outcomes.iter().all(|outcome| matches!(outcome, Outcome::Applied { .. })))
+        let destinations: Option<Vec<_>> = destinations.into_iter().collect();
+        Ok(destinations.map(|destinations| OverflowPlan {
+            origin_stripe: view.layout.find_stripe(origin),
+            destinations,
+        }))
     }
 
     /// Applies the append `mutation` wholly or not at all. Returns its offset, or `None` if it was refused.
     pub(super) async fn apply_append(
         self: &Arc<Self>,
         mutation: Mutation,
-        origin_stripe: Option<Stripe>,
+        plan: OverflowPlan,
     ) -> Result<Option<u64>> {
         let (Operation::Append { unit_end, data, .. }, Some(capability), true) =
             (mutation.operation.clone(), mutation.capability, mutation.operation.can_overflow())
@@ -143,10 +149,8 @@ impl OpenFile {
                     };
                     let data = data.data.slice(stored_length as usize..);
                     let generation = capability.generation;
-                    let overflow = Overflow { origin, generation, offset: unit_end, data, is_appender: true };
-                    file.context
-                        .retry_without_timeout(|| file.finish_overflow(&overflow, origin_stripe))
-                        .await?;
+                    let overflow = Overflow { origin, generation, offset: unit_end, data, plan: Some(plan) };
+                    file.context.retry_without_timeout(|| file.finish_overflow(&overflow)).await?;
                 }
                 // An attempt without an answer may have been stored.
                 Err(Error::LockLost(_) | Error::Unreachable { .. }) => {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stripefs_layout::{Generation, ObjectId, Stripe, subtract_ranges};
+use stripefs_layout::{Generation, ObjectId, Sequence, Stripe, subtract_ranges};
 use stripefs_protocol::history::ObjectAttributes;
 use stripefs_protocol::metadata::{FileError, ListFreedTruncates};
 use stripefs_protocol::storage::{MapObject, Operation};
@@ -24,7 +24,23 @@ pub(super) struct Overflow {
     pub(super) generation: Generation,
     pub(super) offset: u64,
     pub(super) data: Bytes,
-    pub(super) is_appender: bool,
+    /// `None` unless this client has made the append.
+    pub(super) plan: Option<OverflowPlan>,
+}
+
+/// What an appender knew before it sent an append that can overflow.
+#[derive(Default)]
+pub(super) struct OverflowPlan {
+    pub(super) origin_stripe: Option<Stripe>,
+    pub(super) destinations: Vec<OverflowDestination>,
+}
+
+/// An object other than the origin that may own bytes of the overflow.
+pub(super) struct OverflowDestination {
+    pub(super) object: ObjectId,
+    pub(super) stripe: Stripe,
+    /// Its last mutation before the append. A hole that a later one has made must stay.
+    pub(super) sequence: Sequence,
 }
 
 impl Overflow {
@@ -60,19 +76,14 @@ impl OpenFile {
             let (view, offset) = (&snapshot.view, range.start);
             if let Some(response) = self.read_object(view, origin, range).await? {
                 let (generation, data) = (view.get_generation(), response.data.data);
-                let overflow = Overflow { origin, generation, offset, data, is_appender: false };
+                let overflow = Overflow { origin, generation, offset, data, plan: None };
                 self.write_overflow(view, &overflow, overflow.get_range()).await?;
             }
         }
     }
 
-    /// Copies the overflow of this client's append, except what a later truncate has discarded. `origin_stripe` is
-    /// the stripe of its origin.
-    pub(super) async fn finish_overflow(
-        self: &Arc<Self>,
-        overflow: &Overflow,
-        origin_stripe: Option<Stripe>,
-    ) -> Result<()> {
+    /// Copies the overflow of this client's append, except what a later truncate has discarded.
+    pub(super) async fn finish_overflow(self: &Arc<Self>, overflow: &Overflow) -> Result<()> {
         let mut view = self.get_view();
         let mut uncopied = (view.get_generation() == overflow.generation).then(|| vec![overflow.get_range()]);
         loop {
@@ -88,7 +99,7 @@ impl OpenFile {
                 }
             }
             let snapshot = self.query_snapshot().await?;
-            uncopied = self.list_uncopied_ranges(&snapshot, overflow, origin_stripe).await?;
+            uncopied = self.list_uncopied_ranges(&snapshot, overflow).await?;
             view = snapshot.view.clone();
         }
     }
@@ -99,14 +110,13 @@ impl OpenFile {
         self: &Arc<Self>,
         snapshot: &Snapshot,
         overflow @ &Overflow { origin, generation, .. }: &Overflow,
-        origin_stripe: Option<Stripe>,
     ) -> Result<Option<Vec<Range<u64>>>> {
         let mut copied_ranges = Vec::new();
         let view = &snapshot.view;
         let mut objects: Vec<_> =
             snapshot.objects.iter().map(|(object, stat)| (*object, stat.attributes.clone())).collect();
         // Only the objects that a restripe has replaced know the truncates before it.
-        if view.is_replaced(origin) {
+        if let Some(plan) = overflow.plan.as_ref().filter(|_| view.is_replaced(origin)) {
             let mut frozen_attributes = Vec::new();
             for frozen in &view.frozen_objects {
                 match self.stat_object(view, frozen.route.object).await {
@@ -123,8 +133,26 @@ impl OpenFile {
             if frozen_attributes.len() == view.frozen_objects.len() && view.get_object(origin).is_ok() {
                 copied_ranges = list_copied_ranges(&frozen_attributes);
                 copied_ranges.extend(
-                    origin_stripe.iter().flat_map(|stripe| stripe.list_owned_ranges(overflow.get_range())),
+                    plan.origin_stripe
+                        .iter()
+                        .flat_map(|stripe| stripe.list_owned_ranges(overflow.get_range())),
                 );
+                for range in subtract_ranges(overflow.get_range(), copied_ranges.clone()) {
+                    for &OverflowDestination { object, stripe, sequence } in &plan.destinations {
+                        if view.get_object(object).is_err() {
+                            continue;
+                        }
+                        let changed =
+                            match self.list_changed_ranges(view, object, range.clone(), Some(sequence)).await
+                            {
+                                Ok(Some(changed)) => changed,
+                                Ok(None) | Err(Error::ObjectFreed { .. }) => return Ok(None),
+                                Err(error) => return Err(error),
+                            };
+                        copied_ranges
+                            .extend(changed.into_iter().flat_map(|range| stripe.list_owned_ranges(range)));
+                    }
+                }
             }
             for (object, truncates) in
                 self.context.call_metadata(ListFreedTruncates { file: self.id }).await?
@@ -187,7 +215,7 @@ impl OpenFile {
                 Operation::Extend { size: hole.end }
             } else {
                 let (data, is_appender) =
-                    (slice_payload(&overflow.data, overflow.offset, &hole), overflow.is_appender);
+                    (slice_payload(&overflow.data, overflow.offset, &hole), overflow.plan.is_some());
                 Operation::CopyOverflow { offset: hole.start, data, is_appender, mapped_version }
             };
             let (capability, lock_epoch) = (Some(view.capability), self.get_lock_epoch());
@@ -195,10 +223,18 @@ impl OpenFile {
                 Ok(Outcome::Applied { .. }) => {}
                 Ok(Outcome::Refused) | Err(Error::LockLost(_)) => return Ok(false),
                 Ok(Outcome::Conflict(version)) => {
-                    let Some(found) = self.list_holes(view, object, hole.clone()).await? else {
+                    // An object that is not in the plan was created after the append.
+                    let erased_since = overflow.plan.as_ref().map(|plan| {
+                        let destination =
+                            plan.destinations.iter().find(|destination| destination.object == object);
+                        destination.map_or(Sequence(0), |destination| destination.sequence)
+                    });
+                    let Some(changed) =
+                        self.list_changed_ranges(view, object, hole.clone(), erased_since).await?
+                    else {
                         return Ok(false);
                     };
-                    holes.extend(found.into_iter().rev());
+                    holes.extend(subtract_ranges(hole, changed).into_iter().rev());
                     mapped_version = Some(version);
                 }
                 Err(error) => return Err(error),
@@ -207,16 +243,18 @@ impl OpenFile {
         Ok(true)
     }
 
-    /// Returns `None` if `view` is outdated.
-    async fn list_holes(
+    /// Returns the parts of `range` that have data or were erased after `erased_since`, or `None` if `view` is
+    /// outdated.
+    async fn list_changed_ranges(
         self: &Arc<Self>,
         view: &LayoutView,
         object: ObjectId,
         range: Range<u64>,
+        erased_since: Option<Sequence>,
     ) -> Result<Option<Vec<Range<u64>>>> {
         let (mut data_ranges, mut start) = (Vec::new(), range.start);
         while start < range.end {
-            let build_call = |access| MapObject { access, range: start..range.end };
+            let build_call = |access| MapObject { access, range: start..range.end, erased_since };
             let Some(page) = self.query_object(view, object, Lane::Control, build_call, |_| true).await?
             else {
                 return Ok(None);
@@ -224,6 +262,6 @@ impl OpenFile {
             data_ranges.extend(page.data_ranges);
             start = page.end;
         }
-        Ok(Some(subtract_ranges(range, data_ranges)))
+        Ok(Some(data_ranges))
     }
 }

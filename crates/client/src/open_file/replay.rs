@@ -4,12 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stripefs_layout::{FileId, Generation, Layout, ObjectId, Striping, Timestamp, subtract_ranges};
+use stripefs_layout::{FileId, Generation, Layout, ObjectId, Sequence, Striping, Timestamp, subtract_ranges};
 use stripefs_protocol::metadata::LayoutGrant;
 use stripefs_protocol::storage::Operation;
 use stripefs_protocol::{AccessMode, CapabilityKey, Payload};
 
 use super::mutate::Mutation;
+use super::overflow::{OverflowDestination, OverflowPlan};
 use super::punch::Punch;
 use super::write::{ObjectOperation, slice_payload};
 use super::{LockEpoch, OpenFile};
@@ -110,7 +111,13 @@ impl OpenFile {
         };
         let operation = Operation::Append { minimum_offset, is_exact, unit_end, data: data.clone() };
         let mutation = Mutation { object, operation, capability: Some(capability), lock_epoch };
-        self.apply_append(mutation, stripe).await
+        let to_destination = |record: MutationRecord| {
+            let (stripe, sequence) = (record.stripe?, Sequence(record.applied_offset?));
+            (record.kind == MutationKind::CheckSpace && record.capability.generation == capability.generation)
+                .then_some(OverflowDestination { object: record.object, stripe, sequence })
+        };
+        let destinations = list_recovered_mutations(self.id).into_iter().filter_map(to_destination).collect();
+        self.apply_append(mutation, OverflowPlan { origin_stripe: stripe, destinations }).await
     }
 
     /// Returns once the predecessor's mutation was applied or never is. An empty one with its ID makes its

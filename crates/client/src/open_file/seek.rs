@@ -100,7 +100,7 @@ impl OpenFile {
     ) -> Result<Result<Option<u64>, Outdated>> {
         let object = stripe.component.objects[stripe.index];
         while let Some(start) = stripe.find_owned_offset(range.clone()) {
-            let build_call = |access| MapObject { access, range: start..range.end };
+            let build_call = |access| MapObject { access, range: start..range.end, erased_since: None };
             let Some(page) = self.query_object(view, object, Lane::Control, build_call, |_| true).await?
             else {
                 return Ok(Err(Outdated));

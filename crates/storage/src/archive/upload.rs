@@ -72,7 +72,7 @@ impl SealedFile<'_> {
     }
 
     async fn map_object(&self, object: ObjectId, range: Range<u64>) -> Result<MapResponse, SourceFailure> {
-        self.call_primary(object, |access| MapObject { access, range }).await
+        self.call_primary(object, |access| MapObject { access, range, erased_since: None }).await
     }
 
     /// Returns the data in `range` by file offset, in ascending order.

@@ -185,3 +185,28 @@ async fn a_truncate_on_either_side_of_the_swap_discards_an_overflow() {
         assert_eq!(runs.await, [(1, UNIT), (2, 2 * UNIT), (0, 3 * UNIT)]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_appender_does_not_refill_a_hole_after_many_later_overflows() {
+    // The step before which the file is restriped.
+    for restripe_step in [None, Some(0), Some(1)] {
+        let setup = Setup::start(1).await;
+        let (writer, link) = setup.cluster.open_file().await;
+        let is_copy = |operation: &Operation| matches!(operation, Operation::CopyOverflow { .. });
+        inject_faults(&link, is_copy, vec![delay_by(20)]);
+        let other_calls = async {
+            sleep_seconds(1).await;
+            for _ in 0..20 {
+                setup.file.append_data(create_data(3, 3 * UNIT)).await.unwrap();
+            }
+            for (step, range) in [2 * UNIT..3 * UNIT, 0..UNIT].into_iter().enumerate() {
+                if restripe_step == Some(step) {
+                    setup.finish_restripe().await;
+                }
+                setup.file.punch_hole(range).await.unwrap();
+            }
+        };
+        assert_eq!(tokio::join!(writer.append_data(create_data(2, 3 * UNIT)), other_calls).0, Ok(UNIT));
+        assert_eq!(read_runs(&writer).await, [(0, UNIT), (2, UNIT), (0, UNIT), (2, UNIT), (3, 60 * UNIT)]);
+    }
+}
