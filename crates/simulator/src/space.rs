@@ -22,6 +22,9 @@ const RECORD_CELL_COUNT: Cell = 12;
 const RECORD_BYTES: u64 = RECORD_CELL_COUNT as u64 * CELL_SIZE as u64;
 /// The cells of a filler are above those of the workload, and of the other fillers.
 const CELLS_PER_FILLER: Cell = 1 << 24;
+const RECORD_COUNT_AFTER_DELETION: u64 = 4;
+const EXPANSION_STEP_BYTES: u64 = 256 * KIB;
+const MAX_EXPANSION_BYTES: u64 = 64 * MIB;
 const REPORT_DELAY: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -243,8 +246,27 @@ impl FillRound<'_, '_> {
         Ok(())
     }
 
-    /// Deletes `fillers`, after which a new file must take data without any change of the capacities.
-    /// `offered_bytes` were available before the fill; the workload's own files can leave a small pool none.
+    /// Raises each disk's capacity in small steps, until the cluster offers `required_bytes`.
+    async fn expand_disks(&self, required_bytes: u64) -> Result<(), Violation> {
+        let (cluster, client) = (self.cluster, self.administrator.client);
+        cluster.recorder.count_event("space", format_args!("Expansion"));
+        for _ in 0..MAX_EXPANSION_BYTES / EXPANSION_STEP_BYTES {
+            for disk in cluster.machines.lock().iter().flat_map(|machine| &machine.disks) {
+                disk.store.set_capacity(disk.get_usage().capacity_bytes + EXPANSION_STEP_BYTES);
+            }
+            cluster.executor.sleep(REPORT_DELAY).await;
+            if client.get_capacity().await.map_err(convert_error)?.available_bytes >= required_bytes {
+                return Ok(());
+            }
+        }
+        Err(Violation::FullAfterDeletion(format!(
+            "{required_bytes} bytes are not offered after each disk grew by {MAX_EXPANSION_BYTES} bytes"
+        )))
+    }
+
+    /// Deletes `fillers`, after which a new file must take [`RECORD_COUNT_AFTER_DELETION`] records. Those within
+    /// `offered_bytes`, which were available before the fill, must fit without any change of the capacities. The
+    /// workload's own files can leave a small pool less, and the rest must then fit as soon as it is offered.
     async fn check_deletion(&self, fillers: Vec<Filler>, offered_bytes: u64) -> Result<(), Violation> {
         let (cluster, client) = (self.cluster, self.administrator.client);
         let next_index = fillers.len() as u32;
@@ -256,7 +278,10 @@ impl FillRound<'_, '_> {
             cluster.executor.sleep(POLL_INTERVAL).await;
         }
         let filler = Filler::create(client, cluster.get_random(), next_index).await.map_err(convert_error)?;
-        for _ in 0..(offered_bytes / RECORD_BYTES).min(4) {
+        for record_index in 0..RECORD_COUNT_AFTER_DELETION {
+            if record_index == offered_bytes / RECORD_BYTES {
+                self.expand_disks((RECORD_COUNT_AFTER_DELETION - record_index) * RECORD_BYTES).await?;
+            }
             filler
                 .append_record()
                 .await
