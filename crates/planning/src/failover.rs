@@ -38,6 +38,7 @@ pub struct FailoverPlanner<'a> {
 }
 
 /// The copies of the next write set while they are being chosen.
+#[derive(Clone)]
 struct Draft<'a> {
     object: &'a ObjectRecord,
     failures: &'a ObjectFailures,
@@ -298,16 +299,18 @@ impl FailoverPlanner<'_> {
             !cluster.get_pool(target).space.is_at_limit()
                 || (cluster.is_same_pool(target, unfit.target) && !is_over_limit(unfit))
         };
-        // Writes wait for a full member, so a draining server or a link that failed earlier is a last resort. A full
-        // replacement takes only new writes until its repair, so any free space is better than its own.
+        // Writes fail beside a full member, so a draining server, a link that failed earlier and then a slow disk are
+        // last resorts. A full replacement takes only new writes until its repair, so any free space is better than its own.
         let is_full_replacement = unfit.is_replacement && !cluster.get_space(unfit.target).has_room(0);
         let attempts = [(failures.stored_bytes, false), (failures.stored_bytes, true)].into_iter();
-        let target = attempts
-            .chain(is_full_replacement.then_some((0, false)))
-            .filter(|_| has_survivor)
-            .find_map(|(required_bytes, is_last_resort)| {
+        let attempts = attempts.chain(is_full_replacement.then_some((0, false))).filter(|_| has_survivor);
+        let mut find_target = |draft: &Draft| {
+            attempts.clone().find_map(|(required_bytes, is_last_resort)| {
                 self.choose_replacement(draft, &peers, required_bytes, is_last_resort, is_allowed)
-            });
+            })
+        };
+        let target = find_target(draft)
+            .or_else(|| find_target(&Draft { includes_slow_targets: true, ..draft.clone() }));
         match target {
             Some(target) => {
                 draft.replacements.push(target);

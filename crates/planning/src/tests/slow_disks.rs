@@ -74,3 +74,17 @@ fn a_slow_disk_stays_in_a_write_set_whose_other_copy_fails() {
     assert_eq!(fixture.list_member_targets()[0], targets[1]);
     assert_eq!(fixture.plan_reconfiguration(&ObjectFailures::default()), None);
 }
+
+#[test]
+fn a_slow_disk_replaces_a_full_member_only_if_no_other_can() {
+    for (server_count, expects_use) in [(3, true), (4, false)] {
+        let mut fixture = Fixture::with_file(server_count, 1);
+        let members = fixture.list_member_targets();
+        let slow = *fixture.cluster.targets.keys().find(|target| !members.contains(target)).unwrap();
+        report_speeds(&mut fixture, &[slow], [SLOW, FAST]);
+        let unfit = vec![fixture.get_object().get_primary().id];
+        fixture.reconfigure_object(&ObjectFailures { unfit, ..ObjectFailures::default() });
+        assert!(!fixture.list_member_targets().contains(&members[0]));
+        assert_eq!(fixture.list_member_targets().contains(&slow), expects_use);
+    }
+}
