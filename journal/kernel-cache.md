@@ -47,6 +47,20 @@ read between the invalidation and the raise lost the new bytes. Both tests in `m
 Old bytes after a returned punch had another cause. A running truncate had emptied the file, so the punch changed and recalled nothing.
 It now recalls the part of its range that lies past the end.
 
+### The kernel zeroes the page after a refresh
+
+`sendfile` beside four extending threads still ended with zeros in 1 of 96 runs. A reply that changes the size sets it
+(`fuse/inode.c:362`), waits for the last page's lock (`mm/truncate.c:376`), and then zeroes that page after the size that it had set
+(`truncate.c:245`). The read that ends an inflation holds that lock, and fetches its data afterwards. So the kernel erased the writes that
+had committed in between, whose own invalidations had gone around the parked read. Now the mount drops the page when such a call returns,
+and no size rises before that (`truncation.rs`).
+
+| Attempt | Outcome |
+|---|---|
+| The earlier guess: the caller is preempted between taking the page and reading the size | About 1,000 forced preemptions gave no zeros. The test machine runs with `preempt=none`. |
+| Hold one write back with a paused mount, and release it when the size falls | No zeros in 120 rounds. The window is about 5 ms. |
+| Twelve processes that each end inflations under four writers, at a load of 160 | Zeros in 12 of 1,508 rounds without the fix, and in none of 1,552 with it in the same run, or of 4,457 later |
+
 ## The inflated size stays for concurrent writers
 
 A true size would make each extending write of a checkpoint wait for all other mounts, and the kernel would serialize a mount's
@@ -108,11 +122,11 @@ that its own user could run, except `ETXTBSY`.
 | Case | Source | Effect |
 |---|---|---|
 | The position after an append that races with another mount's, or meets an inflated size | `read_write.c:1778` takes it from the cached size, and the reply has only a length. | A wrong position. The data is at the end. |
-| `AT_STATX_DONT_SYNC` and `FIONREAD` while the size is inflated | `dir.c:1325` and the generic `ioctl` send no request. | A wrong size |
+| `AT_STATX_DONT_SYNC` and `FIONREAD` while the size is inflated | `dir.c:1325` and `1346`, and `fs/ioctl.c:862`, return `i_size` with no request that could fail. `file.c:1357` and `1386` compare writes with the same field, and `file.c:3081` ends an asynchronous read at it, so a mount without a lease would return a false end of file. | A wrong size. `FIONREAD` is negative below 2 GiB, and `statx(2)` calls the other "approximate". No data is affected. |
 | `RWF_APPEND` and `RWF_NOAPPEND` without `/proc` | `file.c:1103` sends the descriptor's flags only. | A conditional append, or an error |
 | The truncate after a failed asynchronous write | `file.c:3153` sends the fields of `ftruncate`. | Refused unless it changes nothing |
 | A store before its write-back | `file.c:2591` sends no request. | Invisible to other mounts until then |
-| Zeros at the end of a `sendfile` during an extending write | `filemap.c:2943` reads the size after it has taken the page, which may have been dropped since. | A stress test failed 5 of 84 runs, and 1 of 96 once the raise dropped its own invalid page (load over 100). The cause of the rest is inferred from the source. |
+| Zeros at the end of a `sendfile` whose caller the kernel preempts for a whole extending write | `filemap.c:2938` takes the page without its lock, and `2950` reads the size. A direct write drops that page before its request (`fuse_direct_io`), and `NOTIFY_STORE` raises the size before it copies, so the mount cannot fill the page first. | From the source only. It needs full preemption. The stored data is intact, and `O_DIRECT` avoids it (`splice.c:989`). |
 | `ETXTBSY` | `open.c:881` counts writers in the local inode. | Local to a mount. A cluster-wide lock was not built. |
 
 Not solved: if two mounts truncate a file at once while both have dirty mapped pages of it, each invalidation waits for a write-back

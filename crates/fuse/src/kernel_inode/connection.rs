@@ -42,6 +42,8 @@ struct StoreMessage {
 /// What the `LOOKUP` of a secret name resolves to.
 #[derive(Clone)]
 pub(super) struct OwnCall {
+    /// It is 0 unless the call belongs to a refresh.
+    pub(super) id: u64,
     pub(super) inode: Weak<KernelInode>,
     pub(super) attributes: Attributes,
     /// The kernel should apply `attributes` while this is alive. A call can outlast its refresh.

@@ -4,8 +4,8 @@
 //! `copy_file_range` use the size, all without a request. So when a change returns on any mount, this kernel holds no
 //! older page and no older size: the mount has a lease on them, and updates the kernel before it answers a recall.
 //!
-//! `state` decides what to do, `updates`, `growth` and `pages` do it through `connection`, and this module is the interface of
-//! the requests. `users` has the one exception, the inflated size of a file that concurrent writers extend.
+//! `state` decides what to do, `updates`, `growth`, `truncation` and `pages` do it through `connection`, and this module is
+//! the interface of the requests. `users` has the one exception, the inflated size of a file that concurrent writers extend.
 
 mod connection;
 mod growth;
@@ -13,6 +13,7 @@ mod page_copies;
 mod pages;
 mod state;
 mod table;
+mod truncation;
 mod updates;
 mod users;
 
@@ -305,7 +306,11 @@ impl LockedRequest {
     pub(crate) async fn complete_change(&self, range: Range<u64>, extends: bool) {
         let end = if extends { range.end } else { 0 };
         self.inode.prepare_extension(end).await;
-        self.inode.change_state(|state| state.record_allocation(end, self.start_version, Instant::now()));
+        self.inode
+            .run_after_truncations(end, |state| {
+                state.record_allocation(end, self.start_version, Instant::now())
+            })
+            .await;
         // No update of the size ends before this request. After the reply, the kernel drops or zeroes `range` itself.
         self.inode.run_unless_size_is_unknown(self.inode.invalidate_pages(range)).await;
     }
@@ -366,7 +371,8 @@ impl PendingWrite<'_> {
         // The kernel drops only the pages at its own offset, and before Linux 6.12 only before the write.
         inode.invalidate_pages(range.clone()).await;
         inode.prepare_extension(range.end).await;
-        if let Some(size) = inode.change_state(|state| state.prepare_write_reply(id?))
+        if let Some(size) =
+            inode.run_after_truncations(range.end, |state| state.prepare_write_reply(id?)).await
             && let Err(error) = inode.send_size(size).await
         {
             tracing::warn!(file = %inode.file, size, "cannot raise the kernel's size: {error}");

@@ -19,7 +19,7 @@ const MEMORY_DIVISOR: usize = 8;
 const EVICTION_PAGE_COUNT: usize = 4096;
 /// Bounds a read's wait for the size. A size change that has its reply keeps the kernel from applying a size, and
 /// may itself be waiting for the page.
-const PARK_TIMEOUT: Duration = Duration::from_millis(500);
+pub(super) const PARK_TIMEOUT: Duration = Duration::from_millis(500);
 const SIZE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Well below the time for which other mounts wait past the end of a lease.
 const LOST_LEASE_TIMEOUT: Duration = Duration::from_millis(250);

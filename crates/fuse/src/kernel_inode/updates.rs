@@ -130,6 +130,7 @@ impl KernelInode {
     }
 
     async fn raise_size(self: &Arc<Self>, old_size: u64, size: u64) -> Result<()> {
+        self.run_after_truncations(size, |_| ()).await;
         let Some(growth) = self.begin_growth(old_size).await else { return Ok(()) };
         let mut notification = Box::pin(self.send_size(size));
         let Some(result) = self.run_unless_size_is_unknown(growth.run_raise(size, &mut notification)).await
@@ -162,10 +163,12 @@ impl KernelInode {
 
     async fn refresh_attributes(self: &Arc<Self>) -> Result<()> {
         let attributes = self.query_attributes().await?;
+        self.run_after_truncations(attributes.size, |_| ()).await;
         let old_size = self.state.lock().get_min_size().filter(|size| *size < attributes.size);
         let _growth = OptionFuture::from(old_size.map(|size| self.begin_growth(size))).await;
         let refresh = Arc::new(());
         let call = OwnCall {
+            id: 0,
             inode: Arc::downgrade(self),
             attributes: attributes.clone(),
             refresh: Arc::downgrade(&refresh),
@@ -175,7 +178,7 @@ impl KernelInode {
         let mut calls = FuturesUnordered::new();
         while self.state.lock().get_refresh_size(attributes.size).is_some() {
             if calls.len() < MAX_REFRESH_CALL_COUNT {
-                calls.push(self.context.connection.query_cached_status(call.clone()));
+                calls.push(self.start_refresh_call(call.clone()));
             }
             match timeout(REFRESH_CALL_TIMEOUT, calls.next()).await {
                 Ok(Some(Ok(status))) => {
@@ -204,7 +207,7 @@ impl KernelInode {
             Some(attributes) => attributes,
             None => self.query_attributes().await?,
         };
-        Ok(OwnCall { inode: Arc::downgrade(self), attributes, refresh: Weak::new() })
+        Ok(OwnCall { id: 0, inode: Arc::downgrade(self), attributes, refresh: Weak::new() })
     }
 
     async fn inflate_size(self: &Arc<Self>) -> Result<()> {
@@ -283,10 +286,13 @@ impl KernelInode {
 impl Connection {
     /// Returns the reply to the `LOOKUP` of `name` in the secret directory.
     pub(crate) fn resolve_own_name(&self, name: &[u8]) -> Option<Attributes> {
-        let OwnCall { inode, mut attributes, refresh } = self.find_own_call(name)?;
+        let OwnCall { id, inode, mut attributes, refresh } = self.find_own_call(name)?;
         let size = inode.upgrade().and_then(|inode| {
             let mut state = inode.state.lock();
-            refresh.upgrade().and_then(|_| state.get_refresh_size(attributes.size))
+            refresh
+                .upgrade()
+                .and_then(|_| state.get_refresh_size(attributes.size))
+                .inspect(|size| state.begin_truncation(id, *size))
         });
         match size {
             Some(size) => attributes.size = size,

@@ -146,11 +146,18 @@ fn inflated_size_is_invisible_to_appenders_and_mappings() {
 
 /// Runs `probe` while four threads write ascending records. It gets a lower bound of the size.
 fn probe_during_extension(file: &File, probe: impl FnOnce(&dyn Fn() -> u64)) {
+    probe_during_extension_to(file, u64::MAX, probe);
+}
+
+/// The threads write no record past `max_offset`.
+fn probe_during_extension_to(file: &File, max_offset: u64, probe: impl FnOnce(&dyn Fn() -> u64)) {
     let (next_offset, written_end, is_stopped) =
         (AtomicU64::new(0), AtomicU64::new(0), AtomicBool::new(false));
     let extend_file = || {
-        while !is_stopped.load(Ordering::SeqCst) {
-            let offset = next_offset.fetch_add(100, Ordering::SeqCst);
+        while !is_stopped.load(Ordering::SeqCst)
+            && let offset = next_offset.fetch_add(100, Ordering::SeqCst)
+            && offset <= max_offset
+        {
             file.write_all_at(&[1; 50], offset).unwrap();
             written_end.fetch_max(offset + 50, Ordering::SeqCst);
         }
@@ -223,18 +230,46 @@ fn sendfile_returns_only_written_bytes_while_threads_extend_the_last_pages() {
     for round in 0..15 {
         let file = open_file(&directory.get_path(0, &round.to_string()));
         let mut copy = Vec::new();
-        // `sendfile` can follow the writers without ever reaching the end.
-        const MAX_LENGTH: usize = 64 << 10;
         let mut size = 0;
-        probe_during_extension(&file, |_| {
-            copy = read_with_sendfile(&file, 0, MAX_LENGTH);
+        // `sendfile` can follow the writers, so they stop before its length does.
+        probe_during_extension_to(&file, MIB as u64 / 16, |_| {
+            copy = read_with_sendfile(&file, 0, MIB);
             size = file.metadata().unwrap().len();
         });
         assert!(copy.len() as u64 <= size, "round {round}: {} bytes of {size}", copy.len());
         // A record that is still in flight is a hole, but a file always ends with a record.
-        let last_byte = copy.last().filter(|_| copy.len() < MAX_LENGTH);
-        assert_eq!(last_byte.filter(|byte| **byte != 1), None, "round {round}: {} bytes", copy.len());
+        assert_eq!(copy.last().filter(|byte| **byte != 1), None, "round {round}: {} bytes", copy.len());
     }
+}
+
+/// The kernel zeroes the last page after a lowered size only when the read that waits for that size unlocks it.
+#[test]
+fn last_page_keeps_the_writes_that_commit_while_the_inflation_ends() {
+    let directory = SharedDirectory::create();
+    let run_round = |name: String| {
+        let file = open_file(&directory.get_path(0, &name));
+        let _second_writer =
+            thread::scope(|scope| scope.spawn(|| open_file(&directory.get_path(0, &name))).join().unwrap());
+        wait_until("the size is inflated", || is_inflated(&file));
+        let next_offset = AtomicU64::new(0);
+        let write_record =
+            || file.write_all_at(&[1; 50], next_offset.fetch_add(100, Ordering::SeqCst)).unwrap();
+        let extend_file = || {
+            while is_inflated(&file) {
+                write_record();
+            }
+            (0..2).for_each(|_| write_record());
+        };
+        thread::scope(|scope| {
+            let writers = [(); 4].map(|()| scope.spawn(extend_file));
+            wait_until("a write has returned", || next_offset.load(Ordering::SeqCst) > 400);
+            while !writers.iter().all(|writer| writer.is_finished()) {
+                let copy = read_with_sendfile(&file, 0, 64 * MIB);
+                assert_eq!(copy.last().filter(|byte| **byte != 1), None, "file {name}: {} bytes", copy.len());
+            }
+        });
+    };
+    run_in_parallel(12, |index| (0..40).for_each(|round| run_round(format!("{index}-{round}"))));
 }
 
 #[test]

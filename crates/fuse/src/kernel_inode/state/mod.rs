@@ -6,6 +6,7 @@
 //! - The kernel discards the reply to `GETATTR` or `LOOKUP` if the inode changed during the request, or if a size
 //!   change (`truncate`, `fallocate`, `copy_file_range`) is running. `stat` reports the reply even then, except that
 //!   Linux 7.3 reports the cached size during a size change.
+//! - A reply that changes the size zeroes the last page after that size, once that page is unlocked.
 //! - The reply to `SETATTR` or `LINK` is *forced*: it always replaces the size.
 //! - An asynchronous write that is within the size at its submission outlives its lock, and never raises the size.
 //! - The caller's thread applies a reply when it wakes, and then releases the inode lock. So only a later request
@@ -80,7 +81,7 @@ pub(crate) enum LockHolder {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum ReplyCondition {
     None,
-    /// Make the kernel discard the reply, which would replace the inflated size.
+    /// Make the kernel discard the reply, which would replace the inflated size, or zero the bytes of a later write.
     Displace,
     /// The reply reveals a change that the kernel lacks. Wait for this version, and then displace the reply.
     Update(Version),
@@ -141,6 +142,8 @@ pub(super) struct CacheState {
     /// The kernel caches the probe of `fallocate` and `copy_file_range` until it applies attributes.
     is_probe_cached: bool,
     needs_lock: bool,
+    /// The ID and the size of each call of a refresh that has its reply, and may yet zero the pages after that size.
+    truncations: Vec<(u64, u64)>,
 }
 
 impl CacheState {
@@ -170,6 +173,7 @@ impl CacheState {
             probes: None,
             is_probe_cached: false,
             needs_lock: false,
+            truncations: Vec::new(),
         }
     }
 
@@ -349,6 +353,9 @@ impl CacheState {
             ReplyCondition::Displace
         } else if !self.has_size(size) {
             ReplyCondition::Update(self.request_update())
+        } else if self.unapplied_reply.is_some() {
+            // The kernel may still have the previous size.
+            ReplyCondition::Displace
         } else {
             ReplyCondition::None
         }
@@ -357,6 +364,22 @@ impl CacheState {
     /// Returns the version to wait for, if a read that ends at `end` reveals an extension that the kernel lacks.
     pub(super) fn prepare_read_reply(&mut self, end: u64) -> Option<Version> {
         (end > self.size.min && !self.is_inflated).then(|| self.request_update())
+    }
+
+    pub(super) fn begin_truncation(&mut self, call_id: u64, size: u64) {
+        self.truncations.push((call_id, size));
+    }
+
+    pub(super) fn find_truncation(&self, call_id: u64) -> Option<u64> {
+        self.truncations.iter().filter(|(id, _)| *id == call_id).map(|(_, size)| *size).min()
+    }
+
+    pub(super) fn end_truncation(&mut self, call_id: u64) {
+        self.truncations.retain(|(id, _)| *id != call_id);
+    }
+
+    pub(super) fn has_truncation_before(&self, end: u64) -> bool {
+        self.truncations.iter().any(|(_, size)| *size < end)
     }
 
     /// Records the reply to `CREATE`, which is forced. Another name or thread may have opened the file before.
