@@ -9,6 +9,7 @@ use stripefs_layout::{ClientId, Epoch, Generation, Sequence, Timestamp, Version}
 use crate::Payload;
 use crate::coding::Content;
 use crate::object::GenerationChange;
+pub use crate::placeholder::Placeholder;
 
 /// A replica that misses more epochs with writes than this cannot validate its tail, and copies it again.
 const MAX_EPOCH_START_COUNT: usize = 64;
@@ -75,6 +76,7 @@ pub enum Mutation<D = Content> {
     AdvanceFill {
         end: u64,
     },
+    Placeholder(Placeholder),
 }
 
 /// What a mutation does to the bytes of an object.
@@ -99,7 +101,7 @@ impl<D: Data> Mutation<D> {
             | Self::Append { offset, data, .. }
             | Self::CopyOverflow { offset, data } => Some(Effect::Store { offset: *offset, data }),
             Self::Punch { range } => Some(Effect::Erase(range.clone())),
-            Self::Extend { .. } | Self::AdvanceFill { .. } => None,
+            Self::Extend { .. } | Self::AdvanceFill { .. } | Self::Placeholder(_) => None,
             Self::ChangeGeneration(change) => {
                 change.truncate_offset.map(|offset| Effect::Erase(offset..u64::MAX))
             }
@@ -108,7 +110,10 @@ impl<D: Data> Mutation<D> {
 
     /// Returns where the effect starts, or 0 without one.
     pub fn get_offset(&self) -> u64 {
-        self.get_effect().map_or(0, |effect| effect.get_range().start)
+        match self {
+            Self::Placeholder(placeholder) => placeholder.get_mutation().get_offset(),
+            _ => self.get_effect().map_or(0, |effect| effect.get_range().start),
+        }
     }
 
     pub fn get_data(&self) -> Option<&D> {
@@ -144,6 +149,7 @@ impl<D> Entry<D> {
             Mutation::Fill { offset, data } => Mutation::Fill { offset, data: convert(data)? },
             Mutation::AdvanceFill { end } => Mutation::AdvanceFill { end },
             Mutation::ChangeGeneration(change) => Mutation::ChangeGeneration(change),
+            Mutation::Placeholder(placeholder) => Mutation::Placeholder(placeholder),
         };
         let Self { version, write_id, modification_time, .. } = self;
         Ok(Entry { version, write_id, modification_time, mutation })
@@ -202,8 +208,14 @@ pub struct ObjectAttributes {
 
 impl ObjectAttributes {
     pub fn apply_entry<D: Data>(&mut self, entry: &Entry<D>) {
-        let end = entry.mutation.get_effect().map_or(0, |effect| effect.get_range().end);
-        match &entry.mutation {
+        self.apply_mutation(&entry.mutation);
+        self.modification_time = self.modification_time.max(entry.modification_time);
+    }
+
+    fn apply_mutation<D: Data>(&mut self, mutation: &Mutation<D>) {
+        let end = mutation.get_effect().map_or(0, |effect| effect.get_range().end);
+        match mutation {
+            Mutation::Placeholder(placeholder) => self.apply_mutation(&placeholder.get_mutation()),
             Mutation::Write { .. } => self.size = self.size.max(end),
             Mutation::Append { unit_end, .. } => {
                 self.size = self.size.max(end.min(*unit_end));
@@ -229,7 +241,6 @@ impl ObjectAttributes {
                 self.modification_time.take_if(|_| change.clears_modification_time);
             }
         }
-        self.modification_time = self.modification_time.max(entry.modification_time);
     }
 
     /// Returns the offset from which truncates after `generation` have discarded bytes, or `u64::MAX`. It is

@@ -19,6 +19,7 @@ pub mod object;
 pub mod page_lease;
 mod payload;
 pub mod peer;
+mod placeholder;
 pub mod storage;
 pub mod timing;
 mod version_set;

@@ -1,7 +1,7 @@
 //! The first step of a new primary: fence the earlier epochs and select the newest history.
 
 use stripefs_layout::{Epoch, Sequence};
-use stripefs_protocol::history::{CommittedPrefix, Entry};
+use stripefs_protocol::history::{CommittedPrefix, Entry, Mutation, Placeholder};
 use stripefs_protocol::object::{DiskTrust, Member, ObjectConfiguration, PriorWriteSet, ReplicaLocation};
 use stripefs_protocol::peer::{Activation, HistoryPosition, PrimaryMessage, Refusal, ReplicaSummary};
 
@@ -9,6 +9,7 @@ use crate::SILENCE_TICKS;
 use crate::local::LocalReplica;
 use crate::member::includes_commits;
 use crate::progress::MemberFailure;
+use crate::state::is_placeholder;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Participant {
@@ -23,7 +24,15 @@ impl Participant {
 }
 
 fn is_damaged(entry: &Entry) -> bool {
-    entry.mutation.get_data().is_some_and(|data| data.is_damaged())
+    is_placeholder(entry) || entry.mutation.get_data().is_some_and(|data| data.is_damaged())
+}
+
+/// A member that stored damaged data would count as a copy of it, and the only intact copy could be deleted.
+fn replace_damaged_data(entry: &Entry) -> Entry {
+    match Placeholder::from_mutation(&entry.mutation).filter(|_| is_damaged(entry)) {
+        Some(placeholder) => Entry { mutation: Mutation::Placeholder(placeholder), ..*entry },
+        None => entry.clone(),
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -234,7 +243,7 @@ impl Fencing {
                 epoch_starts: history.epoch_starts.clone(),
                 committed: committed.clone(),
                 retained,
-                entries: entries.map(|entry| self.find_best_copy(entry).clone()).collect(),
+                entries: entries.map(|entry| replace_damaged_data(self.find_best_copy(entry))).collect(),
             }
         };
         Selection::Selected(members.into_iter().map(create_activation).collect())

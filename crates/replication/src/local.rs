@@ -92,6 +92,10 @@ impl<T> LocalReplica<T> {
         self.state.apply_record(Record::Commit(last), |extent| extents.push(extent));
         let mut versions = VersionSet::default();
         versions.insert_range(first..last.get_next());
+        if !self.state.covered.contains_prefix(last) {
+            // Omits the placeholders.
+            versions = versions.compute_difference(&versions.compute_difference(&self.state.covered));
+        }
         self.outputs.push_back(Output::Commit { last, versions, extents });
     }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use stripefs_layout::{Epoch, Sequence};
 use stripefs_protocol::VersionSet;
 use stripefs_protocol::coding::Content;
-use stripefs_protocol::history::{CommittedPrefix, Data, Entry, EpochStarts, Extent, ObjectState};
+use stripefs_protocol::history::{CommittedPrefix, Data, Entry, EpochStarts, Extent, Mutation, ObjectState};
 use stripefs_protocol::object::{Member, ObjectIdentity};
 use stripefs_protocol::peer::{Activation, HistoryPosition};
 
@@ -50,6 +50,10 @@ pub struct ReplicaState<D = Content> {
     pub covered: VersionSet,
 }
 
+pub(crate) fn is_placeholder<D>(entry: &Entry<D>) -> bool {
+    matches!(entry.mutation, Mutation::Placeholder(_))
+}
+
 impl<D> ReplicaState<D> {
     pub fn new(identity: ObjectIdentity) -> Self {
         Self {
@@ -76,9 +80,14 @@ impl<D> ReplicaState<D> {
         CommittedPrefix { last: self.committed.sequence, epoch_starts: self.epoch_starts.clone() }
     }
 
-    /// Returns whether the replica holds all data that it knows to be committed.
+    /// Returns whether the replica holds all data that it knows to be committed, and still will after its tail commits.
     pub fn is_complete(&self) -> bool {
+        // Only an activation adds placeholders.
+        let inherited = self.tail.iter().take_while(|entry| entry.version.epoch < self.activated_epoch);
         self.covered.contains_prefix(self.committed.sequence)
+            && inherited
+                .filter(|entry| is_placeholder(entry))
+                .all(|entry| self.covered.contains(entry.version.sequence))
     }
 
     /// Converts between data in memory and its location on disk.
@@ -126,8 +135,12 @@ impl<D: Data + Clone> ReplicaState<D> {
     }
 
     fn commit_tail(&mut self, last: Sequence, store_extent: &mut impl FnMut(Extent<D>)) {
-        let first = self.committed.sequence.get_next();
+        let mut first = self.committed.sequence.get_next();
         while let Some(entry) = self.tail.pop_front_if(|entry| entry.version.sequence <= last) {
+            if is_placeholder(&entry) {
+                self.covered.insert_range(first..entry.version.sequence);
+                first = entry.version.sequence.get_next();
+            }
             self.committed.apply_entry(&entry);
             entry.get_extent().into_iter().for_each(&mut *store_extent);
         }

@@ -35,8 +35,9 @@ fn create_replica(index: usize, tail: Option<&[Payload]>) -> Replica<()> {
     )
 }
 
-/// Activates epoch 2 on the two members of epoch 1 and a new replica. Returns the data that the new one gets.
-fn activate_epoch(tails: [&[Payload]; 2]) -> Vec<Payload> {
+/// Activates epoch 2 on the two members of epoch 1 and a new replica. Returns the data that the new one gets,
+/// with `None` for a placeholder.
+fn activate_epoch(tails: [&[Payload]; 2]) -> Vec<Option<Payload>> {
     let mut replicas =
         [create_replica(0, Some(tails[0])), create_replica(1, Some(tails[1])), create_replica(2, None)];
     let configuration = ObjectConfiguration {
@@ -75,7 +76,7 @@ fn activate_epoch(tails: [&[Payload]; 2]) -> Vec<Payload> {
                         activation
                             .entries
                             .iter()
-                            .filter_map(|entry| entry.mutation.get_data()?.get_payload().cloned()),
+                            .map(|entry| entry.mutation.get_data()?.get_payload().cloned()),
                     );
                 }
                 replicas[index].handle_durable(conditions);
@@ -90,6 +91,14 @@ fn activate_epoch(tails: [&[Payload]; 2]) -> Vec<Payload> {
             (Epoch(2), Sequence(received.len() as u64))
         );
     }
+    let state = replicas[2].get_state();
+    assert_eq!(state.is_complete(), received.iter().all(Option::is_some));
+    let mut state = state.clone();
+    state.apply_record(Record::Commit(state.get_last_sequence()), drop);
+    assert_eq!(state.committed, replicas[0].get_state().committed);
+    for (data, sequence) in received.iter().zip(1..) {
+        assert_eq!(state.covered.contains(Sequence(sequence)), data.is_some());
+    }
     received
 }
 
@@ -101,20 +110,21 @@ fn create_payloads() -> [Payload; 3] {
 fn each_damaged_entry_is_taken_from_a_tail_that_has_it_intact() {
     let [first, second, damaged] = create_payloads();
     let received = activate_epoch([&[damaged.clone(), second.clone()], &[first.clone(), damaged]]);
-    assert_eq!(received, [first, second]);
+    assert_eq!(received, [first, second].map(Some));
 }
 
 #[test]
 fn a_damaged_entry_that_a_member_never_stored_is_dropped() {
     let [first, second, damaged] = create_payloads();
     let (longer, shorter) = ([first.clone(), damaged, second], [first]);
-    assert_eq!(activate_epoch([&longer, &shorter]), shorter);
-    assert_eq!(activate_epoch([&shorter, &longer]), shorter);
+    assert_eq!(activate_epoch([&longer, &shorter]), shorter.clone().map(Some));
+    assert_eq!(activate_epoch([&shorter, &longer]), shorter.clone().map(Some));
 }
 
 #[test]
-fn a_damaged_entry_that_may_have_been_acknowledged_is_kept_as_damaged() {
+fn a_damaged_entry_that_may_have_been_acknowledged_leaves_a_new_member_incomplete() {
     let [_, second, damaged] = create_payloads();
-    let tail = [damaged, second];
-    assert_eq!(activate_epoch([&tail, &tail]), tail);
+    let tail = [damaged, second.clone()];
+    assert_eq!(activate_epoch([&tail, &tail]), [None, Some(second)]);
+    assert_eq!(activate_epoch([&tail[..1], &tail[..1]]), [None]);
 }

@@ -56,9 +56,10 @@ async fn copy_from_members(
                 .await
             {
                 Err(StoreError::Corrupt { .. }) => {}
-                result => {
+                Err(error) => return Err(target.convert_error(error)),
+                Ok(_) => {
                     tracing::info!(%replica, ?range, source = %source.replica, "repaired corrupt bytes");
-                    return result.map(drop).map_err(|error| target.convert_error(error));
+                    return Ok(());
                 }
             }
             is_any_unreachable |= matches!(result, Err(StorageError::MemberUnreachable(_)));

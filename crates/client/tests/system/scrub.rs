@@ -103,3 +103,31 @@ async fn a_failed_repair_is_seen_by_fsck_and_the_stop_check_until_a_retry_succee
     assert_eq!(list_findings().await, (vec![], vec![]));
     assert_eq!(disk.read_range(primary.location.replica, 0..UNIT).unwrap().data.data, create_data(1, UNIT));
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_only_intact_copy_of_a_tail_entry_is_kept_while_its_server_is_down() {
+    let cluster = Cluster::start_with(MetadataOptions::default(), |_, options| {
+        options.idle_timeout = Duration::from_millis(200)
+    })
+    .await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let file = open_striped(&client, 1).await;
+    file.write_at(0, create_data(1, UNIT)).await.unwrap();
+    let [primary, backup] = get_replicas(&client, &file).await;
+    file.write_at(UNIT, create_data(2, UNIT)).await.unwrap();
+    let connect_primary = cluster.disconnect_server(primary.location.address);
+    let (disk, replica) = (&cluster.disks[backup.server.0 as usize], backup.location.replica);
+    disk.corrupt_range(replica, UNIT..UNIT + 1);
+    assert_eq!(disk.load_replica(replica).unwrap().tail.len(), 1);
+    sleep_seconds(5).await;
+
+    // The second read follows the repair delay, after which the replacement copies all that it can.
+    for _ in 0..2 {
+        let error = file.read_at(UNIT, 1).await.unwrap_err();
+        assert!(error.is_retryable(), "{error}");
+        sleep_seconds(400).await;
+    }
+    connect_primary();
+    sleep_seconds(120).await;
+    assert_eq!(read_runs(&file).await, [(1, UNIT), (2, UNIT)]);
+}
