@@ -27,6 +27,18 @@ Only the first design was built. The others were rejected on paper.
 A leader gives out no position until it is verified. Otherwise a server that had been down since before the backup would
 learn a position of the false timeline, and then refute the newest metadata when that is put back.
 
+### The last second
+
+A position takes up to 0.75 s to reach a label. A rollback within that time could lose a truncate or a swap that objects had
+committed, and reuse the replica IDs on servers that had not reported.
+
+| Design | Result |
+|---|---|
+| Epochs as evidence, and an epoch for each generation | Chosen. It adds no message or row, and one label write for each batch of deletions. |
+| Each leader skips IDs, and records the ranges | Chosen. The count is random, because a rollback can also lose a leader's start. IDs get longer after the first change of leader. |
+| Clients show their last answered request | Rejected on paper. Unless every reply is signed, any client could suspend the cluster for good. |
+| Answer a change once a label has it | Rejected on paper. It is exact, but adds a round trip and two flushes to each call. |
+
 ## A rollback within one heartbeat
 
 A crashed disk and one that was rolled back by 100 ms show the same kind of state, so nothing on the disk can decide.
@@ -40,6 +52,9 @@ A crashed disk and one that was rolled back by 100 ms show the same kind of stat
 | Keep the counter on tmpfs | Chosen too. Without it, killing all servers and starting all but one would block every open file. |
 
 The price: after a reboot, an object that was being written waits while its other copy has been down since before the reboot ended.
+
+A file that was sealed in that interval has no outstanding work, so no scan found it. New epochs for all of a rebooted disk's files would
+cost a commit each. Instead the disk gets pages of (replica, generation), and names those that it lacks.
 
 The first plan keyed the tmpfs record by registration epoch. Two clusters started from one copied directory reach the same
 epochs, so it is keyed by the process's random incarnation.

@@ -214,8 +214,11 @@ impl Controller {
     ) -> impl Future<Output = Result<(), MetadataError>> + Send + use<> {
         let reply = self.store.propose_command(command.encode_command());
         // A new position makes every disk write its label, so an idle cluster must not cause one.
-        let change_signal = (!matches!(command, Command::RecordHeartbeats(_) | Command::AdvanceTimeline(_)))
-            .then(|| self.verification.change_signal.clone());
+        let change_signal = (!matches!(
+            command,
+            Command::RecordHeartbeats(_) | Command::BeginTimeline(_) | Command::AdvanceTimeline(_)
+        ))
+        .then(|| self.verification.change_signal.clone());
         async move {
             let reply = reply.await.map_err(convert_consensus_error)?;
             decode_value::<Result<(), MetadataError>>(&reply).map_err(convert_store_error)??;

@@ -66,7 +66,12 @@ impl Controller {
     }
 
     async fn advance_timeline(&self, timeline: u64) -> Result<(), MetadataError> {
-        self.propose_command(&Command::AdvanceTimeline(timeline)).await?;
+        let command = if self.verification.completion.initialized() {
+            Command::AdvanceTimeline(timeline)
+        } else {
+            Command::BeginTimeline(timeline)
+        };
+        self.propose_command(&command).await?;
         let mark = self.read_state(|view, _| TIMELINES.get_row(view, &timeline))?.unwrap_or_default();
         let cluster = self.capability_key.derive_cluster_id();
         *self.verification.position.lock() = Some(MetadataPosition { cluster, timeline, mark });
@@ -114,6 +119,7 @@ impl Controller {
         evidence.position.is_some_and(|position| position.cluster == self.capability_key.derive_cluster_id())
     }
 
+    /// Until then the server must get no epoch of this leader as evidence, which would hide its own.
     pub(crate) fn has_server_agreed(&self, name: &str) -> bool {
         self.verification.agreeing_servers.lock().contains(name)
     }

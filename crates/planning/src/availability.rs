@@ -1,6 +1,6 @@
 //! Tells which objects lack a copy, or cannot be read, while targets are offline.
 
-use stripefs_controller_state::record::{FileRecord, ObjectRecord, Replica};
+use stripefs_controller_state::record::{FileRecord, ObjectRecord, Replica, TargetCheck};
 use stripefs_layout::TargetId;
 
 use crate::cluster::ClusterMap;
@@ -9,7 +9,10 @@ use crate::trust::can_fence_write_set;
 
 /// Returns whether the target's replicas do not count as copies now.
 pub fn is_offline(cluster: &ClusterMap, target: TargetId) -> bool {
-    !cluster.is_reachable(target) || cluster.get_target(target).record.needs_rollback_check
+    let state = cluster.get_target(target);
+    !cluster.is_reachable(target)
+        || state.record.needs_rollback_check
+        || state.lineage.needs_check(TargetCheck::Generations)
 }
 
 /// Returns by how much the sum of the offline targets' `healthy_member_count` exceeds the number of the file's

@@ -51,6 +51,7 @@ define_requests! {
         DeleteReplicas => (),
         ListReplicas => Vec<StoredReplica>,
         FindAbsentReplicas => Vec<ReplicaId>,
+        FindOutdatedReplicas => BTreeSet<ReplicaId>,
         FindDamagedReplicas => BTreeSet<ReplicaId>,
         ProbeTier => (),
         UploadChunk => UploadOutcome,
@@ -305,6 +306,8 @@ pub struct Configure {
     pub is_provisional: bool,
     /// The object has left the layout, so the reply has its write table.
     pub is_frozen: bool,
+    /// The cluster's last epoch, which the server keeps as evidence against older metadata.
+    pub last_epoch: Epoch,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -410,6 +413,13 @@ pub struct DeleteReplicas {
 pub struct FindAbsentReplicas {
     pub target: TargetId,
     pub replicas: Vec<ReplicaId>,
+}
+
+/// Returns those of `replicas` that are absent, or lack a version up to their generation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindOutdatedReplicas {
+    pub target: TargetId,
+    pub replicas: Vec<(ReplicaId, Generation)>,
 }
 
 /// Returns the replicas in which the target has found damage that is not repaired yet.

@@ -1,11 +1,12 @@
 //! Registers a server, and keeps the evidence on its disks with which the leader detects old state.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use stripefs_engine::{Store, StoreError};
-use stripefs_layout::{Epoch, ReplicaId};
+use stripefs_layout::{Epoch, Generation, ReplicaId};
 use stripefs_protocol::metadata::{
     DiskEvidence, DiskLabel, JoinCluster, MetadataError, MetadataEvidence, MetadataPosition, RegisterServer,
     Registration, Suspension,
@@ -39,6 +40,11 @@ impl SeenMetadata {
     pub fn record_replica(&self, replica: ReplicaId) {
         let last_replica = &mut self.0.lock().last_replica;
         *last_replica = replica.max(*last_replica);
+    }
+
+    pub fn record_epoch(&self, epoch: Epoch) {
+        let last_epoch = &mut self.0.lock().last_epoch;
+        *last_epoch = epoch.max(*last_epoch);
     }
 }
 
@@ -80,9 +86,9 @@ pub(crate) async fn register_server(
     let collect_evidence = |store: &Arc<dyn Store>| {
         let store = store.clone();
         runtime.run_blocking(move || {
-            let DiskLabel { incarnations, metadata_position: position } = store.get_label();
+            let DiskLabel { incarnations, metadata_position: position, last_epoch } = store.get_label();
             let last_replica = find_last_replica(&*store).unwrap_or_default();
-            DiskEvidence { incarnations, metadata: MetadataEvidence { position, last_replica } }
+            DiskEvidence { incarnations, metadata: MetadataEvidence { position, last_replica, last_epoch } }
         })
     };
     let incarnation = runtime.get_random();
@@ -128,18 +134,44 @@ pub(crate) async fn register_server(
         }
     };
     let last_replica = request.disks.iter().map(|disk| disk.metadata.last_replica).max().unwrap_or_default();
-    let evidence = MetadataEvidence { position: registration.position, last_replica };
+    let evidence =
+        MetadataEvidence { position: registration.position, last_replica, last_epoch: registration.epoch };
     Ok((registration, SeenMetadata(Mutex::new(evidence))))
 }
 
-/// Copies each new position to the disk. One task per target keeps a slow disk from delaying the others.
-pub(crate) async fn store_positions(target: Arc<Target>) {
-    let node = &target.node;
-    loop {
-        let position = node.seen_metadata.get_evidence().position;
-        if position != target.store.get_label().metadata_position {
-            update_label(&node.runtime, &target.store, move |label| label.metadata_position = position).await;
-        }
-        node.runtime.sleep(HEARTBEAT_INTERVAL).await;
+/// Copies the server's evidence to the label of `target`, if that has other values.
+pub(crate) async fn store_evidence(target: &Target) {
+    let _guard = target.label_lock.lock().await;
+    let MetadataEvidence { position, last_epoch, .. } = target.node.seen_metadata.get_evidence();
+    let label = target.store.get_label();
+    if (label.metadata_position, label.last_epoch) != (position, last_epoch) {
+        let change =
+            move |label: &mut DiskLabel| (label.metadata_position, label.last_epoch) = (position, last_epoch);
+        update_label(&target.node.runtime, &target.store, change).await;
     }
+}
+
+/// One task per target keeps a slow disk from delaying the others.
+pub(crate) async fn maintain_label(target: Arc<Target>) {
+    loop {
+        store_evidence(&target).await;
+        target.node.runtime.sleep(HEARTBEAT_INTERVAL).await;
+    }
+}
+
+pub(crate) fn find_outdated_replicas(
+    store: &dyn Store,
+    replicas: &[(ReplicaId, Generation)],
+) -> Result<BTreeSet<ReplicaId>, StoreError> {
+    let mut outdated = BTreeSet::new();
+    for &(replica, generation) in replicas {
+        match store.get_replica_info(replica) {
+            Ok(info)
+                if info.attributes.generation >= generation
+                    && info.covered.contains_prefix(info.committed.last) => {}
+            Ok(_) | Err(StoreError::MissingReplica(_)) => _ = outdated.insert(replica),
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(outdated)
 }

@@ -14,7 +14,8 @@ use stripefs_protocol::page_lease::{CoordinatorId, Footprint, PeerEnvelope, Subs
 use stripefs_protocol::peer::{MemberMessage, PeerBody, PeerMessage, PrimaryMessage, Refusal};
 use stripefs_protocol::storage::{
     CatchUp, CompareReplicas, Configure, DeleteReplicas, Fetch, FindAbsentReplicas, FindDamagedReplicas,
-    Forward, ListReplicas, MeasureLoad, Mutate, ObjectAccess, ReadClock, StorageError, StorageRequest,
+    FindOutdatedReplicas, Forward, ListReplicas, MeasureLoad, Mutate, ObjectAccess, ReadClock, StorageError,
+    StorageRequest,
 };
 use stripefs_protocol::{AccessMode, Call, Capability, CapabilityKey, Frame};
 
@@ -35,7 +36,7 @@ use crate::damage::find_damaged_replicas;
 use crate::io_class::{Direction, Link, TrafficClass, count_attached_bytes, measure_load};
 use crate::node::{Node, is_ordered};
 use crate::page_leases::Coordinators;
-use crate::registration::{register_server, store_positions};
+use crate::registration::{find_outdated_replicas, maintain_label, register_server, store_evidence};
 use crate::reply_budget::ReplyBudget;
 use crate::scrub::run_scrub;
 use crate::target::Target;
@@ -96,7 +97,7 @@ impl StorageServer {
         });
         for target in &server.targets {
             runtime.spawn(run_scrub(target.clone()));
-            runtime.spawn(store_positions(target.clone()));
+            runtime.spawn(maintain_label(target.clone()));
             let target = target.clone();
             runtime.spawn(async move { target.run_timers().await });
         }
@@ -137,6 +138,8 @@ impl StorageServer {
     pub async fn report_stop(&self, metadata: &MetadataClient) {
         let request = ReportStop { server: self.id, registration: self.node.registration };
         _ = metadata.call(request, Some(stripefs_protocol::timing::SILENCE_TIMEOUT)).await;
+        let writes = futures::future::join_all(self.targets.iter().map(|target| store_evidence(target)));
+        _ = self.node.runtime.run_with_timeout(stripefs_protocol::timing::SILENCE_TIMEOUT, writes).await;
     }
 
     /// Completes when the server was removed, or another process has registered under its name.
@@ -166,6 +169,7 @@ impl StorageServer {
     }
 
     fn configure_object(&self, mut configure: Configure, responder: Responder) {
+        self.node.seen_metadata.record_epoch(configure.last_epoch);
         let configuration = &configure.configuration;
         let Some(primary) = configuration.write_set.first().copied() else {
             return respond_with_error(
@@ -385,12 +389,22 @@ impl Service for StorageServer {
             }
             StorageRequest::DeleteReplicas(call) => {
                 self.spawn_call::<DeleteReplicas, _>(call.target, responder, |target| async move {
+                    // Metadata that still references these replicas could delete their successors.
+                    target.node.seen_metadata.record_epoch(call.epoch);
+                    store_evidence(&target).await;
                     target.delete_replicas(call.replicas, call.epoch).await
                 });
             }
             StorageRequest::FindAbsentReplicas(call) => {
                 self.spawn_call::<FindAbsentReplicas, _>(call.target, responder, |target| async move {
                     target.find_absent_replicas(call.replicas).await
+                });
+            }
+            StorageRequest::FindOutdatedReplicas(call) => {
+                self.spawn_call::<FindOutdatedReplicas, _>(call.target, responder, |target| async move {
+                    let search =
+                        target.read_store(move |store| find_outdated_replicas(store, &call.replicas));
+                    search.await.map_err(|error| target.convert_error(error))
                 });
             }
             StorageRequest::FindDamagedReplicas(call) => {

@@ -74,6 +74,8 @@ pub(crate) struct Target {
     pub read_meter: DiskMeter,
     pub growth_budget: GrowthBudget,
     pub repairs: RepairReservations,
+    /// Held while the label is written, so that older evidence cannot replace newer evidence.
+    pub label_lock: tokio::sync::Mutex<()>,
     table: RwLock<ReplicaTable>,
     /// The slots whose replica has asked for the next tick.
     pub ticking: Mutex<Vec<Slot>>,
@@ -86,6 +88,7 @@ impl Target {
         let scheduler = IoScheduler::new(node.runtime.clone(), node.options.bandwidth_limit);
         Self {
             id,
+            label_lock: Default::default(),
             rollback_epoch,
             store,
             reads: ReadQueue::new(node.runtime.clone()),

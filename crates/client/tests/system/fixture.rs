@@ -9,6 +9,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use stripefs_archive::{MemoryTier, TierOpener};
 use stripefs_client::*;
+use stripefs_consensus::{LeaderChange, MemoryCluster};
 use stripefs_engine::MemoryStore;
 use stripefs_layout::KIB;
 use stripefs_metadata::{MetadataOptions, MetadataService, MetadataStateMachine};
@@ -152,6 +153,7 @@ impl Transport for Link {
 pub struct Cluster {
     runtime: Runtime,
     services: Services,
+    pub consensus: Arc<MemoryCluster>,
     /// In the order of the server IDs.
     pub server_links: Vec<Arc<Link>>,
     pub disks: Vec<Arc<MemoryStore>>,
@@ -176,12 +178,14 @@ impl Cluster {
         let mut cluster = Self {
             runtime: runtime.clone(),
             services: Services::default(),
+            consensus: MemoryCluster::new(Arc::new(MetadataStateMachine), &[get_address(METADATA_HOST)]),
             server_links: Vec::new(),
             disks,
             change_durations,
             tier: MemoryTier::new(runtime.clone()),
         };
-        let store = stripefs_consensus::MemoryStore::new(runtime.clone(), Arc::new(MetadataStateMachine));
+        cluster.consensus.set_leader(Some(0), LeaderChange::default());
+        let store = cluster.consensus.open_store(0, runtime.clone());
         let link = cluster.create_link(Role::Server, METADATA_HOST);
         options.controller.default_tier =
             Some(TierLocation::Directory { path: "/tier".into(), link: Default::default() });

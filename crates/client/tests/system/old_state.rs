@@ -1,11 +1,12 @@
-//! Disks that are rolled back within one heartbeat.
+//! Disks and metadata that are rolled back within one heartbeat.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use stripefs_client::*;
-use stripefs_engine::MemoryStore;
-use stripefs_protocol::metadata::DiskHealth;
+use stripefs_consensus::{LeaderChange, MemoryView};
+use stripefs_engine::{MemoryStore, Store};
+use stripefs_protocol::metadata::{DiskHealth, Suspension};
 use tokio::time::{sleep, timeout};
 
 use crate::fixture::*;
@@ -72,4 +73,110 @@ async fn an_object_leaves_a_read_only_write_set_whose_replica_a_rollback_has_rem
     connections.into_iter().for_each(|connect| connect());
     timeout(CALL_TIMEOUT, file.write_at(10, create_data(2, 10))).await.unwrap().unwrap();
     assert_eq!(read_runs(&file).await, [(1, 10), (2, 10)]);
+}
+
+/// Afterwards the storage servers learn no position, and report no disk counter.
+fn refuse_heartbeats(cluster: &Cluster) {
+    for link in &cluster.server_links {
+        link.set_interceptor(|request| match request {
+            Request::Metadata(_) => Fault::Refuse,
+            Request::Storage(_) => Fault::None,
+        });
+    }
+}
+
+fn roll_back_metadata(cluster: &Cluster, snapshot: MemoryView) {
+    cluster.consensus.set_leader(None, LeaderChange::default());
+    cluster.consensus.replace_state(snapshot);
+    cluster.consensus.set_leader(Some(0), LeaderChange::default());
+    cluster.server_links.iter().for_each(|link| link.clear_interceptor());
+}
+
+async fn is_rollback_detected(client: &Client) -> bool {
+    sleep_seconds(5).await;
+    let status = client.get_administration().get_status().await.unwrap();
+    matches!(status.data.suspension, Some(Suspension::RolledBack(_)))
+}
+
+fn count_stored_bytes(disk: &MemoryStore) -> u64 {
+    disk.list_replicas(None, usize::MAX).unwrap().iter().map(|replica| replica.stored_bytes).sum()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_catches_up_without_use_after_a_rollback_loses_its_seal() {
+    let mut options = stripefs_metadata::MetadataOptions::default();
+    options.controller.seal_delay = Duration::ZERO;
+    let mut cluster = Cluster::start_with(options, |_, _| {}).await;
+    let (client, _) = cluster.start_client(WaitPolicy::Forever);
+    let file = open_striped(&client, 1).await;
+    file.write_at(0, create_data(1, 10)).await.unwrap();
+    sleep_seconds(1).await;
+    let [_, rolled_back] = find_servers(&client, &file).await;
+    refuse_heartbeats(&cluster);
+    let snapshots: Vec<_> = cluster.disks.iter().map(|disk| disk.take_snapshot()).collect();
+    file.write_at(0, create_data(2, 20)).await.unwrap();
+    drop(file);
+    client.close().await.unwrap();
+    sleep(Duration::from_millis(400)).await;
+    roll_back_server(&mut cluster, rolled_back, &snapshots).await;
+    sleep_seconds(10).await;
+    assert_eq!(count_stored_bytes(&cluster.disks[rolled_back]), 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_metadata_rollback_that_loses_a_truncate_is_detected_without_a_position() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let file = open_striped(&client, 1).await;
+    file.write_at(0, create_data(1, 10)).await.unwrap();
+    sleep_seconds(1).await;
+    refuse_heartbeats(&cluster);
+    let snapshot = cluster.consensus.take_snapshot();
+    file.set_size(5).await.unwrap();
+    roll_back_metadata(&cluster, snapshot);
+    assert!(is_rollback_detected(&client).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_records_a_deletion_in_its_label_first() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let file = open_striped(&client, 1).await;
+    file.write_at(0, create_data(1, 10)).await.unwrap();
+    let disk = &cluster.disks[find_servers(&client, &file).await[1]];
+    drop(file);
+    sleep_seconds(60).await;
+    let previous_epoch = disk.get_label().last_epoch;
+    client.unlink_file(ROOT, FileId::ROOT, b"file").await.unwrap();
+    while count_stored_bytes(disk) > 0 {
+        sleep(Duration::from_millis(1)).await;
+    }
+    assert!(disk.get_label().last_epoch > previous_epoch);
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_metadata_reuses_no_id_of_silent_servers_and_deletes_nothing_on_them() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    refuse_heartbeats(&cluster);
+    let snapshot = cluster.consensus.take_snapshot();
+    let lost_file = open_striped(&client, 1).await;
+    lost_file.write_at(0, create_data(1, 10)).await.unwrap();
+    let silent_servers = find_servers(&client, &lost_file).await;
+    let connections = silent_servers.map(|index| disconnect_server(&cluster, index));
+    roll_back_metadata(&cluster, snapshot);
+    sleep_seconds(10).await;
+
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let new_file = open_striped(&client, 1).await;
+    new_file.write_at(0, create_data(2, 20)).await.unwrap();
+    assert_ne!(new_file.get_id(), lost_file.get_id());
+    let replicas = cluster.disks.iter().flat_map(|disk| disk.list_replicas(None, usize::MAX).unwrap());
+    let ids: std::collections::BTreeSet<_> = replicas.map(|stored| stored.replica).collect();
+    assert_eq!(ids.len(), 4);
+
+    connections.into_iter().for_each(|connect| connect());
+    assert!(is_rollback_detected(&client).await);
+    sleep_seconds(60).await;
+    assert_eq!(silent_servers.map(|index| cluster.disks[index].get_usage().replica_count), [1, 1]);
 }

@@ -127,6 +127,7 @@ pub fn admit_server(transaction: &mut dyn Transaction, command: AdmitServer) -> 
         if matches!(verdict, Verdict::Unproven | Verdict::Displaced(_)) {
             lineage.unproven_epoch = registration;
             lineage.add_check(TargetCheck::Restart);
+            lineage.add_check(TargetCheck::Generations);
         }
         let retained_epochs = match verdict {
             Verdict::Displaced(epochs) => epochs,

@@ -72,6 +72,7 @@ pub enum Command {
     },
     AdvanceTimeline(u64),
     RecordRollback(timeline::Witness),
+    BeginTimeline(u64),
 }
 
 impl Command {
@@ -95,6 +96,7 @@ pub fn apply_command(transaction: &mut dyn Transaction, command: &[u8]) -> Resul
         Command::FinishTargetCheck { target, registration, check } => {
             lineage::finish_target_check(transaction, target, registration, check)
         }
+        Command::BeginTimeline(id) => timeline::begin_timeline(transaction, id),
         Command::AdvanceTimeline(id) => timeline::advance_timeline(transaction, id),
         Command::RecordRollback(witness) => timeline::record_rollback(transaction, &witness),
         Command::SetServerState(request) => membership::set_server_state(transaction, &request),

@@ -1,13 +1,28 @@
 //! The positions that the metadata has passed, and the record that something has seen a later state.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{StoreError, Transaction, View};
-use stripefs_layout::ArchiveCopyId;
+use stripefs_layout::{ArchiveCopyId, Epoch, ReplicaId};
 use stripefs_protocol::metadata::MetadataEvidence;
 
 use crate::UpdateError;
 use crate::record::archive::ArchiveCounters;
-use crate::record::tables::{Counters, LAST_MARK, ROLLBACK_REASON, TIMELINES};
+use crate::record::tables::{COUNTERS, Counters, LAST_MARK, ROLLBACK_REASON, SKIPPED_IDS, TIMELINES};
+
+/// Exceeds the IDs of one kind that a leader allocates before the storage servers have its next position.
+pub const MIN_SKIPPED_ID_COUNT: u64 = 1 << 20;
+/// Two timelines that start from the same state differ by a random count below this.
+const SKIPPED_ID_VARIATION: u64 = 1 << 32;
+const MAX_SKIPPED_RANGE_COUNT: usize = 1024;
+
+/// A server can hold one of these only if a rollback has lost its allocation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SkippedIds {
+    replicas: RangeInclusive<ReplicaId>,
+    epochs: RangeInclusive<Epoch>,
+}
 
 /// Something that exists only if the metadata has been in a certain state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,12 +41,20 @@ impl Witness {
                 {
                     return Ok(Some(format!("storage server {name:?} has seen changes that it lacks")));
                 }
-                let (stored, allocated) = (evidence.last_replica, Counters::load(view)?.last_replica);
-                Ok((stored > allocated).then(|| {
-                    format!(
-                        "storage server {name:?} has replica {stored}, but its last replica is {allocated}"
-                    )
-                }))
+                let (replica, epoch) = (evidence.last_replica, evidence.last_epoch);
+                let counters = Counters::load(view)?;
+                let skipped = SKIPPED_IDS.get_row(view, &())?.unwrap_or_default();
+                let id = if replica > counters.last_replica
+                    || skipped.iter().any(|ids| ids.replicas.contains(&replica))
+                {
+                    format!("replica {replica}")
+                } else if epoch > counters.last_epoch || skipped.iter().any(|ids| ids.epochs.contains(&epoch))
+                {
+                    format!("epoch {epoch}")
+                } else {
+                    return Ok(None);
+                };
+                Ok(Some(format!("storage server {name:?} has {id}, which it has not allocated")))
             }
             Self::ArchiveCopy(stored) => {
                 let allocated = ArchiveCounters::load(view)?.last_copy;
@@ -44,6 +67,33 @@ impl Witness {
 
 pub fn get_last_mark(view: &dyn View) -> Result<u64, StoreError> {
     Ok(LAST_MARK.get_row(view, &())?.unwrap_or_default())
+}
+
+/// Returns whether a leader has served this state in format version 2. The log of version 1 precedes that.
+pub fn has_timeline(view: &dyn View) -> Result<bool, StoreError> {
+    Ok(get_last_mark(view)? > 0)
+}
+
+/// Skips the IDs that the previous leader may have allocated in changes that an unnoticed rollback has lost.
+pub fn begin_timeline(transaction: &mut dyn Transaction, timeline: u64) -> Result<(), UpdateError> {
+    if has_timeline(transaction)? {
+        let count = MIN_SKIPPED_ID_COUNT + timeline % SKIPPED_ID_VARIATION;
+        let mut counters = Counters::load(transaction)?;
+        let (first_replica, first_epoch) = (counters.last_replica.get_next(), counters.last_epoch.get_next());
+        for last_id in [&mut counters.last_replica.0, &mut counters.last_epoch.0, &mut counters.last_object.0]
+        {
+            *last_id = last_id.saturating_add(count);
+        }
+        let mut skipped = SKIPPED_IDS.get_row(transaction, &())?.unwrap_or_default();
+        skipped.push(SkippedIds {
+            replicas: first_replica..=counters.last_replica,
+            epochs: first_epoch..=counters.last_epoch,
+        });
+        skipped.drain(..skipped.len().saturating_sub(MAX_SKIPPED_RANGE_COUNT));
+        SKIPPED_IDS.put_row(transaction, &(), &skipped);
+        COUNTERS.put_row(transaction, &(), &counters);
+    }
+    advance_timeline(transaction, timeline)
 }
 
 pub fn advance_timeline(transaction: &mut dyn Transaction, timeline: u64) -> Result<(), UpdateError> {
@@ -106,6 +156,9 @@ mod tests {
     #[test]
     fn an_unallocated_replica_proves_a_rollback_without_a_position() {
         assert!(!is_rollback_recorded(&[7], MetadataEvidence::default()));
-        assert!(is_rollback_recorded(&[7], MetadataEvidence { position: None, last_replica: ReplicaId(1) }));
+        assert!(is_rollback_recorded(
+            &[7],
+            MetadataEvidence { last_replica: ReplicaId(1), ..MetadataEvidence::default() }
+        ));
     }
 }

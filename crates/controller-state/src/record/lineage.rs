@@ -25,6 +25,8 @@ pub enum TargetCheck {
     Restart,
     /// Two copies of an object may share the server's new failure domain.
     FailureDomain,
+    /// The disk may lack the last changes of a file that was sealed after its last heartbeat.
+    Generations,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -53,6 +53,8 @@ pub const TIMELINES: Table<u64, u64> = Table::new(171);
 pub const LAST_MARK: Table<(), u64> = Table::new(172);
 /// Exists once something has proved to be newer than this state. Nothing deletes it.
 pub const ROLLBACK_REASON: Table<(), String> = Table::new(173);
+/// The IDs that were skipped at the start of the most recent timelines.
+pub const SKIPPED_IDS: Table<(), Vec<crate::command::timeline::SkippedIds>> = Table::new(174);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {

@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stripefs_consensus::{StoreError, Table, Transaction};
-use stripefs_layout::{FileId, ReplicaId, TargetId};
+use stripefs_layout::{FileId, Generation, ReplicaId, TargetId};
 use stripefs_protocol::metadata::FileError;
 
 use super::tables::*;
 use super::{FileRecord, SealState};
 use crate::UpdateError;
+use crate::command::timeline::has_timeline;
 use crate::record::archive::ArchiveEntries;
 
 /// What the indexes hold about one file.
@@ -17,6 +18,7 @@ struct IndexEntries {
     /// The value tells whether a migration moves the replica away.
     replicas: BTreeMap<(TargetId, ReplicaId), bool>,
     healthy_members: BTreeSet<(TargetId, ReplicaId)>,
+    generation: Generation,
     object_count: u64,
     degraded_object_count: u64,
     is_pending: bool,
@@ -27,6 +29,7 @@ struct IndexEntries {
 impl IndexEntries {
     fn new(record: &FileRecord) -> Self {
         let mut entries = Self {
+            generation: record.generation,
             object_count: record.objects.len() as u64,
             is_pending: record.has_outstanding_work(),
             is_damaged: record.is_damaged(),
@@ -75,6 +78,13 @@ impl<'a> FileUpdate<'a> {
             }
         }
         record.invalidate_copies();
+        // The objects' servers learn the last epoch with the generation, and so can refute a state without it.
+        if record.generation != self.previous.generation
+            && !record.objects.is_empty()
+            && has_timeline(self.transaction)?
+        {
+            self.counters.allocate_epoch();
+        }
         FILES.put_row(self.transaction, &self.file, record);
         let entries = IndexEntries::new(record);
         self.update_indexes(&entries, true)

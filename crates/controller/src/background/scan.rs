@@ -30,6 +30,11 @@ impl Scanner {
         Self { window: Arc::new(Semaphore::new(controller.options.scan_concurrency.max(1))), controller }
     }
 
+    pub async fn visit_file(&self, file: FileId) {
+        let permit = self.window.clone().acquire_owned().await.ok();
+        self.controller.submit_demands(file, [Demand::Scan], permit);
+    }
+
     /// Visits the file that `select_file` returns for each row under `prefix` and after `cursor`, which it
     /// advances. Returns the count of files.
     pub async fn visit_files<
@@ -61,8 +66,7 @@ impl Scanner {
             let (files, last_key, row_count) = page.await?;
             *cursor = last_key.or(after);
             for file in files {
-                let permit = self.window.clone().acquire_owned().await.ok();
-                self.controller.submit_demands(file, [Demand::Scan], permit);
+                self.visit_file(file).await;
                 file_count += 1;
             }
             if row_count < PAGE_SIZE {

@@ -11,7 +11,10 @@ use stripefs_layout::{FileId, ServerId, TargetId};
 use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::trust::{awaits_comparison, find_domain_conflict};
 use stripefs_protocol::metadata::MetadataError;
+use stripefs_protocol::storage::FindOutdatedReplicas;
+use stripefs_rpc::Lane;
 
+use super::PAGE_SIZE;
 use super::scan::Scanner;
 use crate::Controller;
 
@@ -24,7 +27,7 @@ pub async fn run_target_check(
     let registration = controller.cluster.read().get_registration(target);
     let fails_check = |cluster: &ClusterMap, record: &FileRecord, target, check| {
         record.objects.iter().any(|object| match check {
-            TargetCheck::Restart => awaits_comparison(cluster, object, target),
+            TargetCheck::Restart | TargetCheck::Generations => awaits_comparison(cluster, object, target),
             TargetCheck::FailureDomain => {
                 object.list_copies().any(|copy| copy.target == target)
                     && find_domain_conflict(cluster, object).is_some()
@@ -44,6 +47,7 @@ pub async fn run_target_check(
                 .visit_files(PENDING_FILES, (), &mut None, move |view, file, ()| select_file(view, *file))
                 .await?
         }
+        TargetCheck::Generations => visit_outdated_files(controller, &scanner, target).await?,
         TargetCheck::FailureDomain => {
             let mut cursor = None;
             let scan = scanner.visit_files(TARGET_REPLICAS, target, &mut cursor, move |view, key, ()| {
@@ -59,6 +63,50 @@ pub async fn run_target_check(
         controller.announce_topology_change();
     }
     Ok(())
+}
+
+/// Visits the files whose replica on `target` counts as complete, but lacks a change. Returns their count.
+async fn visit_outdated_files(
+    controller: &Arc<Controller>,
+    scanner: &Scanner,
+    target: TargetId,
+) -> Result<u64, MetadataError> {
+    let (mut cursor, mut file_count) = (None, 0);
+    while !controller.cluster.read().is_lost(target) {
+        let reader = controller.clone();
+        let page = controller.read_state_in_background(move |view, _| {
+            let rows = TARGET_REPLICAS.scan_rows(view, &target, cursor.as_ref(), PAGE_SIZE)?;
+            let mut candidates = Vec::new();
+            for &((_, (file, replica)), ()) in &rows {
+                let Some(record) = FILES.get_row(view, &file)? else { continue };
+                let is_unproven = record.objects.iter().any(|object| {
+                    object.list_members().any(|member| member.id == replica && member.is_complete)
+                        && awaits_comparison(&reader.cluster.read(), object, target)
+                });
+                candidates.extend(is_unproven.then_some((file, (replica, record.generation))));
+            }
+            Ok((candidates, rows.get(PAGE_SIZE - 1).map(|(key, ())| *key)))
+        });
+        let (candidates, next_cursor) = page.await?;
+        if !candidates.is_empty() {
+            let address = controller.cluster.read().get_server(target).record.address;
+            let replicas = candidates.iter().map(|(_, replica)| *replica).collect();
+            let reply =
+                controller.call_storage(address, Lane::Background, FindOutdatedReplicas { target, replicas });
+            let outdated = reply.await.map_err(|error| MetadataError::Unavailable(error.to_string()))?;
+            for (file, (replica, _)) in candidates {
+                if outdated.contains(&replica) {
+                    scanner.visit_file(file).await;
+                    file_count += 1;
+                }
+            }
+        }
+        cursor = next_cursor;
+        if cursor.is_none() {
+            break;
+        }
+    }
+    Ok(file_count)
 }
 
 impl Controller {

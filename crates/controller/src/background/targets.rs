@@ -75,11 +75,13 @@ async fn list_jobs(
                 evacuation_counts.push((id, evacuation_count));
                 let needs_evacuation =
                     needs_evacuation(&cluster, &counters, id) && evacuation_count > Some(0);
+                let has_agreed = reader.has_server_agreed(&cluster.get_server(id).record.name);
                 let needs_deletion = counters.retired_replica_count > 0
                     && !schedule.running_jobs.contains(&(id, Job::DeleteRetired))
-                    && (cluster.is_available(id) || cluster.is_lost(id))
+                    && ((has_agreed && cluster.is_available(id)) || cluster.is_lost(id))
                     && !RETIRED_REPLICAS.scan_rows(view, &id, None, 1)?.is_empty();
-                let needs_collection = cluster.is_stable(id)
+                let needs_collection = has_agreed
+                    && cluster.is_stable(id)
                     && schedule.orphan_collections.get(&id).is_none_or(|&(registration, time)| {
                         registration < cluster.get_registration(id)
                             || now - time > reader.options.orphan_scan_interval

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use stripefs_controller_state::command::object::ObjectChange;
 use stripefs_controller_state::record::{ObjectRecord, SealState, WriteSet};
-use stripefs_layout::{BootTime, Generation, ReplicaId};
+use stripefs_layout::{BootTime, Epoch, Generation, ReplicaId};
 use stripefs_planning::trust::assess_disk;
 use stripefs_protocol::object::{DiskTrust, Member, ObjectConfiguration, PriorWriteSet};
 use stripefs_protocol::storage::{Configure, ObjectStatus};
@@ -100,6 +100,8 @@ impl Reconciler {
                 state.call = Some((generation, step.now));
                 let address = step.cluster.get_location(object.get_primary()).address;
                 let backing = describe_backing(step, object);
+                let server = &step.cluster.get_server(object.get_primary().target).record;
+                let has_agreed = step.controller.has_server_agreed(&server.name);
                 let call = Configure {
                     configuration: build_configuration(step, object),
                     backing,
@@ -107,6 +109,7 @@ impl Reconciler {
                     generation_changes,
                     is_provisional: object.write_set.is_read_only() && !record.is_immutable(),
                     is_frozen: object.freeze.is_some(),
+                    last_epoch: if has_agreed { step.last_epoch } else { Epoch::default() },
                 };
                 let (object, epoch) = (object.id, object.get_epoch());
                 let reply = step.controller.call_storage(address, Lane::Control, call);

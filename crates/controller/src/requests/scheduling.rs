@@ -11,12 +11,13 @@ use stripefs_controller_state::record::rebalance::Quotas;
 use stripefs_controller_state::record::tables::{Counters, FILES, TARGET_REPLICAS};
 use stripefs_controller_state::record::{FileRecord, MigrationKind, MigrationRecord, ObjectRecord, Replica};
 use stripefs_layout::{MigrationId, Placement, ReplicaId, TargetId};
+use stripefs_planning::availability::is_offline;
 use stripefs_planning::balance::plan_balance;
 use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::failover::list_unfenced_write_sets;
 use stripefs_planning::object_sizes::ObjectSizes;
 use stripefs_planning::placement::Candidates;
-use stripefs_planning::trust::can_fence_write_set;
+use stripefs_planning::trust::{awaits_comparison, can_fence_write_set};
 use stripefs_protocol::metadata::*;
 use stripefs_protocol::storage::CompareReplicas;
 use stripefs_rpc::Lane;
@@ -186,8 +187,12 @@ pub(crate) fn find_stop_blocker(
         let is_intact = |member: &Replica| {
             !damage.may_include(member.target, member.id) || !object.damaged_ranges.is_empty()
         };
+        let may_be_outdated = |member: &Replica| {
+            is_offline(cluster, member.target) && awaits_comparison(cluster, object, member.target)
+        };
         object
             .list_members()
+            .filter(|member| !may_be_outdated(member))
             .any(|member| survives(member) && cluster.is_complete(object, member) && is_intact(member))
             && list_unfenced_write_sets(cluster, object)
                 .all(|write_set| can_fence_write_set(cluster, record, object, write_set, survives))

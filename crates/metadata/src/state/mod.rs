@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use sessions::SessionRecord;
 use stripefs_consensus::{StateMachine, StoreError, Transaction, View, decode_value, encode_value};
 use stripefs_controller_state::FIRST_COMMAND_TAG;
+use stripefs_controller_state::command::timeline::{MIN_SKIPPED_ID_COUNT, has_timeline};
 use stripefs_layout::{ClientId, FileId, SessionId, Timestamp};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::{
@@ -130,6 +131,19 @@ pub(crate) fn check_schema(view: &dyn View) -> Result<(), StoreError> {
     SCHEMA.get_row(view, &())?.map_or(Ok(()), check_schema_version)
 }
 
+/// Skips the file and session IDs that clients may hold from changes that an unnoticed rollback has lost. The
+/// count depends on `random_key`, so that it differs between two terms that begin from the same state.
+fn skip_ids(transaction: &mut dyn Transaction, random_key: &CapabilityKey) -> Result<()> {
+    if has_timeline(transaction)? {
+        let count = MIN_SKIPPED_ID_COUNT + u64::from(random_key.0[0]) * (MIN_SKIPPED_ID_COUNT / 256);
+        tables::update_counters(transaction, |counters| {
+            counters.last_file.0 += count;
+            counters.last_session.0 += count;
+        })?;
+    }
+    Ok(())
+}
+
 pub(crate) fn begin_term(
     transaction: &mut dyn Transaction,
     root: RootDirectory,
@@ -139,6 +153,7 @@ pub(crate) fn begin_term(
     check_schema(transaction)?;
     SCHEMA.put_row(transaction, &(), &SCHEMA_VERSION);
     if let Some(key) = CAPABILITY_KEY.get_row(transaction, &())? {
+        skip_ids(transaction, &new_key)?;
         return Ok(key);
     }
     CAPABILITY_KEY.put_row(transaction, &(), &new_key);

@@ -2,7 +2,7 @@
 //! has gone back in time.
 
 use serde::{Deserialize, Serialize};
-use stripefs_layout::ReplicaId;
+use stripefs_layout::{Epoch, ReplicaId};
 
 /// A point in the history of the metadata.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +21,8 @@ pub struct DiskLabel {
     /// The last processes that began to register with this disk, the newest last.
     pub incarnations: Vec<u64>,
     pub metadata_position: Option<MetadataPosition>,
+    /// As in [`MetadataEvidence`].
+    pub last_epoch: Epoch,
 }
 
 /// The metadata is not older than this, unless it was rolled back.
@@ -29,6 +31,8 @@ pub struct MetadataEvidence {
     pub position: Option<MetadataPosition>,
     /// The highest ID of a stored replica. It covers the time that `position` takes to reach a disk.
     pub last_replica: ReplicaId,
+    /// The highest epoch that a leader has sent. It does the same for reconfigurations, generations and deletions.
+    pub last_epoch: Epoch,
 }
 
 /// The durable counter of a disk when a process ended, from a record that is not on that disk.

@@ -105,6 +105,7 @@ impl System {
             groups: Vec::new(),
             is_provisional: false,
             is_frozen: false,
+            last_epoch: Epoch::default(),
         };
         let (primary, token) =
             (configuration.write_set[0].location.replica.0, Token::Configure(self.counter));

@@ -42,7 +42,7 @@ fn the_observer_has_the_counter_before_a_change_completes() {
 fn the_label_survives_a_restart_and_one_corrupt_block() {
     let directory = tempfile::tempdir().unwrap();
     let open_store = || DiskStore::open(directory.path(), SMALL_CAPACITY).unwrap();
-    let label = DiskLabel { incarnations: vec![u64::MAX; 32], metadata_position: None };
+    let label = DiskLabel { incarnations: vec![u64::MAX; 32], ..DiskLabel::default() };
     let store = open_store();
     let identity = store.get_identity();
     store.write_label(label.clone()).unwrap();
