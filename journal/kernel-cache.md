@@ -110,6 +110,13 @@ its later requests passed while the first was being inspected.
 `FUSE_ASYNC_DIO` is on, which removed the repeated bytes after a short read. The requests of a long asynchronous append now arrive
 together, and wait for each other in the order of their offsets.
 
+## An empty `io_uring` read
+
+A mount test saw one under load, and 16 further runs did not. But four of them saw the inflated size, because one test paused the
+storage servers of the cluster that the others shared. A mount that loses its lease while the file is open for appending keeps its old
+size, and a writer can resume first. The same test reads through such a descriptor, so that is the likely cause. A file with cached
+pages, or with a running `fsync`, now gets the inflated size too.
+
 ## Callers without `/proc`
 
 With `allow_uninspectable`, a mount in its own PID namespace passed 75 of 83 cases, and one of `nobody` that served root 76. The four
@@ -123,6 +130,7 @@ that its own user could run, except `ETXTBSY`.
 |---|---|---|
 | The position after an append that races with another mount's, or meets an inflated size | `read_write.c:1778` takes it from the cached size, and the reply has only a length. | A wrong position. The data is at the end. |
 | `AT_STATX_DONT_SYNC` and `FIONREAD` while the size is inflated | `dir.c:1325` and `1346`, and `fs/ioctl.c:862`, return `i_size` with no request that could fail. `file.c:1357` and `1386` compare writes with the same field, and `file.c:3081` ends an asynchronous read at it, so a mount without a lease would return a false end of file. | A wrong size. `FIONREAD` is negative below 2 GiB, and `statx(2)` calls the other "approximate". No data is affected. |
+| An asynchronous read without a lease, of a file that the mount also appends to or truncates | One field serves both: `file.c:3081` ends the read at it, and `read_write.c:1778` makes it the append's position. | The old end of file, until the lease is back |
 | `RWF_APPEND` and `RWF_NOAPPEND` without `/proc` | `file.c:1103` sends the descriptor's flags only. | A conditional append, or an error |
 | The truncate after a failed asynchronous write | `file.c:3153` sends the fields of `ftruncate`. | Refused unless it changes nothing |
 | A store before its write-back | `file.c:2591` sends no request. | Invisible to other mounts until then |

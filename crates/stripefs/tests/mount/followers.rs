@@ -173,9 +173,10 @@ fn asynchronous_write_extends_a_file_that_is_truncated_meanwhile() {
 #[test]
 fn page_reads_of_growing_files_continue_after_a_storage_outage() {
     const FILE_COUNT: usize = 16;
-    let directory = SharedDirectory::create();
-    let files: Vec<_> =
-        (0..FILE_COUNT).map(|index| directory.open_on_both_mounts(&index.to_string())).collect();
+    let cluster = start_cluster(2);
+    let open_on_both_mounts =
+        |index: usize| [0, 1].map(|mount_index| cluster.open_file(mount_index, &index.to_string()));
+    let files = Vec::from_iter((0..FILE_COUNT).map(open_on_both_mounts));
     let (sizes, is_stopping) = (<[AtomicU64; FILE_COUNT]>::default(), AtomicBool::new(false));
     let wait_for_growth = || {
         for size in &sizes {
@@ -203,7 +204,7 @@ fn page_reads_of_growing_files_continue_after_a_storage_outage() {
         }
         for _ in 0..2 {
             wait_for_growth();
-            let _pause = pause_storage_servers(&directory.cluster);
+            let _pause = pause_storage_servers(&cluster);
             thread::sleep(PAGE_LEASE_DURATION);
         }
         wait_for_growth();

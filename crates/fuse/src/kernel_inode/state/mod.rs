@@ -263,14 +263,15 @@ impl CacheState {
     }
 
     /// Returns whether to raise the size to [`INFLATED_SIZE`] now that other mounts no longer wait for this one.
-    /// Reads then send a request, which waits for the cluster. An append would show that size.
+    /// Reads then send a request, which waits for the cluster. An append's position would show that size,
+    /// which is better only than a false end of file for a program that is known to read pages.
     pub(super) fn begin_unleased_period(&mut self, is_readable: bool, now: Instant) -> bool {
         let is_seeking =
             self.unapplied_reply.is_some_and(|reply| reply.kind == ReplyKind::Seek && now < reply.deadline);
         let inflates = (is_readable || self.users.has_readers())
-            && !self.users.has_appenders()
+            && (self.has_pages() || !self.users.has_appenders())
             && !self.is_inflated
-            && self.lock_holders.is_empty()
+            && self.lock_holders.iter().all(|holder| *holder == LockHolder::Other)
             && !is_seeking;
         if inflates {
             (self.is_size_unknown, self.update) = (true, None);

@@ -176,6 +176,9 @@ fn lost_lease_inflates_the_size_for_readers_until_the_next_update() {
     assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
     driver.state.add_handle(HandleUse::Append, WRITER);
     assert!(!driver.state.begin_unleased_period(false, driver.now));
+    driver.state.record_page_read();
+    driver.state.add_lock_holder(LockHolder::Other);
+    assert!(driver.state.begin_unleased_period(false, driver.now));
 }
 
 #[test]
