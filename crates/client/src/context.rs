@@ -274,11 +274,11 @@ impl Context {
         let context = self.clone();
         let truncate = async move {
             let (id, _in_flight) = context.allocate_change_id(ChangeKind::Truncate, file);
-            let call = build_call(id);
+            let (call, send_time) = (build_call(id), context.runtime.get_boot_time());
             let result = context.retry_without_timeout(|| context.call_metadata(call.clone())).await;
             let has_expired = session.is_some_and(|session| detect_expiry(&session, &result));
             let attributes = if has_expired { Err(Error::LockLost(file)) } else { result }?;
-            OpenFile::publish_truncate(&context, file).await;
+            OpenFile::publish_truncate(&context, file, send_time).await;
             Ok(attributes)
         };
         self.run_to_completion(file, truncate).await

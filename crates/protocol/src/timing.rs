@@ -37,3 +37,6 @@ pub const PAGE_LEASE_MARGIN: Duration = Duration::from_millis(750);
 pub const PAGE_LEASE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval at which the subscriptions of a page lease are extended.
 pub const SUBSCRIPTION_INTERVAL: Duration = Duration::from_millis(400);
+/// The leader answers a truncate after this wait for page leases. Its client then waits for the rest of them, beside
+/// those at coordinators.
+pub const TRUNCATE_RECALL_TIMEOUT: Duration = Duration::from_millis(250);

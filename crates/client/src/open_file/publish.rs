@@ -13,8 +13,9 @@ use stripefs_layout::{BootTime, ClientId, FileId, Generation, ObjectId};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{FileError, LayoutGrant, WaitForPageRecalls};
 use stripefs_protocol::page_lease::*;
-use stripefs_protocol::timing::PAGE_LEASE_DURATION;
+use stripefs_protocol::timing::{PAGE_LEASE_DURATION, SILENCE_TIMEOUT, TRUNCATE_RECALL_TIMEOUT};
 use stripefs_rpc::Lane;
+use tokio::sync::SetOnce;
 
 use super::OpenFile;
 use super::view::LayoutView;
@@ -24,6 +25,8 @@ use crate::{Error, Result};
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How often a writer that waits for a coordinator asks whether all of its holders have left it.
 const DEPARTURE_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Replaces `SILENCE_TIMEOUT` as the wait for write-backs while a holder is known to be unresponsive.
+const REPEATED_WRITE_BACK_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_REMEMBERED_COORDINATOR_COUNT: usize = 16;
 
 /// Subscriptions, each with the local time of its expiry.
@@ -109,13 +112,11 @@ struct Batch {
     deliveries: Deliveries,
     /// Goes to the subscribers of the oldest objects, which are not known yet.
     unaddressed: Option<Change>,
-    /// The time by which the leader's recalls have ended, if they must be awaited.
-    leader_deadline: Option<BootTime>,
 }
 
 impl Batch {
     fn is_empty(&self) -> bool {
-        self.deliveries.is_empty() && self.unaddressed.is_none() && self.leader_deadline.is_none()
+        self.deliveries.is_empty() && self.unaddressed.is_none()
     }
 }
 
@@ -134,8 +135,11 @@ pub(super) struct Publications {
     writable_generation: Generation,
     /// Set by such a grant, for the next change.
     leader_deadline: Option<BootTime>,
-    /// The number of the batch that has taken it over.
-    leader_batch_number: u64,
+    /// The deadline and the end of the latest wait for the leader's recalls, which covers the earlier ones. It runs
+    /// beside the batches, so that a dead holder at the leader delays no other recall.
+    leader_wait: Option<(BootTime, Arc<SetOnce<()>>)>,
+    /// Until then, a holder that has not answered a recall of its dirty pages may still have its lease.
+    unresponsive_lease_end: BootTime,
     newest_object: Option<ObjectId>,
     /// Until then, holders can rely on subscriptions from before `newest_object` was created.
     inheritance_end: BootTime,
@@ -163,12 +167,8 @@ impl Publications {
         }
     }
 
-    /// `batch` is the next one.
-    fn queue_leader_wait(&mut self, batch: &mut Batch) {
-        if let Some(deadline) = self.leader_deadline.take() {
-            batch.leader_deadline = batch.leader_deadline.max(Some(deadline));
-            self.leader_batch_number = self.started_count + 1;
-        }
+    fn find_running_leader_wait(&self) -> Option<Arc<SetOnce<()>>> {
+        self.leader_wait.as_ref().map(|(_, end)| end).filter(|end| !end.initialized()).cloned()
     }
 
     fn address_change(
@@ -226,9 +226,9 @@ impl OpenFile {
         let now = self.context.runtime.get_boot_time();
         let mut subscribers = convert_subscriptions(subscriptions, now);
         let ranges = std::slice::from_ref(&range);
+        self.start_leader_wait(None);
         self.update_batch(|state, batch| {
             state.own_size = state.own_size.max(size.bound);
-            state.queue_leader_wait(batch);
             if now < state.inheritance_end
                 && state.inherited.as_ref().is_none_or(|known| !known.is_empty())
                 && view.has_predecessor(object)
@@ -249,8 +249,8 @@ impl OpenFile {
     /// Queues the recall of a change that another client or a predecessor has committed, and may not have published.
     pub(super) fn publish_foreign_change(self: &Arc<Self>, range: Range<u64>, size: ReachedSize) {
         let deadline = self.context.runtime.get_boot_time() + PAGE_LEASE_DURATION;
+        self.start_leader_wait(Some(deadline));
         self.update_batch(|_, batch| {
-            batch.leader_deadline = Some(deadline);
             batch.unaddressed.get_or_insert_default().merge_change(
                 std::slice::from_ref(&range),
                 size,
@@ -259,9 +259,12 @@ impl OpenFile {
         });
     }
 
-    /// Recalls a truncate that is in effect from the holders at coordinators. The leader recalls its own.
-    pub(crate) async fn publish_truncate(context: &Arc<Context>, file: FileId) {
-        let deadline = context.runtime.get_boot_time() + PAGE_LEASE_DURATION;
+    /// Recalls a truncate that is in effect and was first sent at `send_time`.
+    pub(crate) async fn publish_truncate(context: &Arc<Context>, file: FileId, send_time: BootTime) {
+        let now = context.runtime.get_boot_time();
+        let deadline = now + PAGE_LEASE_DURATION;
+        // An earlier reply proves, at any permitted clock rate, that the leader's own recalls have ended.
+        let leader_deadline = (now - send_time >= TRUNCATE_RECALL_TIMEOUT / 2).then_some(deadline);
         let fetch_file = || async {
             match Self::fetch_for_query(context, file).await {
                 // Nobody has a deleted file open.
@@ -270,6 +273,7 @@ impl OpenFile {
             }
         };
         let Some(file) = repeat_until(context, deadline, fetch_file).await.flatten() else { return };
+        file.start_leader_wait(leader_deadline);
         // A holder that hears of a later generation asks the objects what it has changed.
         file.update_batch(|_, batch| {
             batch.unaddressed.get_or_insert_default().merge_change(&[], ReachedSize::default(), deadline)
@@ -292,32 +296,65 @@ impl OpenFile {
 
     /// Waits until every change that was committed before the call is recalled.
     pub(crate) async fn wait_for_recalls(&self) {
-        let number = {
+        let (number, leader_wait) = {
             let state = self.publications.lock();
-            state.started_count + u64::from(!state.next_batch.is_empty())
+            (state.started_count + u64::from(!state.next_batch.is_empty()), state.find_running_leader_wait())
         };
+        if let Some(end) = leader_wait {
+            end.wait().await;
+        }
         self.wait_for_batch(number).await;
     }
 
     /// Waits until the holders at the leader have written back their dirty pages. Returns whether it had to.
     pub(super) async fn wait_for_leader_recalls(self: &Arc<Self>) -> bool {
-        let number = self.update_batch(|state, batch| {
-            state.queue_leader_wait(batch);
-            state.leader_batch_number
-        });
-        self.wait_for_batch(number).await
+        let Some(end) = self.start_leader_wait(None) else { return false };
+        Box::pin(self.wait_for_write_backs(end.wait())).await;
+        true
     }
 
-    /// Returns whether it had to wait.
-    async fn wait_for_batch(&self, number: u64) -> bool {
-        let mut has_waited = false;
+    /// Starts to wait for the leader's recalls if a grant requires that, or `deadline` is set. Returns the end of the
+    /// running wait.
+    fn start_leader_wait(&self, deadline: Option<BootTime>) -> Option<Arc<SetOnce<()>>> {
+        let mut state = self.publications.lock();
+        let Some(deadline) = deadline.max(state.leader_deadline.take()) else {
+            return state.find_running_leader_wait();
+        };
+        let deadline = state.leader_wait.as_ref().map_or(deadline, |(earlier, _)| deadline.max(*earlier));
+        let (context, file, end) = (self.context.clone(), self.id, Arc::new(SetOnce::new()));
+        state.leader_wait = Some((deadline, end.clone()));
+        drop(state);
+        let shared_end = end.clone();
+        self.context.runtime.spawn(async move {
+            let call = WaitForPageRecalls {
+                session: context.sessions.get_current().map(|session| session.id),
+                file,
+            };
+            repeat_until(&context, deadline, || context.call_metadata(call.clone())).await;
+            _ = shared_end.set(());
+        });
+        Some(end)
+    }
+
+    /// Waits for a `recall` that precedes a commit, but not for the expiry of a lease. Only the reply waits for that, so
+    /// the commit, a failover and every other lease overlap with it. A silent holder's unsynced stores can land later.
+    async fn wait_for_write_backs(&self, recall: impl Future) {
+        let runtime = &self.context.runtime;
+        let start_time = runtime.get_boot_time();
+        if start_time < self.publications.lock().unresponsive_lease_end {
+            _ = runtime.run_with_timeout(REPEATED_WRITE_BACK_TIMEOUT, recall).await;
+        } else if runtime.run_with_timeout(SILENCE_TIMEOUT, recall).await.is_err() {
+            self.publications.lock().unresponsive_lease_end = start_time + PAGE_LEASE_DURATION;
+        }
+    }
+
+    async fn wait_for_batch(&self, number: u64) {
         loop {
             let change = self.batch_finished.notified();
             if self.publications.lock().finished_count >= number {
-                return has_waited;
+                return;
             }
             change.await;
-            has_waited = true;
         }
     }
 
@@ -350,7 +387,7 @@ impl OpenFile {
             let reply = self.wait_for_coordinator(coordinator, holder_version, reply);
             context.runtime.run_with_timeout(expiry - context.runtime.get_boot_time(), reply)
         };
-        join_all(expiries.into_iter().map(recall)).await;
+        self.wait_for_write_backs(join_all(expiries.into_iter().map(recall))).await;
     }
 
     fn take_batch(&self) -> Option<Batch> {
@@ -363,21 +400,12 @@ impl OpenFile {
     }
 
     async fn run_publications(self: Arc<Self>) {
-        while let Some(Batch { mut deliveries, unaddressed, leader_deadline }) = self.take_batch() {
-            let wait_for_leader = async {
-                let Some(deadline) = leader_deadline else { return };
-                let session = self.context.sessions.get_current().map(|session| session.id);
-                let call = WaitForPageRecalls { session, file: self.id };
-                repeat_until(&self.context, deadline, || self.context.call_metadata(call.clone())).await;
-            };
-            let deliver_changes = async {
-                if let Some(change) = unaddressed {
-                    self.address_by_oldest_objects(change, &mut deliveries).await;
-                }
-                let deliver = |(coordinator, change)| self.deliver_change(coordinator, change);
-                join_all(deliveries.into_iter().map(deliver)).await;
-            };
-            futures::join!(wait_for_leader, deliver_changes);
+        while let Some(Batch { mut deliveries, unaddressed }) = self.take_batch() {
+            if let Some(change) = unaddressed {
+                self.address_by_oldest_objects(change, &mut deliveries).await;
+            }
+            let deliver = |(coordinator, change)| self.deliver_change(coordinator, change);
+            join_all(deliveries.into_iter().map(deliver)).await;
         }
     }
 
@@ -451,7 +479,10 @@ impl OpenFile {
         let mut state = self.publications.lock();
         let size = change.size.merge_size(ReachedSize::new(Some(generation), 0));
         let now = self.context.runtime.get_boot_time();
-        state.address_change(deliveries, &subscribers, (&change.ranges, size), self.context.id, now);
+        // The change may have waited behind another batch, while the subscriptions were extended.
+        let limit_expiry = |&(subscription, expiry)| (subscription, change.deadline.min(expiry));
+        let recipients = subscribers.iter().map(limit_expiry).collect();
+        state.address_change(deliveries, &recipients, (&change.ranges, size), self.context.id, now);
         if state.newest_object == newest_object {
             state.inherited = Some(subscribers);
         }

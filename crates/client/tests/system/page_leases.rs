@@ -565,3 +565,60 @@ async fn a_release_during_a_poll_ends_the_task_of_the_lease() {
     assert_eq!(Arc::strong_count(&lease), 1, "the lease was released");
     assert!(measure_duration(lease.acquire(PageLeaseLevel::Size)).await < PROMPT_REPLY_TIME);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_failure_near_the_end_of_a_dead_holders_lease_does_not_extend_a_call() {
+    const SECOND_FAILURE_DELAY: Duration = Duration::from_millis(2800);
+    // Whether the first holder is at a coordinator, the call is a truncate, and the second failure is of a mount.
+    for case in [
+        (false, false, false),
+        (true, false, false),
+        (false, false, true),
+        (true, false, true),
+        (false, true, true),
+    ] {
+        let (is_at_coordinator, truncates, fails_mount) = case;
+        let cluster = Cluster::start().await;
+        let first = Mount::start(&cluster).await;
+        first.file.write_at(0, create_data(1, 10)).await.unwrap();
+        if is_at_coordinator {
+            cluster.open_file().await.0.write_at(0, create_data(1, 10)).await.unwrap();
+        }
+        first.read_page(PageLeaseLevel::WritablePages).await;
+        first.link.set_interceptor(|_| Fault::Refuse);
+        let start_time = Instant::now();
+        let (second, (writer, _)) = (Mount::start(&cluster).await, cluster.open_file().await);
+        second.read_page(PageLeaseLevel::Pages).await;
+        let change = async {
+            if truncates { writer.set_size(5).await } else { writer.write_at(0, create_data(2, 20)).await }
+                .unwrap();
+            start_time.elapsed()
+        };
+        let inject_failure = async {
+            tokio::time::sleep_until(start_time + SECOND_FAILURE_DELAY).await;
+            if fails_mount {
+                second.link.set_interceptor(|_| Fault::Refuse);
+            } else {
+                cluster.change_durations.iter().for_each(|duration| *duration.lock() = 2 * SILENCE_TIMEOUT);
+            }
+        };
+        let (duration, ()) = tokio::join!(change, inject_failure);
+        assert!(duration < PAGE_LEASE_DURATION + PROMPT_REPLY_TIME, "{case:?}: {duration:?}");
+        assert!(first.content.lock().loss_time.is_some() && second.content.lock().page.is_none(), "{case:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_polls_but_gets_no_reply_costs_a_write_one_lease() {
+    let cluster = Cluster::start().await;
+    let (writer, _, mount) = start_writer_and_mount(&cluster).await;
+    mount.lease.acquire(PageLeaseLevel::WritablePages).await.unwrap();
+    mount.link.set_interceptor(|request| match request {
+        Request::Storage(StorageRequest::PollRecalls(_)) => Fault::LoseReply(Duration::ZERO),
+        _ => Fault::None,
+    });
+    sleep(2 * PROMPT_REPLY_TIME).await;
+    let duration = measure_duration(writer.write_at(0, create_data(2, 20))).await;
+    assert!(duration < SILENCE_TIMEOUT + PAGE_LEASE_DURATION + PROMPT_REPLY_TIME, "{duration:?}");
+    assert!(mount.content.lock().page.is_none());
+}

@@ -56,6 +56,7 @@ struct Replica {
     /// The current term's state, or the reason why this replica leads but cannot serve.
     leader: Mutex<Option<Result<Arc<Leader>, MetadataError>>>,
     leader_signal: Notify,
+    term_end_signal: Notify,
 }
 
 /// Stops the term's leader when the term ends or the service stops.
@@ -67,6 +68,7 @@ impl Drop for TermGuard<'_> {
         if let Some(Ok(leader)) = leader {
             leader.controller.stop();
         }
+        self.0.term_end_signal.notify_waiters();
     }
 }
 
@@ -78,8 +80,9 @@ impl MetadataService {
         store: Arc<dyn ReplicatedStore>,
         options: MetadataOptions,
     ) -> Arc<Self> {
-        let (leader, leader_signal) = Default::default();
-        let replica = Arc::new(Replica { runtime, transport, store, options, leader, leader_signal });
+        let (leader, leader_signal, term_end_signal) = Default::default();
+        let replica =
+            Arc::new(Replica { runtime, transport, store, options, leader, leader_signal, term_end_signal });
         let (task, supervisor) = abortable(replica.clone().follow_leadership());
         replica.runtime.spawn(async { task.await.unwrap_or_default() });
         Arc::new(Self { replica, supervisor })
@@ -200,8 +203,16 @@ impl Service for MetadataService {
             // An error has the same encoding for every response type.
             let encode_error =
                 |failure| Frame::encode(&Err::<(), MetadataError>(replica.convert_failure(failure)));
-            responder
-                .respond_with_frame(replica.answer_frame(&peer, request).await.unwrap_or_else(encode_error));
+            let mut answer = pin!(replica.answer_frame(&peer, request));
+            tokio::select! {
+                biased;
+                result = &mut answer => responder.respond_with_frame(result.unwrap_or_else(encode_error)),
+                () = replica.term_end_signal.notified() => {
+                    // The next leader would repeat any wait of the request, so the client goes there at once.
+                    responder.respond_with_frame(encode_error(MetadataError::NotLeader { leader: None }.into()));
+                    drop(answer.await);
+                }
+            }
         });
     }
 

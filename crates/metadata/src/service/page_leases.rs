@@ -6,6 +6,7 @@ use stripefs_controller_state::get_file_summary;
 use stripefs_layout::{ClientId, FileId, SessionId};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{AcquirePageLease, LayoutGrant, WaitForPageRecalls};
+use stripefs_protocol::timing::TRUNCATE_RECALL_TIMEOUT;
 
 use super::Leader;
 use super::grants::build_layout_request;
@@ -48,9 +49,15 @@ impl Leader {
         Ok(self.add_page_lease(session, self.get_layout(request).await?))
     }
 
-    pub async fn wait_for_page_recalls(
+    pub async fn wait_for_page_recalls(&self, request: WaitForPageRecalls) -> Result<()> {
+        self.recall_page_leases(request, Duration::MAX).await
+    }
+
+    /// Starts the recalls, and waits for their end or for `timeout`.
+    async fn recall_page_leases(
         &self,
         WaitForPageRecalls { session, file }: WaitForPageRecalls,
+        timeout: Duration,
     ) -> Result<()> {
         let summary = self.read_applied_rows(move |view| Ok(get_file_summary(view, file)?)).await?;
         let generation = summary.map(|summary| summary.generation).unwrap_or_default();
@@ -62,7 +69,10 @@ impl Leader {
                 table.recall_page_leases(file, generation, session);
                 table.has_pending_page_recall(file, session, now)
             });
-            if !is_pending || self.leases.defect == Some(LeaseDefect::SkipPageRecallWait) {
+            if !is_pending
+                || now - start_time >= timeout
+                || self.leases.defect == Some(LeaseDefect::SkipPageRecallWait)
+            {
                 // A later leader may have extended a lease that has expired here.
                 return self.confirm_term().await;
             }
@@ -74,6 +84,6 @@ impl Leader {
     /// Follows a truncate by `client` that is in effect.
     pub async fn recall_truncated_file(&self, file: FileId, client: ClientId) -> Result<()> {
         let session = self.with_sessions(|table| table.find_page_lease_holder(file, client));
-        self.wait_for_page_recalls(WaitForPageRecalls { session, file }).await
+        self.recall_page_leases(WaitForPageRecalls { session, file }, TRUNCATE_RECALL_TIMEOUT).await
     }
 }

@@ -331,3 +331,28 @@ async fn a_new_leader_waits_for_the_read_leases_of_a_session_unless_it_was_silen
         assert_eq!(start_time.elapsed() < SECOND, !renews_leases);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_deposed_leader_answers_a_waiting_request_at_once() {
+    let fixture = Fixture::start();
+    let file = fixture.create_file(ROOT, "file").await;
+    let description = ClientDescription { mount_point: Some("/mnt".into()), ..Default::default() };
+    fixture.call(OpenSession { client: ClientId(1), description }).await.unwrap();
+    fixture.change_leader();
+    let leader_index = fixture.cluster.get_leader_index().unwrap();
+    let depose_leader = async {
+        sleep(SECOND / 2).await;
+        fixture.change_leader();
+        Instant::now()
+    };
+    let (result, deposition_time) = tokio::join!(
+        fixture.call_replica(
+            leader_index,
+            stripefs_rpc::Role::Client,
+            WaitForPageRecalls { session: None, file }
+        ),
+        depose_leader
+    );
+    assert!(matches!(result, Err(MetadataError::NotLeader { .. })), "{result:?}");
+    assert!(deposition_time.elapsed() < SECOND / 10, "{:?}", deposition_time.elapsed());
+}

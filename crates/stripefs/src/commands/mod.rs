@@ -168,6 +168,9 @@ fn run_command(matches: &ArgMatches) -> Result<()> {
 
 /// Parses the process's arguments, runs the command, and ends the process.
 pub fn run_program() -> ! {
+    if std::env::args_os().next().is_some_and(|name| name == crate::node::CLEANER_NAME) {
+        crate::node::run_cleaner();
+    }
     let status = run_arguments();
     _ = std::io::Write::flush(&mut std::io::stdout());
     // `exit` runs AWS-LC's destructors, after which a thread that begins a TLS handshake aborts the process.

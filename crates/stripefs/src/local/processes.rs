@@ -10,11 +10,11 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::{Signal, set_parent_process_death_signal, setsid};
 
 use super::{LocalCluster, NodeKind, NodeName, PID_FILE_NAME, lock_directory};
 use crate::mount_table::detach_mounts;
+use crate::node::CLEANER_NAME;
 use crate::output::{ProgressUnit, create_progress_bar};
 use crate::pid_file::Process;
 
@@ -23,7 +23,6 @@ const START_TIMEOUT: Duration = Duration::from_secs(120);
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 /// A killed or stopped process first completes its disk flushes.
 const SIGNAL_TIMEOUT: Duration = Duration::from_secs(120);
-const WORKER_EXIT_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const LOG_TAIL_SIZE: u64 = 2048;
 
@@ -99,12 +98,7 @@ impl LocalCluster {
 
     /// Like [`Self::kill_node`], but signals all nodes before it waits for any.
     pub fn kill_nodes(&self, nodes: &[NodeName]) -> Result<()> {
-        for (node, process) in self.signal_nodes(nodes, Signal::KILL)? {
-            // A worker's notification can wait for a page whose read nobody answers, and it keeps the connection open.
-            if node.kind == NodeKind::Mount && !process.wait_for_exit(WORKER_EXIT_TIMEOUT)? {
-                // This aborts the connection, and then fails because that read keeps the mount busy.
-                _ = unmount(self.get_mount_point(node.index), UnmountFlags::FORCE);
-            }
+        for (_, process) in self.signal_nodes(nodes, Signal::KILL)? {
             let has_exited = process.wait_for_exit(SIGNAL_TIMEOUT)?;
             ensure!(has_exited, "process {} still exists {SIGNAL_TIMEOUT:?} after SIGKILL", process.id);
         }
@@ -270,7 +264,10 @@ impl LocalCluster {
 }
 
 fn list_workers(node: NodeName, process: &Process) -> Result<Vec<Process>> {
-    if node.kind == NodeKind::Mount { process.list_children() } else { Ok(Vec::new()) }
+    let mut children = if node.kind == NodeKind::Mount { process.list_children()? } else { Vec::new() };
+    let read_command = |child: &Process| fs::read(format!("/proc/{}/cmdline", child.id)).unwrap_or_default();
+    children.retain(|child| !read_command(child).starts_with(CLEANER_NAME.as_bytes()));
+    Ok(children)
 }
 
 fn pause_process(node: NodeName, process: &Process) -> Result<()> {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use libc::{EAGAIN, F_OFD_SETLK, F_OFD_SETLKW, F_RDLCK, F_SETLK, F_UNLCK, F_WRLCK};
 use rustix::fs::{FallocateFlags, FlockOperation, flock};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, kill_process, pidfd_getfd, pidfd_open};
 use stripefs::configuration::Configuration;
 use stripefs::local::{ClusterOptions, Launcher, LocalCluster, NodeKind, NodeName};
 
@@ -381,6 +381,30 @@ fn kill_of_a_mount_during_an_invalidation_that_waits_for_a_read_leaves_no_caller
         wait_until("an invalidation is blocked", || find_thread_state(worker_id, "fuse-notify") == Some('D'));
         cluster.kill_node(MOUNT).unwrap();
         reader.handle.join().unwrap();
+    });
+}
+
+/// The read is still in the kernel's queue, so the closing of the worker's device does not fail it.
+#[test]
+fn kill_of_a_mount_fails_its_calls_although_a_device_stays_open() {
+    run_with_cluster("defaults", |cluster| {
+        let file = cluster.open_file(0, "file");
+        file.write_all_at(b"data", 0).unwrap();
+        // These copies stand for the device of a blocked invalidation.
+        let worker_id = cluster.get_worker_id(MOUNT).unwrap();
+        let worker = pidfd_open(Pid::from_raw(worker_id).unwrap(), PidfdFlags::empty()).unwrap();
+        let descriptors = fs::read_dir(format!("/proc/{worker_id}/fd")).unwrap().flatten();
+        let devices: Vec<_> = descriptors
+            .filter(|entry| fs::read_link(entry.path()).is_ok_and(|target| target.as_os_str() == "/dev/fuse"))
+            .map(|entry| entry.file_name().to_str().unwrap().parse().unwrap())
+            .map(|number| pidfd_getfd(&worker, number, PidfdGetfdFlags::empty()).unwrap())
+            .collect();
+        assert!(!devices.is_empty());
+        cluster.pause_node(MOUNT).unwrap();
+        let reader = spawn_blocked_thread(libc::SYS_pread64, move || file.read_at(&mut [0; 4], 0));
+        cluster.kill_node(MOUNT).unwrap();
+        wait_until("the read returns", || reader.handle.is_finished());
+        assert_eq!(get_errno(reader.handle.join().unwrap()), libc::ENOTCONN);
     });
 }
 

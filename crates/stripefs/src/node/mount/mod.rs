@@ -1,11 +1,13 @@
 //! The mount's two processes: a supervisor that holds the connection to the kernel, and a worker that serves it.
 
 mod channel;
+mod cleaner;
 mod supervisor;
 mod worker;
 mod worker_process;
 
 use anyhow::Result;
+pub use cleaner::{CLEANER_NAME, run_cleaner};
 
 use crate::configuration::Configuration;
 

@@ -17,6 +17,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::{Interval, MissedTickBehavior, sleep, timeout};
 
 use super::channel::{MountDescription, SupervisorMessage, WorkerMessage};
+use super::cleaner::start_cleaner;
 use super::worker_process::{Executable, WorkerEnd, WorkerProcess};
 use crate::configuration::{Configuration, ProcessSettings};
 use crate::local::NodeKind;
@@ -68,6 +69,8 @@ pub fn run_supervisor(configuration: &Configuration) -> Result<()> {
             detach_mounts(&mount_point)?;
         }
         let mount = Mount::create(&mount_point, &options)?;
+        let _cleaner =
+            start_cleaner(mount.create_request_device()?).context("cannot start the cleaner process")?;
         description.features = Some(mount.get_features());
         for feature in mount.get_features().list_missing_features() {
             tracing::warn!("the kernel lacks {feature}");
