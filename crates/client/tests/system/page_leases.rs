@@ -603,7 +603,9 @@ async fn a_failure_near_the_end_of_a_dead_holders_lease_does_not_extend_a_call()
             }
         };
         let (duration, ()) = tokio::join!(change, inject_failure);
-        assert!(duration < PAGE_LEASE_DURATION + PROMPT_REPLY_TIME, "{case:?}: {duration:?}");
+        // One coordinator recalls in rounds, so its second holder hears of the commit only after the first has expired.
+        let commit_time = if is_at_coordinator && fails_mount { SILENCE_TIMEOUT } else { Duration::ZERO };
+        assert!(duration < commit_time + PAGE_LEASE_DURATION + PROMPT_REPLY_TIME, "{case:?}: {duration:?}");
         assert!(first.content.lock().loss_time.is_some() && second.content.lock().page.is_none(), "{case:?}");
     }
 }
