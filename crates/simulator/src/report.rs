@@ -24,7 +24,7 @@ pub enum Violation {
     LockNotExclusive(String),
     #[error("torn data: {0}")]
     TornData(String),
-    #[error("acknowledged before it was durable on two servers: {0}")]
+    #[error("acknowledged before it was durable on enough servers: {0}")]
     NotDurable(String),
     #[error("a migration changed the attributes: {0}")]
     AttributesChanged(String),

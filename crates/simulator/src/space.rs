@@ -23,7 +23,8 @@ const RECORD_BYTES: u64 = RECORD_CELL_COUNT as u64 * CELL_SIZE as u64;
 /// The cells of a filler are above those of the workload, and of the other fillers.
 const CELLS_PER_FILLER: Cell = 1 << 24;
 const RECORD_COUNT_AFTER_DELETION: u64 = 4;
-const EXPANSION_STEP_BYTES: u64 = 256 * KIB;
+/// A target with under 1 MiB free takes no new replica.
+const EXPANSION_STEP_BYTES: u64 = 3 * MIB / 2;
 const MAX_EXPANSION_BYTES: u64 = 64 * MIB;
 const REPORT_DELAY: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -157,7 +158,9 @@ impl FillRound<'_, '_> {
         let fillers = (0..random.draw_number(1..=5)).map(|index| Filler::create(client, random, index));
         let fillers = try_join_all(fillers).await.map_err(convert_error)?;
         cluster.shrink_disks(random.draw_number(5..=12) * MIB);
-        if random.draw_bool(0.5) {
+        if random.draw_bool(0.1) {
+            cluster.shrink_disks(0);
+        } else if random.draw_bool(0.5) {
             // Both members of some objects then fill up at the same time, while other disks have room.
             for disk in cluster.machines.lock()[..2].iter().flat_map(|machine| &machine.disks) {
                 disk.store.set_capacity(disk.get_usage().stored_bytes + 3 * MIB / 2);

@@ -1,60 +1,38 @@
 //! A disk with seeded flush latency, which loses unflushed changes in a crash.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use stripefs_engine::{
-    Change, Completion, MappedRange, MemoryStore, ReadOutput, ReplicaInfo, ShardInfo, Store, StoreError,
-    StoredFragment,
+    Change, Completion, MappedRange, MemoryStore, ReadOutput, ReplicaInfo, ShardChange, ShardInfo, Store,
+    StoreError, StoredFragment,
 };
 use stripefs_layout::{ObjectId, ReplicaId, Sequence};
-use stripefs_protocol::coding::FragmentKey;
+use stripefs_protocol::coding::{Content, FragmentKey};
 use stripefs_protocol::history::Extent;
 use stripefs_protocol::metadata::{DiskHealth, DiskIdentity, DiskLabel, TargetUsage};
 use stripefs_protocol::storage::StoredReplica;
 use stripefs_protocol::{Payload, VersionSet};
-use stripefs_replication::{Record, ReplicaState};
-use tokio::sync::{Notify, oneshot};
+use stripefs_replication::ReplicaState;
+use tokio::sync::Notify;
 
+use super::observer::{DiskObserver, list_contents};
 use super::{Host, Process, Random};
-use crate::history::{Cell, decode_first_cells};
 
 /// How long a flush hangs before the engine reports [`DiskHealth::Stalled`].
 const STALL_DETECTION_TIME: Duration = Duration::from_secs(1);
 const COMMIT_LOGGING_DELAY: Duration = Duration::from_millis(100);
-
-/// What all disks of the cluster report to the checkers and the fault injector.
-#[derive(Default)]
-pub(crate) struct DiskObserver {
-    /// The servers on which each written cell has been durable.
-    copies: Mutex<FxHashMap<Cell, BTreeSet<Host>>>,
-    reconfiguration_waiters: Mutex<Vec<oneshot::Sender<Host>>>,
-}
-
-impl DiskObserver {
-    pub fn count_copies(&self, cell: Cell) -> usize {
-        self.copies.lock().get(&cell).map_or(0, BTreeSet::len)
-    }
-
-    /// Returns the next server that fences, activates or copies, where a fault is most likely to find a bug.
-    pub fn wait_for_reconfiguration(&self) -> oneshot::Receiver<Host> {
-        let (sender, receiver) = oneshot::channel();
-        self.reconfiguration_waiters.lock().push(sender);
-        receiver
-    }
-}
 
 /// A disk between two crashes of its server.
 pub(crate) struct Disk {
     pub store: Arc<MemoryStore>,
     host: Host,
     observer: Arc<DiskObserver>,
-    /// The cells in each queued change.
-    queued_cells: Mutex<VecDeque<Vec<Cell>>>,
+    /// The contents of the entries in each queued change.
+    queued_contents: Mutex<VecDeque<Vec<Content>>>,
     change_queued: Notify,
     is_stalled: Mutex<bool>,
     /// What each change adds to the duration of a flush.
@@ -63,12 +41,12 @@ pub(crate) struct Disk {
 
 impl Disk {
     pub fn new(store: Arc<MemoryStore>, host: Host, observer: Arc<DiskObserver>) -> Arc<Self> {
-        let (queued_cells, is_stalled, change_duration) = Default::default();
+        let (queued_contents, is_stalled, change_duration) = Default::default();
         Arc::new(Self {
             store,
             host,
             observer,
-            queued_cells,
+            queued_contents,
             change_queued: Notify::new(),
             is_stalled,
             change_duration,
@@ -123,7 +101,7 @@ impl Disk {
                 executor.sleep(change_duration).await;
             }
             if self.store.get_health() == DiskHealth::Failed {
-                self.queued_cells.lock().drain(..count);
+                self.queued_contents.lock().drain(..count);
             } else {
                 self.log_durable_changes(count);
             }
@@ -132,34 +110,26 @@ impl Disk {
     }
 
     fn log_durable_changes(&self, count: usize) {
-        let mut copies = self.observer.copies.lock();
-        for cell in self.queued_cells.lock().drain(..count).flatten() {
-            copies.entry(cell).or_default().insert(self.host);
+        for content in self.queued_contents.lock().drain(..count).flatten() {
+            self.observer.record_durable_content(self.host, content);
         }
     }
 }
 
-/// Imports are left out, because only committed data is imported.
-fn list_cells(change: &Change) -> Vec<Cell> {
-    let entries = match change {
-        Change::Apply(Record::Append(entry)) => std::slice::from_ref(entry),
-        Change::Apply(Record::Activate(activation)) => &activation.entries,
-        _ => &[],
-    };
-    let payloads = entries.iter().filter_map(|entry| entry.mutation.get_data()?.get_payload());
-    payloads.flat_map(|payload: &Payload| decode_first_cells(&payload.data)).collect()
-}
-
 impl Store for Disk {
-    fn submit_change(&self, replica: ReplicaId, change: Change, completion: Completion) {
-        if let Change::Apply(Record::Fence(_) | Record::Activate(_) | Record::Import { .. }) = change {
-            self.observer
-                .reconfiguration_waiters
-                .lock()
-                .drain(..)
-                .for_each(|waiter| _ = waiter.send(self.host));
+    fn submit_change(&self, replica: ReplicaId, change: Change, mut completion: Completion) {
+        self.observer.record_submission(self.host, &change);
+        // A shard can refuse a fragment, so only its completion shows that it is durable.
+        if let Change::Shard(ShardChange::Put { key, data, .. }) = &change {
+            let (observer, host, key, data) = (self.observer.clone(), self.host, *key, data.data.clone());
+            completion = Box::new(move |result| {
+                if result.is_ok() {
+                    observer.record_durable_fragment(host, key, data);
+                }
+                completion(result);
+            });
         }
-        self.queued_cells.lock().push_back(list_cells(&change));
+        self.queued_contents.lock().push_back(list_contents(&change));
         self.store.submit_change(replica, change, completion);
         self.change_queued.notify_one();
     }

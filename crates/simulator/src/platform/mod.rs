@@ -3,11 +3,13 @@
 mod disk;
 mod executor;
 mod network;
+mod observer;
 mod random;
 mod trace;
 
-pub(crate) use disk::{Disk, DiskObserver};
+pub(crate) use disk::Disk;
 pub(crate) use executor::{Executor, Process, Time};
 pub(crate) use network::{Host, Network, PacketFaults, SlowUplink};
+pub(crate) use observer::DiskObserver;
 pub(crate) use random::Random;
 pub(crate) use trace::create_trace_subscriber;

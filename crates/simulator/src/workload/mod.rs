@@ -497,11 +497,15 @@ impl Workload {
         tracing::info!("file {} returns {event:?}", file.id);
         if let Operation::Write { cells, .. } | Operation::Append { cells, .. } = &event.operation
             && event.has_succeeded
-            && cells.clone().any(|cell| self.cluster.observer.count_copies(cell) < 2)
         {
-            self.cluster
-                .recorder
-                .report_violation(Violation::NotDurable(format!("file {}: {event:?}", file.id)));
+            let (observer, recorder) = (&self.cluster.observer, &self.cluster.recorder);
+            if !cells.clone().all(|cell| observer.is_durable(cell)) {
+                recorder.report_violation(Violation::NotDurable(format!("file {}: {event:?}", file.id)));
+            }
+            if let Some(reference) = observer.find_reference(cells.start) {
+                let parity_count = reference.fragments.len() - usize::from(reference.data_count);
+                recorder.count_event("coded write", format_args!("{}+{parity_count}", reference.data_count));
+            }
         }
         result.transpose().map(drop)
     }

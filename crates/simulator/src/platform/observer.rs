@@ -1,0 +1,126 @@
+//! What all disks of the cluster report to the checkers and the fault injector.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use stripefs_engine::{Change, ShardChange};
+use stripefs_layout::Generation;
+use stripefs_protocol::coding::{CodewordId, Content, FragmentKey, Reference};
+use stripefs_replication::Record;
+use tokio::sync::oneshot;
+
+use super::Host;
+use crate::history::{CELL_SIZE, Cell, decode_first_cells};
+
+const MIN_INLINE_COPY_COUNT: usize = 2;
+
+/// Imports are left out, because only committed data is imported.
+pub(super) fn list_contents(change: &Change) -> Vec<Content> {
+    let entries = match change {
+        Change::Apply(Record::Append(entry)) => std::slice::from_ref(entry),
+        Change::Apply(Record::Activate(activation)) => &activation.entries,
+        _ => &[],
+    };
+    entries.iter().filter_map(|entry| entry.mutation.get_data()).cloned().collect()
+}
+
+/// Everything that has ever been durable, with the servers on which it was.
+#[derive(Default)]
+struct DurableData {
+    inline_cells: FxHashMap<Cell, BTreeSet<Host>>,
+    coded_cells: FxHashMap<Cell, Vec<Arc<Reference>>>,
+    references: FxHashMap<Arc<Reference>, BTreeSet<Host>>,
+    /// By codeword, index and stamp.
+    fragments: FxHashMap<(CodewordId, u8, Generation), (Bytes, BTreeSet<Host>)>,
+}
+
+impl DurableData {
+    /// Returns the cells of `reference`, or `None` unless all of its fragments have been durable on distinct servers.
+    fn list_protected_cells(&self, reference: &Reference) -> Option<Vec<Cell>> {
+        let fragments = (0..).zip(&reference.fragments);
+        let fragments: Vec<_> = fragments
+            .map(|(index, placement)| self.fragments.get(&(reference.codeword, index, placement.stamp)))
+            .collect::<Option<_>>()?;
+        let hosts: BTreeSet<_> = fragments.iter().flat_map(|(_, hosts)| hosts).collect();
+        let fragment_length = reference.get_fragment_length() as usize;
+        let get_byte = |offset: usize| fragments[offset / fragment_length].0[offset % fragment_length];
+        let offsets = (0..reference.length as usize / CELL_SIZE).map(|index| index * CELL_SIZE);
+        let cells =
+            offsets.map(|offset| Cell::from_le_bytes(std::array::from_fn(|index| get_byte(offset + index))));
+        (hosts.len() >= fragments.len()).then(|| cells.collect())
+    }
+
+    fn record_reference(&mut self, host: Host, reference: Arc<Reference>) {
+        // Only the first copy counts, so that the fragments must be durable before any replica stores the reference.
+        if !self.references.contains_key(&reference) {
+            for cell in self.list_protected_cells(&reference).unwrap_or_default() {
+                self.coded_cells.entry(cell).or_default().push(reference.clone());
+            }
+        }
+        self.references.entry(reference).or_default().insert(host);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct DiskObserver {
+    durable: Mutex<DurableData>,
+    reconfiguration_waiters: Mutex<Vec<oneshot::Sender<Host>>>,
+}
+
+impl DiskObserver {
+    pub fn record_durable_content(&self, host: Host, content: Content) {
+        let mut durable = self.durable.lock();
+        match content {
+            Content::Bytes(payload) => {
+                for cell in decode_first_cells(&payload.data) {
+                    durable.inline_cells.entry(cell).or_default().insert(host);
+                }
+            }
+            Content::Reference(slice) => durable.record_reference(host, slice.reference),
+        }
+    }
+
+    pub fn record_durable_fragment(&self, host: Host, key: FragmentKey, data: Bytes) {
+        let mut durable = self.durable.lock();
+        let entry = durable.fragments.entry((key.codeword, key.index, key.stamp));
+        entry.or_insert((data, BTreeSet::new())).1.insert(host);
+    }
+
+    /// Returns whether `cell` has been durable on two servers, or in all k + m fragments of a codeword whose
+    /// reference has been durable on m + 1.
+    pub fn is_durable(&self, cell: Cell) -> bool {
+        let durable = self.durable.lock();
+        let has_enough_copies = |reference: &Arc<Reference>| {
+            durable.references[reference].len()
+                > reference.fragments.len() - usize::from(reference.data_count)
+        };
+        durable.inline_cells.get(&cell).is_some_and(|hosts| hosts.len() >= MIN_INLINE_COPY_COUNT)
+            || durable
+                .coded_cells
+                .get(&cell)
+                .is_some_and(|references| references.iter().any(has_enough_copies))
+    }
+
+    /// Returns the first reference that has protected `cell`.
+    pub fn find_reference(&self, cell: Cell) -> Option<Arc<Reference>> {
+        self.durable.lock().coded_cells.get(&cell)?.first().cloned()
+    }
+
+    /// Returns the next server that fences, activates or copies, where a fault is most likely to find a bug.
+    pub fn wait_for_reconfiguration(&self) -> oneshot::Receiver<Host> {
+        let (sender, receiver) = oneshot::channel();
+        self.reconfiguration_waiters.lock().push(sender);
+        receiver
+    }
+
+    pub(super) fn record_submission(&self, host: Host, change: &Change) {
+        if let Change::Apply(Record::Fence(_) | Record::Activate(_) | Record::Import { .. })
+        | Change::Shard(ShardChange::RaiseFence(_)) = change
+        {
+            self.reconfiguration_waiters.lock().drain(..).for_each(|waiter| _ = waiter.send(host));
+        }
+    }
+}
