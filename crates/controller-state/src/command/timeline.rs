@@ -89,6 +89,8 @@ pub fn begin_timeline(transaction: &mut dyn Transaction, timeline: u64) -> Resul
             replicas: first_replica..=counters.last_replica,
             epochs: first_epoch..=counters.last_epoch,
         });
+        // Servers get the last epoch as evidence, so it must not be a skipped one.
+        counters.allocate_epoch();
         skipped.drain(..skipped.len().saturating_sub(MAX_SKIPPED_RANGE_COUNT));
         SKIPPED_IDS.put_row(transaction, &(), &skipped);
         COUNTERS.put_row(transaction, &(), &counters);
@@ -151,6 +153,20 @@ mod tests {
         assert!(!is_rollback_recorded(&[7, 7, 8], evidence));
         assert!(is_rollback_recorded(&[7, 8, 8, 8], evidence));
         assert!(is_rollback_recorded(&[8, 8, 8], evidence));
+    }
+
+    #[test]
+    fn a_skipped_epoch_proves_a_rollback_and_the_last_epoch_does_not() {
+        let mut view = MemoryView::default();
+        for timeline in [7, 8] {
+            view.apply_command(&Machine, &Command::BeginTimeline(timeline).encode_command()).unwrap();
+        }
+        let is_contradiction = |last_epoch| {
+            let evidence = MetadataEvidence { last_epoch, ..MetadataEvidence::default() };
+            Witness::Server { name: "server".into(), evidence }.find_contradiction(&view).unwrap().is_some()
+        };
+        assert!(is_contradiction(Epoch(1)));
+        assert!(!is_contradiction(Counters::load(&view).unwrap().last_epoch));
     }
 
     #[test]
