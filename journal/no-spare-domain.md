@@ -30,3 +30,9 @@ history, which lacked a write that a read had returned.
 A write set now records whether it began in an unsealed file. Such a **provisional** set is fenced until its disk is lost, removed or
 rolled back. That costs no availability that the object had before the restart. A new command was expected to be necessary, but is
 not: version 1 made read-only sets only for sealed files, and its Boolean encodes like the first two variants of `AccessMode`.
+
+## The loss of the lone copy's disk (seed 47882)
+
+This is the cost in the table, and no protocol removes it while such reads are served: a lone backup cannot tell an acknowledged
+entry of its tail from one that its crashed primary never flushed. The simulator's checker permits exactly this. It checks the calls
+up to the loss, and separately all calls but the reads of the lone copy's period.

@@ -314,8 +314,9 @@ impl<'a> FaultInjector<'a> {
         let machine = cluster.machines.lock()[index].clone();
         let disk_index = random.draw_number(0..machine.disks.len());
         let disk = &machine.disks[disk_index];
-        let replace_disk = |disk| async move {
-            cluster.machines.lock()[index].disks[disk_index] = disk;
+        let replace_disk = |replacement| async move {
+            disk.record_destruction(cluster.executor.get_time());
+            cluster.machines.lock()[index].disks[disk_index] = replacement;
             self.sleep_for_fault().await;
         };
         match fault {
@@ -356,6 +357,7 @@ impl<'a> FaultInjector<'a> {
             }
             Fault::RemovedServer => {
                 cluster.crash_host(host);
+                machine.disks.iter().for_each(|disk| disk.record_destruction(cluster.executor.get_time()));
                 self.sleep_for_fault().await;
                 let replacement = StorageMachine {
                     name: format!("{}-new", machine.name),

@@ -245,10 +245,11 @@ impl Scenario {
     fn check_histories(&self) -> Result<(), Violation> {
         self.workload.files.lock().iter().try_for_each(|file| {
             let (events, observations) = (file.events.lock(), file.cache_observations.lock());
-            check_history(file.id, &events)?;
+            let lone_periods = self.cluster.observer.list_destroyed_lone_copies(file.id);
+            check_history(file.id, &events, &lone_periods)?;
             let mut groups = observations.chunks(OBSERVATIONS_PER_CHECK);
             groups
-                .try_for_each(|group| check_history(file.id, &[&events[..], group].concat()))
+                .try_for_each(|group| check_history(file.id, &[&events[..], group].concat(), &lone_periods))
                 .map_err(|violation| Violation::StalePage(violation.to_string()))
         })
     }

@@ -2,6 +2,7 @@
 
 mod convergence;
 mod linearizability;
+mod lone_copy;
 mod release;
 mod size;
 mod status;
@@ -12,13 +13,27 @@ pub(crate) use convergence::check_convergence;
 pub(crate) use release::check_damaged_release;
 pub(crate) use status::check_outage_status;
 
+use std::ops::Range;
+
 use stripefs_layout::FileId;
 
 use crate::Violation;
 use crate::history::Event;
+use crate::platform::Time;
 
-/// Checks the history of one file.
-pub(crate) fn check_history(file: FileId, events: &[Event]) -> Result<(), Violation> {
+/// Checks the history of one file. In each of `lone_periods`, a lone copy served it until its disk was destroyed.
+pub(crate) fn check_history(
+    file: FileId,
+    events: &[Event],
+    lone_periods: &[Range<Time>],
+) -> Result<(), Violation> {
+    if let Some(loss_time) = lone_periods.iter().map(|period| period.end).min() {
+        let (ended, later): (Vec<_>, Vec<_>) =
+            lone_periods.iter().cloned().partition(|period| period.end == loss_time);
+        let start = ended.iter().map(|period| period.start).fold(loss_time, Time::min);
+        check_history(file, &lone_copy::cut_history(events, loss_time), &[])?;
+        return check_history(file, &lone_copy::omit_observations(events, start..loss_time), &later);
+    }
     size::check_sizes(events).map_err(|reason| Violation::WrongSize(format!("file {file}: {reason}")))?;
     linearizability::check_units(events)
         .map_err(|reason| Violation::NotLinearizable(format!("file {file}: {reason}")))

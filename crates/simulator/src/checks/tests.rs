@@ -7,7 +7,7 @@ use crate::history::{Cell, Event, Operation, decode_cells, encode_cells};
 use crate::platform::Time;
 
 fn check_history(events: &[Event]) -> Result<(), Violation> {
-    super::check_history(Default::default(), events)
+    super::check_history(Default::default(), events, &[])
 }
 
 fn create_event(seconds: Range<u64>, operation: Operation) -> Event {
@@ -149,4 +149,22 @@ fn a_failed_append_is_whole_or_absent_unless_its_client_crashed() {
     assert_eq!(check_history(&create_history(true, &[11, 12])), Ok(()));
     assert_eq!(check_history(&create_history(false, &[11])), Ok(()));
     assert!(is_not_linearizable(&create_history(true, &[11])));
+}
+
+#[test]
+fn the_loss_of_a_lone_copy_may_undo_only_an_unacknowledged_write() {
+    let is_accepted = |has_succeeded, lone_seconds: Range<u64>| {
+        let events = [
+            create_write(1..2, 0, 1..2),
+            Event { has_succeeded, ..create_write(3..6, 0, 2..4) },
+            create_read(7..8, 0..2, &[2, 3]),
+            create_read(11..12, 0..2, &[1]),
+        ];
+        let period = Time::from_secs(lone_seconds.start)..Time::from_secs(lone_seconds.end);
+        super::check_history(Default::default(), &events, &[period]).is_ok()
+    };
+    assert!(is_accepted(false, 4..10));
+    assert!(!is_accepted(true, 4..10), "the write was acknowledged");
+    assert!(!is_accepted(false, 9..10), "a full write set has returned the write");
+    assert!(!is_accepted(false, 4..13), "the write vanished before the loss");
 }

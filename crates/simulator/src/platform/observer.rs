@@ -1,18 +1,19 @@
 //! What all disks of the cluster report to the checkers and the fault injector.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefs_engine::{Change, ShardChange};
-use stripefs_layout::Generation;
+use stripefs_layout::{FileId, Generation, ReplicaId};
 use stripefs_protocol::coding::{CodewordId, Content, FragmentKey, Reference};
 use stripefs_replication::Record;
 use tokio::sync::oneshot;
 
-use super::Host;
+use super::{Host, Time};
 use crate::history::{CELL_SIZE, Cell, decode_first_cells};
 
 const MIN_INLINE_COPY_COUNT: usize = 2;
@@ -68,9 +69,33 @@ impl DurableData {
 pub(crate) struct DiskObserver {
     durable: Mutex<DurableData>,
     reconfiguration_waiters: Mutex<Vec<oneshot::Sender<Host>>>,
+    /// Since when each replica has been the only member of its write set.
+    lone_replicas: Mutex<FxHashMap<ReplicaId, Time>>,
+    destroyed_lone_copies: Mutex<Vec<(FileId, Range<Time>)>>,
 }
 
 impl DiskObserver {
+    /// Returns the periods in which `file` was served by a lone copy whose disk was destroyed at the period's end.
+    pub fn list_destroyed_lone_copies(&self, file: FileId) -> Vec<Range<Time>> {
+        let copies = self.destroyed_lone_copies.lock();
+        copies.iter().filter(|(id, _)| *id == file).map(|(_, period)| period.clone()).collect()
+    }
+
+    pub(super) fn record_activation(&self, replica: ReplicaId, member_count: usize, now: Time) {
+        let mut lone_replicas = self.lone_replicas.lock();
+        if member_count == 1 {
+            lone_replicas.entry(replica).or_insert(now);
+        } else {
+            lone_replicas.remove(&replica);
+        }
+    }
+
+    pub(super) fn record_destruction(&self, file: FileId, replica: ReplicaId, now: Time) {
+        if let Some(start) = self.lone_replicas.lock().remove(&replica) {
+            self.destroyed_lone_copies.lock().push((file, start..now));
+        }
+    }
+
     pub fn record_durable_content(&self, host: Host, content: Content) {
         let mut durable = self.durable.lock();
         match content {
