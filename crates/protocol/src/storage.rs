@@ -304,7 +304,7 @@ pub struct Configure {
     /// The write set is too small to take writes, and the history may have a tail. For the rest of the epoch
     /// the primary commits nothing, and answers as if it had committed the tail.
     pub is_provisional: bool,
-    /// The object has left the layout, so the reply has its write table.
+    /// The object is about to be freed, so the reply has its write table and its holes.
     pub is_frozen: bool,
     /// The cluster's last epoch, which the server keeps as evidence against older metadata.
     pub last_epoch: Epoch,
@@ -320,7 +320,7 @@ pub struct ObjectStatus {
     /// The members of the write set that are known to hold all committed data.
     pub complete_replicas: Vec<ReplicaId>,
     /// Of a frozen object that has committed its whole history, and whose subscriptions have expired.
-    pub writes: Option<WriteTable>,
+    pub writes: Option<(WriteTable, crate::metadata::Holes)>,
 }
 
 /// Why data is being copied, in descending order of priority.

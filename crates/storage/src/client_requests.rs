@@ -18,6 +18,7 @@ use stripefs_rpc::Responder;
 use crate::backing::complete_map;
 use crate::client_read::ClientRead;
 use crate::driver::Driver;
+use crate::holes::list_holes;
 use crate::references::list_references;
 use crate::space::is_overwrite;
 use crate::target::Target;
@@ -231,7 +232,9 @@ impl Token {
                         coded_bytes: info.coded_bytes,
                         complete_replicas,
                         // A freed object could not tell the writers of its successors about these subscribers.
-                        writes: writes.filter(|_| subscriptions.is_empty()),
+                        writes: writes
+                            .filter(|_| subscriptions.is_empty())
+                            .and_then(|writes| Some((writes, list_holes(store, replica, &info)?))),
                     };
                     responder.respond::<Configure>(get_info().map(create_status));
                 }

@@ -12,6 +12,7 @@ mod copy;
 mod damage;
 mod disk_meter;
 mod driver;
+mod holes;
 mod io_class;
 mod node;
 mod options;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stripefs_layout::{Generation, ObjectId, Sequence, Stripe, subtract_ranges};
 use stripefs_protocol::history::ObjectAttributes;
-use stripefs_protocol::metadata::{FileError, ListFreedTruncates};
+use stripefs_protocol::metadata::{FileError, FreedErasures, ListFreedErasures};
 use stripefs_protocol::storage::{MapObject, Operation};
 use stripefs_rpc::Lane;
 
@@ -41,6 +41,24 @@ pub(super) struct OverflowDestination {
     pub(super) stripe: Stripe,
     /// Its last mutation before the append. A hole that a later one has made must stay.
     pub(super) sequence: Sequence,
+}
+
+impl OverflowPlan {
+    /// Returns the state before the append of `object`, which was in one layout with `origin`. Returns `None` if it
+    /// owns no byte of the overflow.
+    fn find_state(&self, origin: ObjectId, object: ObjectId) -> Option<(Option<Stripe>, Sequence)> {
+        let destination = self.destinations.iter().find(|destination| destination.object == object);
+        // The append has overwritten the origin's older holes.
+        let origin_state = (object == origin).then_some((self.origin_stripe, Sequence(0)));
+        destination.map(|destination| (Some(destination.stripe), destination.sequence)).or(origin_state)
+    }
+}
+
+/// The state before the append of an object of a later layout.
+const NEW_OBJECT_STATE: (Option<Stripe>, Sequence) = (None, Sequence(0));
+
+fn list_owned_ranges(stripe: Option<Stripe>, range: Range<u64>) -> Vec<Range<u64>> {
+    stripe.map_or(vec![range.clone()], |stripe| stripe.list_owned_ranges(range).collect())
 }
 
 impl Overflow {
@@ -137,27 +155,22 @@ impl OpenFile {
                         .iter()
                         .flat_map(|stripe| stripe.list_owned_ranges(overflow.get_range())),
                 );
-                for range in subtract_ranges(overflow.get_range(), copied_ranges.clone()) {
-                    for &OverflowDestination { object, stripe, sequence } in &plan.destinations {
-                        if view.get_object(object).is_err() {
-                            continue;
-                        }
-                        let changed =
-                            match self.list_changed_ranges(view, object, range.clone(), Some(sequence)).await
-                            {
-                                Ok(Some(changed)) => changed,
-                                Ok(None) | Err(Error::ObjectFreed { .. }) => return Ok(None),
-                                Err(error) => return Err(error),
-                            };
-                        copied_ranges
-                            .extend(changed.into_iter().flat_map(|range| stripe.list_owned_ranges(range)));
-                    }
+            }
+            let freed = self
+                .context
+                .call_metadata(ListFreedErasures { file: self.id, range: overflow.get_range() })
+                .await?;
+            for range in subtract_ranges(overflow.get_range(), copied_ranges.clone()) {
+                match self.list_replaced_changes(view, (origin, plan), &freed, range).await? {
+                    Some(changed) => copied_ranges.extend(changed),
+                    None => return Ok(None),
                 }
             }
-            for (object, truncates) in
-                self.context.call_metadata(ListFreedTruncates { file: self.id }).await?
-            {
-                objects.push((object, ObjectAttributes { truncates, ..ObjectAttributes::default() }));
+            for (object, erasures) in freed {
+                objects.push((
+                    object,
+                    ObjectAttributes { truncates: erasures.truncates, ..ObjectAttributes::default() },
+                ));
             }
             if objects.iter().all(|(object, _)| *object != origin) {
                 return Err(Error::ObjectFreed { file: self.id, object: origin });
@@ -176,6 +189,47 @@ impl OpenFile {
         });
         let range = overflow.offset..offsets.fold(overflow.get_range().end, u64::min);
         Ok(Some(subtract_ranges(range, copied_ranges)))
+    }
+
+    /// Returns ranges that cover what has changed in `range` since the append, in the frozen and the `freed` objects.
+    /// Returns `None` if `view` is outdated.
+    async fn list_replaced_changes(
+        self: &Arc<Self>,
+        view: &LayoutView,
+        (origin, plan): (ObjectId, &OverflowPlan),
+        freed: &FreedErasures,
+        range: Range<u64>,
+    ) -> Result<Option<Vec<Range<u64>>>> {
+        let mut changed = Vec::new();
+        // No later layout is replaced before the origin is freed.
+        let freed_origin = freed.iter().find(|(object, _)| *object == origin).map(|(_, erasures)| erasures);
+        for &(object, ref erasures) in freed {
+            let is_new =
+                freed_origin.is_some_and(|origin| erasures.freeze_generation > origin.freeze_generation);
+            let state = if is_new { Some(NEW_OBJECT_STATE) } else { plan.find_state(origin, object) };
+            let Some((stripe, sequence)) = state else { continue };
+            if range.start < erasures.holes.start {
+                return Err(Error::ObjectFreed { file: self.id, object });
+            }
+            let holes = erasures.holes.ranges.iter().filter(|hole| hole.1 > sequence);
+            changed.extend(holes.flat_map(|hole| list_owned_ranges(stripe, hole.0.clone())));
+        }
+        for object in view.frozen_objects.iter().map(|frozen| frozen.route.object) {
+            let is_new = freed_origin.is_some_and(|origin| object > origin.last_frozen_object);
+            let state = if is_new { Some(NEW_OBJECT_STATE) } else { plan.find_state(origin, object) };
+            let Some((stripe, sequence)) = state.filter(|_| freed.iter().all(|freed| freed.0 != object))
+            else {
+                continue;
+            };
+            match self.list_changed_ranges(view, object, range.clone(), Some(sequence)).await {
+                Ok(Some(ranges)) => {
+                    changed.extend(ranges.into_iter().flat_map(|range| list_owned_ranges(stripe, range)))
+                }
+                Ok(None) | Err(Error::ObjectFreed { .. }) => return Ok(None),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(Some(changed))
     }
 
     /// Writes `range` of `overflow` in ascending order, so that the size never passes a missing piece. Returns
@@ -223,12 +277,8 @@ impl OpenFile {
                 Ok(Outcome::Applied { .. }) => {}
                 Ok(Outcome::Refused) | Err(Error::LockLost(_)) => return Ok(false),
                 Ok(Outcome::Conflict(version)) => {
-                    // An object that is not in the plan was created after the append.
-                    let erased_since = overflow.plan.as_ref().map(|plan| {
-                        let destination =
-                            plan.destinations.iter().find(|destination| destination.object == object);
-                        destination.map_or(Sequence(0), |destination| destination.sequence)
-                    });
+                    let erased_since = (overflow.plan.as_ref())
+                        .map(|plan| plan.find_state(overflow.origin, object).unwrap_or(NEW_OBJECT_STATE).1);
                     let Some(changed) =
                         self.list_changed_ranges(view, object, hole.clone(), erased_since).await?
                     else {

@@ -3,11 +3,13 @@
 //! A client's layout lock keeps such objects until its writes to them have answers. If its session expires
 //! first, only this record can tell it whether a write was applied.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{StoreError, Transaction, View};
-use stripefs_layout::{FileId, Generation, ObjectId, Timestamp};
+use stripefs_layout::{FileId, ObjectId, Timestamp, intersect_ranges};
 use stripefs_protocol::history::{WriteId, WriteStatus, WriteTable};
-use stripefs_protocol::metadata::{FreedTruncates, FreedWrite};
+use stripefs_protocol::metadata::{Erasures, FreedErasures, FreedWrite};
 
 use super::tables::{FREED_OBJECT_TIMES, FREED_OBJECTS};
 
@@ -19,8 +21,7 @@ const DELETION_COUNT: usize = 4;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FreedObject {
     pub writes: WriteTable,
-    /// See [`stripefs_protocol::history::ObjectAttributes::truncates`].
-    pub truncates: Vec<(Generation, u64)>,
+    pub erasures: Erasures,
 }
 
 pub(crate) fn record_freed_object(
@@ -55,8 +56,16 @@ pub fn find_freed_write(
     })
 }
 
-/// Returns the truncates that the file's freed objects have applied, by object.
-pub fn list_freed_truncates(view: &dyn View, file: FileId) -> Result<FreedTruncates, StoreError> {
+/// Returns the truncates of the file's freed objects, and their holes that overlap `range`.
+pub fn list_freed_erasures(
+    view: &dyn View,
+    file: FileId,
+    range: &Range<u64>,
+) -> Result<FreedErasures, StoreError> {
     let rows = FREED_OBJECTS.scan_rows(view, &file, None, usize::MAX)?;
-    Ok(rows.into_iter().map(|((_, object), record)| (object, record.truncates)).collect())
+    let select_holes = |((_, object), FreedObject { mut erasures, .. })| {
+        erasures.holes.ranges.retain(|(hole, _)| !intersect_ranges(hole, range).is_empty());
+        (object, erasures)
+    };
+    Ok(rows.into_iter().map(select_holes).collect())
 }

@@ -83,6 +83,7 @@ impl Reconciler {
     pub(super) fn start_configure_calls(&mut self, step: &mut Step) {
         let record = step.record;
         for object in &record.objects {
+            let freed_generation = self.generation.freed_generation;
             let tracker = self.get_tracker(object);
             if tracker.is_reconfiguring {
                 step.is_unsettled = true;
@@ -108,7 +109,7 @@ impl Reconciler {
                     groups: Vec::new(),
                     generation_changes,
                     is_provisional: object.write_set.is_read_only() && !record.is_immutable(),
-                    is_frozen: object.freeze.is_some(),
+                    is_frozen: object.freeze.is_some() && record.get_freeze_generation() == freed_generation,
                     last_epoch: if has_agreed { step.last_epoch } else { Epoch::default() },
                 };
                 let (object, epoch) = (object.id, object.get_epoch());

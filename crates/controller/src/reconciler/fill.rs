@@ -14,6 +14,7 @@ use stripefs_planning::failover::is_object_lost;
 use stripefs_protocol::backing::{
     Backing, BackingSource, FillObject, FillStatus, FrozenLayout, FrozenObject,
 };
+use stripefs_protocol::metadata::Erasures;
 use stripefs_protocol::storage::StorageError;
 use stripefs_rpc::{CallError, Lane};
 
@@ -23,7 +24,7 @@ use super::{Backoff, CallResult, Event, Reconciler, Step};
 const CALL_DURATION: Duration = Duration::from_millis(500);
 const MAX_DELAY_AFTER_CONFIGURE: Duration = Duration::from_millis(100);
 /// Bounds the size of the command that frees objects.
-const MAX_RECORDED_WRITER_COUNT: usize = 16_384;
+const MAX_RECORDED_ENTRY_COUNT: usize = 16_384;
 
 #[derive(Default)]
 pub struct FillState {
@@ -113,16 +114,20 @@ impl Reconciler {
 
     /// Frees the frozen objects that have reported their writes in `freeze_generation` or later.
     fn plan_object_release(&mut self, step: &mut Step, freeze_generation: Generation) {
-        let (mut objects, mut writer_count) = (Vec::new(), 0);
+        let (mut objects, mut entry_count) = (Vec::new(), 0);
         let may_query = step.now >= self.generation.next_write_query_time;
-        for object in step.record.objects.iter().filter(|object| object.freeze.is_some()) {
+        self.generation.freed_generation = Some(freeze_generation);
+        let frozen_objects = step.record.objects.iter().filter(|object| object.freeze.is_some());
+        let last_frozen_object = frozen_objects.clone().map(|object| object.id).max();
+        for object in frozen_objects {
             let state = &mut self.get_tracker(object).configure;
             let status = state.status.as_ref().filter(|(generation, _)| *generation >= freeze_generation);
             let record = status.and_then(|(_, status)| {
-                Some(FreedObject {
-                    writes: status.writes.clone()?,
-                    truncates: status.attributes.truncates.clone(),
-                })
+                let ((writes, holes), truncates) =
+                    (status.writes.clone()?, status.attributes.truncates.clone());
+                let erasures =
+                    Erasures { freeze_generation, last_frozen_object: last_frozen_object?, truncates, holes };
+                Some(FreedObject { writes, erasures })
             });
             if record.is_none() && !is_object_lost(step.cluster, object) {
                 if may_query {
@@ -132,9 +137,11 @@ impl Reconciler {
                 step.is_due(self.generation.next_write_query_time);
                 continue;
             }
-            writer_count += record.as_ref().map_or(0, |record| record.writes.count_writers());
+            entry_count += record
+                .as_ref()
+                .map_or(0, |record| record.writes.count_writers() + record.erasures.holes.ranges.len());
             objects.push((object.id, record));
-            if writer_count >= MAX_RECORDED_WRITER_COUNT {
+            if entry_count >= MAX_RECORDED_ENTRY_COUNT {
                 break;
             }
         }

@@ -28,6 +28,8 @@ pub struct GenerationState {
     revoked_generation: Generation,
     /// The earliest time at which the frozen objects are asked for their writes again.
     pub next_write_query_time: BootTime,
+    /// The objects that this generation froze may be freed. Only then do they scan their indexes for holes.
+    pub freed_generation: Option<Generation>,
 }
 
 impl GenerationState {

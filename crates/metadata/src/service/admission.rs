@@ -68,7 +68,7 @@ fn get_user(request: &mut MetadataRequest) -> Option<&mut User> {
             | LayoutRequest::GetStriping(_)
             | LayoutRequest::RestoreFile(_)
             | LayoutRequest::FindFreedWrite(_)
-            | LayoutRequest::ListFreedTruncates(_)
+            | LayoutRequest::ListFreedErasures(_)
             | LayoutRequest::GetArchiveState(_),
         )
         | MetadataRequest::Lease(LeaseRequest::RenewLeases(_) | LeaseRequest::RequestSeal(_))

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use stripefs_consensus::View;
-use stripefs_controller_state::record::freed::{find_freed_write, list_freed_truncates};
+use stripefs_controller_state::record::freed::{find_freed_write, list_freed_erasures};
 use stripefs_layout::FileId;
 use stripefs_protocol::metadata::*;
 use stripefs_protocol::{Call, Frame};
@@ -252,9 +252,9 @@ impl Leader {
                 })
                 .await?
             }
-            LayoutRequest::ListFreedTruncates(ListFreedTruncates { file }) => {
-                let read = self.read_applied_state(move |view| Ok(list_freed_truncates(view, file)?));
-                encode_response::<ListFreedTruncates>(self.run_with_confirmation(read).await?)
+            LayoutRequest::ListFreedErasures(ListFreedErasures { file, range }) => {
+                let read = self.read_applied_state(move |view| Ok(list_freed_erasures(view, file, &range)?));
+                encode_response::<ListFreedErasures>(self.run_with_confirmation(read).await?)
             }
             LayoutRequest::SetStriping(request) => {
                 let file = request.file;

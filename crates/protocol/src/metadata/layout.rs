@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{
-    Epoch, FileId, Generation, Layout, MigrationId, ObjectId, ServerId, SessionId, Striping, TargetId,
-    Timestamp,
+    Epoch, FileId, Generation, Layout, MigrationId, ObjectId, Sequence, ServerId, SessionId, Striping,
+    TargetId, Timestamp,
 };
 
 use super::{ArchiveState, GetArchiveState, MetadataError, MetadataRequest, RequestId, RestoreFile, User};
@@ -22,7 +22,7 @@ define_requests! {
         RestoreFile => (),
         GetArchiveState => ArchiveState,
         FindFreedWrite => FreedWrite,
-        ListFreedTruncates => FreedTruncates,
+        ListFreedErasures => FreedErasures,
     }
 }
 
@@ -44,13 +44,35 @@ pub enum FreedWrite {
     Forgotten,
 }
 
-/// Returns the [`crate::history::ObjectAttributes::truncates`] of each freed object that is not forgotten.
+/// Returns what was erased in each freed object that is not forgotten, with only the holes that overlap `range`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListFreedTruncates {
+pub struct ListFreedErasures {
     pub file: FileId,
+    pub range: Range<u64>,
 }
 
-pub type FreedTruncates = Vec<(ObjectId, Vec<(Generation, u64)>)>;
+pub type FreedErasures = Vec<(ObjectId, Erasures)>;
+
+/// What a delayed appender must not write again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Erasures {
+    /// Equal for the objects of one layout.
+    pub freeze_generation: Generation,
+    /// The last of those that was not freed before this one.
+    pub last_frozen_object: ObjectId,
+    /// See [`crate::history::ObjectAttributes::truncates`].
+    pub truncates: Vec<(Generation, u64)>,
+    pub holes: Holes,
+}
+
+/// The erased ranges of an object that may have held an append's overflow.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holes {
+    /// The list is complete from this offset.
+    pub start: u64,
+    /// Each with the mutation that erased it.
+    pub ranges: Vec<(Range<u64>, Sequence)>,
+}
 
 /// Where a client sends its requests for an object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

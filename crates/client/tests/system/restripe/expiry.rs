@@ -109,3 +109,19 @@ async fn an_overflow_is_copied_up_to_a_truncate_of_the_freed_objects() {
     );
     assert_eq!(runs.await, [(1, UNIT), (2, UNIT + 10), (0, UNIT - 10)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_overflow_does_not_refill_a_hole_in_the_freed_objects() {
+    // Two space checks precede the append. The hole spans the origin and both other objects.
+    let runs = cut_off_during_restripe(
+        (2, true),
+        async |file| assert_eq!(file.append_data(create_data(2, 7 * UNIT)).await, Ok(UNIT)),
+        async |file, is_restriped| {
+            if !is_restriped {
+                assert_eq!(file.append_data(create_data(3, 10)).await, Ok(8 * UNIT));
+                file.punch_hole(2 * UNIT + 5..7 * UNIT).await.unwrap();
+            }
+        },
+    );
+    assert_eq!(runs.await, [(1, UNIT), (2, UNIT + 5), (0, 5 * UNIT - 5), (2, UNIT), (3, 10)]);
+}
