@@ -1,6 +1,6 @@
 //! Requests that need an administrator credential.
 
-use stripefs_layout::{ComponentChange, FileId, MigrationId, Placement};
+use stripefs_layout::{ComponentChange, FileId, MigrationId, Placement, StripingChange};
 use stripefs_protocol::Call;
 use stripefs_protocol::metadata::{ClusterStatus, GetStatus, MetadataError, RequestId, StartMigration};
 
@@ -57,11 +57,22 @@ impl Administration {
         placement: Placement,
         bandwidth_limit: Option<u64>,
     ) -> Result<MigrationId> {
+        self.start_conversion(file, changes.into(), placement, bandwidth_limit).await
+    }
+
+    /// Queues a restripe that may also change the code or the copy count of `file`.
+    pub async fn start_conversion(
+        &self,
+        file: FileId,
+        change: StripingChange,
+        placement: Placement,
+        bandwidth_limit: Option<u64>,
+    ) -> Result<MigrationId> {
         self.call_with_id(|id| StartMigration {
             id,
             file,
             placement,
-            restriping: Some(changes),
+            restriping: Some(change),
             bandwidth_limit,
         })
         .await

@@ -72,7 +72,7 @@ pub use options::{ClientOptions, OpenOptions, SessionOptions, WaitPolicy, get_cu
 pub use page_lease::{PageCache, PageLease, PageLeaseLevel, PageRecall};
 pub use stripefs_layout::{
     ComponentChange, FileId, Generation, MigrationId, ObjectId, Placement, SessionId, StripeCount, Striping,
-    Timestamp,
+    StripingChange, Timestamp,
 };
 pub use stripefs_protocol::AccessMode;
 pub use stripefs_protocol::metadata::{

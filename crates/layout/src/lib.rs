@@ -16,7 +16,7 @@ pub use coding::*;
 pub use ids::*;
 pub use layout::{Component, Layout, Piece};
 pub use ranges::*;
-pub use restriping::ComponentChange;
+pub use restriping::{ComponentChange, StripingChange};
 pub use stripe::Stripe;
 pub use striping::*;
 pub use time::{BootTime, Timestamp};

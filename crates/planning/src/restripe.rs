@@ -2,7 +2,7 @@
 
 use stripefs_controller_state::migration::restripe::RestripePlan;
 use stripefs_controller_state::record::rebalance::scale_bytes;
-use stripefs_controller_state::record::{FileRecord, MigrationIntent, MigrationKind};
+use stripefs_controller_state::record::{FileRecord, MigrationIntent};
 use stripefs_layout::{Layout, TargetId, intersect_ranges};
 use stripefs_protocol::metadata::MetadataError;
 
@@ -56,13 +56,8 @@ pub fn plan_restripe(
     seed: u64,
 ) -> Result<(RestripePlan, Reservations), RestripeBlocker> {
     use RestripeBlocker::{Abort, AwaitsSpace};
-    let mut striping = record.get_striping().into_owned();
-    if let MigrationKind::Restripe { changes, .. } = &intent.kind {
-        striping = striping.change_components(changes).map_err(|error| Abort(error.to_string()))?;
-    }
-    if let Some(placement) = intent.get_placement() {
-        striping.placement = placement.clone();
-    }
+    let striping =
+        intent.change_striping(&record.get_striping()).map_err(|error| Abort(error.to_string()))?;
     let new_record = FileRecord::new(&striping, record.change_time);
     let sizes = if record.objects.is_empty() { (0, 0) } else { sizes };
     let (components, planned) = plan_fill(cluster, &new_record, sizes, min_copies, seed)

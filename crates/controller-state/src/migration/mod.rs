@@ -22,7 +22,9 @@ use stripefs_protocol::metadata::{MetadataError, MigrationPhase};
 use crate::UpdateError;
 use crate::command::rebalance::count_ended_migration;
 use crate::record::tables::{ENDED_MIGRATIONS, MIGRATIONS, QUEUED_MIGRATIONS, RUNNING_MIGRATIONS};
-use crate::record::{FileRecord, FileUpdate, MigrationIntent, MigrationRecord, RunningMigration};
+use crate::record::{
+    FileRecord, FileUpdate, MigrationIntent, MigrationRecord, RepackCause, RunningMigration,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MigrationChange {
@@ -50,6 +52,9 @@ pub enum MigrationChange {
         id: MigrationId,
         reason: String,
     },
+    QueueRepack(RepackCause),
+    /// Makes a queued move of all replicas a repack, because its placement cannot hold the groups.
+    RepackInstead(MigrationId),
     #[cfg(any(test, feature = "fault-injection"))]
     SwapWithoutEpochCheck(Vec<swap::ObjectSwap>),
 }
@@ -69,6 +74,8 @@ pub fn apply_change(
             swap::swap_sealed_replicas(update, generation, objects, moved_bytes)
         }
         MigrationChange::Abort { id, reason } => abort::abort_migration(update, id, reason, now),
+        MigrationChange::QueueRepack(cause) => queue::queue_repack(update, cause),
+        MigrationChange::RepackInstead(id) => queue::convert_to_repack(update, id),
         #[cfg(any(test, feature = "fault-injection"))]
         MigrationChange::SwapWithoutEpochCheck(objects) => swap::swap_without_epoch_check(update, objects),
     }

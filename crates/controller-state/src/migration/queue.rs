@@ -1,13 +1,16 @@
 //! The durable queue of intents, and the records of migrations that have ended.
 
 use stripefs_consensus::Transaction;
-use stripefs_layout::{FileId, MigrationId};
+use stripefs_layout::{FileId, MigrationId, Placement};
 use stripefs_protocol::metadata::{MetadataError, MigrationPhase, StartMigration};
+use stripefs_protocol::storage::CopyPriority;
 
+use super::{load_report, update_report};
 use crate::UpdateError;
-use crate::command::namespace::check_placement;
+use crate::command::namespace::{check_placement, check_striping};
+use crate::error::check_condition;
 use crate::record::tables::{ENDED_MIGRATIONS, MIGRATIONS, QUEUED_MIGRATIONS};
-use crate::record::{FileUpdate, MigrationIntent, MigrationKind, MigrationRecord};
+use crate::record::{FileUpdate, MigrationIntent, MigrationKind, MigrationRecord, RepackCause};
 
 const MAX_QUEUED_MIGRATIONS_PER_FILE: usize = 256;
 
@@ -17,15 +20,44 @@ pub fn start_migration(
     request: &StartMigration,
 ) -> Result<MigrationId, UpdateError> {
     check_placement(transaction, &request.placement)?;
-    if let Some(changes) = &request.restriping {
-        FileUpdate::load(transaction, request.file)?.record.get_striping().change_components(changes)?;
-    }
     let placement = request.placement.clone();
     let kind = match request.restriping.clone() {
-        Some(changes) => MigrationKind::Restripe { changes, placement },
+        Some(change) => MigrationKind::Restripe { change, placement },
         None => MigrationKind::Migrate(placement),
     };
-    queue_intent(transaction, request.file, MigrationIntent::new(kind, request.bandwidth_limit))
+    let intent = MigrationIntent::new(kind, request.bandwidth_limit);
+    if let Some(change) = &request.restriping {
+        let striping =
+            intent.change_striping(&FileUpdate::load(transaction, request.file)?.record.get_striping())?;
+        if change.coding.is_some() {
+            check_striping(transaction, &striping)?;
+        }
+    }
+    queue_intent(transaction, request.file, intent)
+}
+
+/// A repack that a drain or a repair waits for precedes the file's other migrations.
+pub(super) fn queue_repack(update: &mut FileUpdate, cause: RepackCause) -> Result<(), UpdateError> {
+    let intent = MigrationIntent::new(MigrationKind::Repack { cause, placement: Placement::default() }, None);
+    let priority = intent.get_priority();
+    for &id in &update.record.queued_migrations {
+        let queued = load_report(update, id)?.intent;
+        check_condition(!queued.is_restripe() || queued.get_priority() > priority, "a restripe is queued")?;
+    }
+    enqueue_migration(update, intent);
+    if priority == CopyPriority::Drain {
+        update.record.queued_migrations.rotate_right(1);
+    }
+    Ok(())
+}
+
+pub(super) fn convert_to_repack(update: &mut FileUpdate, id: MigrationId) -> Result<(), UpdateError> {
+    check_condition(update.record.queued_migrations.contains(&id), "the migration is not queued")?;
+    let MigrationKind::Migrate(placement) = load_report(update, id)?.intent.kind else {
+        return Err(UpdateError::from_conflict("the migration does not move all replicas"));
+    };
+    let kind = MigrationKind::Repack { cause: RepackCause::Migration, placement };
+    Ok(update_report(update, id, |report| report.intent.kind = kind).map(drop)?)
 }
 
 pub(crate) fn queue_intent(

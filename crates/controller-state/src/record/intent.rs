@@ -1,12 +1,26 @@
 //! What a migration was asked to do.
 
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{ComponentChange, Placement};
+use stripefs_layout::{ComponentChange, Placement, Striping, StripingChange, StripingError};
 use stripefs_protocol::metadata::SlowdownBudget;
 use stripefs_protocol::storage::CopyPriority;
 
 use super::archive::ArchiveJob;
 use super::rebalance::PlannedMove;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RepackCause {
+    /// Partly overwritten codewords take more space than the file's data.
+    Garbage,
+    /// The file has been sealed for long, and large codewords would take less space.
+    Age,
+    /// A drain leaves a group fewer failure domains than it has shards.
+    Drain,
+    /// A failure does.
+    Repair,
+    /// The placement of a requested migration does.
+    Migration,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MigrationKind {
@@ -16,12 +30,17 @@ pub enum MigrationKind {
     /// Moves all replicas. The default placement keeps the file's.
     Migrate(Placement),
     Restripe {
-        changes: Vec<ComponentChange>,
+        change: StripingChange,
         placement: Placement,
     },
     /// Archives or releases the file.
     Job(ArchiveJob),
     Restore,
+    /// A restripe to the same striping, which rewrites the data with the code that suits the pool now.
+    Repack {
+        cause: RepackCause,
+        placement: Placement,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,7 +59,10 @@ impl MigrationIntent {
 
     pub fn get_priority(&self) -> CopyPriority {
         match self.kind {
-            MigrationKind::Drain => CopyPriority::Drain,
+            MigrationKind::Drain
+            | MigrationKind::Repack { cause: RepackCause::Drain | RepackCause::Repair, .. } => {
+                CopyPriority::Drain
+            }
             MigrationKind::Restore => CopyPriority::Restore,
             _ => CopyPriority::Rebalance,
         }
@@ -49,11 +71,25 @@ impl MigrationIntent {
     /// Returns the placement that replaces the file's, if there is one.
     pub fn get_placement(&self) -> Option<&Placement> {
         match &self.kind {
-            MigrationKind::Migrate(placement) | MigrationKind::Restripe { placement, .. } => {
+            MigrationKind::Migrate(placement)
+            | MigrationKind::Restripe { placement, .. }
+            | MigrationKind::Repack { placement, .. } => {
                 Some(placement).filter(|placement| **placement != Placement::default())
             }
             _ => None,
         }
+    }
+
+    /// Returns the striping that a file with the striping `current` has after the migration.
+    pub fn change_striping(&self, current: &Striping) -> Result<Striping, StripingError> {
+        let mut striping = match &self.kind {
+            MigrationKind::Restripe { change, .. } => current.apply_change(change)?,
+            _ => current.clone(),
+        };
+        if let Some(placement) = self.get_placement() {
+            striping.placement = placement.clone();
+        }
+        Ok(striping)
     }
 
     /// Returns nothing unless the migration belongs to a rebalance.
@@ -67,7 +103,7 @@ impl MigrationIntent {
 
     /// Returns whether the migration replaces the file's objects.
     pub fn is_restripe(&self) -> bool {
-        matches!(self.kind, MigrationKind::Restripe { .. })
+        matches!(self.kind, MigrationKind::Restripe { .. } | MigrationKind::Repack { .. })
     }
 }
 
@@ -121,7 +157,7 @@ impl From<StoredIntent> for MigrationIntent {
         let Version1Intent { is_paused, bandwidth_limit, slowdown_budget, placement, moves, .. } = old;
         let kind = kind.unwrap_or(match (old.archive_job, old.restriping) {
             (Some(job), _) => MigrationKind::Job(job),
-            (None, Some(changes)) => MigrationKind::Restripe { changes, placement },
+            (None, Some(changes)) => MigrationKind::Restripe { change: changes.into(), placement },
             (None, None) if moves.is_empty() => MigrationKind::Migrate(placement),
             (None, None) => MigrationKind::Rebalance(moves),
         });
@@ -140,7 +176,7 @@ mod tests {
     fn version_1_intents_keep_their_meaning_and_their_queue() {
         let planned = PlannedMove { source: ReplicaId(7), destination: TargetId(2), stored_bytes: 9 };
         let placement = Placement { pool: Some("p".into()), ..Placement::default() };
-        let restripe = MigrationKind::Restripe { changes: Vec::new(), placement: placement.clone() };
+        let restripe = MigrationKind::Restripe { change: Vec::new().into(), placement: placement.clone() };
         // Each is paused, and has a bandwidth limit of 3.
         let cases: [(&[u8], _); 6] = [
             (&[3, 0, 0, 1, 0, 0, 0, 0, 1, 3, 0], MigrationKind::Restore),

@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{
-    ComponentChange, FileId, Generation, MetadataNodeId, MigrationId, Placement, ServerId, TargetId,
-    Timestamp,
+    ComponentChange, FileId, Generation, MetadataNodeId, MigrationId, Placement, ServerId, StripingChange,
+    TargetId, Timestamp,
 };
 
 use super::consistency::*;
@@ -129,9 +129,35 @@ pub struct StartMigration {
     pub file: FileId,
     pub placement: Placement,
     /// Replaces the file's objects with ones that have this striping.
-    pub restriping: Option<Vec<ComponentChange>>,
+    #[serde(serialize_with = "serialize_restriping", deserialize_with = "deserialize_restriping")]
+    pub restriping: Option<StripingChange>,
     /// Bytes per second of the background copy.
     pub bandwidth_limit: Option<u64>,
+}
+
+/// The log of format version 1 has an `Option<Vec<ComponentChange>>`, which encodes like the first two variants.
+#[derive(Serialize, Deserialize)]
+enum StoredRestriping {
+    Unchanged,
+    Components(Vec<ComponentChange>),
+    Striping(StripingChange),
+}
+
+fn serialize_restriping<S: serde::Serializer>(
+    change: &Option<StripingChange>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    change.clone().map_or(StoredRestriping::Unchanged, StoredRestriping::Striping).serialize(serializer)
+}
+
+fn deserialize_restriping<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<StripingChange>, D::Error> {
+    Ok(match StoredRestriping::deserialize(deserializer)? {
+        StoredRestriping::Unchanged => None,
+        StoredRestriping::Components(components) => Some(components.into()),
+        StoredRestriping::Striping(change) => Some(change),
+    })
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
