@@ -382,6 +382,14 @@ impl Store for MemoryStore {
         Ok(shard.state.get_info(replica.stored_bytes))
     }
 
+    fn locate_fragment(
+        &self,
+        replica: ReplicaId,
+        key: FragmentKey,
+    ) -> Result<Option<Range<u64>>, StoreError> {
+        Ok(self.0.lock().get_shard(replica)?.1.fragments.get(&key).cloned())
+    }
+
     fn read_fragment(
         &self,
         replica: ReplicaId,

@@ -144,6 +144,10 @@ pub trait Store: Send + Sync + 'static {
     /// shard was used recently.
     fn get_shard_info(&self, replica: ReplicaId) -> Result<ShardInfo, StoreError>;
 
+    /// Returns [`StoredFragment::offsets`], if the shard has the fragment. Reads the disk.
+    fn locate_fragment(&self, replica: ReplicaId, key: FragmentKey)
+    -> Result<Option<Range<u64>>, StoreError>;
+
     /// Returns the verified bytes `range` of a fragment, up to its end. Reads the disk.
     fn read_fragment(
         &self,

@@ -135,6 +135,17 @@ pub struct ReadFragment {
     pub range: Range<u32>,
 }
 
+pub const MAX_LOCATED_KEY_COUNT: usize = 4096;
+
+/// Returns the offset within the shard of each fragment, or `None` if it is absent or known to be corrupt. Offsets
+/// ascend in the order of the disk's log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LocateFragments {
+    pub location: ReplicaLocation,
+    /// At most [`MAX_LOCATED_KEY_COUNT`].
+    pub keys: Vec<FragmentKey>,
+}
+
 /// Lists an object's live references from `offset`. Only a complete primary that has committed the generation
 /// of `access` answers, and only after every mutation that it accepted in an earlier one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -197,4 +208,6 @@ pub struct SyncStatus {
     /// Bytes that the listings so far refer to, and that the location still lacks.
     pub missing_bytes: u64,
     pub stored_bytes: u64,
+    /// The disk's counter after the writes of this sync.
+    pub durable_counter: u64,
 }

@@ -15,8 +15,8 @@ use crate::archive::{
 use crate::backing::{Backing, FillObject, FillStatus, MapReplica};
 use crate::coding::ReferenceSlice;
 use crate::coding::{
-    CodingGroup, FreeFragments, ListReferences, PutFragment, ReadFragment, ReferencePage, ShardLoad,
-    SyncShard, SyncStatus,
+    CodingGroup, FreeFragments, ListReferences, LocateFragments, PutFragment, ReadFragment, ReferencePage,
+    ShardLoad, SyncShard, SyncStatus,
 };
 use crate::history::{CommittedPrefix, Data, Extent, ObjectAttributes, WriteId, WriteTable};
 use crate::object::{GenerationChange, ObjectConfiguration, ObjectIdentity, ReplicaLocation};
@@ -64,6 +64,7 @@ define_requests! {
         MapReplica => MapResponse,
         ListReferences => ReferencePage,
         FreeFragments => (),
+        LocateFragments => Vec<Option<u64>>,
     }
 }
 

@@ -77,11 +77,17 @@ pub(crate) fn check_operation(operation: &Operation) -> Result<(), StorageError>
         Operation::Punch { range } | Operation::WatchRange { range } => {
             return check_range(range, MAX_FILE_SIZE);
         }
-        // No reader could resolve it.
-        Operation::WriteReference { .. } => {
-            return Err(StorageError::InvalidRequest(
-                "the write is a reference, but the file has no shards".into(),
-            ));
+        Operation::WriteReference { offset, slice, .. } => {
+            if !slice.is_valid()
+                || slice.range.is_empty()
+                || u64::from(slice.reference.length) > MAX_STRIPE_SIZE
+            {
+                return Err(StorageError::InvalidRequest(format!(
+                    "a reference needs data and parity fragments on distinct shards, at most {MAX_STRIPE_SIZE} bytes, \
+                     and a non-empty range within them"
+                )));
+            }
+            return check_range(&(*offset..offset.saturating_add(slice.get_length())), MAX_STRIPE_SIZE);
         }
         Operation::CheckSpace => return Ok(()),
         Operation::Extend { size } => return check_range(&(0..*size), MAX_FILE_SIZE),

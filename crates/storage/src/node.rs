@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use stripefs_coding::ShardClient;
 use stripefs_layout::{BootTime, Epoch};
 use stripefs_protocol::Frame;
 use stripefs_protocol::page_lease::{PeerEnvelope, SubscriptionHandover};
@@ -22,6 +23,7 @@ pub(crate) struct Node {
     pub runtime: Runtime,
     pub transport: Arc<dyn Transport>,
     pub link: Link,
+    pub shard_client: ShardClient,
     pub options: StorageOptions,
     pub registration: Epoch,
     pub seen_metadata: SeenMetadata,

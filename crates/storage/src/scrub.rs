@@ -77,10 +77,14 @@ pub(crate) async fn scrub_range(target: &Arc<Target>, replica: ReplicaId, mut ra
             Ok((count_data_bytes(&extents), end))
         });
         let (size, end) = match result.await {
-            Ok(chunk) => chunk,
+            Ok((size, end)) => {
+                target.corrupt_fragments.forget_offsets(replica, range.start..end);
+                (size, end)
+            }
             Err(StoreError::Corrupt { range: corrupt, .. })
                 if report_corrupt_fragment(target, replica, corrupt.clone()).await =>
             {
+                target.corrupt_fragments.forget_offsets(replica, range.start..corrupt.start);
                 (0, corrupt.end)
             }
             Err(StoreError::Corrupt { range: corrupt, sequence }) => {
@@ -94,7 +98,7 @@ pub(crate) async fn scrub_range(target: &Arc<Target>, replica: ReplicaId, mut ra
             Err(StoreError::Failed(_)) if pace == Pace::Repair => {
                 return target.damage.add_range(replica, range);
             }
-            Err(_) => return,
+            Err(_) => return target.corrupt_fragments.forget_offsets(replica, 0..u64::MAX),
         };
         grant.record_usage(size);
         range.start = end.max(range.start + 1);

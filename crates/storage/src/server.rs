@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
+use stripefs_coding::ShardClient;
 use stripefs_engine::Store;
 use stripefs_layout::{MAX_FILE_SIZE, MAX_STRIPE_SIZE, ServerId, TargetId};
 use stripefs_protocol::archive::UploadChunk;
 use stripefs_protocol::backing::{FillObject, MapReplica};
-use stripefs_protocol::coding::Content;
-use stripefs_protocol::coding::FreeFragments;
+use stripefs_protocol::coding::{Content, FreeFragments, LocateFragments, SyncShard};
 use stripefs_protocol::history::Entry;
 use stripefs_protocol::metadata::{MetadataError, ReportStop, Traffic};
 use stripefs_protocol::page_lease::{CoordinatorId, Footprint, PeerEnvelope, SubscriptionHandover};
@@ -75,6 +75,7 @@ impl StorageServer {
             start_time,
             coordinators: Coordinators::new(runtime.clone(), coordinator, &options),
             runtime: runtime.clone(),
+            shard_client: ShardClient::new(runtime.clone(), transport.clone()),
             transport,
             link: Link::start(&runtime, options.bandwidth_limit),
             options,
@@ -314,11 +315,6 @@ impl Service for StorageServer {
                     Err(error) => respond_with_error(responder, error),
                 }
             }
-            StorageRequest::SyncShard(_) => respond_with_error(
-                responder,
-                StorageError::InvalidRequest("this server stores no shards".into()),
-            ),
-            _ if peer.role != Role::Server => respond_with_error(responder, StorageError::PermissionDenied),
             StorageRequest::ListReferences(call) => {
                 let continuation = Continuation::ListReferences(call.offset, call.shard);
                 self.submit_client_request(
@@ -327,6 +323,18 @@ impl Service for StorageServer {
                     continuation,
                     responder,
                 );
+            }
+            _ if peer.role != Role::Server => respond_with_error(responder, StorageError::PermissionDenied),
+            StorageRequest::SyncShard(call) => match shards::find_shard_route(&call) {
+                Ok(route) => self.spawn_call::<SyncShard, _>(route.location.target, responder, |target| {
+                    shards::sync_shard(target, call)
+                }),
+                Err(error) => respond_with_error(responder, error),
+            },
+            StorageRequest::LocateFragments(call) => {
+                self.spawn_call::<LocateFragments, _>(call.location.target, responder, |target| async move {
+                    target.locate_intact_fragments(call.location.replica, call.keys).await
+                });
             }
             StorageRequest::Configure(configure) => self.configure_object(configure, responder),
             StorageRequest::ProbeTier(call) => {

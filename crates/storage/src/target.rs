@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
-use stripefs_engine::{Change, Store, StoreError};
+use stripefs_engine::{Change, ShardChange, Store, StoreError};
 use stripefs_layout::{BootTime, Epoch, ReplicaId, TargetId};
+use stripefs_protocol::coding::ShardIdentity;
 use stripefs_protocol::metadata::{DiskHealth, TargetRegistration};
 use stripefs_protocol::object::{ObjectIdentity, ReplicaLocation};
 use stripefs_protocol::storage::StorageError;
@@ -21,6 +22,7 @@ use crate::driver::Driver;
 use crate::io_class::IoScheduler;
 use crate::node::Node;
 use crate::read_queue::ReadQueue;
+use crate::shards::{CorruptFragments, SyncTable};
 use crate::space::{GrowthBudget, RepairReservations};
 use crate::traffic::TrafficCounters;
 
@@ -70,6 +72,8 @@ pub(crate) struct Target {
     pub queued_bytes: AtomicU64,
     pub traffic: TrafficCounters,
     pub damage: DamageList,
+    pub corrupt_fragments: CorruptFragments,
+    pub syncs: SyncTable,
     pub write_meter: DiskMeter,
     pub read_meter: DiskMeter,
     pub growth_budget: GrowthBudget,
@@ -98,6 +102,8 @@ impl Target {
             queued_bytes: AtomicU64::new(0),
             traffic: TrafficCounters::default(),
             damage: DamageList::default(),
+            corrupt_fragments: CorruptFragments::default(),
+            syncs: SyncTable::default(),
             write_meter: DiskMeter::new(WRITE_DELAY_THRESHOLD),
             read_meter: DiskMeter::new(READ_DELAY_THRESHOLD),
             growth_budget: GrowthBudget::default(),
@@ -114,6 +120,24 @@ impl Target {
     /// Returns the space for everything but the running repairs.
     pub fn get_unreserved_bytes(&self) -> u64 {
         self.store.get_usage().available_bytes.saturating_sub(self.repairs.get_total_bytes())
+    }
+
+    /// Fails unless the `required_bytes` that a copy to `replica` still lacks fit, so that a copy that cannot end does
+    /// not fill the target. A repair also reserves that space, whereas a migration yields it to clients.
+    pub fn check_copy_space(
+        &self,
+        replica: ReplicaId,
+        required_bytes: u64,
+        is_repair: bool,
+    ) -> Result<(), StorageError> {
+        let has_room = if is_repair {
+            let (available_bytes, now) =
+                (self.store.get_usage().available_bytes, self.node.runtime.get_boot_time());
+            self.repairs.reserve_space(replica, required_bytes, available_bytes, now)
+        } else {
+            required_bytes <= self.get_unreserved_bytes()
+        };
+        if has_room { Ok(()) } else { Err(StorageError::NoSpace) }
     }
 
     pub fn is_full(&self) -> bool {
@@ -270,6 +294,25 @@ impl Target {
         Ok(ReplicaState::new(identity))
     }
 
+    /// Queues the creation of a shard that the controller referenced at `epoch`, and returns its completion.
+    pub fn create_shard(
+        self: &Arc<Self>,
+        replica: ReplicaId,
+        identity: ShardIdentity,
+        epoch: Epoch,
+    ) -> Result<impl Future<Output = Result<(), StorageError>> + Send + use<>, StorageError> {
+        // A deletion that this check misses is submitted after the creation.
+        let table = self.table.read();
+        if table.deleted.contains(&replica) {
+            return Err(StorageError::MissingReplica(replica));
+        }
+        if epoch < table.lowest_creation_epoch {
+            return Err(StorageError::EpochTooOld(self.id));
+        }
+        self.node.seen_metadata.record_replica(replica);
+        Ok(self.apply_shard_change(replica, ShardChange::Create(identity)))
+    }
+
     /// Takes a slot out of the table, and refuses everything that waits for it.
     pub fn remove_slot(&self, replica: ReplicaId, state: &mut SlotState) {
         match std::mem::replace(state, SlotState::Removed) {
@@ -349,6 +392,7 @@ impl Target {
             self.write_meter.handle_tick(now);
             self.read_meter.handle_tick(now);
             self.repairs.expire_reservations(now);
+            self.syncs.discard_abandoned_syncs(now);
             let mut idle_timeout = self.node.options.idle_timeout;
             if self.table.read().slots.len() > CROWDED_REPLICA_COUNT {
                 idle_timeout = idle_timeout.min(CROWDED_IDLE_TIMEOUT);

@@ -31,7 +31,7 @@ impl Engine {
     }
 
     /// Returns the shard's extent map ID and the fragment's offsets.
-    fn find_fragment(&self, id: ReplicaId, key: FragmentKey) -> Result<(u64, Range<u64>), StoreError> {
+    pub fn find_fragment(&self, id: ReplicaId, key: FragmentKey) -> Result<(u64, Range<u64>), StoreError> {
         let (map_id, recent, index) = self.inspect_shard(id, |_, shard| {
             (shard.map_id, shard.find_recent_change(&key), self.index.get_snapshot())
         })?;

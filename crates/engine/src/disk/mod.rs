@@ -260,6 +260,17 @@ impl Store for DiskStore {
         self.engine.inspect_shard(replica, |replica, shard| shard.state.get_info(replica.row.stored_bytes))
     }
 
+    fn locate_fragment(
+        &self,
+        replica: ReplicaId,
+        key: FragmentKey,
+    ) -> Result<Option<Range<u64>>, StoreError> {
+        match self.engine.find_fragment(replica, key) {
+            Err(StoreError::MissingFragment) => Ok(None),
+            result => result.map(|(_, offsets)| Some(offsets)),
+        }
+    }
+
     fn read_fragment(
         &self,
         replica: ReplicaId,

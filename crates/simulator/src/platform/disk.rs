@@ -190,6 +190,14 @@ impl Store for Disk {
         self.store.get_shard_info(replica)
     }
 
+    fn locate_fragment(
+        &self,
+        replica: ReplicaId,
+        key: FragmentKey,
+    ) -> Result<Option<Range<u64>>, StoreError> {
+        self.store.locate_fragment(replica, key)
+    }
+
     fn read_fragment(
         &self,
         replica: ReplicaId,

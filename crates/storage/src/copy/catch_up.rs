@@ -290,24 +290,12 @@ impl Copier<'_> {
         Ok(error.map_or(Ok(self.pass.cursor.is_none()), Err))
     }
 
-    /// Fails unless the rest of the source fits, so that a copy that cannot end does not fill the target. A repair
-    /// also reserves that space, whereas a migration yields it to clients.
+    /// Fails unless the rest of the source fits.
     fn check_space(&self, response: &FetchResponse) -> Result<(), StorageError> {
         let (target, chunk_bytes) = (self.target, count_data_bytes(&response.extents));
         let stored_bytes = self.initial_stored_bytes + self.status.copied_bytes;
         let required_bytes = response.stored_bytes.saturating_sub(stored_bytes).max(chunk_bytes);
-        let has_room = if self.call.is_repair {
-            let (replica, now) = (self.call.destination.replica, target.node.runtime.get_boot_time());
-            target.repairs.reserve_space(
-                replica,
-                required_bytes,
-                target.store.get_usage().available_bytes,
-                now,
-            )
-        } else {
-            required_bytes <= target.get_unreserved_bytes()
-        };
-        if has_room { Ok(()) } else { Err(StorageError::NoSpace) }
+        target.check_copy_space(self.call.destination.replica, required_bytes, self.call.is_repair)
     }
 
     async fn create_cursor(

@@ -4,13 +4,13 @@ mod inline_buffer;
 
 pub(crate) use inline_buffer::InlineBuffer;
 use stripefs_layout::{ReplicaId, ShardId};
-use stripefs_protocol::coding::{ReferencePage, ReferenceSlice};
+use stripefs_protocol::coding::{MAX_LOCATED_KEY_COUNT, ReferencePage, ReferenceSlice};
 use stripefs_protocol::storage::StorageError;
 
 use crate::target::Target;
 
 /// A page of 8+2 references has about 1 MiB.
-const RUNS_PER_PAGE: usize = 4096;
+const RUNS_PER_PAGE: usize = MAX_LOCATED_KEY_COUNT;
 
 /// The primary must have confirmed a `ReadReferences` request. From then on references below the fences of that
 /// generation only disappear, so the pages need not be one snapshot. Reads the disk.

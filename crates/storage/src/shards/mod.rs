@@ -2,7 +2,10 @@
 
 mod changes;
 mod corruption;
+mod lookup;
 mod requests;
+mod sync;
 
-pub(crate) use corruption::report_corrupt_fragment;
+pub(crate) use corruption::{CorruptFragments, report_corrupt_fragment};
 pub(crate) use requests::{check_put, check_read, free_fragments, put_fragment, read_fragment};
+pub(crate) use sync::{SyncTable, find_shard_route, sync_shard};

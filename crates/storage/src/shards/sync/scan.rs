@@ -1,0 +1,191 @@
+//! Compares one object's references with a shard's fragments: finds the missing ones, and deletes the unreferenced.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::{FxBuildHasher, FxHashSet};
+use stripefs_coding::ReadError;
+use stripefs_engine::ShardChange;
+use stripefs_layout::{Generation, ObjectId, merge_ranges};
+use stripefs_protocol::coding::{FragmentKey, ListReferences, Reference, ReferencePage, SyncShard};
+use stripefs_protocol::history::Data;
+use stripefs_protocol::storage::ObjectAccess;
+use stripefs_rpc::Lane;
+
+use super::progress::{Outcome, ShardSync, SuspectedLoss};
+use crate::target::Target;
+
+const KEYS_PER_PAGE: usize = 4096;
+/// Bounds how long a primary with a stalled disk delays the other objects of a batch.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(5);
+/// The last of them covers all further ones.
+const MAX_LOST_RANGE_COUNT: usize = 4096;
+
+pub(super) struct MissingFragment {
+    pub key: FragmentKey,
+    pub reference: Arc<Reference>,
+    /// The live parts of its codeword, by file offset.
+    ranges: Vec<Range<u64>>,
+}
+
+impl MissingFragment {
+    pub fn get_size(&self) -> u64 {
+        self.reference.get_fragment_length().into()
+    }
+}
+
+pub(super) struct ObjectScan {
+    pub object: ObjectId,
+    /// `None` after the last page.
+    next_offset: Option<u64>,
+    /// The hashes of the referenced keys, which take a fifth of the memory. A collision only keeps garbage.
+    referenced: FxHashSet<u64>,
+    /// These were unrecoverable in the previous attempt, under current routes. No reference below the fence can
+    /// appear, so those that this attempt lists were live then.
+    previously_missing: BTreeSet<FragmentKey>,
+    loss: Option<SuspectedLoss>,
+    lost_ranges: Vec<Range<u64>>,
+    is_blocked: bool,
+    /// Ends the attempt before its listing does.
+    pub early_outcome: Option<Outcome>,
+}
+
+impl ObjectScan {
+    pub fn new(object: ObjectId, previously_missing: BTreeSet<FragmentKey>) -> Self {
+        Self {
+            object,
+            next_offset: Some(0),
+            referenced: FxHashSet::default(),
+            previously_missing,
+            loss: None,
+            lost_ranges: Vec::new(),
+            is_blocked: false,
+            early_outcome: None,
+        }
+    }
+
+    /// Continues the listing until at least `limit` fragments are missing. After its end, deletes the garbage.
+    pub async fn find_missing_fragments(
+        &mut self,
+        target: &Arc<Target>,
+        sync: &ShardSync,
+        limit: usize,
+    ) -> Result<Vec<MissingFragment>, Outcome> {
+        let _slot = sync.scan_slots.acquire().await;
+        let mut missing = Vec::new();
+        while let Some(offset) = self.next_offset.filter(|_| missing.len() < limit) {
+            let call = sync.wait_for_call(target, self.object).await?;
+            let page = self.request_page(target, &call, offset).await.ok_or(Outcome::ListingFailed)?;
+            self.next_offset = page.next_offset;
+            let fenced = self.record_references(page, &call, sync.fence);
+            let offsets = target.locate_intact_fragments(sync.replica, fenced.keys().copied().collect());
+            let fragments = fenced.into_values().zip(offsets.await.map_err(Outcome::Failed)?);
+            missing.extend(fragments.filter_map(|(fragment, offset)| offset.is_none().then_some(fragment)));
+        }
+        if self.next_offset.is_none() {
+            self.delete_garbage(target, sync).await?;
+        }
+        sync.add_missing_bytes(self.object, missing.iter().map(MissingFragment::get_size).sum());
+        Ok(missing)
+    }
+
+    async fn request_page(&self, target: &Target, call: &SyncShard, offset: u64) -> Option<ReferencePage> {
+        let (node, route) = (&target.node, call.objects.iter().find(|route| route.object == self.object)?);
+        let (primary, capability) = (route.primary, call.capability);
+        let access =
+            ObjectAccess { target: primary.target, replica: primary.replica, epoch: route.epoch, capability };
+        let request = ListReferences { access, shard: Some(call.identity.shard), offset };
+        // The background lane would queue it behind throttled fragments.
+        let reply = node.transport.call(primary.address, Lane::Data(primary.replica.0), request);
+        let result = node.runtime.run_with_timeout(LISTING_TIMEOUT, reply).await.ok()?;
+        result
+            .inspect_err(|error| tracing::debug!(object = %self.object, %error, "cannot list references"))
+            .ok()
+    }
+
+    /// Returns the shard's fragments in `page` that are below `fence`. The others were written to this location.
+    fn record_references(
+        &mut self,
+        page: ReferencePage,
+        call: &SyncShard,
+        fence: Generation,
+    ) -> BTreeMap<FragmentKey, MissingFragment> {
+        let mut fenced = BTreeMap::new();
+        for (offset, slice) in page.slices {
+            let mut fragments = slice.reference.list_fragments(self.object);
+            let Some((key, _)) = fragments.find(|(_, placement)| placement.shard == call.identity.shard)
+            else {
+                continue;
+            };
+            self.referenced.insert(FxBuildHasher.hash_one(key));
+            if key.stamp < fence {
+                let create_fragment =
+                    || MissingFragment { key, reference: slice.reference.clone(), ranges: Vec::new() };
+                let fragment = fenced.entry(key).or_insert_with(create_fragment);
+                fragment.ranges.push(offset..offset.saturating_add(slice.get_length()));
+            }
+        }
+        fenced
+    }
+
+    async fn delete_garbage(&mut self, target: &Arc<Target>, sync: &ShardSync) -> Result<(), Outcome> {
+        let (replica, object, referenced) = (sync.replica, self.object, std::mem::take(&mut self.referenced));
+        // A reference to a fragment at or above the fence may still be on its way.
+        let is_garbage =
+            |key: &FragmentKey| key.stamp < sync.fence && !referenced.contains(&FxBuildHasher.hash_one(key));
+        let mut after = None;
+        loop {
+            let page = target
+                .read_store(move |store| store.list_fragments(replica, Some(object), after, KEYS_PER_PAGE));
+            let page = page.await.map_err(|error| Outcome::Failed(target.convert_error(error)))?;
+            let keys: Vec<_> = page.iter().map(|fragment| fragment.key).filter(is_garbage).collect();
+            if !keys.is_empty() {
+                target
+                    .apply_shard_change(replica, ShardChange::Delete(keys))
+                    .await
+                    .map_err(Outcome::Failed)?;
+            }
+            let Some(last) = page.get(KEYS_PER_PAGE - 1) else { return Ok(()) };
+            after = Some(last.key);
+        }
+    }
+
+    /// Notes that `fragment` could not be fetched with the routes of `generation`.
+    pub fn record_fetch_error(
+        &mut self,
+        fragment: MissingFragment,
+        error: ReadError,
+        generation: Generation,
+    ) {
+        if error == ReadError::Unavailable {
+            return self.is_blocked = true;
+        }
+        let loss = self.loss.get_or_insert(SuspectedLoss { generation, keys: BTreeSet::new() });
+        loss.generation = loss.generation.min(generation);
+        loss.keys.insert(fragment.key);
+        self.lost_ranges.extend(fragment.ranges);
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.early_outcome.is_some() || self.next_offset.is_none()
+    }
+
+    pub fn into_outcome(self) -> Outcome {
+        match (self.early_outcome, self.loss) {
+            (Some(outcome), _) => outcome,
+            _ if self.is_blocked => Outcome::Blocked,
+            (_, Some(loss)) if !loss.keys.is_subset(&self.previously_missing) => Outcome::LossSuspected(loss),
+            _ => {
+                let mut ranges = merge_ranges(self.lost_ranges);
+                if let Some(last) = ranges.last().cloned().filter(|_| ranges.len() > MAX_LOST_RANGE_COUNT) {
+                    ranges.truncate(MAX_LOST_RANGE_COUNT);
+                    ranges[MAX_LOST_RANGE_COUNT - 1].end = last.end;
+                }
+                Outcome::Synced(ranges)
+            }
+        }
+    }
+}
