@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use stripefs_coding::ShardClient;
 use stripefs_layout::{BootTime, ClientId, FileId};
 use stripefs_protocol::Call;
 use stripefs_protocol::metadata::{
@@ -51,6 +52,7 @@ pub(crate) struct Context {
     pub(crate) runtime: Runtime,
     pub(crate) transport: Arc<dyn Transport>,
     pub(crate) metadata: MetadataClient,
+    pub(crate) shards: ShardClient,
     pub(crate) id: ClientId,
     pub(crate) options: SessionOptions,
     pub(crate) sessions: Sessions,
@@ -84,6 +86,7 @@ impl Context {
             account: options.uid.map(|uid| Account::new(&meter, uid, options.job, None)),
             meter,
             metadata: MetadataClient::new(runtime.clone(), transport.clone(), metadata_addresses),
+            shards: ShardClient::new(runtime.clone(), transport.clone()),
             runtime,
             transport,
             id,

@@ -18,14 +18,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-pub use reader::ReadError;
+pub use reader::{ReadError, SliceError};
 use stripefs_layout::ObjectId;
 use stripefs_protocol::Capability;
 use stripefs_protocol::coding::CodingGroup;
 use stripefs_protocol::storage::CopyPriority;
 use stripefs_rpc::{Lane, Transport};
 use stripefs_runtime::Runtime;
-pub use writer::Codeword;
+pub use writer::{Codeword, get_data_count};
 
 use crate::load::LoadTable;
 

@@ -10,6 +10,10 @@ use crate::ShardClient;
 
 /// An older report says nothing about a queue, and must not keep a target from being tried.
 const REPORT_LIFETIME: Duration = Duration::from_millis(500);
+/// A target that is late this many times in a row is treated like one that fails.
+const MAX_LATE_COUNT: u32 = 3;
+/// A target that had no space gets no fragments for this long.
+const FULL_DURATION: Duration = Duration::from_millis(500);
 const MIN_AVOIDANCE: Duration = Duration::from_millis(250);
 const MAX_AVOIDANCE_DOUBLING_COUNT: u32 = 5;
 /// Hedges add at most one byte in this many.
@@ -28,6 +32,9 @@ struct TargetLoad {
     /// Consecutive transfers that failed or were late.
     failure_count: u32,
     avoidance_end: BootTime,
+    /// The avoidance is for lateness, so the target still takes the fragments that no other can.
+    is_only_late: bool,
+    full_end: BootTime,
 }
 
 #[derive(Default)]
@@ -41,27 +48,46 @@ pub(crate) struct LoadTable {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Rank {
     pub is_avoided: bool,
+    pub is_full: bool,
+    pub is_late: bool,
     pub queued_bytes: u64,
 }
 
 impl LoadTable {
     pub fn get_rank(&self, route: &ShardRoute, now: BootTime) -> Rank {
-        let (is_failing, queued_bytes) =
-            self.targets.get(&route.location.target).map_or((false, 0), |load| {
-                let foreign_bytes =
-                    if now - load.report_time < REPORT_LIFETIME { load.foreign_bytes } else { 0 };
-                (now < load.avoidance_end, load.pending_bytes.saturating_add(foreign_bytes))
-            });
-        Rank { is_avoided: is_failing || route.is_avoided || route.is_lost, queued_bytes }
+        let default_load = TargetLoad::default();
+        let load = self.targets.get(&route.location.target).unwrap_or(&default_load);
+        let foreign_bytes = if now - load.report_time < REPORT_LIFETIME { load.foreign_bytes } else { 0 };
+        let is_late = now < load.avoidance_end;
+        Rank {
+            is_avoided: (is_late && !load.is_only_late) || route.is_avoided || route.is_lost,
+            is_full: now < load.full_end,
+            is_late,
+            queued_bytes: load.pending_bytes.saturating_add(foreign_bytes),
+        }
+    }
+
+    pub fn record_failure(&mut self, target: TargetId, now: BootTime) {
+        self.start_avoidance(target, now);
+        self.targets.entry(target).or_default().is_only_late = false;
+    }
+
+    pub fn record_lateness(&mut self, target: TargetId, now: BootTime) {
+        self.start_avoidance(target, now);
+    }
+
+    pub fn record_no_space(&mut self, target: TargetId, now: BootTime) {
+        self.targets.entry(target).or_default().full_end = now + FULL_DURATION;
     }
 
     /// Avoids `target`, for twice as long if it has failed again right after its previous avoidance.
-    pub fn record_failure(&mut self, target: TargetId, now: BootTime) {
+    fn start_avoidance(&mut self, target: TargetId, now: BootTime) {
         let load = self.targets.entry(target).or_default();
         if now >= load.avoidance_end {
             load.avoidance_end =
                 now + MIN_AVOIDANCE * (1 << load.failure_count.min(MAX_AVOIDANCE_DOUBLING_COUNT));
             load.failure_count = load.failure_count.saturating_add(1);
+            load.is_only_late = load.failure_count < MAX_LATE_COUNT;
         }
     }
 

@@ -4,15 +4,15 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::{OptionFuture, join_all};
+use futures::future::{OptionFuture, join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use stripefs_layout::Geometry;
 use stripefs_protocol::Payload;
 use stripefs_protocol::coding::{
-    FragmentKey, FragmentPlacement, ReadFragment, Reference, ReferenceSlice, ShardRoute,
+    CodewordId, FragmentKey, FragmentPlacement, ReadFragment, Reference, ReferenceSlice, ShardRoute,
 };
 use stripefs_protocol::object::ReplicaLocation;
-use stripefs_protocol::storage::StorageError;
+use stripefs_protocol::storage::{ReadResponse, StorageError};
 use stripefs_rpc::CallError;
 
 use crate::codec::decode_fragments;
@@ -27,6 +27,20 @@ pub enum ReadError {
     Unavailable,
     #[error("too few intact fragments of a codeword exist")]
     Missing,
+}
+
+/// A reference of a read that could not be resolved.
+#[derive(Clone, Debug)]
+pub struct SliceError {
+    /// File offsets.
+    pub range: Range<u64>,
+    pub codeword: CodewordId,
+    pub error: ReadError,
+}
+
+fn concatenate_parts(mut parts: Vec<Bytes>) -> Bytes {
+    parts.retain(|part| !part.is_empty());
+    if parts.len() == 1 { parts.swap_remove(0) } else { parts.concat().into() }
 }
 
 struct Fragment<'a> {
@@ -64,22 +78,53 @@ fn get_geometry(reference: &Reference) -> Result<Geometry, ReadError> {
 }
 
 impl ShardClient {
+    /// Returns the bytes of `response`, which answers a read from `offset`, with those of its references.
+    pub async fn read_response(
+        &self,
+        access: ShardAccess<'_>,
+        offset: u64,
+        response: &ReadResponse,
+    ) -> Result<Bytes, SliceError> {
+        let (mut inline, mut end, mut reads) = (response.data.data.clone(), offset, Vec::new());
+        for (start, slice) in &response.references {
+            let range = *start..start.saturating_add(slice.range.len() as u64);
+            let inline_length = start.checked_sub(std::mem::replace(&mut end, range.end));
+            let create_error = |error| SliceError { range, codeword: slice.reference.codeword, error };
+            let Some(inline_length) = inline_length.filter(|length| *length <= inline.len() as u64) else {
+                return Err(create_error(ReadError::Missing));
+            };
+            let preceding = inline.split_to(inline_length as usize);
+            reads.push(async move {
+                let parts = self.read_slice_parts(access, slice).await.map_err(create_error)?;
+                Ok([preceding].into_iter().chain(parts))
+            });
+        }
+        Ok(concatenate_parts(try_join_all(reads).await?.into_iter().flatten().chain([inline]).collect()))
+    }
+
     pub async fn read_slice(
         &self,
         access: ShardAccess<'_>,
         slice: &ReferenceSlice,
     ) -> Result<Bytes, ReadError> {
+        self.read_slice_parts(access, slice).await.map(concatenate_parts)
+    }
+
+    async fn read_slice_parts(
+        &self,
+        access: ShardAccess<'_>,
+        slice: &ReferenceSlice,
+    ) -> Result<Vec<Bytes>, ReadError> {
         let (Range { start, end }, length) = (slice.range.clone(), slice.reference.get_fragment_length());
         if start >= end || end > slice.reference.length {
-            return if start == end { Ok(Bytes::new()) } else { Err(ReadError::Missing) };
+            return if start == end { Ok(Vec::new()) } else { Err(ReadError::Missing) };
         }
         let locate_part = |index: u32| {
             let offset = index * length;
             (index as usize, start.saturating_sub(offset)..length.min(end - offset))
         };
         let parts: Vec<_> = (start / length..end.div_ceil(length)).map(locate_part).collect();
-        let mut parts = self.read_parts(access, &slice.reference, &parts, false).await?;
-        Ok(if parts.len() == 1 { parts.swap_remove(0) } else { parts.concat().into() })
+        self.read_parts(access, &slice.reference, &parts, false).await
     }
 
     /// Decodes the fragment `index` from the others, and verifies it against the reference.
@@ -128,7 +173,9 @@ impl ShardClient {
         let describe_fragment = |(key, placement): (FragmentKey, FragmentPlacement)| {
             let mut routes = access.groups.iter().flat_map(|group| &group.shards);
             let route = routes.find(|route| route.shard == placement.shard);
-            let is_avoided = route.is_none_or(|route| loads.get_rank(route, now).is_avoided);
+            let is_avoided = route
+                .map(|route| loads.get_rank(route, now))
+                .is_none_or(|rank| rank.is_avoided || rank.is_late);
             Fragment { key, placement, route, is_avoided, requested: None, received: None, failure: None }
         };
         reference.list_fragments(access.object).map(describe_fragment).collect()
@@ -226,7 +273,7 @@ impl ShardClient {
             if let Some(route) =
                 fragment.route.filter(|_| fragment.is_expected(range) && fragment.received.is_none())
             {
-                loads.record_failure(route.location.target, now);
+                loads.record_lateness(route.location.target, now);
             }
         }
     }

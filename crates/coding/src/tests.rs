@@ -210,6 +210,29 @@ async fn a_write_avoids_a_failed_or_stalled_shard_and_never_has_fewer_fragments(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_group_with_too_few_usable_shards_gets_fewer_data_fragments_and_all_parity() {
+    let (mut fixture, data) = (Fixture::new(4, 2, 1), create_data(4000));
+    for (index, expected) in [Some((4, 6)), Some((3, 5)), Some((2, 4)), None].into_iter().enumerate() {
+        fixture.groups[0].shards[index].is_avoided = true;
+        let reference = fixture.write_data(&data).await.map(|slice| slice.reference);
+        assert_eq!(reference.map(|reference| (reference.data_count, reference.fragments.len())), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fragment_that_is_sent_again_after_a_fence_is_hedged() {
+    let (mut fixture, data, mut codeword) = (Fixture::new(4, 1, 1), create_data(4000), None);
+    let first = fixture.client.store_data(fixture.get_access(), Generation(1), &data, &mut codeword).await;
+    let used_shards = list_shards(&first.unwrap());
+    let spare = (0..6).find(|number| !used_shards.contains(&ShardId(*number))).unwrap();
+    let _load = load::PendingTransfer::new(&fixture.client, TargetId(spare as u32), 1);
+    fixture.change_target(used_shards[0], |target| target.extra_delay = STALL);
+    fixture.groups[0].shards[used_shards[0].0 as usize].fence = Generation(2);
+    let second = fixture.client.store_data(fixture.get_access(), Generation(2), &data, &mut codeword).await;
+    assert_eq!(list_shards(&second.unwrap())[0], ShardId(spare));
+}
+
+#[tokio::test(start_paused = true)]
 async fn uniformly_slow_shards_get_no_hedges() {
     let (fixture, data) = (Fixture::new(4, 1, 1), create_data(4000));
     (0..6).for_each(|number| fixture.change_target(ShardId(number), |target| target.extra_delay = STALL));

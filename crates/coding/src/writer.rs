@@ -1,5 +1,6 @@
 //! Stores a codeword on the least loaded shards of a group, and replaces a shard that fails or is late.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,11 +18,13 @@ use stripefs_protocol::storage::StorageError;
 use stripefs_rpc::CallError;
 
 use crate::codec::encode_fragments;
-use crate::load::PendingTransfer;
+use crate::load::{PendingTransfer, Rank};
 use crate::{ShardAccess, ShardClient};
 
 /// A write that fails in this many groups stays inline.
 const MAX_TRIED_GROUP_COUNT: usize = 2;
+/// With one data fragment, a code would store as much as whole copies do.
+const MIN_DATA_COUNT: usize = 2;
 
 /// One piece of a write, encoded for one object. It keeps its fragments, because a fence can void those that
 /// are stored.
@@ -34,6 +37,8 @@ pub struct Codeword {
     length: u32,
     fragments: Vec<Payload>,
     placements: Vec<Option<FragmentPlacement>>,
+    /// The time in which a majority of the fragments was first stored.
+    typical_latency: Option<Duration>,
 }
 
 impl Codeword {
@@ -54,13 +59,12 @@ impl Codeword {
     }
 }
 
-/// Returns the code for `length` bytes in `group`, or `None` if they stay inline.
-fn choose_geometry(group: &CodingGroup, length: usize) -> Option<Geometry> {
+/// Returns the largest number of data fragments for `length` bytes in `group`, or `None` if they stay inline.
+pub fn get_data_count(group: &CodingGroup, length: usize) -> Option<usize> {
     let fragment_length = group.min_fragment_length.max(1) as usize;
     // Rounding keeps the code of a write that the kernel has shortened by a few bytes.
     let data_count = ((length + fragment_length / 8) / fragment_length).min(group.geometry.data_count.into());
-    (data_count >= 2 && !group.is_frozen)
-        .then_some(Geometry { data_count: data_count as u8, ..group.geometry })
+    (data_count >= MIN_DATA_COUNT && !group.is_frozen).then_some(data_count)
 }
 
 fn get_first_shard(group: &CodingGroup) -> Option<ShardId> {
@@ -98,16 +102,20 @@ impl ShardClient {
         None
     }
 
-    /// Encodes `data` for the less loaded of two random groups that have enough usable shards.
+    /// Encodes `data` for the less loaded of two random groups that have usable shards. A group with too few for
+    /// its code gets a narrower one, which still costs less than whole copies.
     fn encode_data(&self, access: ShardAccess, data: &Bytes, tried_groups: &[ShardId]) -> Option<Codeword> {
         let start = (self.runtime.get_random() as usize).checked_rem(access.groups.len())?;
         let (before, after) = access.groups.split_at(start);
         let rate_group = |group| {
             let first_shard = get_first_shard(group).filter(|shard| !tried_groups.contains(shard))?;
-            let geometry = choose_geometry(group, data.len())?;
+            let (max_data_count, shards) = (get_data_count(group, data.len())?, self.rank_shards(group));
+            let data_count =
+                shards.len().checked_sub(group.geometry.parity_count.into())?.min(max_data_count);
+            let geometry = Geometry { data_count: data_count as u8, ..group.geometry };
             // A write ends with its slowest fragment.
-            let (queued_bytes, _) = *self.rank_shards(group).get(geometry.get_fragment_count() - 1)?;
-            Some((queued_bytes, first_shard, geometry))
+            let (rank, _) = *shards[..geometry.get_fragment_count()].last()?;
+            (data_count >= MIN_DATA_COUNT).then_some(((Reverse(data_count), rank), first_shard, geometry))
         };
         let choices = after.iter().chain(before).filter_map(rate_group).take(2);
         let (_, first_shard, geometry) = choices.min_by_key(|choice| choice.0)?;
@@ -121,21 +129,19 @@ impl ShardClient {
             length: data.len().try_into().ok()?,
             placements: vec![None; fragments.len()],
             fragments,
+            typical_latency: None,
         })
     }
 
-    /// Returns the usable shards with their queued bytes, the least loaded first.
-    fn rank_shards<'a>(&self, group: &'a CodingGroup) -> Vec<(u64, &'a ShardRoute)> {
+    /// Returns the usable shards with their ranks, the least loaded first.
+    fn rank_shards<'a>(&self, group: &'a CodingGroup) -> Vec<(Rank, &'a ShardRoute)> {
         let (loads, now) = (self.loads.lock(), self.runtime.get_boot_time());
         let ranks = group.shards.iter().map(|route| (loads.get_rank(route, now), route));
-        let mut shards: Vec<_> = ranks
-            .filter(|(rank, _)| !rank.is_avoided)
-            .map(|(rank, route)| (rank.queued_bytes, route))
-            .collect();
+        let mut shards: Vec<_> = ranks.filter(|(rank, _)| !rank.is_avoided && !rank.is_full).collect();
         // Equally loaded shards take turns, so that each gets data and parity alike.
         let rotation = (self.runtime.get_random() as usize).checked_rem(shards.len()).unwrap_or(0);
         shards.rotate_left(rotation);
-        shards.sort_by_key(|(queued_bytes, _)| *queued_bytes);
+        shards.sort_by_key(|(rank, _)| *rank);
         shards
     }
 
@@ -164,7 +170,7 @@ impl ShardClient {
         let (start_time, mut calls) = (self.runtime.get_boot_time(), FuturesUnordered::new());
         // Each running call's fragment index and shard, the oldest first.
         let mut running = Vec::new();
-        let (mut unsent, mut typical_latency, mut hedge_time) = (missing, None::<Duration>, start_time);
+        let (mut unsent, mut hedge_time) = (missing, start_time);
         loop {
             for index in unsent.drain(..) {
                 let route = unused.pop()?;
@@ -180,13 +186,14 @@ impl ShardClient {
             }
             let now = self.runtime.get_boot_time();
             // Only the others' speed tells a slow shard from a saturated cluster.
-            if 2 * stored_count > codeword.placements.len() && now > start_time {
-                typical_latency.get_or_insert(now - start_time);
+            if 2 * stored_count > codeword.placements.len() {
+                codeword.typical_latency.get_or_insert(now - start_time);
             }
             let size = codeword.fragments[0].data.len() as u64;
             // Without a spare, a hedge writes the whole codeword again.
             let size = if unused.is_empty() { size * codeword.fragments.len() as u64 } else { size };
-            let hedge = typical_latency.map(|typical| self.wait_for_hedge(typical, now - hedge_time, size));
+            let hedge =
+                codeword.typical_latency.map(|typical| self.wait_for_hedge(typical, now - hedge_time, size));
             tokio::select! {
                 biased;
                 Some((index, shard, is_stored)) = calls.next() => {
@@ -204,7 +211,7 @@ impl ShardClient {
                     let position = running.iter().position(|(index, _)| codeword.placements[*index].is_none())?;
                     let (index, route) = running.remove(position);
                     hedge_time = self.runtime.get_boot_time();
-                    self.loads.lock().record_failure(route.location.target, hedge_time);
+                    self.loads.lock().record_lateness(route.location.target, hedge_time);
                     running.push((index, route));
                     unsent.push(index);
                 }
@@ -238,6 +245,7 @@ impl ShardClient {
                 Err(CallError::Service(
                     StorageError::FragmentFenced { .. } | StorageError::MissingReplica(_),
                 )) => {}
+                Err(CallError::Service(StorageError::NoSpace)) => loads.record_no_space(location.target, now),
                 Err(_) => loads.record_failure(location.target, now),
             }
             result.is_ok()

@@ -120,7 +120,7 @@ impl Footprint {
                 let end = offset.saturating_add(data.get_length());
                 Self::Fixed { range: *offset..end, size: end }
             }
-            Operation::WriteReference { offset, slice } => {
+            Operation::WriteReference { offset, slice, .. } => {
                 let end = offset.saturating_add(slice.get_length());
                 Self::Fixed { range: *offset..end, size: end }
             }

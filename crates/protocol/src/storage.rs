@@ -191,6 +191,8 @@ pub enum Operation {
     WriteReference {
         offset: u64,
         slice: ReferenceSlice,
+        /// It replaces a `WriteBack` without a `read_version`.
+        is_write_back: bool,
     },
 }
 
@@ -199,7 +201,7 @@ impl Operation {
     pub fn get_overwritten_range(&self) -> Option<Range<u64>> {
         match self {
             Self::Write { offset, data } => Some(*offset..offset.saturating_add(data.data.len() as u64)),
-            Self::WriteReference { offset, slice } => {
+            Self::WriteReference { offset, slice, is_write_back: false } => {
                 Some(*offset..offset.saturating_add(slice.get_length()))
             }
             Self::Punch { range } => Some(range.clone()),

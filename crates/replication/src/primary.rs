@@ -262,6 +262,7 @@ impl Primary {
             Operation::Append { .. }
                 | Operation::CopyOverflow { .. }
                 | Operation::WriteBack { .. }
+                | Operation::WriteReference { is_write_back: true, .. }
                 | Operation::WatchRange { .. }
         );
         // The duplicate check comes first: an original that has a version is not undone by any refusal.
@@ -356,7 +357,7 @@ impl Primary {
                 Mutation::Write { offset, data: data.into() }
             }
             Operation::Write { offset, data } => Mutation::Write { offset, data: data.into() },
-            Operation::WriteReference { offset, slice } => {
+            Operation::WriteReference { offset, slice, .. } => {
                 Mutation::Write { offset, data: Content::Reference(slice) }
             }
             Operation::Append { minimum_offset, is_exact, unit_end, data } => {

@@ -119,6 +119,9 @@ impl Target {
     ) {
         let range = match &mutation.operation {
             Operation::WriteBack { offset, data, .. } => Some(*offset..offset + data.get_length()),
+            Operation::WriteReference { offset, slice, is_write_back: true } => {
+                Some(*offset..offset + slice.get_length())
+            }
             operation => operation.get_overwritten_range(),
         };
         mutation.exceeds_budget = match range {

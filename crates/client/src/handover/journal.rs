@@ -83,7 +83,7 @@ impl From<&Operation> for MutationKind {
         match *operation {
             Operation::Write { offset, ref data } => Self::Write { offset, length: data.get_length() },
             // A repeated call may choose the other form for the same bytes.
-            Operation::WriteReference { offset, ref slice } => {
+            Operation::WriteReference { offset, ref slice, .. } => {
                 Self::Write { offset, length: slice.get_length() }
             }
             Operation::Append { minimum_offset, is_exact, unit_end, ref data, .. } => {

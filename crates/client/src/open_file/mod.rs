@@ -3,6 +3,8 @@
 mod append;
 mod attempt;
 mod cached_read;
+mod coded_read;
+mod coded_write;
 mod departure;
 mod lease_holder;
 mod locks;
@@ -232,6 +234,12 @@ impl OpenFile {
         if !std::mem::replace(&mut refresh.is_running, true) {
             drop(refresh);
             self.context.runtime.spawn(self.clone().run_refreshes());
+        }
+    }
+
+    fn refresh_if_older(self: &Arc<Self>, max_age: Duration) {
+        if self.context.runtime.get_boot_time() - self.refresh.lock().start_time >= max_age {
+            self.request_refresh(None);
         }
     }
 

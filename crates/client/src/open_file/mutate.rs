@@ -9,9 +9,10 @@ use stripefs_protocol::history::WriteId;
 use stripefs_protocol::metadata::{FindFreedWrite, FreedWrite};
 use stripefs_protocol::page_lease::Footprint;
 use stripefs_protocol::storage::{Mutate, Operation, StorageError};
-use stripefs_rpc::{CallError, Lane, RpcError};
+use stripefs_rpc::{CallError, RpcError};
 
 use super::attempt::AttemptError;
+use super::coded_write::CodedWrite;
 use super::publish::ReachedSize;
 use super::{LockEpoch, OpenFile};
 use crate::handover::MutationStep;
@@ -129,6 +130,7 @@ impl OpenFile {
             self.get_writable_view(0..0).await?;
         }
         let (overwritten_range, mut has_recalled_pages) = (mutation.operation.get_overwritten_range(), false);
+        let mut coded_write = CodedWrite::default();
         loop {
             let view = match mutation.capability {
                 Some(_) => self.get_view(),
@@ -147,8 +149,18 @@ impl OpenFile {
             let Ok(target) = view.get_object(object) else {
                 return Box::pin(self.find_freed_outcome(mutation, id)).await;
             };
-            let sample =
-                target.server.clock.fetch_sample(context, target.route.primary.address, Lane::Data(object.0));
+            // A reference is valid only in the generation whose fences its fragments were compared with.
+            let mut reference = None;
+            if capability == view.capability && coded_write.is_possible(&view, object, &mutation.operation) {
+                reference =
+                    Box::pin(self.encode_write(&view, (object, &mutation.operation), &mut coded_write)).await;
+                if self.get_view().differs_for(&view, object) {
+                    continue;
+                }
+            }
+            let operation = reference.unwrap_or_else(|| mutation.operation.clone());
+            let lane = view.choose_lane(object, &operation);
+            let sample = target.server.clock.fetch_sample(context, target.route.primary.address, lane);
             let sample = match self.wait_for_primary(target, sample).await {
                 Ok(sample) => sample,
                 Err(error) => {
@@ -168,13 +180,13 @@ impl OpenFile {
                 is_overdue: attempts.is_overdue(),
                 has_recalled_pages,
                 modification_time: context.runtime.get_wall_time(),
-                operation: mutation.operation.clone(),
+                operation,
             };
             attempts.begin_attempt(expiry)?;
             step.record_attempt(&view.layout, (object, &mutation.operation), (id, capability), expiry);
             let is_generation_known =
                 *first_generation.get_or_insert(capability.generation) == capability.generation;
-            let error = match self.send_attempt(target, Lane::Data(object.0), call).await {
+            let error = match self.send_attempt(target, lane, call).await {
                 Ok(response) => {
                     target.server.clock.record_sample(response.clock, context.runtime.get_boot_time());
                     let (range, size) = Footprint::new(&mutation.operation).get_effect(response.offset);

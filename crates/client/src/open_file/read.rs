@@ -9,9 +9,16 @@ use stripefs_layout::{ObjectId, Piece};
 use stripefs_protocol::storage::{Read, ReadResponse};
 use stripefs_rpc::Lane;
 
+use super::coded_read::ReferenceFailures;
 use super::view::LayoutView;
 use super::{MAX_CONCURRENT_PIECE_COUNT, OpenFile};
 use crate::Result;
+
+/// A [`ReadResponse`] with the bytes of its references.
+pub(super) struct ObjectData {
+    pub(super) data: Bytes,
+    pub(super) size: u64,
+}
 
 /// Returns the part of `range` before `size`, from `data` at the range's start and then zeros.
 fn fit_to_size(mut data: Bytes, range: &Range<u64>, size: u64) -> Bytes {
@@ -72,7 +79,7 @@ impl OpenFile {
             let is_leased = self.lease_requests.lock().confirmed_generation == proof;
             if let Some(response) = self.send_read(&view, object, range.clone(), is_leased).await? {
                 self.lease_requests.lock().confirmed_generation = proof;
-                return Ok(fit_to_size(response.data.data, &range, view.get_known_size().max(response.size)));
+                return Ok(fit_to_size(response.data, &range, view.get_known_size().max(response.size)));
             }
         }
         Box::pin(self.read_at(range)).await
@@ -127,7 +134,7 @@ impl OpenFile {
                 return Ok(None);
             }
         }
-        Ok(Some(fit_to_size(response.data.data, range, size)))
+        Ok(Some(fit_to_size(response.data, range, size)))
     }
 
     /// Returns `None` once the generation of `view` is outdated.
@@ -136,7 +143,7 @@ impl OpenFile {
         view: &LayoutView,
         object: ObjectId,
         range: Range<u64>,
-    ) -> Result<Option<ReadResponse>> {
+    ) -> Result<Option<ObjectData>> {
         self.send_read(view, object, range, false).await
     }
 
@@ -146,12 +153,22 @@ impl OpenFile {
         object: ObjectId,
         range: Range<u64>,
         is_leased: bool,
-    ) -> Result<Option<ReadResponse>> {
+    ) -> Result<Option<ObjectData>> {
         let build_call = |access| Read { access, range: range.clone(), is_leased };
-        self.query_object(view, object, Lane::Data(object.0), build_call, |response| {
-            response.data.is_intact()
-        })
-        .await
+        let is_intact = |response: &ReadResponse| response.data.is_intact();
+        let mut failures = ReferenceFailures::default();
+        while let Some(response) =
+            self.query_object(view, object, Lane::Data(object.0), build_call, is_intact).await?
+        {
+            if response.references.is_empty() {
+                return Ok(Some(ObjectData { data: response.data.data, size: response.size }));
+            }
+            let resolution = self.resolve_references(view, (object, range.start), &response, &mut failures);
+            if let Some(data) = Box::pin(resolution).await? {
+                return Ok(Some(ObjectData { data, size: response.size }));
+            }
+        }
+        Ok(None)
     }
 }
 

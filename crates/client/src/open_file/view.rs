@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use stripefs_layout::{Generation, Layout, ObjectId, Timestamp};
+use stripefs_protocol::coding::{CodingGroup, ShardRoute};
 use stripefs_protocol::metadata::{LayoutGrant, Route};
 use stripefs_protocol::storage::ObjectAccess;
 use stripefs_protocol::{AccessMode, Capability};
@@ -36,6 +37,7 @@ pub(super) struct LayoutView {
     pub(super) objects: Vec<ObjectView>,
     /// The objects that a restripe has replaced, sorted by object ID.
     pub(super) frozen_objects: Vec<ObjectView>,
+    pub(super) groups: Vec<CodingGroup>,
     pub(super) is_sealed: bool,
     pub(super) is_released: bool,
     pub(super) size: u64,
@@ -70,6 +72,7 @@ impl LayoutView {
             layout: grant.layout,
             objects,
             frozen_objects,
+            groups: grant.groups,
             backed_bytes: grant.backed_bytes,
             is_sealed: grant.is_sealed,
             is_released: grant.is_released,
@@ -81,6 +84,10 @@ impl LayoutView {
 
     pub(super) fn get_generation(&self) -> Generation {
         self.capability.generation
+    }
+
+    pub(super) fn list_shards(&self) -> impl Iterator<Item = &ShardRoute> {
+        self.groups.iter().flat_map(|group| &group.shards)
     }
 
     /// Also finds a frozen object.

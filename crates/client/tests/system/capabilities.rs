@@ -101,8 +101,11 @@ async fn a_code_and_a_reference_are_refused_because_no_file_has_shards() {
         Arc::new(Reference { codeword: CodewordId([1; 16]), data_count: 2, length: 10, fragments });
     let mut write = writes.try_iter().last().unwrap();
     write.id.number += 1;
-    write.operation =
-        Operation::WriteReference { offset: 0, slice: ReferenceSlice { reference, range: 0..10 } };
+    write.operation = Operation::WriteReference {
+        offset: 0,
+        is_write_back: false,
+        slice: ReferenceSlice { reference, range: 0..10 },
+    };
     let StripingReport::File { objects, .. } = client.get_striping(file.get_id()).await.unwrap() else {
         panic!("not a file")
     };

@@ -1,0 +1,93 @@
+//! Stores the data of a large write on the file's shards, so that its attempts carry only a reference.
+
+use std::sync::Arc;
+
+use stripefs_coding::{Codeword, ShardAccess, get_data_count};
+use stripefs_layout::{Generation, ObjectId};
+use stripefs_protocol::storage::Operation;
+use stripefs_protocol::timing::SILENCE_TIMEOUT;
+use stripefs_rpc::Lane;
+
+use super::OpenFile;
+use super::view::LayoutView;
+
+/// A write that the shards have not taken in this many generations stays inline.
+const MAX_FAILURE_COUNT: u32 = 2;
+/// A write up to this size costs about as much as a reference, so it does not queue behind fragments either.
+const MAX_CONTROL_WRITE_SIZE: usize = 4096;
+
+/// What the earlier attempts of one mutation have stored.
+#[derive(Default)]
+pub(super) struct CodedWrite {
+    codeword: Option<Codeword>,
+    failed_generation: Option<Generation>,
+    failure_count: u32,
+}
+
+impl CodedWrite {
+    /// Returns whether the next attempt of `operation` on `object` should carry a reference.
+    pub(super) fn is_possible(&self, view: &LayoutView, object: ObjectId, operation: &Operation) -> bool {
+        let (Operation::Write { data, .. } | Operation::WriteBack { data, read_version: None, .. }) =
+            operation
+        else {
+            return false;
+        };
+        view.groups.iter().any(|group| get_data_count(group, data.data.len()).is_some())
+            && !view.is_replaced(object)
+            && self.failed_generation != Some(view.get_generation())
+            && self.failure_count < MAX_FAILURE_COUNT
+    }
+}
+
+impl LayoutView {
+    pub(super) fn choose_lane(&self, object: ObjectId, operation: &Operation) -> Lane {
+        match operation {
+            Operation::WriteReference { .. } => Lane::Control,
+            Operation::Write { data, .. }
+                if data.data.len() <= MAX_CONTROL_WRITE_SIZE && !self.groups.is_empty() =>
+            {
+                Lane::Control
+            }
+            _ => Lane::Data(object.0),
+        }
+    }
+}
+
+impl OpenFile {
+    pub(super) fn access_shards<'a>(
+        self: &Arc<Self>,
+        view: &'a LayoutView,
+        object: ObjectId,
+    ) -> ShardAccess<'a> {
+        // A shard's return revokes no layout.
+        if view.list_shards().any(|shard| shard.is_avoided) {
+            self.refresh_if_older(SILENCE_TIMEOUT);
+        }
+        ShardAccess { object, groups: &view.groups, capability: Some(view.capability), priority: None }
+    }
+
+    /// Returns the operation that replaces `operation` in one attempt with the capability of `view`, or `None` if
+    /// that attempt carries the bytes.
+    pub(super) async fn encode_write(
+        self: &Arc<Self>,
+        view: &LayoutView,
+        (object, operation): (ObjectId, &Operation),
+        write: &mut CodedWrite,
+    ) -> Option<Operation> {
+        let (&Operation::Write { offset, ref data } | &Operation::WriteBack { offset, ref data, .. }) =
+            operation
+        else {
+            return None;
+        };
+        let (access, generation) = (self.access_shards(view, object), view.get_generation());
+        let Some(slice) =
+            self.context.shards.store_data(access, generation, &data.data, &mut write.codeword).await
+        else {
+            (write.failed_generation, write.failure_count) = (Some(generation), write.failure_count + 1);
+            self.refresh_if_older(SILENCE_TIMEOUT / 2);
+            return None;
+        };
+        let is_write_back = matches!(operation, Operation::WriteBack { .. });
+        Some(Operation::WriteReference { offset, slice, is_write_back })
+    }
+}
