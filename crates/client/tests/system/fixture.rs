@@ -168,13 +168,18 @@ impl Cluster {
     }
 
     /// `configure` gets each storage server's host number, which starts at 1.
-    pub async fn start_with(
+    pub async fn start_with(options: MetadataOptions, configure: impl Fn(u8, &mut StorageOptions)) -> Self {
+        Self::start_sized(SERVER_COUNT, options, configure).await
+    }
+
+    pub async fn start_sized(
+        server_count: u8,
         mut options: MetadataOptions,
         configure: impl Fn(u8, &mut StorageOptions),
     ) -> Self {
         let runtime = Runtime::new(VirtualEnvironment::new());
         let (disks, change_durations) =
-            (1..=SERVER_COUNT).map(|host| start_disk(MemoryStore::new(host.into()))).unzip();
+            (1..=server_count).map(|host| start_disk(MemoryStore::new(host.into()))).unzip();
         let mut cluster = Self {
             runtime: runtime.clone(),
             services: Services::default(),
@@ -192,7 +197,7 @@ impl Cluster {
         options.controller.archive_chunk_size = UNIT as u32;
         let metadata = MetadataService::start(runtime.clone(), link, store, options);
         cluster.services.lock().insert(get_address(METADATA_HOST), metadata);
-        for host in 1..=SERVER_COUNT {
+        for host in 1..=server_count {
             let link = cluster.start_server(host, &configure).await;
             cluster.server_links.push(link);
         }
