@@ -40,3 +40,5 @@ pub const SUBSCRIPTION_INTERVAL: Duration = Duration::from_millis(400);
 /// The leader answers a truncate after this wait for page leases. Its client then waits for the rest of them, beside
 /// those at coordinators.
 pub const TRUNCATE_RECALL_TIMEOUT: Duration = Duration::from_millis(250);
+/// A heartbeat is late if its round trip and its timer's delay together take this long.
+pub const HEARTBEAT_DELAY_THRESHOLD: Duration = Duration::from_millis(100);

@@ -2,16 +2,18 @@
 
 use std::sync::Arc;
 
+use futures::future::join;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use stripefs_layout::{Epoch, ServerId};
 use stripefs_protocol::metadata::{Heartbeat, Problem, ProblemReport, ReportProblems, TargetHeartbeat};
 use stripefs_protocol::object::ObjectIdentity;
-use stripefs_protocol::timing::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT};
+use stripefs_protocol::timing::{HEARTBEAT_DELAY_THRESHOLD, HEARTBEAT_INTERVAL, SILENCE_TIMEOUT};
 use stripefs_rpc::MetadataClient;
 use tokio::sync::Notify;
 
 use crate::node::Node;
+use crate::node_meter::{DelayCause, NodeMeter, Progress};
 use crate::target::Target;
 
 /// Reports beyond this are dropped. A replica repeats its report while the problem lasts.
@@ -57,8 +59,16 @@ pub(crate) async fn send_heartbeats(
     targets: &[Arc<Target>],
 ) {
     let mut is_connected = true;
+    let get_progress = || {
+        let meters = targets.iter().flat_map(|target| [&target.write_meter, &target.read_meter]);
+        Progress {
+            time: node.runtime.get_boot_time(),
+            served_bytes: meters.map(|meter| meter.get_served_bytes()).sum(),
+        }
+    };
+    let (mut meter, mut is_late) = (NodeMeter::new(get_progress()), false);
     loop {
-        let interval = node.runtime.sleep(HEARTBEAT_INTERVAL);
+        let (start_time, interval) = (node.runtime.get_boot_time(), node.runtime.sleep(HEARTBEAT_INTERVAL));
         let create_heartbeat = |target: &Arc<Target>| TargetHeartbeat {
             target: target.id,
             durable_counter: target.store.get_identity().durable_counter,
@@ -70,18 +80,19 @@ pub(crate) async fn send_heartbeats(
         };
         let reports = targets.iter().map(create_heartbeat).collect();
         let tier_revision = node.archive.get_revision();
-        let result = metadata
-            .call(
-                Heartbeat {
-                    server,
-                    registration: node.registration,
-                    targets: reports,
-                    tier_revision,
-                    evidence: node.seen_metadata.get_evidence(),
-                },
-                Some(SILENCE_TIMEOUT * 2),
-            )
-            .await;
+        let heartbeat = Heartbeat {
+            server,
+            registration: node.registration,
+            targets: reports,
+            node_speed: meter.get_speed(),
+            is_leader_slow: meter.is_delayed_by(DelayCause::Leader),
+            tier_revision,
+            evidence: node.seen_metadata.get_evidence(),
+        };
+        let probe = async { is_late && metadata.probe_followers(HEARTBEAT_DELAY_THRESHOLD / 2).await };
+        let (result, is_follower_fast) =
+            join(metadata.call(heartbeat, Some(SILENCE_TIMEOUT * 2)), probe).await;
+        let (round_trip, has_reply) = (node.runtime.get_boot_time() - start_time, result.is_ok());
         match &result {
             Ok(response) if !response.is_registered => return,
             Ok(_) if !is_connected => tracing::info!("the metadata service answers heartbeats again"),
@@ -101,5 +112,13 @@ pub(crate) async fn send_heartbeats(
             node.archive.update_configuration(tier);
         }
         interval.await;
+        let progress = get_progress();
+        let timer_delay = (progress.time - start_time).saturating_sub(round_trip.max(HEARTBEAT_INTERVAL));
+        is_late = has_reply && round_trip + timer_delay >= HEARTBEAT_DELAY_THRESHOLD;
+        let cause = match is_follower_fast && round_trip >= HEARTBEAT_DELAY_THRESHOLD {
+            true => DelayCause::Leader,
+            false => DelayCause::ThisServer,
+        };
+        meter.record_heartbeat(progress, is_late.then_some(cause));
     }
 }

@@ -30,6 +30,8 @@ struct State {
     /// Since the last tick.
     busy_duration: Duration,
     finished_bytes: u64,
+    /// Since the start.
+    served_bytes: u64,
     /// Sums over all ticks, with exponential decay.
     decayed_seconds: f64,
     decayed_bytes: f64,
@@ -69,6 +71,7 @@ impl DiskMeter {
         let state = &mut *self.state.lock();
         state.advance_time(now);
         state.finished_bytes += size + REQUEST_OVERHEAD_BYTES;
+        state.served_bytes += size + REQUEST_OVERHEAD_BYTES;
         state.start_times[(number - state.first_number) as usize] = None;
         while state.start_times.pop_front_if(|start_time| start_time.is_none()).is_some() {
             state.first_number += 1;
@@ -93,6 +96,10 @@ impl DiskMeter {
         } else {
             0
         };
+    }
+
+    pub fn get_served_bytes(&self) -> u64 {
+        self.state.lock().served_bytes
     }
 
     pub fn get_speed(&self) -> DiskSpeed {

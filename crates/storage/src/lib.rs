@@ -15,6 +15,7 @@ mod driver;
 mod holes;
 mod io_class;
 mod node;
+mod node_meter;
 mod options;
 mod page_leases;
 mod read_queue;

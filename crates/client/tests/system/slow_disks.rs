@@ -116,3 +116,20 @@ async fn no_disk_is_failed_over_while_most_are_backlogged() {
     let (results, avoided_servers) = tokio::join!(writes, watch_disks);
     assert!(results.iter().all(Result::is_ok) && avoided_servers.is_empty(), "{avoided_servers:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_server_with_a_slow_link_is_avoided_unless_all_have_one() {
+    for (slow_count, expected_servers) in [(1, vec![0]), (4, vec![])] {
+        let (cluster, client, file) = start_cluster().await;
+        for link in &cluster.server_links[..slow_count] {
+            link.set_interceptor(|_| Fault::Delay(Duration::from_millis(200)));
+        }
+        for _ in 0..10 {
+            run_writers(&file, 3, Duration::from_millis(500)).await;
+            assert_eq!(list_avoided_servers(&client).await, expected_servers);
+        }
+        cluster.server_links.iter().for_each(|link| link.clear_interceptor());
+        sleep_seconds(12).await;
+        assert!(list_avoided_servers(&client).await.is_empty());
+    }
+}

@@ -4,18 +4,23 @@ use std::sync::Arc;
 
 use stripefs_controller_state::command::Command;
 use stripefs_planning::cluster::TICK_INTERVAL;
-use stripefs_protocol::timing::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT};
+use stripefs_protocol::timing::{HEARTBEAT_DELAY_THRESHOLD, HEARTBEAT_INTERVAL, SILENCE_TIMEOUT};
+use stripefs_runtime::Runtime;
 
 use super::log_failure;
 use crate::Controller;
 use crate::scheduler::pacer::SAMPLE_INTERVAL;
 
+async fn wait_for_tick(runtime: &Runtime) {
+    runtime.sleep(TICK_INTERVAL).await;
+    // The wake-up from another thread queues behind the heartbeats that have arrived, whereas a timer
+    // overtakes them. So a leader with a backlog of requests counts fewer ticks.
+    runtime.run_blocking(|| ()).await;
+}
+
 pub async fn run_ticks(controller: Arc<Controller>) {
     loop {
-        controller.runtime.sleep(TICK_INTERVAL).await;
-        // The wake-up from another thread queues behind the heartbeats that have arrived, whereas a timer
-        // overtakes them. So a leader with a backlog of requests counts fewer ticks.
-        controller.runtime.run_blocking(|| ()).await;
+        wait_for_tick(&controller.runtime).await;
         controller.cluster.write().advance_tick();
         controller.announce_topology_change();
     }
@@ -31,6 +36,27 @@ pub async fn leave_isolation(controller: Arc<Controller>) {
             );
             controller.store.transfer_leadership().await;
             controller.runtime.sleep(SILENCE_TIMEOUT).await;
+        }
+    }
+}
+
+/// Hands over if this leader's link is slow. An overloaded leader stays, because its load would follow.
+pub async fn leave_slow_link(controller: Arc<Controller>) {
+    let runtime = &controller.runtime;
+    let mut last_overload_time = runtime.get_boot_time();
+    loop {
+        let start_time = runtime.get_boot_time();
+        wait_for_tick(runtime).await;
+        let now = runtime.get_boot_time();
+        if now - start_time > TICK_INTERVAL + HEARTBEAT_DELAY_THRESHOLD / 2 {
+            last_overload_time = now;
+        }
+        if now - last_overload_time > SILENCE_TIMEOUT && controller.cluster.read().is_leader_slow() {
+            tracing::warn!(
+                "most storage servers reach other metadata replicas far sooner; transferring leadership"
+            );
+            controller.store.transfer_leadership().await;
+            runtime.sleep(SILENCE_TIMEOUT).await;
         }
     }
 }

@@ -63,6 +63,7 @@ pub struct Server {
     pub is_up: bool,
     /// The registered process has announced its exit. Its last heartbeats may still arrive.
     has_stopped: bool,
+    reports_slow_leader: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -148,6 +149,7 @@ impl ClusterMap {
                         last_heartbeat_tick: (self.tick > 0).then_some(self.tick),
                         last_relay_tick: None,
                         has_stopped: false,
+                        reports_slow_leader: false,
                         heartbeat_count: 0,
                         relayed_heartbeat_count: 0,
                         regular_since_tick: self.tick,
@@ -186,6 +188,7 @@ impl ClusterMap {
         let mut has_changed = !server.is_up;
         (server.is_up, server.last_heartbeat_tick) = (true, Some(self.tick));
         server.heartbeat_count += 1;
+        server.reports_slow_leader = heartbeat.is_leader_slow;
         for report in &heartbeat.targets {
             if let Some(target) = self.targets.get_mut(&report.target)
                 && target.record.server == heartbeat.server
@@ -195,7 +198,7 @@ impl ClusterMap {
                 target.durable_counter = target.durable_counter.max(report.durable_counter);
                 (target.usage, target.health) = (report.usage, report.health);
                 target.damage = report.damage;
-                target.speed.speeds = [report.write_speed, report.read_speed];
+                target.speed.speeds = [report.write_speed, report.read_speed, heartbeat.node_speed];
             }
         }
         self.has_unannounced_change |= has_changed;

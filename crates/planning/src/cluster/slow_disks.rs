@@ -1,9 +1,9 @@
-//! Finds the disks that are far slower than the others of their pool, and keeps them out of use.
+//! Finds the targets whose disk, link or CPU is far slower than the others of their pool, and keeps them out of use.
 //!
 //! A long queue alone proves nothing: under saturation, nearly all requests wait at the disk that is a few
 //! percent slower than the rest. So a slow disk must also serve far fewer bytes per second of busy time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stripefs_layout::{MIB, TargetId};
 use stripefs_protocol::metadata::DiskSpeed;
@@ -26,8 +26,8 @@ const PROBATION_TICKS: u64 = 30;
 
 #[derive(Clone, Debug, Default)]
 pub struct SpeedState {
-    /// Of writes and of reads, as last reported.
-    pub speeds: [DiskSpeed; 2],
+    /// Of the disk's writes, of its reads and of its whole server, as last reported.
+    pub speeds: [DiskSpeed; 3],
     suspect_tick_count: u64,
     last_suspect_tick: Option<u64>,
     pub is_slow: bool,
@@ -69,6 +69,12 @@ fn compute_reference_rate(mut rates: Vec<u64>) -> u64 {
 }
 
 impl ClusterMap {
+    /// Returns whether most servers get far quicker answers from a follower than from this leader.
+    pub fn is_leader_slow(&self) -> bool {
+        let servers = self.servers.values().filter(|server| server.is_up);
+        servers.clone().filter(|server| server.reports_slow_leader).count() * 2 > servers.count()
+    }
+
     /// Returns each suspect target, with the index of its low speed and its pool's rate.
     fn find_suspect_targets(&self) -> BTreeMap<TargetId, (usize, u64)> {
         let list_targets = || self.targets.iter().filter(|(id, _)| self.is_reachable(**id));
@@ -106,16 +112,16 @@ impl ClusterMap {
     /// Returns whether a target has entered or left its quarantine.
     pub(crate) fn detect_slow_disks(&mut self) -> bool {
         let (tick, suspects) = (self.tick, self.find_suspect_targets());
-        let mut suspect_count = 0;
+        let mut suspect_servers = BTreeSet::new();
         for (id, target) in &mut self.targets {
             let state = &mut target.speed;
             let is_suspect = suspects.contains_key(id);
             state.suspect_tick_count = if is_suspect { state.suspect_tick_count + 1 } else { 0 };
             state.last_suspect_tick = is_suspect.then_some(tick).or(state.last_suspect_tick);
             let is_recent = state.last_suspect_tick.is_some_and(|last| tick - last < SUSPICION_MEMORY_TICKS);
-            suspect_count += usize::from(is_recent);
+            suspect_servers.extend(is_recent.then_some(target.record.server));
         }
-        let is_rare = suspect_count <= (self.targets.len() / 10).max(1);
+        let is_rare = suspect_servers.len() <= (self.servers.len() / 10).max(1);
         let mut has_changed = false;
         for (id, target) in &mut self.targets {
             let state = &mut target.speed;
@@ -124,10 +130,11 @@ impl ClusterMap {
                 let (server, (index, pool_rate)) =
                     (&self.servers[&target.record.server].record.name, state.cause);
                 if state.is_slow {
-                    let (operation, rate) = (["write", "read"][index], state.speeds[index].rate);
-                    tracing::warn!(target = %id, ?server, operation, rate, pool_rate, "a disk is slow; avoiding it");
+                    let (cause, rate) =
+                        (["disk writes", "disk reads", "link or CPU"][index], state.speeds[index].rate);
+                    tracing::warn!(target = %id, ?server, cause, rate, pool_rate, "a target is slow; avoiding it");
                 } else {
-                    tracing::info!(target = %id, ?server, "using a disk again that was slow");
+                    tracing::info!(target = %id, ?server, "using a target again that was slow");
                 }
             }
         }

@@ -164,6 +164,8 @@ impl Fixture {
                 let usage = self.cluster.get_target(target).usage;
                 let [write_speed, read_speed] = self.speeds.get(&target).copied().unwrap_or_default();
                 self.cluster.record_heartbeat(&Heartbeat {
+                    node_speed: Default::default(),
+                    is_leader_slow: false,
                     evidence: Default::default(),
                     tier_revision: 0,
                     server: self.cluster.get_server_id(target),

@@ -107,7 +107,7 @@ pub enum DamageState {
     Damaged,
 }
 
-/// How fast a disk has recently served its reads, or its writes.
+/// How fast a disk has recently served its reads or its writes, or a server all of them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskSpeed {
     /// Bytes per second of the time in which a request was outstanding. `None` before the first request.
@@ -132,6 +132,10 @@ pub struct Heartbeat {
     pub server: ServerId,
     pub registration: Epoch,
     pub targets: Vec<TargetHeartbeat>,
+    /// Of the server's link and CPUs.
+    pub node_speed: DiskSpeed,
+    /// The last heartbeats were late, while another metadata replica answered at once.
+    pub is_leader_slow: bool,
     /// The revision of the archive tier's configuration that the server has, or zero.
     pub tier_revision: u64,
     pub evidence: MetadataEvidence,

@@ -120,6 +120,17 @@ impl MetadataClient {
         }
     }
 
+    /// Returns whether a replica other than the leader answers within `timeout`.
+    pub async fn probe_followers(&self, timeout: Duration) -> bool {
+        let routes = self.get_addresses().into_iter().map(|address| Route { address, relay: None });
+        let probes: FuturesUnordered<_> =
+            routes.map(|route| self.call_route(route, Lane::Control, CheckLeader)).collect();
+        let has_follower_answered = probes.any(|result| {
+            std::future::ready(matches!(result, Err(CallError::Service(MetadataError::NotLeader { .. }))))
+        });
+        self.0.runtime.run_with_timeout(timeout, has_follower_answered).await.unwrap_or(false)
+    }
+
     /// Fails if further probes cannot succeed.
     fn record_discovery_error(&self, errors: &ProbeErrors) -> Result<(), Error> {
         let mut state = self.0.state.lock();

@@ -126,6 +126,8 @@ pub async fn start_stub_servers(cluster: &LocalCluster, population: &Population)
                     read_speed: Default::default(),
                 };
                 let heartbeat = Heartbeat {
+                    node_speed: Default::default(),
+                    is_leader_slow: false,
                     server: registration.server,
                     registration: registration.epoch,
                     targets: vec![report],
