@@ -71,8 +71,8 @@ pub use options::{ClientOptions, OpenOptions, SessionOptions, WaitPolicy, get_cu
 #[doc(hidden)]
 pub use page_lease::{PageCache, PageLease, PageLeaseLevel, PageRecall};
 pub use stripefs_layout::{
-    ComponentChange, FileId, Generation, MigrationId, ObjectId, Placement, SessionId, StripeCount, Striping,
-    StripingChange, Timestamp,
+    Coding, ComponentChange, FileId, Generation, Geometry, MigrationId, ObjectId, Placement, SessionId,
+    StripeCount, Striping, StripingChange, Timestamp,
 };
 pub use stripefs_protocol::AccessMode;
 pub use stripefs_protocol::metadata::{

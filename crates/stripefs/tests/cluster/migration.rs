@@ -23,7 +23,7 @@ use stripefs_rpc::{CallError, Credential, Lane, TlsTransport, Transport};
 use crate::fixture::{
     CommandRunner, TestCluster, assert_contains, expect_failure, isolate_descriptors, wait_until,
 };
-use crate::workload::{KIB, MIB, assert_content, generate_data, send_signal};
+use crate::workload::{KIB, MIB, StopGuard, assert_content, generate_data, send_signal};
 
 const STALL_LIMIT: Duration = Duration::from_secs(5);
 
@@ -60,15 +60,6 @@ fn record_check_rejects_stale_zero_and_misplaced_data() {
     assert!(!is_record_valid(&record, 4, 5..=6));
     record[64..72].fill(0);
     assert!(!is_record_valid(&record, 3, 0..=6));
-}
-
-/// Sets the flag when it is dropped, so that worker threads also stop after a failed assertion.
-struct StopGuard<'a>(&'a AtomicBool);
-
-impl Drop for StopGuard<'_> {
-    fn drop(&mut self) {
-        self.0.store(true, Ordering::SeqCst);
-    }
 }
 
 #[test]

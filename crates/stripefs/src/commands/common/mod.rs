@@ -6,4 +6,5 @@ pub mod connection;
 pub mod location;
 pub mod named_file;
 pub mod path_list;
+pub mod redundancy;
 pub mod server_list;

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
 use stripefs_client::Administration;
-use stripefs_layout::{ComponentChange, FileId, MigrationId};
+use stripefs_layout::{FileId, MigrationId, StripingChange};
 use stripefs_protocol::metadata::{ArchiveAction, CancelMigration, MigrationPhase, MigrationReport};
 
 use super::migration::{convert_to_json, fetch_reports, show_progress};
@@ -20,6 +20,7 @@ use crate::commands::common::components::ComponentArguments;
 use crate::commands::common::connection::ClusterSelector;
 use crate::commands::common::location::{FailureCounter, FileAccess, Location};
 use crate::commands::common::path_list::{PathArguments, walk_files};
+use crate::commands::common::redundancy::RedundancyArguments;
 use crate::configuration::Bandwidth;
 use crate::output::{ProgressUnit, create_progress_bar, escape_text, print_json, print_line};
 use crate::signals::{Interrupted, StopSignals};
@@ -31,12 +32,13 @@ const BATCH_SIZE: usize = 128;
 const MAX_UNFINISHED_COUNT: usize = 10_000;
 const POLL_INTERVAL_PER_MIGRATION: Duration = Duration::from_micros(100);
 
-/// Move files to other servers, or restripe them, while programs keep using them; Ctrl-C aborts
+/// Move files to other servers, or change their striping or code, while programs keep using them; Ctrl-C aborts
 #[derive(Args)]
 #[command(after_help = "Examples:
   stripefs migrate /mnt/scratch/checkpoint
   stripefs migrate -o 8-15 -W 200 /mnt/scratch/checkpoint
   stripefs migrate -c 16 -S 1M /mnt/scratch/checkpoint
+  stripefs migrate --data-count 8 --parity-count 2 /mnt/scratch/results
   stripefs migrate -p flash stripefs:/run7
   stripefs migrate --detach --files-from paths.txt")]
 pub struct MigrateArguments {
@@ -44,6 +46,11 @@ pub struct MigrateArguments {
     placement: PlacementArguments,
     #[command(flatten)]
     components: ComponentArguments,
+    #[command(flatten)]
+    redundancy: RedundancyArguments,
+    /// Rewrite each file in order; one without a requested code or copy count gets its pool's default
+    #[arg(long)]
+    repack: bool,
     /// Limit each file's background copy, in MiB/s unless it has a suffix
     #[arg(short = 'W', long, value_name = "RATE", value_parser = parse_bandwidth)]
     bandwidth_limit: Option<u64>,
@@ -67,7 +74,7 @@ pub struct BatchArguments {
 
 /// The migration that a command queues for each file.
 pub enum Operation<'a> {
-    Migrate(&'a MigrateArguments, Option<Vec<ComponentChange>>),
+    Migrate(&'a MigrateArguments, Option<StripingChange>),
     /// With its bandwidth limit.
     Archive(ArchiveAction, Option<u64>),
 }
@@ -102,7 +109,7 @@ impl Batch<'_> {
         };
         let (placement, limit) = (arguments.placement.get_placement(), arguments.bandwidth_limit);
         Ok(match changes.clone() {
-            Some(changes) => administration.start_restripe(file, changes, placement, limit).await?,
+            Some(changes) => administration.start_conversion(file, changes, placement, limit).await?,
             None => administration.start_migration(file, placement, limit).await?,
         })
     }
@@ -239,9 +246,9 @@ impl Batch<'_> {
 
 impl MigrateArguments {
     pub async fn run(self, selector: &ClusterSelector, matches: &ArgMatches) -> Result<()> {
-        self.batch
-            .run_operation(selector, &Operation::Migrate(&self, self.components.list_changes(matches)?))
-            .await
+        let change = self.redundancy.build_change(self.components.list_changes(matches)?);
+        let change = Some(change).filter(|change| self.repack || *change != StripingChange::default());
+        self.batch.run_operation(selector, &Operation::Migrate(&self, change)).await
     }
 }
 

@@ -3,12 +3,13 @@
 use anyhow::{Result, ensure};
 use clap::{ArgMatches, Args};
 use futures::{StreamExt, stream};
-use stripefs_layout::{DEFAULT_COPY_COUNT, Placement, ServerId, Striping};
+use stripefs_layout::{Placement, ServerId, Striping};
 use stripefs_protocol::metadata::StripingReport;
 
 use crate::commands::common::components::ComponentArguments;
 use crate::commands::common::connection::ClusterSelector;
 use crate::commands::common::location::{CONCURRENT_PATH_COUNT, FailureCounter, FileAccess, Location};
+use crate::commands::common::redundancy::RedundancyArguments;
 use crate::commands::common::server_list::ServerIds;
 
 #[derive(Args)]
@@ -37,6 +38,7 @@ impl PlacementArguments {
   stripefs setstripe -c 8 -S 1M /mnt/scratch/checkpoint
   stripefs setstripe -c -1 -p flash /mnt/scratch/run7
   stripefs setstripe -E 64M -c 1 -E eof -c 16 stripefs:/run8
+  stripefs setstripe --data-count 8 --parity-count 2 /mnt/scratch/results
   stripefs setstripe -d /mnt/scratch/run7")]
 pub struct SetstripeArguments {
     #[command(flatten)]
@@ -47,12 +49,12 @@ pub struct SetstripeArguments {
     stripe_index: i32,
     #[command(flatten)]
     placement: PlacementArguments,
-    /// Copies of each object
-    #[arg(short = 'N', long, value_name = "COUNT", default_value_t = DEFAULT_COPY_COUNT)]
-    mirror_count: u8,
+    #[command(flatten)]
+    redundancy: RedundancyArguments,
     /// Remove a directory's default
     #[arg(short, long, conflicts_with_all = [
         "stripe_count", "stripe_size", "component_end", "stripe_index", "servers", "pool", "mirror_count",
+        "data_count", "parity_count",
     ])]
     delete: bool,
     /// A path under a mount, or stripefs:/PATH
@@ -63,7 +65,7 @@ pub struct SetstripeArguments {
 impl SetstripeArguments {
     /// `matches` supplies the order of the flags.
     fn build_striping(&self, matches: &ArgMatches) -> Result<Striping> {
-        let mut striping = Striping { copy_count: self.mirror_count, ..Striping::default() };
+        let mut striping = Striping::default().apply_change(&self.redundancy.build_change(None))?;
         striping.placement = self.placement.get_placement();
         striping.placement.first_server = u32::try_from(self.stripe_index).ok().map(ServerId);
         if let Some(changes) = self.components.list_changes(matches)? {
@@ -107,7 +109,7 @@ async fn apply_striping(access: &FileAccess, location: &Location, striping: Opti
 #[cfg(test)]
 mod tests {
     use clap::{Command, FromArgMatches};
-    use stripefs_layout::{KIB, MAX_FILE_SIZE, MIB, StripeCount};
+    use stripefs_layout::{Coding, Geometry, KIB, MAX_FILE_SIZE, MIB, StripeCount};
 
     use super::*;
 
@@ -131,6 +133,16 @@ mod tests {
         assert_eq!(striping.copy_count, 3);
         assert_eq!(striping.placement.servers, [1, 3, 4].map(ServerId));
         assert_eq!(striping.placement.first_server, Some(ServerId(3)));
+    }
+
+    #[test]
+    fn copies_disable_the_code_unless_one_is_named() {
+        let parse_coding =
+            |flags| parse_flags(flags).map(|striping| (striping.coding, striping.copy_count)).unwrap();
+        let code = Coding::Fixed(Geometry { data_count: 8, parity_count: 2 });
+        assert_eq!(parse_coding("-N 2"), (Coding::Disabled, 2));
+        assert_eq!(parse_coding("--data-count 8 --parity-count 2"), (code, 3));
+        assert_eq!(parse_coding("--data-count 8 --parity-count 2 -N 4"), (code, 4));
     }
 
     #[test]
