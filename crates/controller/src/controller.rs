@@ -104,7 +104,9 @@ impl Controller {
             locks,
             capability_key,
             cluster: RwLock::new(
-                ClusterMap::new(options.repair_grace_period).with_defect(options.space_defect),
+                ClusterMap::new(options.repair_grace_period)
+                    .with_coding(options.coding)
+                    .with_defect(options.space_defect),
             ),
             mailboxes: Mutex::default(),
             file_reservations: Mutex::default(),

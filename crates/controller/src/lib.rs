@@ -18,6 +18,7 @@ mod controller;
 mod options;
 mod reconciler;
 mod requests;
+mod routes;
 mod scheduler;
 mod verification;
 
@@ -25,3 +26,4 @@ pub use controller::{Controller, LayoutLocks};
 pub use options::ControllerOptions;
 #[cfg(feature = "fault-injection")]
 pub use options::RollbackDefect;
+pub use stripefs_planning::groups::CodingPolicy;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stripefs_planning::cluster::SpaceDefect;
+use stripefs_planning::groups::CodingPolicy;
 use stripefs_protocol::archive::TierLocation;
 
 /// A safety rule to break on purpose.
@@ -22,6 +23,7 @@ pub struct ControllerOptions {
     /// The smallest write set that takes writes. With 1, writes continue on one disk when no other failure
     /// domain is available, and the loss of that disk loses them.
     pub min_copies: u8,
+    pub coding: CodingPolicy,
     /// How long a failed replica may take to return before its data is rebuilt from the other copies.
     pub repair_grace_period: Duration,
     /// How long after its last writer leaves a file is sealed.
@@ -71,6 +73,7 @@ impl Default for ControllerOptions {
     fn default() -> Self {
         Self {
             min_copies: 2,
+            coding: CodingPolicy::default(),
             repair_grace_period: Duration::from_secs(300),
             seal_delay: Duration::from_secs(5),
             target_slot_count: 4,

@@ -28,6 +28,12 @@ pub enum StripeCount {
     All,
 }
 
+impl StripeCount {
+    pub fn get_limit(self) -> u32 {
+        if let Self::AtMost(count) = self { count } else { MAX_STRIPE_COUNT }
+    }
+}
+
 /// The striping of the bytes between the previous component's `end` and this `end`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ComponentStriping {

@@ -1,16 +1,59 @@
-//! Chooses the write sets of a new component.
+//! Chooses the write sets of a new component, and what else a write needs.
 
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use stripefs_controller_state::command::file::FileChange;
+use stripefs_controller_state::command::shard::{GroupPlan, ShardChange};
 use stripefs_controller_state::record::FileRecord;
-use stripefs_layout::{MAX_STRIPE_COUNT, StripeCount, TargetId};
+use stripefs_layout::TargetId;
 use stripefs_protocol::metadata::{FileError, MetadataError};
 
 use super::placement::{Candidates, Load};
 use crate::cluster::ClusterMap;
+use crate::groups::{choose_geometry, plan_groups};
 use crate::hash::hash_pair;
 use crate::space::Reservations;
 
 /// A greedy choice of backups can leave the last object without an unused server, so several are tried.
 const BACKUP_ATTEMPT_COUNT: u64 = 4;
+
+/// Returns the changes that unseal the file, and give it the objects and the groups for writes to `ranges`. They share
+/// one generation, so writers wait for one barrier. There are none if only groups are missing, and cannot be placed.
+pub fn plan_write(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    ranges: &[Range<u64>],
+    min_copies: u8,
+    seed: u64,
+) -> Result<Vec<FileChange>, MetadataError> {
+    let (mut planned, mut changes) = (Cow::Borrowed(record), Vec::new());
+    if record.list_current_objects().next().is_none() {
+        let geometry =
+            choose_geometry(cluster, record.get_striping().get_coding(), &record.get_placement(), false);
+        planned.to_mut().set_geometry(geometry);
+    }
+    if !ranges.iter().all(|range| record.is_writable(range)) {
+        let indexes: BTreeSet<_> =
+            ranges.iter().flat_map(|range| record.list_unallocated_components(range)).collect();
+        let components = indexes.into_iter().map(|index| {
+            Ok((index, plan_component(cluster, &planned, index, min_copies, hash_pair(seed, index.into()))?))
+        });
+        let components: Vec<_> = components.collect::<Result<_, MetadataError>>()?;
+        let uses_draining_servers = has_draining_target(cluster, &components);
+        changes.push(FileChange::PrepareWrite { components, uses_draining_servers });
+    }
+    let plan = if ranges.iter().any(|range| cluster.coding.needs_groups(&planned, range)) {
+        plan_groups(cluster, &planned, 0, !seed)
+    } else {
+        GroupPlan { geometry: planned.striping.geometry, groups: Vec::new() }
+    };
+    if plan.geometry != record.striping.geometry || !plan.groups.is_empty() {
+        changes.push(FileChange::Shards(ShardChange::Allocate(plan)));
+    }
+    Ok(changes)
+}
 
 /// Returns one write set per stripe of the component, each with its primary first. Draining servers and slow
 /// disks are used only if writes would otherwise wait.
@@ -81,14 +124,12 @@ fn choose_write_sets(
     seed: u64,
 ) -> Result<Vec<Vec<TargetId>>, MetadataError> {
     let striping = record.get_striping();
-    let requested_count = match striping.components[usize::from(component_index)].stripe_count {
-        StripeCount::AtMost(count) => count,
-        StripeCount::All => MAX_STRIPE_COUNT,
-    };
+    let requested_count = striping.components[usize::from(component_index)].stripe_count.get_limit();
     let primaries = choose_primaries(candidates, requested_count as usize, seed);
     let attempt_count = if primaries.len() > 1 { BACKUP_ATTEMPT_COUNT } else { 1 };
-    let attempts = (0..attempt_count)
-        .map(|attempt| add_backups(candidates, &primaries, striping.copy_count, hash_pair(!seed, attempt)));
+    let attempts = (0..attempt_count).map(|attempt| {
+        add_backups(candidates, &primaries, record.get_copy_count(), hash_pair(!seed, attempt))
+    });
     let write_sets = attempts.min_by_key(|(_, load)| load.get_imbalance()).unwrap_or_default().0;
     let copy_count = write_sets.iter().map(Vec::len).min().unwrap_or(0);
     if copy_count >= usize::from(min_copies.max(1)) {

@@ -161,7 +161,7 @@ impl FailoverPlanner<'_> {
         if !has_survivor && !object.write_set.is_read_only() {
             return None;
         }
-        self.fill_write_set(&mut draft, self.record.get_copy_count(), false);
+        self.fill_write_set(&mut draft, self.record.get_object_copy_count(object), false);
         self.fill_write_set(&mut draft, self.min_copies, true);
         self.replace_unfit_member(&mut draft);
         self.restore_standbys(&mut draft);
@@ -204,7 +204,7 @@ impl FailoverPlanner<'_> {
 
     /// Follows a lower copy count. The dropped replicas stay as sources until the others are complete.
     fn drop_surplus_copies(&self, draft: &mut Draft) {
-        let (object, copy_count) = (draft.object, self.record.get_copy_count().into());
+        let (object, copy_count) = (draft.object, self.record.get_object_copy_count(draft.object).into());
         if draft.kept.len() > copy_count {
             draft.kept.sort_by_key(|replica| {
                 let is_leaving = replica.is_leaving() || self.cluster.is_draining(replica.target);

@@ -7,6 +7,7 @@ pub mod balance;
 pub mod cluster;
 pub mod copy_progress;
 pub mod failover;
+pub mod groups;
 pub mod hash;
 pub mod hot_file;
 pub mod moves;

@@ -103,6 +103,20 @@ pub struct CodingGroup {
     pub is_frozen: bool,
 }
 
+/// Which writes give a file its groups. Small files and files of small records never pay for shards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupThreshold {
+    pub inline_length: u64,
+    pub min_length: u64,
+}
+
+impl GroupThreshold {
+    pub fn is_reached_by(self, write_range: &Range<u64>) -> bool {
+        write_range.end > self.inline_length
+            && write_range.end.saturating_sub(write_range.start) >= self.min_length
+    }
+}
+
 /// Answered once the fragment is durable. Idempotent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PutFragment {

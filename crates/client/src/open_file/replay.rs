@@ -28,6 +28,7 @@ impl OpenFile {
             layout: Layout::new(&Striping::default()),
             routes: Vec::new(),
             groups: Vec::new(),
+            group_threshold: None,
             is_sealed: false,
             is_released: false,
             size: 0,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use stripefs_layout::{Generation, Layout, ObjectId, Timestamp};
-use stripefs_protocol::coding::{CodingGroup, ShardRoute};
+use stripefs_protocol::coding::{CodingGroup, GroupThreshold, ShardRoute};
 use stripefs_protocol::metadata::{LayoutGrant, Route};
 use stripefs_protocol::storage::ObjectAccess;
 use stripefs_protocol::{AccessMode, Capability};
@@ -38,6 +38,7 @@ pub(super) struct LayoutView {
     /// The objects that a restripe has replaced, sorted by object ID.
     pub(super) frozen_objects: Vec<ObjectView>,
     pub(super) groups: Vec<CodingGroup>,
+    group_threshold: Option<GroupThreshold>,
     pub(super) is_sealed: bool,
     pub(super) is_released: bool,
     pub(super) size: u64,
@@ -74,6 +75,7 @@ impl LayoutView {
             frozen_objects,
             groups: grant.groups,
             backed_bytes: grant.backed_bytes,
+            group_threshold: grant.group_threshold,
             is_sealed: grant.is_sealed,
             is_released: grant.is_released,
             size: grant.size,
@@ -110,6 +112,7 @@ impl LayoutView {
     pub(super) fn is_writable(&self, range: Range<u64>) -> bool {
         self.capability.mode == AccessMode::ReadWrite
             && !self.is_sealed
+            && !self.group_threshold.is_some_and(|threshold| threshold.is_reached_by(&range))
             && self.layout.list_components(range).all(|component| !component.objects.is_empty())
     }
 
@@ -160,6 +163,7 @@ mod tests {
                 is_full: false,
             }],
             groups: Vec::new(),
+            group_threshold: None,
             is_sealed: false,
             is_released: false,
             size: 10,

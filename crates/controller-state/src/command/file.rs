@@ -5,6 +5,7 @@ use stripefs_consensus::{Transaction, View};
 use stripefs_layout::{Epoch, FileId, Generation, ObjectId, Stripe, TargetId, Timestamp};
 
 use super::object::{self, ObjectChange};
+use super::shard::{self, ShardChange};
 use crate::UpdateError;
 use crate::error::check_condition;
 use crate::migration::backing::BackingChange;
@@ -55,6 +56,7 @@ pub enum FileChange {
     /// Refuses the command if one of these targets is out of service and has no referenced replica. Its server may have
     /// been reported as safe to destroy.
     RequireUndrainedTargets(Vec<TargetId>),
+    Shards(ShardChange),
 }
 
 pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Result<(), UpdateError> {
@@ -82,6 +84,7 @@ pub fn update_file(transaction: &mut dyn Transaction, command: UpdateFile) -> Re
             FileChange::Backing(change) => {
                 migration::backing::apply_change(&mut update, change, command.now)?
             }
+            FileChange::Shards(change) => shard::apply_change(&mut update, change)?,
             FileChange::Migration(change) => migration::apply_change(&mut update, change, command.now)?,
         }
     }

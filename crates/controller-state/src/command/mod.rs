@@ -12,6 +12,7 @@ pub mod pause;
 pub mod rebalance;
 mod retirement;
 pub mod revocation;
+pub mod shard;
 pub mod tier;
 pub mod timeline;
 

@@ -189,8 +189,9 @@ pub fn is_write_set_unchanged(
 /// Retires the standby replicas of each object whose active write set holds every version often enough.
 /// Apart from the deletion of a file, nothing else removes a replica from a record.
 pub fn retire_standbys(update: &mut FileUpdate) -> Result<(), StoreError> {
-    let copy_count = update.record.get_copy_count();
-    for object in &mut update.record.objects {
+    for index in 0..update.record.objects.len() {
+        let copy_count = update.record.get_object_copy_count(&update.record.objects[index]);
+        let object = &mut update.record.objects[index];
         if object.is_activated
             && object.prior_write_sets.is_empty()
             && !object.is_degraded(copy_count)

@@ -95,6 +95,7 @@ pub(crate) fn freeze_objects(
         check_condition(!object.write_set.is_read_only(), "an object cannot commit a generation")?;
         object.freeze = Some(Freeze { generation: record.generation, sequence });
     }
+    record.freeze_groups();
     Ok(())
 }
 

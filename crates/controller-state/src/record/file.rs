@@ -4,13 +4,11 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{
-    DEFAULT_COPY_COUNT, FileId, Generation, Layout, MigrationId, ObjectId, Placement, Striping, Timestamp,
-};
+use stripefs_layout::{FileId, Generation, Layout, MigrationId, ObjectId, Placement, Striping, Timestamp};
 use stripefs_protocol::metadata::MigrationPhase;
 use stripefs_protocol::object::GenerationChange;
 
-use super::{BackingRecord, MigrationIntent, ObjectRecord};
+use super::{BackingRecord, MigrationIntent, ObjectRecord, StripingRecord};
 use crate::record::archive::ArchiveRecord;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,8 +46,11 @@ pub struct MigrationRecord {
 pub struct FileRecord {
     /// Increases with each change that invalidates a plan of the reconciler.
     pub revision: u64,
-    /// `None` is the default striping.
-    striping: Option<Striping>,
+    #[serde(
+        serialize_with = "StripingRecord::encode_record",
+        deserialize_with = "StripingRecord::decode_record"
+    )]
+    pub striping: StripingRecord,
     pub generation: Generation,
     /// The last generation that every object must commit before a client gets the layout.
     pub barrier_generation: Generation,
@@ -74,7 +75,7 @@ impl FileRecord {
     pub fn new(striping: &Striping, now: Timestamp) -> Self {
         let mut record = Self {
             revision: 0,
-            striping: None,
+            striping: StripingRecord::default(),
             generation: Generation(1),
             barrier_generation: Generation(1),
             confirmed_generation: Generation(1),
@@ -95,21 +96,13 @@ impl FileRecord {
     }
 
     pub fn get_striping(&self) -> Cow<'_, Striping> {
-        self.striping.as_ref().map_or_else(Cow::default, Cow::Borrowed)
-    }
-
-    pub fn set_striping(&mut self, striping: Striping) {
-        self.striping = Some(striping).filter(|striping| *striping != Striping::default());
-    }
-
-    pub fn get_copy_count(&self) -> u8 {
-        self.striping.as_ref().map_or(DEFAULT_COPY_COUNT, |striping| striping.copy_count)
+        self.striping.requested.as_ref().map_or_else(Cow::default, Cow::Borrowed)
     }
 
     /// Returns the constraints for new replicas: the running migration's if it has any, else the file's.
     pub fn get_placement(&self) -> Placement {
         let requested = self.migration.as_ref().and_then(|migration| migration.intent.get_placement());
-        let stored = self.striping.as_ref().map(|striping| &striping.placement);
+        let stored = self.striping.requested.as_ref().map(|striping| &striping.placement);
         requested.or(stored).cloned().unwrap_or_default()
     }
 
@@ -204,6 +197,10 @@ impl FileRecord {
         !self.is_immutable()
             || self.migration.is_some()
             || self.has_backing_work()
-            || self.objects.iter().any(|object| object.has_outstanding_work(self.get_copy_count()))
+            || self
+                .objects
+                .iter()
+                .any(|object| object.has_outstanding_work(self.get_object_copy_count(object)))
+            || self.list_shards().any(|(_, shard)| !shard.is_idle())
     }
 }

@@ -10,6 +10,7 @@ mod membership;
 mod object;
 pub mod rebalance;
 mod replica;
+mod shard;
 pub mod tables;
 mod update;
 
@@ -20,4 +21,5 @@ pub use lineage::*;
 pub use membership::*;
 pub use object::*;
 pub use replica::*;
+pub use shard::*;
 pub use update::FileUpdate;

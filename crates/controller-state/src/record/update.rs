@@ -7,15 +7,16 @@ use stripefs_layout::{FileId, Generation, ReplicaId, TargetId};
 use stripefs_protocol::metadata::FileError;
 
 use super::tables::*;
-use super::{FileRecord, SealState};
+use super::{FileRecord, SealState, ShardLocation, ShardRecord};
 use crate::UpdateError;
+use crate::command::shard::update_groups;
 use crate::command::timeline::has_timeline;
 use crate::record::archive::ArchiveEntries;
 
 /// What the indexes hold about one file.
 #[derive(Default)]
 struct IndexEntries {
-    /// The value tells whether a migration moves the replica away.
+    /// The value tells whether the deletion waits for older layout locks, as after a migration.
     replicas: BTreeMap<(TargetId, ReplicaId), bool>,
     healthy_members: BTreeSet<(TargetId, ReplicaId)>,
     generation: Generation,
@@ -41,7 +42,7 @@ impl IndexEntries {
             entries
                 .replicas
                 .extend(replicas.map(|replica| ((replica.target, replica.id), replica.is_leaving())));
-            if object.is_degraded(record.get_copy_count()) {
+            if object.is_degraded(record.get_object_copy_count(object)) {
                 entries.degraded_object_count += 1;
             } else {
                 entries
@@ -49,7 +50,27 @@ impl IndexEntries {
                     .extend(object.list_copies().map(|replica| (replica.target, replica.id)));
             }
         }
+        entries.add_groups(record);
         entries
+    }
+
+    /// A group that is read counts like an object, and each location of a shard like a replica.
+    fn add_groups(&mut self, record: &FileRecord) {
+        let get_key = |location: &ShardLocation| (location.target, location.replica);
+        for group in &record.striping.groups {
+            let locations = group.shards.iter().flat_map(ShardRecord::list_locations);
+            self.replicas.extend(locations.map(|location| (get_key(&location), true)));
+            if group.is_frozen && !record.are_frozen_objects_read() {
+                continue;
+            }
+            self.object_count += 1;
+            if group.is_degraded() {
+                self.degraded_object_count += 1;
+            } else {
+                self.healthy_members
+                    .extend(group.shards.iter().flat_map(ShardRecord::list_needed_locations).map(get_key));
+            }
+        }
     }
 }
 
@@ -60,16 +81,31 @@ pub struct FileUpdate<'a> {
     pub record: FileRecord,
     pub counters: Counters,
     previous: IndexEntries,
+    previous_generation: Generation,
 }
 
 impl<'a> FileUpdate<'a> {
     pub fn load(transaction: &'a mut dyn Transaction, file: FileId) -> Result<Self, UpdateError> {
         let record = FILES.get_row(transaction, &file)?.ok_or(FileError::StaleHandle)?;
         let counters = Counters::load(transaction)?;
-        Ok(Self { transaction, file, previous: IndexEntries::new(&record), record, counters })
+        Ok(Self {
+            transaction,
+            file,
+            previous: IndexEntries::new(&record),
+            previous_generation: record.generation,
+            record,
+            counters,
+        })
+    }
+
+    /// Returns a generation that no client or object has seen. All changes of one command share it.
+    pub fn raise_generation(&mut self) -> Generation {
+        self.record.generation = self.record.generation.max(self.previous_generation.get_next());
+        self.record.generation
     }
 
     pub fn store_record(mut self) -> Result<(), StoreError> {
+        update_groups(&mut self);
         let record = &mut self.record;
         if record.objects.is_empty() {
             record.confirm_generation(record.generation);
@@ -97,7 +133,7 @@ impl<'a> FileUpdate<'a> {
 
     /// Queues each replica that the record no longer references for deletion.
     fn update_indexes(self, current: &IndexEntries, may_have_locks: bool) -> Result<(), StoreError> {
-        let Self { transaction, file, record, mut counters, previous } = self;
+        let Self { transaction, file, record, mut counters, previous, .. } = self;
         current.archive.update_indexes(transaction, file, &previous.archive)?;
         let mut deltas = BTreeMap::<TargetId, (i64, i64)>::new();
         for &(target, replica) in current.replicas.keys().filter(|key| !previous.replicas.contains_key(key)) {

@@ -13,6 +13,7 @@ use stripefs_rpc::Lane;
 
 use super::fill::describe_backing;
 use super::{Backoff, CallResult, Event, Reconciler, Step};
+use crate::routes::describe_groups;
 
 /// How long the record of one object's activation waits for the answers of the file's other objects.
 const BATCH_DELAY: Duration = Duration::from_millis(100);
@@ -106,7 +107,7 @@ impl Reconciler {
                 let call = Configure {
                     configuration: build_configuration(step, object),
                     backing,
-                    groups: Vec::new(),
+                    groups: describe_groups(step.cluster, record),
                     generation_changes,
                     is_provisional: object.write_set.is_read_only() && !record.is_immutable(),
                     is_frozen: object.freeze.is_some() && record.get_freeze_generation() == freed_generation,
@@ -143,7 +144,7 @@ impl Reconciler {
                     state.is_primary_complete = status.complete_replicas.contains(&primary.id)
                         || (object.is_activated && primary.is_complete);
                     if state.is_primary_complete {
-                        self.space.sizes.measured_bytes.insert(object.id, status.stored_bytes);
+                        self.space.sizes.record_status(object.id, &status);
                     }
                     state.is_provisional = object.write_set.is_read_only();
                     state.status = Some((generation, status));

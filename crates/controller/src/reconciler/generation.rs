@@ -1,13 +1,13 @@
 //! Unseals, allocates and seals, and finds out when a generation is in effect.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
 use stripefs_controller_state::command::file::{FileChange, ObjectTotals};
+use stripefs_controller_state::command::shard::ShardChange;
 use stripefs_controller_state::record::{FileRecord, SealState};
 use stripefs_layout::{BootTime, Generation};
-use stripefs_planning::allocation::{has_draining_target, plan_component};
+use stripefs_planning::allocation;
 use stripefs_planning::cluster::TICK_INTERVAL;
 use stripefs_planning::hash::hash_pair;
 use stripefs_protocol::metadata::MetadataError;
@@ -69,7 +69,10 @@ impl Reconciler {
         let generations = self.objects.values().map(|tracker| tracker.configure.get_committed_generation());
         let committed = generations.min().unwrap_or_default().max(record.confirmed_generation);
         self.progress.committed_generation = self.progress.committed_generation.max(committed);
-        self.generation.write_ranges.retain(|range| !record.is_writable(range));
+        let coding = self.controller.options.coding;
+        self.generation
+            .write_ranges
+            .retain(|range| !record.is_writable(range) || coding.needs_groups(record, range));
     }
 
     pub(super) fn plan_generation_confirmation(&mut self, step: &mut Step) {
@@ -81,6 +84,7 @@ impl Reconciler {
         let mut totals = ObjectTotals { stored_bytes: Some(0), ..ObjectTotals::default() };
         let finishes_seal = record.seal_state == SealState::Sealing && generation == record.generation;
         if finishes_seal {
+            let mut coded_bytes = 0;
             for object in record.list_current_objects() {
                 let state = &self.get_tracker(object).configure;
                 let Some((_, status)) = state.status.as_ref().filter(|status| status.0 == generation) else {
@@ -90,6 +94,11 @@ impl Reconciler {
                 totals.modification_time = totals.modification_time.max(status.attributes.modification_time);
                 let stored_bytes = totals.stored_bytes.filter(|_| state.is_primary_complete);
                 totals.stored_bytes = stored_bytes.map(|bytes| bytes + status.stored_bytes);
+                coded_bytes += status.coded_bytes;
+            }
+            // A running fill has not coded all of its backing yet.
+            if coded_bytes != record.striping.coded_bytes && record.backing.is_none() {
+                step.changes.push(FileChange::Shards(ShardChange::RecordCodedBytes(coded_bytes)));
             }
         }
         if finishes_seal || generation > record.confirmed_generation {
@@ -106,7 +115,8 @@ impl Reconciler {
         if self.generation.has_write_demands() {
             match plan_write(step, &self.generation.write_ranges, hash_pair(self.seed, step.record.revision))
             {
-                Ok(change) => step.changes.push(change),
+                Ok(changes) if changes.is_empty() => self.generation.write_ranges.clear(),
+                Ok(changes) => step.changes.extend(changes),
                 Err(error) => self.fail_write_demands(error),
             }
         }
@@ -139,7 +149,7 @@ impl Reconciler {
     }
 }
 
-fn plan_write(step: &Step, ranges: &[Range<u64>], seed: u64) -> Result<FileChange, MetadataError> {
+fn plan_write(step: &Step, ranges: &[Range<u64>], seed: u64) -> Result<Vec<FileChange>, MetadataError> {
     let (record, min_copies) = (step.record, step.controller.options.min_copies);
     // A sealed file is cheaper to read, and a write to that object would wait anyway.
     let is_sealed = record.seal_state == SealState::Sealed;
@@ -148,12 +158,5 @@ fn plan_write(step: &Step, ranges: &[Range<u64>], seed: u64) -> Result<FileChang
             format!("object {} has replicas in fewer than {min_copies} available failure domains", object.id);
         return Err(MetadataError::Unavailable(reason));
     }
-    let indexes: BTreeSet<_> =
-        ranges.iter().flat_map(|range| record.list_unallocated_components(range)).collect();
-    let components = indexes.into_iter().map(|index| {
-        Ok((index, plan_component(step.cluster, record, index, min_copies, hash_pair(seed, index.into()))?))
-    });
-    let components: Vec<_> = components.collect::<Result<_, MetadataError>>()?;
-    let uses_draining_servers = has_draining_target(step.cluster, &components);
-    Ok(FileChange::PrepareWrite { components, uses_draining_servers })
+    allocation::plan_write(step.cluster, record, ranges, min_copies, seed)
 }

@@ -259,8 +259,9 @@ impl Reconciler {
         }
         self.set_wait_reason(reason);
         // A destination may hold the only complete copy of a degraded object.
-        let is_redundant =
-            |object: &ObjectRecord| object.is_activated && !object.is_degraded(record.get_copy_count());
+        let is_redundant = |object: &ObjectRecord| {
+            object.is_activated && !object.is_degraded(record.get_object_copy_count(object))
+        };
         if !list_moves(record).all(|(object, _)| is_redundant(object)) {
             return None;
         }

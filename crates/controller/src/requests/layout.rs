@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stripefs_controller_state::record::{FileRecord, ObjectRecord, SealState};
+use stripefs_controller_state::record::{FileRecord, ObjectRecord, SealState, SyncReason};
 use stripefs_layout::{FileId, Generation};
 use stripefs_planning::failover::{is_epoch_stale, is_object_lost};
 use stripefs_protocol::AccessMode;
@@ -13,6 +13,7 @@ use stripefs_protocol::metadata::{
 
 use crate::Controller;
 use crate::reconciler::{Demand, Mailbox, Progress};
+use crate::routes::{build_route, describe_groups};
 
 /// After this long a request fails with `Unavailable`, and its sender repeats it.
 pub(crate) const MAX_WAIT: Duration = Duration::from_secs(1);
@@ -92,7 +93,10 @@ impl Controller {
             subscription.take_if(|current| current.is_settled() && pending_write.is_some());
             let subscription = subscription.get_or_insert_with(|| {
                 let failures = request.failures.iter().copied().map(Demand::RouteFailure);
-                let demands = failures.chain([pending_write.map_or(Demand::Check, Demand::Write)]);
+                let group_demand =
+                    request.write_range.clone().filter(|_| self.needs_groups(&record, request));
+                let demands =
+                    failures.chain([pending_write.or(group_demand).map_or(Demand::Check, Demand::Write)]);
                 Subscription::new(self.submit_demands(request.file, demands, None))
             });
             let timeout = if elapsed < ROUTE_WAIT { ROUTE_WAIT } else { MAX_WAIT } - elapsed;
@@ -111,6 +115,10 @@ impl Controller {
         })
     }
 
+    fn needs_groups(&self, record: &FileRecord, request: &GetLayout) -> bool {
+        request.write_range.as_ref().is_some_and(|range| self.options.coding.needs_groups(record, range))
+    }
+
     fn needs_reconciler(&self, record: &FileRecord, request: &GetLayout) -> bool {
         let cluster = self.cluster.read();
         let needs_attention = |object: &ObjectRecord| {
@@ -122,7 +130,10 @@ impl Controller {
                         && (failure.is_unreachable || failure.epoch == object.get_epoch())
                 })
         };
-        record.confirmed_generation < record.generation || record.objects.iter().any(needs_attention)
+        record.confirmed_generation < record.generation
+            || record.objects.iter().any(needs_attention)
+            || self.needs_groups(record, request)
+            || record.list_shards().any(|(_, shard)| shard.sync == Some(SyncReason::Creation))
     }
 
     fn build_grant(&self, request: &GetLayout, record: &FileRecord) -> LayoutGrant {
@@ -131,19 +142,20 @@ impl Controller {
         let cluster = self.cluster.read();
         let is_sealed = record.seal_state == SealState::Sealed;
         let mode = if is_sealed { AccessMode::Read } else { request.mode };
-        let build_route = |object: &ObjectRecord| Route {
-            object: object.id,
-            epoch: object.get_epoch(),
-            primary: cluster.get_location(object.get_primary()),
-            is_damaged: !object.damaged_ranges.is_empty(),
-            is_lost: is_object_lost(&cluster, object),
+        let describe_object = |object: &ObjectRecord| Route {
             is_full: full_objects.contains(&object.id),
+            ..build_route(&cluster, object)
         };
         LayoutGrant {
             capability: self.capability_key.sign_capability(request.file, record.generation, mode),
             layout: record.get_layout(),
-            routes: record.objects.iter().map(build_route).collect(),
-            groups: Vec::new(),
+            routes: record.objects.iter().map(describe_object).collect(),
+            groups: describe_groups(&cluster, record),
+            // If this request could not get groups, its client writes inline until its next one.
+            group_threshold: cluster
+                .coding
+                .get_group_threshold(record)
+                .filter(|_| !self.needs_groups(record, request)),
             is_sealed,
             is_released: record.is_released(),
             size: record.size,

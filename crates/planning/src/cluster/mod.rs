@@ -5,6 +5,7 @@
 
 mod pools;
 mod slow_disks;
+mod spread;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,6 +21,8 @@ use stripefs_protocol::timing::SILENCE_TIMEOUT;
 
 pub use self::pools::{Pool, SpaceDefect, USAGE_DELAY_TICKS};
 use self::slow_disks::SpeedState;
+pub use self::spread::Spread;
+use crate::groups::CodingPolicy;
 use crate::hash::get_ring_position;
 use crate::space::Reservations;
 
@@ -104,6 +107,9 @@ pub struct ClusterMap {
     pub reservations: Reservations,
     /// As of the last tick.
     pub pools: BTreeMap<Option<String>, Pool>,
+    /// Of each named pool and, under `None`, of the whole cluster.
+    spreads: BTreeMap<Option<String>, Spread>,
+    pub coding: CodingPolicy,
     pub defect: Option<SpaceDefect>,
     /// The tick of the last report about each pair of servers, lower ID first.
     failed_links: BTreeMap<(ServerId, ServerId), u64>,
@@ -116,6 +122,10 @@ impl ClusterMap {
             discovery_end_tick: DISCOVERY_TICKS,
             ..Self::default()
         }
+    }
+
+    pub fn with_coding(self, coding: CodingPolicy) -> Self {
+        Self { coding, ..self }
     }
 
     /// Takes over the records of a newer `revision`.

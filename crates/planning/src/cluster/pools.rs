@@ -70,6 +70,7 @@ impl ClusterMap {
             (name.clone(), Pool { space, limit_tick, ..previous })
         };
         self.pools = members.into_iter().map(update_pool).collect();
+        self.update_spreads();
     }
 
     /// Records how many referenced replicas remain on a target that is drained or repaired. Others have `None`.

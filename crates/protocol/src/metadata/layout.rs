@@ -9,7 +9,7 @@ use stripefs_layout::{
 };
 
 use super::{ArchiveState, GetArchiveState, MetadataError, MetadataRequest, RequestId, RestoreFile, User};
-use crate::coding::CodingGroup;
+use crate::coding::{CodingGroup, GroupThreshold};
 use crate::history::WriteId;
 use crate::object::ReplicaLocation;
 use crate::{AccessMode, Capability, define_requests};
@@ -102,6 +102,8 @@ pub struct LayoutGrant {
     pub routes: Vec<Route>,
     /// Empty unless the file is coded.
     pub groups: Vec<CodingGroup>,
+    /// The current objects have no groups yet. A request for such a `write_range` allocates them.
+    pub group_threshold: Option<GroupThreshold>,
     /// Nobody writes in a sealed generation, so `size` and `modification_time` are exact for as long as
     /// it is current. Otherwise the file's values are the maximum of these and of its objects' values.
     pub is_sealed: bool,

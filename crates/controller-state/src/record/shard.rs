@@ -1,0 +1,268 @@
+//! The records of a file's coding groups and their shards.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+use stripefs_layout::{
+    DEFAULT_COPY_COUNT, Epoch, Generation, Geometry, ReplicaId, ShardId, Striping, TargetId,
+};
+
+use super::rebalance::scale_bytes;
+use super::{FileRecord, ObjectRecord, SealState};
+
+/// A shard's fragments on one target. It is indexed, retired and deleted like an object's replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardLocation {
+    pub replica: ReplicaId,
+    pub target: TargetId,
+}
+
+/// Why a shard must be synced, in ascending order of urgency.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SyncReason {
+    /// The location may not exist yet. No fragment is below its fence.
+    Creation,
+    /// The location may hold garbage.
+    Sweep,
+    /// The sources hold fragments that the location lacks.
+    Move,
+    /// A disk of the shard may have lost fragments.
+    Check,
+    /// A disk of the shard has failed.
+    Repair,
+}
+
+/// A shard's part in the file's running migration.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Movement {
+    /// The sources stay until the swap, because an abort returns to `origin`.
+    Forward { origin: ShardLocation },
+    /// The migration was aborted, and ends once the origin has the fragments that were written meanwhile.
+    Back,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardRecord {
+    pub id: ShardId,
+    /// Takes the new fragments.
+    pub location: ShardLocation,
+    /// Earlier locations, the oldest first.
+    pub sources: Vec<ShardLocation>,
+    /// Each sync has a higher one than the last.
+    pub fence: Generation,
+    /// The cluster's last epoch when the fence was raised. A later registration voids what the sync has found.
+    pub epoch: Epoch,
+    /// `None` if the location holds every referenced fragment.
+    pub sync: Option<SyncReason>,
+    pub movement: Option<Movement>,
+    /// At the end of the last sync.
+    pub stored_bytes: u64,
+}
+
+impl ShardRecord {
+    pub fn list_locations(&self) -> impl Iterator<Item = ShardLocation> + '_ {
+        [self.location].into_iter().chain(self.sources.iter().copied())
+    }
+
+    /// Returns the locations that may hold the only instance of a fragment.
+    pub fn list_needed_locations(&self) -> impl Iterator<Item = &ShardLocation> + Clone {
+        [&self.location].into_iter().chain(self.sources.iter().filter(|_| self.sync.is_some()))
+    }
+
+    /// Returns whether a referenced fragment may be at none of the locations.
+    pub fn is_degraded(&self) -> bool {
+        self.sync >= Some(SyncReason::Check)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.sync.is_none() && self.movement.is_none()
+    }
+
+    /// Returns the location that the running migration moves the shard away from.
+    pub fn get_origin(&self) -> Option<ShardLocation> {
+        if let Some(Movement::Forward { origin }) = self.movement { Some(origin) } else { None }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupRecord {
+    pub geometry: Geometry,
+    /// With consecutive IDs.
+    pub shards: Vec<ShardRecord>,
+    /// Belongs to the frozen objects, and is freed with the last of them.
+    pub is_frozen: bool,
+    /// The last generation in which fragments may have been written, or have become garbage.
+    pub last_write_generation: Generation,
+}
+
+impl GroupRecord {
+    pub fn is_degraded(&self) -> bool {
+        self.shards.iter().any(ShardRecord::is_degraded)
+    }
+
+    /// Returns whether a sync has covered every write to `shard`.
+    pub fn is_swept(&self, shard: &ShardRecord) -> bool {
+        shard.is_idle() && shard.fence > self.last_write_generation
+    }
+}
+
+/// The striping that was requested for a file, and the code that was chosen for it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StripingRecord {
+    /// `None` is the default striping.
+    pub(super) requested: Option<Striping>,
+    /// Of the current objects. It is chosen with the first of them, because it decides their copy count.
+    pub geometry: Option<Geometry>,
+    pub groups: Vec<GroupRecord>,
+    /// The file was rewritten in order since its last write, or that was tried.
+    pub is_packed: bool,
+    /// The part of the file's `stored_bytes` that references hold.
+    pub coded_bytes: u64,
+    /// The copy count of the frozen objects, if that of the current ones has changed since the freeze.
+    pub frozen_copy_count: Option<u8>,
+}
+
+/// Format version 1 has an `Option<Striping>`, which encodes like the first two variants.
+#[derive(Serialize, Deserialize)]
+enum StoredStripingRecord<'a> {
+    Default,
+    Requested(Cow<'a, Striping>),
+    Coded(Cow<'a, StripingRecord>),
+}
+
+impl StripingRecord {
+    pub(super) fn encode_record<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let is_coded = self.geometry.is_some() || !self.groups.is_empty() || self.frozen_copy_count.is_some();
+        let stored = match &self.requested {
+            _ if is_coded => StoredStripingRecord::Coded(Cow::Borrowed(self)),
+            Some(striping) => StoredStripingRecord::Requested(Cow::Borrowed(striping)),
+            None => StoredStripingRecord::Default,
+        };
+        stored.serialize(serializer)
+    }
+
+    pub(super) fn decode_record<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(match StoredStripingRecord::deserialize(deserializer)? {
+            StoredStripingRecord::Default => Self::default(),
+            StoredStripingRecord::Requested(striping) => {
+                Self { requested: Some(striping.into_owned()), ..Self::default() }
+            }
+            StoredStripingRecord::Coded(record) => record.into_owned(),
+        })
+    }
+}
+
+/// Returns the bytes of the fragments that `data_bytes` are coded to.
+pub fn compute_coded_size(geometry: Geometry, data_bytes: u64) -> u64 {
+    scale_bytes(data_bytes, geometry.get_fragment_count() as u64, geometry.data_count.into())
+}
+
+impl FileRecord {
+    pub fn list_shards(&self) -> impl Iterator<Item = (&GroupRecord, &ShardRecord)> + Clone {
+        self.striping.groups.iter().flat_map(|group| group.shards.iter().map(move |shard| (group, shard)))
+    }
+
+    pub fn list_shards_mut(&mut self) -> impl Iterator<Item = &mut ShardRecord> {
+        self.striping.groups.iter_mut().flat_map(|group| &mut group.shards)
+    }
+
+    pub fn find_shard(&self, id: ShardId) -> Option<(&GroupRecord, &ShardRecord)> {
+        self.list_shards().find(|(_, shard)| shard.id == id)
+    }
+
+    /// Returns the groups of the frozen objects, or of the current ones.
+    pub fn list_groups(&self, is_frozen: bool) -> impl Iterator<Item = &GroupRecord> + Clone {
+        self.striping.groups.iter().filter(move |group| group.is_frozen == is_frozen)
+    }
+
+    /// Returns the objects that may refer to fragments in `group`.
+    pub fn list_referring_objects(
+        &self,
+        group: &GroupRecord,
+    ) -> impl Iterator<Item = &ObjectRecord> + use<'_> {
+        let is_frozen = group.is_frozen;
+        self.objects.iter().filter(move |object| object.freeze.is_some() == is_frozen)
+    }
+
+    /// Returns the shards that are read. The others belong to frozen objects that only wait to be freed.
+    pub fn list_live_shards(&self) -> impl Iterator<Item = (&GroupRecord, &ShardRecord)> + Clone {
+        let are_frozen_objects_read = self.are_frozen_objects_read();
+        self.list_shards().filter(move |(group, _)| !group.is_frozen || are_frozen_objects_read)
+    }
+
+    /// Returns each shard that the running migration moves, with its origin.
+    pub fn list_moving_shards(&self) -> impl Iterator<Item = (&ShardRecord, ShardLocation)> + Clone {
+        self.list_shards().filter_map(|(_, shard)| Some((shard, shard.get_origin()?)))
+    }
+
+    /// Returns whether a destination of the running migration lacks fragments.
+    pub fn is_copying_shards(&self) -> bool {
+        self.list_live_shards().any(|(_, shard)| shard.get_origin().is_some() && shard.sync.is_some())
+    }
+
+    /// Returns whether the running migration only moves its shards back.
+    pub fn is_aborting(&self) -> bool {
+        self.list_live_shards().any(|(_, shard)| shard.movement == Some(Movement::Back))
+    }
+
+    /// Returns whether clients or a fill may write fragments in the current generation.
+    pub fn takes_fragments(&self) -> bool {
+        self.seal_state == SealState::Unsealed || self.get_fill().is_some()
+    }
+
+    /// Returns the copy count of the current objects. References must survive as many failures as their fragments.
+    pub fn get_copy_count(&self) -> u8 {
+        let requested =
+            self.striping.requested.as_ref().map_or(DEFAULT_COPY_COUNT, |striping| striping.copy_count);
+        self.striping
+            .geometry
+            .map_or(requested, |geometry| requested.max(geometry.parity_count.saturating_add(1)))
+    }
+
+    pub fn get_object_copy_count(&self, object: &ObjectRecord) -> u8 {
+        object.freeze.and(self.striping.frozen_copy_count).unwrap_or_else(|| self.get_copy_count())
+    }
+
+    /// Frozen objects keep their copy count, because their references keep their code.
+    fn change_striping(&mut self, change: impl FnOnce(&mut StripingRecord)) {
+        let copy_count = self.get_copy_count();
+        change(&mut self.striping);
+        if self.get_copy_count() != copy_count && self.get_freeze_generation().is_some() {
+            self.striping.frozen_copy_count.get_or_insert(copy_count);
+        }
+    }
+
+    pub fn set_striping(&mut self, requested: Striping) {
+        self.change_striping(|striping| {
+            striping.requested = Some(requested).filter(|requested| *requested != Striping::default())
+        });
+    }
+
+    pub fn set_geometry(&mut self, geometry: Option<Geometry>) {
+        self.change_striping(|striping| striping.geometry = geometry);
+    }
+
+    /// Call this once all objects are frozen.
+    pub fn freeze_groups(&mut self) {
+        self.striping.groups.iter_mut().for_each(|group| group.is_frozen = true);
+        self.set_geometry(None);
+    }
+
+    pub fn are_frozen_objects_read(&self) -> bool {
+        self.get_fill().is_some() && self.get_backing_copy().is_none()
+    }
+
+    /// Returns the file bytes that the last syncs found in the frozen groups, or the current ones.
+    pub fn estimate_coded_bytes(&self, is_frozen: bool) -> u64 {
+        let estimate_group = |group: &GroupRecord| {
+            let stored_bytes =
+                group.shards.iter().map(|shard| shard.stored_bytes).fold(0, u64::saturating_add);
+            scale_bytes(
+                stored_bytes,
+                group.geometry.data_count.into(),
+                group.geometry.get_fragment_count() as u64,
+            )
+        };
+        self.list_groups(is_frozen).map(estimate_group).fold(0, u64::saturating_add)
+    }
+}

@@ -1,0 +1,49 @@
+//! Tells clients and storage servers where a file's objects and shards are.
+
+use stripefs_controller_state::record::{FileRecord, GroupRecord, ObjectRecord, ShardLocation, ShardRecord};
+use stripefs_planning::cluster::ClusterMap;
+use stripefs_planning::failover::is_object_lost;
+use stripefs_protocol::coding::{CodingGroup, ShardRoute};
+use stripefs_protocol::metadata::Route;
+use stripefs_protocol::object::ReplicaLocation;
+
+pub fn build_route(cluster: &ClusterMap, object: &ObjectRecord) -> Route {
+    Route {
+        object: object.id,
+        epoch: object.get_epoch(),
+        primary: cluster.get_location(object.get_primary()),
+        is_damaged: !object.damaged_ranges.is_empty(),
+        is_lost: is_object_lost(cluster, object),
+        is_full: false,
+    }
+}
+
+pub fn describe_group(cluster: &ClusterMap, group: &GroupRecord) -> CodingGroup {
+    let locate = |ShardLocation { replica, target }| ReplicaLocation {
+        replica,
+        target,
+        address: cluster.get_server(target).record.address,
+    };
+    let describe_shard = |shard: &ShardRecord| {
+        // Nobody should wait for an answer from a disk that is gone.
+        let sources = shard.sources.iter().copied().filter(|source| !cluster.is_lost(source.target));
+        ShardRoute {
+            shard: shard.id,
+            location: locate(shard.location),
+            sources: sources.map(locate).collect(),
+            fence: shard.fence,
+            is_avoided: !cluster.is_available(shard.location.target),
+            is_lost: shard.list_locations().all(|location| cluster.is_lost(location.target)),
+        }
+    };
+    CodingGroup {
+        geometry: group.geometry,
+        shards: group.shards.iter().map(describe_shard).collect(),
+        min_fragment_length: cluster.coding.min_fragment_length,
+        is_frozen: group.is_frozen,
+    }
+}
+
+pub fn describe_groups(cluster: &ClusterMap, record: &FileRecord) -> Vec<CodingGroup> {
+    record.striping.groups.iter().map(|group| describe_group(cluster, group)).collect()
+}

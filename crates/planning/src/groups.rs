@@ -1,0 +1,140 @@
+//! Chooses a file's code, and the targets of its coding groups.
+
+use std::ops::Range;
+
+use stripefs_controller_state::command::shard::GroupPlan;
+use stripefs_controller_state::record::{FileRecord, compute_coded_size};
+use stripefs_layout::{Coding, Geometry, KIB, MIB, Placement, TargetId};
+use stripefs_protocol::coding::GroupThreshold;
+
+use crate::cluster::{ClusterMap, Spread};
+use crate::hash::hash_pair;
+use crate::placement::{Candidates, Load};
+
+const NARROW_GEOMETRY: Geometry = Geometry { data_count: 4, parity_count: 1 };
+const WIDE_GEOMETRY: Geometry = Geometry { data_count: 8, parity_count: 2 };
+/// A pool with fewer targets or failure domains gets one parity.
+const MIN_WIDE_TARGET_COUNT: usize = 16;
+const MIN_WIDE_DOMAIN_COUNT: usize = 8;
+const MIN_DATA_COUNT: u8 = 2;
+/// The mean count of a file's shards per server must reach this part of the highest.
+const MIN_EVENNESS_PERCENT: usize = 85;
+
+#[derive(Clone, Copy, Debug)]
+pub struct CodingPolicy {
+    /// Without it, only a file with a fixed code has groups.
+    pub codes_by_default: bool,
+    /// A codeword gets as many data fragments as keeps them about this large.
+    pub min_fragment_length: u32,
+    /// A file gets no groups while its large writes end within this many bytes.
+    pub inline_length: u64,
+}
+
+impl Default for CodingPolicy {
+    fn default() -> Self {
+        Self { codes_by_default: false, min_fragment_length: 128 * KIB as u32, inline_length: 4 * MIB }
+    }
+}
+
+impl CodingPolicy {
+    /// Returns which writes give `record` its groups, or `None` if it has them or gets none.
+    pub fn get_group_threshold(&self, record: &FileRecord) -> Option<GroupThreshold> {
+        let min_length = u64::from(MIN_DATA_COUNT) * u64::from(self.min_fragment_length);
+        // A codeword lies within one stripe unit.
+        let has_large_units =
+            || record.get_striping().components.iter().any(|component| component.stripe_size >= min_length);
+        (record.striping.geometry.is_some()
+            && record.list_groups(false).next().is_none()
+            && has_large_units())
+        .then_some(GroupThreshold { inline_length: self.inline_length, min_length })
+    }
+
+    pub fn needs_groups(&self, record: &FileRecord, write_range: &Range<u64>) -> bool {
+        self.get_group_threshold(record).is_some_and(|threshold| threshold.is_reached_by(write_range))
+    }
+
+    /// Returns the code of a new file without a requested one, or `None` for whole copies.
+    pub fn choose_default_geometry(&self, Spread { domain_count, target_count }: Spread) -> Option<Geometry> {
+        if !self.codes_by_default {
+            None
+        } else if domain_count >= MIN_WIDE_DOMAIN_COUNT && target_count >= MIN_WIDE_TARGET_COUNT {
+            // One domain stays free, so that its drain or loss needs no repack.
+            narrow_geometry(WIDE_GEOMETRY, domain_count - 1)
+        } else {
+            (domain_count >= NARROW_GEOMETRY.get_shard_count()).then_some(NARROW_GEOMETRY)
+        }
+    }
+}
+
+/// Lowers the data count until a group with its spare fits in `domain_count` failure domains.
+fn narrow_geometry(geometry: Geometry, domain_count: usize) -> Option<Geometry> {
+    let mut geometries =
+        (MIN_DATA_COUNT..=geometry.data_count).map(|data_count| Geometry { data_count, ..geometry });
+    geometries.rfind(|geometry| geometry.get_shard_count() <= domain_count)
+}
+
+/// Returns the code of a file's new objects, or `None` for whole copies. If they replace objects with groups, a
+/// pool that has become too small gets a narrower code, because whole copies might not fit.
+pub fn choose_geometry(
+    cluster: &ClusterMap,
+    coding: Coding,
+    placement: &Placement,
+    replaces_groups: bool,
+) -> Option<Geometry> {
+    match coding {
+        Coding::Fixed(geometry) => Some(geometry),
+        Coding::Disabled => None,
+        Coding::Automatic => {
+            let spread = cluster.get_spread(placement);
+            let narrowed = narrow_geometry(NARROW_GEOMETRY, spread.domain_count).filter(|_| replaces_groups);
+            cluster.coding.choose_default_geometry(spread).or(narrowed)
+        }
+    }
+}
+
+/// Returns the fewest groups that cover `stripe_count` of `target_count` targets about evenly.
+fn count_groups(shard_count: usize, stripe_count: usize, target_count: usize) -> usize {
+    let min_count = stripe_count.min(target_count).div_ceil(shard_count).max(1);
+    let is_even = |group_count: &usize| {
+        let total_count = group_count * shard_count;
+        total_count <= target_count
+            || total_count * 100 >= MIN_EVENNESS_PERCENT * total_count.next_multiple_of(target_count)
+    };
+    (min_count..=target_count).find(is_even).unwrap_or(min_count)
+}
+
+/// Places the groups of `record`, which a fill gives `data_bytes`. They lack the spare if no failure domain is up for
+/// it. With still fewer domains there are none, and the file's writes stay inline.
+pub fn plan_groups(cluster: &ClusterMap, record: &FileRecord, data_bytes: u64, seed: u64) -> GroupPlan {
+    let Some(geometry) = record.striping.geometry else { return GroupPlan::default() };
+    let placement = record.get_placement();
+    // Writers avoid a slow disk while it is slow, and the group outlives that.
+    let candidates = Candidates::new(cluster, &placement, 0, false)
+        .include_slow_targets(true)
+        .include_full_pools(data_bytes > 0);
+    let spread =
+        cluster.compute_spread(candidates.list_targets(0).filter(|&target| candidates.is_listed(target)));
+    let shard_count = spread.domain_count.clamp(geometry.get_fragment_count(), geometry.get_shard_count());
+    let stripe_count =
+        record.get_striping().components.iter().map(|component| component.stripe_count.get_limit()).max();
+    let group_count =
+        count_groups(shard_count, stripe_count.unwrap_or(1) as usize, spread.target_count.max(1));
+    let shard_bytes = compute_coded_size(geometry, data_bytes) / (group_count * shard_count) as u64;
+    let mut load = Load::default();
+    let plan_group = |group_index| {
+        let mut targets: Vec<TargetId> = Vec::new();
+        for _ in 0..shard_count {
+            let target =
+                candidates.choose_target(&targets, hash_pair(seed, group_index as u64), |target| {
+                    let penalty =
+                        (!load.has_room(cluster, target, shard_bytes), load.get_counts(cluster, target));
+                    candidates.is_listed(target).then_some(penalty)
+                })?;
+            load.add_target(cluster, target);
+            load.reserve_space(target, shard_bytes);
+            targets.push(target);
+        }
+        Some(targets)
+    };
+    GroupPlan { geometry: Some(geometry), groups: (0..group_count).map_while(plan_group).collect() }
+}
