@@ -43,7 +43,7 @@ pub trait LayoutLocks: Send + Sync + 'static {
 
 pub struct Controller {
     pub(crate) runtime: Runtime,
-    transport: Arc<dyn Transport>,
+    pub(crate) transport: Arc<dyn Transport>,
     pub(crate) store: Arc<dyn ReplicatedStore>,
     pub(crate) locks: Arc<dyn LayoutLocks>,
     pub(crate) capability_key: CapabilityKey,

@@ -23,6 +23,8 @@ pub struct ControllerOptions {
     /// The smallest write set that takes writes. With 1, writes continue on one disk when no other failure
     /// domain is available, and the loss of that disk loses them.
     pub min_copies: u8,
+    /// How often the shards of a file that is being written are swept for garbage.
+    pub sweep_interval: Duration,
     pub coding: CodingPolicy,
     /// How long a failed replica may take to return before its data is rebuilt from the other copies.
     pub repair_grace_period: Duration,
@@ -73,6 +75,7 @@ impl Default for ControllerOptions {
     fn default() -> Self {
         Self {
             min_copies: 2,
+            sweep_interval: Duration::from_secs(600),
             coding: CodingPolicy::default(),
             repair_grace_period: Duration::from_secs(300),
             seal_delay: Duration::from_secs(5),

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use stripefs_controller_state::record::rebalance::{PlannedMove, Quotas, scale_bytes};
-use stripefs_controller_state::record::{FileRecord, Replica};
+use stripefs_controller_state::record::{FileRecord, Replica, ShardRecord};
 use stripefs_layout::{MIB, ReplicaId, TargetId};
 use stripefs_protocol::metadata::{PlanRebalance, ServerState, TargetPlan, TargetUsage};
 
 use crate::cluster::ClusterMap;
 use crate::placement::{Candidates, Load};
+use crate::shard_moves::list_peer_targets;
 
 /// The available part of a target's capacity that relief aims at, unless the pool's mean is lower. A target with less
 /// than half of it is filling up, and no target is filled beyond it.
@@ -123,26 +124,40 @@ pub fn plan_move(
     seed: u64,
 ) -> Option<PlannedMove> {
     let find_move = |replica| earlier_moves.iter().find(|planned| planned.source == replica);
-    let get_final_target =
-        |copy: &Replica| find_move(copy.id).map_or(copy.target, |planned| planned.destination);
-    let object =
-        record.list_current_objects().find(|object| object.list_copies().any(|copy| copy.id == source))?;
-    let replica =
-        object.find_replica(source).filter(|replica| !replica.is_leaving() && find_move(source).is_none())?;
-    let others = || object.list_copies().filter(|copy| copy.id != source);
+    let get_final_target = |(id, target)| find_move(id).map_or(target, |planned| planned.destination);
+    if find_move(source).is_some() {
+        return None;
+    }
     // The moves may happen in any order, so both positions of a moving peer count.
-    let mut peers: Vec<_> = others().map(get_final_target).collect();
-    peers.extend(others().chain(object.list_destinations()).map(|peer| peer.target));
-    let load = Load::new(
-        cluster,
-        record.objects.iter().flat_map(|object| object.list_copies()).map(get_final_target),
-    );
+    let shard = record.list_shards().find(|(_, shard)| shard.location.replica == source);
+    let (source_target, peers, load) = if let Some((group, shard)) = shard {
+        if group.is_frozen || !shard.sources.is_empty() {
+            return None;
+        }
+        let get_shard_target =
+            |shard: &ShardRecord| get_final_target((shard.location.replica, shard.location.target));
+        let mut peers = list_peer_targets(cluster, group, shard);
+        peers.extend(group.shards.iter().filter(|other| other.id != shard.id).map(get_shard_target));
+        let load = Load::new(cluster, record.list_shards().map(|(_, shard)| get_shard_target(shard)));
+        (shard.location.target, peers, load)
+    } else {
+        let get_copy_target = |copy: &Replica| get_final_target((copy.id, copy.target));
+        let object = record
+            .list_current_objects()
+            .find(|object| object.list_copies().any(|copy| copy.id == source))?;
+        let replica = object.find_replica(source).filter(|replica| !replica.is_leaving())?;
+        let others = || object.list_copies().filter(|copy| copy.id != source);
+        let mut peers: Vec<_> = others().map(get_copy_target).collect();
+        peers.extend(others().chain(object.list_destinations()).map(|peer| peer.target));
+        let copies = record.objects.iter().flat_map(|object| object.list_copies());
+        (replica.target, peers, Load::new(cluster, copies.map(get_copy_target)))
+    };
     let placement = record.get_placement();
     let candidates = Candidates::new(cluster, &placement, stored_bytes, false);
     let destination = candidates.choose_target(&peers, seed, |target| {
         let is_allowed = quotas.destinations.get(&target).is_some_and(|&room| room > stored_bytes / 2)
             && candidates.is_listed(target)
-            && cluster.get_server(target).record.pool == cluster.get_server(replica.target).record.pool;
+            && cluster.get_server(target).record.pool == cluster.get_server(source_target).record.pool;
         is_allowed.then(|| load.get_counts(cluster, target))
     })?;
     quotas.destinations.entry(destination).and_modify(|room| *room = room.saturating_sub(stored_bytes));

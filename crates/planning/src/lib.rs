@@ -14,6 +14,9 @@ pub mod moves;
 pub mod object_sizes;
 pub mod placement;
 pub mod restripe;
+pub mod shard_moves;
+pub mod shard_repairs;
+pub mod shards;
 pub mod space;
 #[cfg(test)]
 mod tests;

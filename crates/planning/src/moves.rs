@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 
+use stripefs_controller_state::command::shard::ShardMove;
 use stripefs_controller_state::migration::begin::Move;
 use stripefs_controller_state::migration::swap::{ObjectSwap, is_moving, list_final_members};
 use stripefs_controller_state::record::{FileRecord, MigrationIntent, MigrationKind, ObjectRecord, Replica};
@@ -10,16 +11,34 @@ use stripefs_layout::{MIB, TargetId};
 use crate::cluster::{ClusterMap, LINK_FAILURE_TTL_TICKS};
 use crate::object_sizes::ObjectSizes;
 use crate::placement::{Candidates, Load};
+use crate::shard_moves::ShardPlanner;
 
 const SMALL_FILE_BYTES: u64 = 4 * MIB;
 
 #[derive(Clone, Debug, Default)]
 pub struct MovePlan {
     pub moves: Vec<Move>,
+    pub shard_moves: Vec<ShardMove>,
     /// The targets of the replicas that must move and have no destination.
     pub blocked_targets: Vec<TargetId>,
     /// A replica without a destination may get one once the running copies and deletions have ended.
     pub awaits_space: bool,
+}
+
+impl MovePlan {
+    pub fn has_moves(&self) -> bool {
+        !(self.moves.is_empty() && self.shard_moves.is_empty())
+    }
+}
+
+/// Returns whether `intent` has a placement that excludes `target`.
+pub(crate) fn is_misplaced(cluster: &ClusterMap, intent: &MigrationIntent, target: TargetId) -> bool {
+    intent.get_placement().is_some_and(|placement| {
+        let is_listed =
+            placement.servers.is_empty() || placement.servers.contains(&cluster.get_server_id(target));
+        let is_in_pool = placement.pool.is_none() || placement.pool == cluster.get_server(target).record.pool;
+        !(is_listed && is_in_pool)
+    })
 }
 
 /// Returns whether the file is sealed, and copying it costs round trips rather than bandwidth.
@@ -37,22 +56,15 @@ pub fn plan_moves(
     seed: u64,
     slow_targets: &[TargetId],
 ) -> MovePlan {
-    let is_explicit = intent.get_placement().is_some();
     let placement = intent.get_placement().cloned().unwrap_or_else(|| record.get_placement());
     let is_drain = intent.kind == MigrationKind::Drain;
-    let is_misplaced = |target| {
-        let is_listed =
-            placement.servers.is_empty() || placement.servers.contains(&cluster.get_server_id(target));
-        let is_in_pool = placement.pool.is_none() || placement.pool == cluster.get_server(target).record.pool;
-        is_explicit && !(is_listed && is_in_pool)
-    };
     let find_planned = |id| intent.get_planned_moves().iter().find(|planned| planned.source == id);
     // `Some(true)` must move; `Some(false)` moves if it can.
     let classify_replica = |object: &ObjectRecord, replica: &Replica| match record.migration {
         Some(_) => (replica.is_leaving() && object.find_destination(replica.id).is_none()).then_some(true),
         None if is_drain => cluster.is_draining(replica.target).then_some(true),
         None if !intent.get_planned_moves().is_empty() => find_planned(replica.id).map(|_| false),
-        None => Some(is_misplaced(replica.target)),
+        None => Some(is_misplaced(cluster, intent, replica.target)),
     };
     let list_staying = |object| {
         let copies = ObjectRecord::list_copies(object);
@@ -133,6 +145,15 @@ pub fn plan_moves(
                 None => {}
             }
         }
+    }
+    // `plan_shard_repairs` replaces the destinations of a running migration's shards.
+    if record.migration.is_none() && !record.striping.groups.is_empty() {
+        ShardPlanner::new(cluster, record, sizes, &placement, seed).add_moves(
+            intent,
+            load,
+            incoming_bytes,
+            &mut plan,
+        );
     }
     plan
 }

@@ -43,6 +43,11 @@ impl Load {
         Self::new(cluster, replicas.map(|replica| replica.target))
     }
 
+    /// Keeps the planned space.
+    pub fn replace_counts(&mut self, cluster: &ClusterMap, targets: impl IntoIterator<Item = TargetId>) {
+        *self = Self { planned: std::mem::take(&mut self.planned), ..Self::new(cluster, targets) };
+    }
+
     pub fn add_target(&mut self, cluster: &ClusterMap, target: TargetId) {
         *self.servers.entry(cluster.get_server_id(target)).or_default() += 1;
         *self.targets.entry(target).or_default() += 1;

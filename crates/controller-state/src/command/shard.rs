@@ -4,12 +4,12 @@
 //! that generation takes no new reference to a fragment below the fence, so a sync sees all of them.
 
 use serde::{Deserialize, Serialize};
+use stripefs_consensus::StoreError;
 use stripefs_layout::{Epoch, Generation, Geometry, ShardId, TargetId};
-use stripefs_protocol::metadata::ServerState;
 
 use super::file::place_replica;
 use crate::error::{UpdateError, check_condition};
-use crate::record::tables::TARGETS;
+use crate::record::tables::{TARGET_LINEAGES, TARGETS};
 use crate::record::{
     FileUpdate, GroupRecord, Movement, SealState, ShardLocation, ShardRecord, SyncReason, TargetMembership,
 };
@@ -59,15 +59,13 @@ pub fn apply_change(update: &mut FileUpdate, change: ShardChange) -> Result<(), 
         ShardChange::Allocate(plan) => allocate_groups(update, plan)?,
         ShardChange::Resync(id, reason) => _ = begin_sync(update, id, reason)?,
         ShardChange::Sweep => {
-            let (fence, epoch) = (update.record.generation, update.counters.last_epoch);
-            update.record.generation = fence.get_next();
-            let groups = update.record.striping.groups.iter_mut().filter(|group| !group.is_frozen);
-            for shard in groups
-                .flat_map(|group| &mut group.shards)
-                .filter(|shard| shard.is_idle() && shard.fence < fence)
-            {
-                (shard.fence, shard.epoch, shard.sync) = (fence, epoch, Some(SyncReason::Sweep));
+            let fence = update.record.generation;
+            let shards = update.record.list_groups(false).flat_map(|group| &group.shards);
+            let shards = shards.filter(|shard| shard.is_idle() && shard.fence < fence);
+            for id in Vec::from_iter(shards.map(|shard| shard.id)) {
+                begin_sync(update, id, SyncReason::Sweep)?.fence = fence;
             }
+            update.raise_generation();
         }
         ShardChange::Relocate(planned, reason) => {
             relocate_shard(update, planned, reason)?.movement.take_if(|movement| *movement == Movement::Back);
@@ -133,16 +131,26 @@ fn allocate_groups(
     Ok(())
 }
 
-fn begin_sync<'a>(
+pub(crate) fn begin_sync<'a>(
     update: &'a mut FileUpdate,
     id: ShardId,
     reason: SyncReason,
 ) -> Result<&'a mut ShardRecord, UpdateError> {
+    // Unlike the first fence, this one may be above fragments.
+    let mut reason = reason.max(SyncReason::Sweep);
+    // The new epoch hides the registrations before it, so the reason must record what they mean.
+    if let Some((group, shard)) = update.record.find_shard(id) {
+        for ShardLocation { target, .. } in shard.list_needed_locations() {
+            let record = TargetMembership::load(update.transaction, *target)?.target;
+            let lineage = TARGET_LINEAGES.get_row(update.transaction, target)?.unwrap_or_default();
+            if group.may_have_lost_fragments(shard, &record, &lineage) {
+                reason = reason.max(SyncReason::Check);
+            }
+        }
+    }
     let (fence, epoch) = (update.raise_generation(), update.counters.last_epoch);
     let shard = get_shard(update, id)?;
-    // Unlike the first fence, this one may be above fragments.
-    (shard.fence, shard.epoch, shard.sync) =
-        (fence, epoch, shard.sync.max(Some(reason.max(SyncReason::Sweep))));
+    (shard.fence, shard.epoch, shard.sync) = (fence, epoch, shard.sync.max(Some(reason)));
     Ok(shard)
 }
 
@@ -151,14 +159,15 @@ fn relocate_shard<'a>(
     ShardMove { shard, destination }: ShardMove,
     reason: SyncReason,
 ) -> Result<&'a mut ShardRecord, UpdateError> {
-    let location = place_location(update, destination)?;
+    let new_location = place_location(update, destination)?;
     let shard = begin_sync(update, shard, reason.max(SyncReason::Move))?;
-    shard.sources.push(std::mem::replace(&mut shard.location, location));
+    let source = shard.sources.iter().copied().find(|source| source.target == destination);
+    shard.set_location(source.unwrap_or(new_location));
     Ok(shard)
 }
 
 /// A server that has registered since the fence was raised may have lost what the sync saw on its disk.
-fn load_unchanged_target(
+pub(crate) fn load_unchanged_target(
     update: &FileUpdate,
     target: TargetId,
     epoch: Epoch,
@@ -188,45 +197,12 @@ fn finish_sync(update: &mut FileUpdate, sync: FinishedSync) -> Result<(), Update
     Ok(())
 }
 
-/// Drops the sources of the running migration's shards. The caller raises the generation.
-pub fn swap_shards(update: &mut FileUpdate) -> Result<(), UpdateError> {
-    check_condition(
-        !update.record.is_copying_shards() && !update.record.is_aborting(),
-        "a shard is not synced",
-    )?;
-    for (_, shard) in update.record.list_live_shards().filter(|(_, shard)| shard.movement.is_some()) {
-        load_unchanged_target(update, shard.location.target, shard.epoch)?;
-    }
-    for shard in update.record.list_shards_mut().filter(|shard| shard.movement.is_some()) {
-        (shard.movement, shard.sources) = (None, Vec::new());
-    }
-    Ok(())
-}
-
-/// Starts the reverse moves of an aborted migration, because newer fragments exist only at its destinations. A shard
-/// whose origin takes no data continues forward by itself.
-pub fn return_shards(update: &mut FileUpdate) -> Result<(), UpdateError> {
-    let moves: Vec<_> =
-        update.record.list_moving_shards().map(|(shard, origin)| (shard.id, origin)).collect();
-    for (id, origin) in moves {
-        let TargetMembership { target, server } = TargetMembership::load(update.transaction, origin.target)?;
-        let shard = begin_sync(update, id, SyncReason::Move)?;
-        shard.movement = None;
-        if !target.is_lost && server.state == ServerState::Active {
-            shard.sources.retain(|source| *source != origin);
-            shard.sources.push(std::mem::replace(&mut shard.location, origin));
-            shard.movement = Some(Movement::Back);
-        }
-    }
-    Ok(())
-}
-
 /// Runs before every store of the record, so it sees each seal, truncate and end of a fill, whatever command makes
 /// it. A sweep that begins in that command shares its generation, and so costs readers none of their caches.
-pub(crate) fn update_groups(update: &mut FileUpdate) {
+pub(crate) fn update_groups(update: &mut FileUpdate) -> Result<(), StoreError> {
     let record = &mut update.record;
     if record.striping.groups.is_empty() && record.striping.frozen_copy_count.is_none() {
-        return;
+        return Ok(());
     }
     if record.get_freeze_generation().is_none() {
         record.striping.frozen_copy_count = None;
@@ -248,6 +224,9 @@ pub(crate) fn update_groups(update: &mut FileUpdate) {
         unswept.extend(shards.map(|shard| shard.id));
     }
     for id in unswept {
-        _ = begin_sync(update, id, SyncReason::Sweep);
+        if let Err(UpdateError::Store(error)) = begin_sync(update, id, SyncReason::Sweep) {
+            return Err(error);
+        }
     }
+    Ok(())
 }

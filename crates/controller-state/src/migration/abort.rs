@@ -28,6 +28,11 @@ pub(super) fn abort_migration(
                 role => role,
             };
         }
+        super::shards::return_shards(update)?;
+        if update.record.is_aborting() {
+            super::update_report(update, id, |report| report.phase = MigrationPhase::Reverting { reason })?;
+            return Ok(());
+        }
     }
     Ok(end_migration(update, id, MigrationPhase::Aborted { reason }, now)?)
 }

@@ -9,12 +9,22 @@ use stripefs_protocol::metadata::MigrationPhase;
 
 use super::mirror::list_unmirrored_destinations;
 use super::{end_migration, update_report};
-use crate::record::FileUpdate;
+use crate::record::{FileRecord, FileUpdate};
+
+/// Returns whether a destination of the running migration is in its copy phase.
+pub fn is_copying(record: &FileRecord) -> bool {
+    list_unmirrored_destinations(record).next().is_some() || record.is_copying_shards()
+}
 
 pub fn update_phase(update: &mut FileUpdate, now: Timestamp) -> Result<(), StoreError> {
     let record = &update.record;
     let Some(migration) = &record.migration else { return Ok(()) };
     let id = migration.id;
+    if !record.is_aborting()
+        && let MigrationPhase::Reverting { reason } = super::load_report(update, id)?.phase
+    {
+        return end_migration(update, id, MigrationPhase::Aborted { reason }, now);
+    }
     let phase = match migration.swap_generation {
         Some(generation)
             if record.objects.iter().all(|object| object.is_activated)
@@ -23,7 +33,8 @@ pub fn update_phase(update: &mut FileUpdate, now: Timestamp) -> Result<(), Store
             return end_migration(update, id, MigrationPhase::Finished, now);
         }
         Some(_) => MigrationPhase::Activating,
-        None if list_unmirrored_destinations(record).next().is_some() => MigrationPhase::Copying,
+        None if record.is_aborting() => return Ok(()),
+        None if is_copying(record) => MigrationPhase::Copying,
         None => MigrationPhase::Mirroring,
     };
     let swap_time = migration.swap_generation.map(|_| now);

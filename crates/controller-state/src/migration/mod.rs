@@ -12,6 +12,7 @@ pub mod begin;
 pub mod mirror;
 pub mod queue;
 pub mod restripe;
+mod shards;
 pub mod swap;
 
 use serde::{Deserialize, Serialize};

@@ -87,6 +87,7 @@ fn commit_swap(update: &mut FileUpdate, swaps: &[ObjectSwap], moved_bytes: u64) 
         start_epoch(update.transaction, object, WriteSet { epoch, members, mode: AccessMode::ReadWrite })?;
     }
     check_condition(!update.record.objects.iter().any(is_moving), "the swap omits an object")?;
+    super::shards::swap_shards(update)?;
 
     let generation = update.record.generation.get_next();
     let migration = get_unswapped_migration(&mut update.record)?;

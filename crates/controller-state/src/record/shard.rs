@@ -8,7 +8,7 @@ use stripefs_layout::{
 };
 
 use super::rebalance::scale_bytes;
-use super::{FileRecord, ObjectRecord, SealState};
+use super::{FileRecord, ObjectRecord, SealState, TargetLineage, TargetRecord};
 
 /// A shard's fragments on one target. It is indexed, retired and deleted like an object's replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +69,12 @@ impl ShardRecord {
         [&self.location].into_iter().chain(self.sources.iter().filter(|_| self.sync.is_some()))
     }
 
+    /// The previous location becomes the newest source.
+    pub fn set_location(&mut self, location: ShardLocation) {
+        self.sources.push(std::mem::replace(&mut self.location, location));
+        self.sources.retain(|source| *source != location);
+    }
+
     /// Returns whether a referenced fragment may be at none of the locations.
     pub fn is_degraded(&self) -> bool {
         self.sync >= Some(SyncReason::Check)
@@ -103,6 +109,17 @@ impl GroupRecord {
     /// Returns whether a sync has covered every write to `shard`.
     pub fn is_swept(&self, shard: &ShardRecord) -> bool {
         shard.is_idle() && shard.fence > self.last_write_generation
+    }
+
+    /// Returns whether `target` may have been rolled back since the fence of `shard` was raised. The end of a sync
+    /// records the disk's counter, so only a later write can be lost without a trace.
+    pub fn may_have_lost_fragments(
+        &self,
+        shard: &ShardRecord,
+        target: &TargetRecord,
+        lineage: &TargetLineage,
+    ) -> bool {
+        target.rollback_epoch > shard.epoch || (!self.is_swept(shard) && lineage.unproven_epoch > shard.epoch)
     }
 }
 

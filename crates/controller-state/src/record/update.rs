@@ -105,7 +105,7 @@ impl<'a> FileUpdate<'a> {
     }
 
     pub fn store_record(mut self) -> Result<(), StoreError> {
-        update_groups(&mut self);
+        update_groups(&mut self)?;
         let record = &mut self.record;
         if record.objects.is_empty() {
             record.confirm_generation(record.generation);

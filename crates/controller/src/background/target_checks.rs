@@ -9,6 +9,7 @@ use stripefs_controller_state::record::tables::{FILES, PENDING_FILES, TARGET_REP
 use stripefs_controller_state::record::{FileRecord, TargetCheck};
 use stripefs_layout::{FileId, ServerId, TargetId};
 use stripefs_planning::cluster::ClusterMap;
+use stripefs_planning::shards::{find_restart_reason, has_domain_conflict};
 use stripefs_planning::trust::{awaits_comparison, find_domain_conflict};
 use stripefs_protocol::metadata::MetadataError;
 use stripefs_protocol::storage::FindOutdatedReplicas;
@@ -26,13 +27,23 @@ pub async fn run_target_check(
 ) -> Result<(), MetadataError> {
     let registration = controller.cluster.read().get_registration(target);
     let fails_check = |cluster: &ClusterMap, record: &FileRecord, target, check| {
-        record.objects.iter().any(|object| match check {
-            TargetCheck::Restart | TargetCheck::Generations => awaits_comparison(cluster, object, target),
-            TargetCheck::FailureDomain => {
-                object.list_copies().any(|copy| copy.target == target)
-                    && find_domain_conflict(cluster, object).is_some()
+        let fails_for_shard = record.list_live_shards().any(|(group, shard)| match check {
+            TargetCheck::Restart | TargetCheck::Generations => {
+                find_restart_reason(cluster, group, shard).is_some()
             }
-        })
+            TargetCheck::FailureDomain => {
+                cluster.get_domain(shard.location.target) == cluster.get_domain(target)
+                    && has_domain_conflict(cluster, group, shard)
+            }
+        });
+        fails_for_shard
+            || record.objects.iter().any(|object| match check {
+                TargetCheck::Restart | TargetCheck::Generations => awaits_comparison(cluster, object, target),
+                TargetCheck::FailureDomain => {
+                    object.list_copies().any(|copy| copy.target == target)
+                        && find_domain_conflict(cluster, object).is_some()
+                }
+            })
     };
     let reader = controller.clone();
     let select_file = move |view: &dyn View, file: FileId| {

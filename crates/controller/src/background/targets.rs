@@ -13,6 +13,7 @@ use stripefs_controller_state::record::tables::{
 };
 use stripefs_layout::{BootTime, Epoch, TargetId};
 use stripefs_planning::cluster::ClusterMap;
+use stripefs_planning::shards::list_needed_targets;
 use stripefs_protocol::metadata::MetadataError;
 use stripefs_protocol::storage::{DeleteReplicas, ListReplicas};
 use stripefs_rpc::Lane;
@@ -147,15 +148,20 @@ fn needs_evacuation(cluster: &ClusterMap, counters: &Counters, target: TargetId)
     (cluster.is_draining(target) && !counters.are_migrations_paused) || cluster.needs_repair(target)
 }
 
-/// Gives each write set with a rolled-back target a new epoch, whose activation finds out what it lacks.
+/// Gives each write set with a rolled-back target a new epoch, whose activation finds out what it lacks, and
+/// each shard there a sync.
 async fn check_rollback(controller: &Arc<Controller>, target: TargetId) -> Result<(), MetadataError> {
     let rollback_epoch = controller.cluster.read().get_target(target).record.rollback_epoch;
     let select_file = move |view: &dyn View, &(_, (file, replica)): &(TargetId, (_, _)), _: &()| {
         let record = FILES.get_row(view, &file)?;
         let mut objects = record.iter().flat_map(|record| &record.objects);
-        Ok(objects
+        let mut shards = record.iter().flat_map(|record| record.list_live_shards());
+        let is_affected = objects
             .any(|object| object.is_member(replica) && object.get_epoch() < rollback_epoch)
-            .then_some(file))
+            || shards.any(|(_, shard)| {
+                shard.epoch < rollback_epoch && list_needed_targets(shard).any(|needed| needed == target)
+            });
+        Ok(is_affected.then_some(file))
     };
     if Scanner::new(controller.clone()).visit_files(TARGET_REPLICAS, target, &mut None, select_file).await?
         == 0

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{AbortHandle, Aborted, abortable};
+use stripefs_controller_state::command::file::FileChange;
 use stripefs_controller_state::command::pause::find_pause;
+use stripefs_controller_state::command::shard::ShardChange;
 use stripefs_controller_state::migration::MigrationChange;
-use stripefs_controller_state::migration::begin::Move;
-use stripefs_controller_state::migration::mirror::list_unmirrored_destinations;
+use stripefs_controller_state::migration::activate::is_copying;
 use stripefs_controller_state::record::{FileRecord, MigrationIntent, RunningMigration};
 use stripefs_layout::{MigrationId, TargetId};
-use stripefs_planning::moves::is_small_file;
+use stripefs_planning::moves::{MovePlan, is_small_file};
 use stripefs_protocol::metadata::WaitReason;
 use stripefs_protocol::storage::CopyPriority;
 use tokio::sync::OwnedSemaphorePermit;
@@ -128,7 +129,7 @@ impl Step<'_> {
     /// Returns why the running migration must not copy. Once it mirrors, finishing costs writers the least.
     pub(super) fn find_running_pause(&self) -> Option<WaitReason> {
         let pause = find_pause(&self.record.migration.as_ref()?.intent, self.are_migrations_paused);
-        pause.filter(|_| list_unmirrored_destinations(self.record).next().is_some())
+        pause.filter(|_| is_copying(self.record))
     }
 }
 
@@ -138,27 +139,33 @@ impl Reconciler {
         self.migration.wait_reason = Some(reason);
     }
 
-    /// Returns the change that begins the migration, once its sources and destinations have slots.
+    /// Plans to begin the migration, once its sources and destinations have slots.
     pub(super) fn admit_migration(
         &mut self,
         step: &mut Step,
         queued: Option<MigrationId>,
         intent: &MigrationIntent,
-        moves: Vec<Move>,
-    ) -> Option<MigrationChange> {
+        MovePlan { moves, shard_moves, .. }: MovePlan,
+    ) {
         let (record, admission) = (step.record, &mut self.migration.admission);
         if admission.needs_request(intent.get_priority()) {
             let targets = moves.iter().filter_map(|planned| {
                 Some([record.find_object(planned.object)?.get_primary().target, planned.destination])
             });
-            let request = build_request(record, intent.get_priority(), targets.flatten());
+            let shard_targets = shard_moves.iter().filter_map(|planned| {
+                Some([record.find_shard(planned.shard)?.1.location.target, planned.destination])
+            });
+            let request =
+                build_request(record, intent.get_priority(), targets.chain(shard_targets).flatten());
             admission.request_slots(step, request, self.scan_permit.as_ref(), Event::MigrationSlots);
         }
         if let Some(reason) = admission.get_wait_reason() {
-            self.set_wait_reason(reason);
-            return None;
+            return self.set_wait_reason(reason);
         }
-        Some(MigrationChange::Begin { queued, moves })
+        step.changes.push(FileChange::Migration(MigrationChange::Begin { queued, moves }));
+        if !shard_moves.is_empty() {
+            step.changes.push(FileChange::Shards(ShardChange::Move(shard_moves)));
+        }
     }
 
     /// Returns whether the running migration is paused, and makes sure that it holds slots only if it is not.
@@ -172,11 +179,13 @@ impl Reconciler {
             return true;
         }
         let targets = || {
-            record.objects.iter().flat_map(|object| {
+            let shards =
+                record.list_moving_shards().map(|(shard, origin)| [origin.target, shard.location.target]);
+            shards.chain(record.objects.iter().flat_map(|object| {
                 object
                     .list_destinations()
                     .map(|destination| [object.get_primary().target, destination.target])
-            })
+            }))
         };
         // It was resumed, or an earlier leader admitted it.
         if !self.migration.admission.is_admitted() {
@@ -191,10 +200,8 @@ impl Reconciler {
 
     fn report_drain_pause(&self, step: &Step, reason: &str) {
         let replicas = step.record.objects.iter().flat_map(|object| &object.replicas);
-        super::migration::report_drain_blocker(
-            step,
-            &replicas.map(|replica| replica.target).collect::<Vec<_>>(),
-            reason,
-        );
+        let locations = step.record.list_shards().flat_map(|(_, shard)| shard.list_locations());
+        let targets = replicas.map(|replica| replica.target).chain(locations.map(|location| location.target));
+        super::migration::report_drain_blocker(step, &targets.collect::<Vec<_>>(), reason);
     }
 }

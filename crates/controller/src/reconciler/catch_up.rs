@@ -16,7 +16,7 @@ use super::{Backoff, CallResult, Event, ObjectTracker, Reconciler, Step};
 use crate::scheduler::slots::SlotRequest;
 
 /// Progress is reported, and priorities and limits apply, at this interval.
-const CALL_DURATION: Duration = Duration::from_millis(500);
+pub const CALL_DURATION: Duration = Duration::from_millis(500);
 /// A destination that is ready renews its subscription at this interval until the others are ready too.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 const SIZE_QUERY_INTERVAL: Duration = Duration::from_secs(1);

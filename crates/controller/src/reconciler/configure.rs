@@ -16,7 +16,7 @@ use super::{Backoff, CallResult, Event, Reconciler, Step};
 use crate::routes::describe_groups;
 
 /// How long the record of one object's activation waits for the answers of the file's other objects.
-const BATCH_DELAY: Duration = Duration::from_millis(100);
+pub const BATCH_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct ConfigureState {

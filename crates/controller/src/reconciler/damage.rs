@@ -3,16 +3,18 @@
 use std::ops::Range;
 
 use futures::FutureExt;
+use stripefs_coding::{ShardAccess, ShardClient};
 use stripefs_controller_state::command::object::{MAX_DAMAGED_RANGE_COUNT, ObjectChange};
 use stripefs_controller_state::record::ObjectRecord;
 use stripefs_layout::MAX_STRIPE_SIZE;
 use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::failover::is_object_lost;
 use stripefs_protocol::AccessMode;
-use stripefs_protocol::storage::{ObjectAccess, Read};
+use stripefs_protocol::storage::{CopyPriority, ObjectAccess, Read};
 use stripefs_rpc::Lane;
 
 use super::{Event, ObjectTracker, Reconciler, Step};
+use crate::routes::describe_groups;
 
 /// Stands for an object that serves no read at all, so that any successful read disproves it.
 const UNREADABLE_OBJECT: Range<u64> = 0..1;
@@ -112,11 +114,23 @@ impl Reconciler {
                 };
                 let (reply, object) =
                     (step.controller.call_storage(primary.address, Lane::Background, read), object.id);
-                step.calls.push(
-                    reply
-                        .map(move |result| Event::DamageProbe { object, range, is_intact: result.is_ok() })
-                        .boxed(),
-                );
+                let shards =
+                    ShardClient::new(step.controller.runtime.clone(), step.controller.transport.clone());
+                let groups = describe_groups(step.cluster, step.record);
+                let probe = async move {
+                    let access = ShardAccess {
+                        object,
+                        groups: &groups,
+                        capability: None,
+                        priority: Some(CopyPriority::Repair),
+                    };
+                    let is_intact = match reply.await {
+                        Ok(response) => shards.read_response(access, range.start, &response).await.is_ok(),
+                        Err(_) => false,
+                    };
+                    Event::DamageProbe { object, range, is_intact }
+                };
+                step.calls.push(probe.boxed());
                 damage.probe_count += 1;
             }
         }

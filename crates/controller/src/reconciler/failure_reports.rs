@@ -149,6 +149,9 @@ impl Reconciler {
     }
 
     pub(super) fn handle_problem(&mut self, record: &FileRecord, report: ProblemReport, now: BootTime) {
+        if let Problem::ShardIncomplete(shard) = report.problem {
+            return self.shards.record_damage(shard);
+        }
         let Some(object) = record.find_object(report.identity.object) else { return };
         let tracker = self.get_tracker(object);
         match report.problem {

@@ -19,7 +19,7 @@ use stripefs_protocol::storage::{CopyPriority, LoadCounters, MeasureLoad};
 use stripefs_rpc::Lane;
 
 use super::admission::Admission;
-use super::migration::report_drain_blocker;
+use super::migration::{list_source_targets, report_drain_blocker};
 use super::{Event, Reconciler, Step};
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
@@ -109,10 +109,8 @@ fn list_moves(record: &FileRecord) -> impl Iterator<Item = (&ObjectRecord, &Repl
 
 /// Returns the highest budget that was set for the migration, or for a drain that it serves.
 fn find_budget(step: &Step, migration: &RunningMigration) -> SlowdownBudget {
-    let sources =
-        step.record.objects.iter().flat_map(ObjectRecord::list_copies).filter(|copy| copy.is_leaving());
-    let drain_budgets =
-        sources.filter_map(|source| step.cluster.get_server(source.target).record.drain_budget);
+    let sources = list_source_targets(step.record).into_iter();
+    let drain_budgets = sources.filter_map(|source| step.cluster.get_server(source).record.drain_budget);
     drain_budgets.chain(migration.intent.slowdown_budget).max().unwrap_or_default()
 }
 
@@ -245,10 +243,8 @@ impl Reconciler {
         let server = step.cluster.get_server_id(back_off.target);
         let reason =
             WaitReason::HotFile { server, slowdown_percent: (back_off.slowdown * 100.0) as u8, budget };
-        let sources =
-            record.objects.iter().flat_map(ObjectRecord::list_copies).filter(|copy| copy.is_leaving());
         let blocker = format!("migration {} waits because {reason}", migration.id);
-        report_drain_blocker(step, &sources.map(|source| source.target).collect::<Vec<_>>(), &blocker);
+        report_drain_blocker(step, &list_source_targets(record), &blocker);
         (self.migration.admission, self.migration.last_progress) = (Admission::Unrequested, step.now);
         let (policy, timeout) = (&self.migration.hot_file.policy, step.controller.options.hot_file_timeout);
         if policy.first_back_off_time.is_some_and(|time| step.now - time >= timeout) {

@@ -8,10 +8,11 @@ use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::migration::begin::create_drain_intent;
 use stripefs_controller_state::migration::mirror::list_unmirrored_destinations;
 use stripefs_controller_state::migration::swap::is_ready_to_swap;
-use stripefs_controller_state::record::{FileRecord, MigrationKind, RunningMigration};
+use stripefs_controller_state::record::{FileRecord, MigrationKind, RepackCause, RunningMigration};
 use stripefs_layout::{BootTime, MigrationId, TargetId};
 use stripefs_planning::hash::hash_pair;
 use stripefs_planning::moves::{is_small_file, plan_moves, plan_swap};
+use stripefs_planning::shard_moves::lacks_domains;
 use stripefs_protocol::metadata::{ServerState, WaitReason};
 
 use super::admission::Admission;
@@ -81,20 +82,29 @@ impl Reconciler {
 
     fn plan_begin(&mut self, step: &mut Step) -> Option<MigrationChange> {
         let (cluster, record) = (step.cluster, step.record);
-        let mut copies = record.objects.iter().flat_map(|object| object.list_copies());
+        let copies = record.objects.iter().flat_map(|object| object.list_copies()).map(|copy| copy.target);
+        let shards = record.list_live_shards().map(|(_, shard)| shard.location.target);
         if !step.are_migrations_paused
-            && copies.any(|copy| cluster.is_draining(copy.target))
+            && copies.chain(shards).any(|target| cluster.is_draining(target))
             && step.is_due(self.migration.next_drain_time)
         {
             if !self.measure_objects(step) {
                 return None;
             }
+            let blocker = match self.plan_narrower_groups(step, RepackCause::Drain) {
+                Ok(true) => {
+                    self.migration.admission = Admission::Unrequested;
+                    return None;
+                }
+                result => result.err(),
+            };
             let intent = create_drain_intent();
             let plan =
                 plan_moves(cluster, record, &intent, &self.space.sizes, self.get_placement_seed(), &[]);
-            report_drain_blocker(step, &plan.blocked_targets, NO_DESTINATION);
-            if !plan.moves.is_empty() {
-                return self.admit_migration(step, None, &intent, plan.moves);
+            report_drain_blocker(step, &plan.blocked_targets, blocker.as_deref().unwrap_or(NO_DESTINATION));
+            if plan.has_moves() {
+                self.admit_migration(step, None, &intent, plan);
+                return None;
             }
         }
         let queued = step.first_queued_migration.clone();
@@ -105,6 +115,9 @@ impl Reconciler {
             self.migration.admission = Admission::Unrequested;
             return None;
         };
+        if intent.get_placement().is_some_and(|placement| lacks_domains(cluster, record, placement)) {
+            return Some(MigrationChange::RepackInstead(id));
+        }
         if !self.measure_objects(step) {
             return None;
         }
@@ -116,9 +129,7 @@ impl Reconciler {
             return None;
         }
         // Any other migration without a move has arrived, as far as the cluster has servers for it.
-        if (plan.moves.is_empty() && !intent.get_planned_moves().is_empty())
-            || !plan.blocked_targets.is_empty()
-        {
+        if (!plan.has_moves() && !intent.get_planned_moves().is_empty()) || !plan.blocked_targets.is_empty() {
             // A restart must not abort the whole queue.
             if cluster.has_recent_outage(DESTINATION_TIMEOUT) {
                 self.migration.admission = Admission::Unrequested;
@@ -128,12 +139,13 @@ impl Reconciler {
             }
             return Some(MigrationChange::Abort { id, reason: NO_DESTINATION.into() });
         }
-        self.admit_migration(step, Some(id), &intent, plan.moves)
+        self.admit_migration(step, Some(id), &intent, plan);
+        None
     }
 
     fn plan_next_phase(&mut self, step: &mut Step, migration: &RunningMigration) -> Option<MigrationChange> {
         let (cluster, record) = (step.cluster, step.record);
-        let total_bytes = self.publish_migration_bytes(step.now);
+        let total_bytes = self.publish_migration_bytes(record, step.now);
         if is_drain_cancelled(step, migration) {
             return Some(MigrationChange::Abort {
                 id: migration.id,
@@ -143,16 +155,17 @@ impl Reconciler {
         if let ControlFlow::Break(change) = self.apply_hot_file_policy(step, migration) {
             return change;
         }
-        if self.apply_pause(step, migration) {
+        if self.apply_pause(step, migration) || record.is_aborting() {
             return None;
         }
         let abort = |reason: &str| Some(MigrationChange::Abort { id: migration.id, reason: reason.into() });
         let lacks_destination = record.objects.iter().any(|object| {
             object.list_copies().any(|copy| copy.is_leaving() && object.find_destination(copy.id).is_none())
         });
-        if lacks_destination {
+        let blocked_shards = self.list_blocked_origins(step);
+        if lacks_destination || !blocked_shards.is_empty() {
             let seed = hash_pair(self.get_placement_seed(), migration.retry_count.into());
-            let plan = plan_moves(
+            let mut plan = plan_moves(
                 cluster,
                 record,
                 &migration.intent,
@@ -160,6 +173,7 @@ impl Reconciler {
                 seed,
                 self.migration.hot_file.get_slow_targets(),
             );
+            plan.blocked_targets.extend(blocked_shards);
             if migration.retry_count >= MAX_RETRY_COUNT {
                 let reason = "its destinations failed repeatedly";
                 report_drain_blocker(step, &list_source_targets(record), reason);
@@ -174,12 +188,15 @@ impl Reconciler {
             let blocked_since = *self.migration.blocked_since.get_or_insert(step.now);
             return abort(NO_DESTINATION).filter(|_| step.is_due(blocked_since + DESTINATION_TIMEOUT));
         }
+        self.migration.blocked_since = None;
 
         let unmirrored: Vec<_> = list_unmirrored_destinations(record).collect();
         let copies = self.objects.values().flat_map(|tracker| &tracker.copies);
         let ready_count =
             copies.filter(|(id, copy)| copy.progress.is_ready && unmirrored.contains(id)).count();
-        if unmirrored.is_empty() && record.objects.iter().all(is_ready_to_swap) {
+        if record.is_copying_shards() {
+            // The mirror phase costs inline writes another copy, so it waits for the shards.
+        } else if unmirrored.is_empty() && record.objects.iter().all(is_ready_to_swap) {
             // A new leader has no report of the copies that had ended.
             let is_unknown = total_bytes == 0
                 && record.objects.iter().any(|object| object.list_destinations().count() > 0);
@@ -218,34 +235,43 @@ impl Reconciler {
             })
     }
 
+    /// Returns the origins of the shards whose destinations are unfit, and could not be replaced.
+    fn list_blocked_origins(&self, step: &Step) -> Vec<TargetId> {
+        let blocked = step.record.list_moving_shards().filter(|(shard, _)| {
+            !step.cluster.is_reachable(shard.location.target) || self.shards.trackers[&shard.id].is_full()
+        });
+        blocked.map(|(_, origin)| origin.target).collect()
+    }
+
     /// Returns the total.
-    fn publish_migration_bytes(&self, now: BootTime) -> u64 {
+    fn publish_migration_bytes(&self, record: &FileRecord, now: BootTime) -> u64 {
         let copies = self.objects.values().flat_map(|tracker| tracker.copies.values());
-        let bytes = copies.fold((0, 0), |(copied, total), copy| {
-            (copied + copy.progress.copied_bytes, total + copy.progress.total_bytes)
+        let copies = copies.map(|copy| (copy.progress.copied_bytes, copy.progress.total_bytes));
+        let shards =
+            record.list_shards().filter(|(_, shard)| shard.movement.is_some()).map(|(group, shard)| {
+                let copied_bytes = self.shards.trackers[&shard.id].copied_bytes;
+                (copied_bytes, copied_bytes.saturating_add(self.estimate_missing_bytes(record, group, shard)))
+            });
+        let bytes = copies.chain(shards).fold((0_u64, 0_u64), |sum, (copied_bytes, total_bytes)| {
+            (sum.0.saturating_add(copied_bytes), sum.1.saturating_add(total_bytes))
         });
         self.mailbox.migration_progress.lock().record_bytes(now, bytes.0, bytes.1);
         bytes.1
     }
 }
 
-fn list_source_targets(record: &FileRecord) -> Vec<TargetId> {
+pub(super) fn list_source_targets(record: &FileRecord) -> Vec<TargetId> {
     let copies = record.objects.iter().flat_map(|object| object.list_copies());
-    copies.filter(|copy| copy.is_leaving()).map(|source| source.target).collect()
+    let origins = record.list_moving_shards().map(|(_, origin)| origin.target);
+    copies.filter(|copy| copy.is_leaving()).map(|source| source.target).chain(origins).collect()
 }
 
 /// Returns whether `migration` belongs to a drain, and all of its sources are back in service.
 fn is_drain_cancelled(step: &Step, migration: &RunningMigration) -> bool {
-    let mut sources = step
-        .record
-        .objects
-        .iter()
-        .flat_map(|object| object.list_copies())
-        .filter(|copy| copy.is_leaving())
-        .peekable();
+    let sources = list_source_targets(step.record);
     migration.intent.kind == MigrationKind::Drain
-        && sources.peek().is_some()
-        && sources.all(|source| step.cluster.get_server(source.target).record.state == ServerState::Active)
+        && !sources.is_empty()
+        && sources.iter().all(|&source| step.cluster.get_server(source).record.state == ServerState::Active)
 }
 
 pub(super) fn report_drain_blocker(step: &Step, targets: &[TargetId], reason: &str) {

@@ -9,6 +9,7 @@ mod archive;
 mod catch_up;
 mod configure;
 mod damage;
+mod domain_shortage;
 mod failure_reports;
 mod fill;
 mod generation;
@@ -16,6 +17,8 @@ mod hot_file;
 mod mailbox;
 mod migration;
 mod restripe;
+mod shard_plans;
+mod shard_sync;
 mod space;
 
 use std::collections::BTreeMap;
@@ -34,9 +37,10 @@ use stripefs_controller_state::command::object::ObjectChange;
 use stripefs_controller_state::command::pause::find_pause;
 use stripefs_controller_state::record::tables::{FILES, MIGRATIONS};
 use stripefs_controller_state::record::{FileRecord, MigrationIntent, ObjectRecord};
-use stripefs_layout::{BootTime, Epoch, FileId, Generation, MigrationId, ObjectId, ReplicaId};
+use stripefs_layout::{BootTime, Epoch, FileId, Generation, MigrationId, ObjectId, ReplicaId, ShardId};
 use stripefs_planning::cluster::{ClusterMap, TICK_INTERVAL};
 use stripefs_protocol::backing::FillStatus;
+use stripefs_protocol::coding::SyncStatus;
 use stripefs_protocol::metadata::{FileError, MetadataError};
 use stripefs_protocol::storage::{CatchUpStatus, ObjectStatus, StorageError};
 use stripefs_rpc::CallError;
@@ -62,6 +66,8 @@ enum Event {
     RestripeSlots(Result<Option<SlotPermit>, Aborted>),
     JobSlots(Result<Option<SlotPermit>, Aborted>),
     RestoreSlots(Result<Option<SlotPermit>, Aborted>),
+    RepairSlots(Result<Option<SlotPermit>, Aborted>),
+    Sync { shard: ShardId, sync: shard_sync::SyncId, result: CallResult<SyncStatus> },
     Job(MigrationId, Result<Result<(), String>, Aborted>),
     Fill { object: ObjectId, result: CallResult<FillStatus> },
 }
@@ -145,6 +151,7 @@ pub struct Reconciler {
     restripe: restripe::RestripeState,
     job: archive::JobState,
     restore: archive::RestoreState,
+    shards: shard_sync::ShardState,
     space: space::SpaceState,
     progress: Progress,
     /// The number of the last submission that was taken from the inbox.
@@ -174,6 +181,7 @@ impl Reconciler {
             restripe: Default::default(),
             job: Default::default(),
             restore: Default::default(),
+            shards: Default::default(),
             space: Default::default(),
             progress: Progress::default(),
             received_number: 0,
@@ -247,6 +255,7 @@ impl Reconciler {
         let (record, counters, first_queued_migration) = snapshot?.ok_or(FileError::StaleHandle)?;
         let now = controller.runtime.get_boot_time();
         self.track_epochs(&record);
+        self.shards.track_syncs(&record);
         events.into_iter().for_each(|event| self.handle_event(&record, event, now));
         demands.into_iter().for_each(|demand| self.handle_demand(&record, demand, now));
         let has_writers = self.exchange_lock_state(&record);
@@ -275,6 +284,7 @@ impl Reconciler {
         }
         self.start_configure_calls(&mut step);
         self.start_catch_up_calls(&mut step);
+        self.start_sync_calls(&mut step);
         self.start_fill_calls(&mut step);
         self.start_damage_probes(&mut step);
         self.start_archive_job(&mut step);
@@ -367,6 +377,10 @@ impl Reconciler {
                     self.handle_fill_result(object, result, now);
                 }
             }
+            Event::Sync { shard, sync, result } => {
+                self.handle_sync_result(record, (shard, sync), result, now)
+            }
+            Event::RepairSlots(result) => self.shards.admission.receive_slots(result),
             Event::JobSlots(result) => self.job.admission.receive_slots(result),
             Event::RestoreSlots(result) => self.restore.admission.receive_slots(result),
             Event::Job(id, result) => self.job.record_result(id, result, now),
@@ -386,6 +400,7 @@ impl Reconciler {
                 self.migration.admission.end_deferral();
                 self.restripe.admission.end_deferral();
                 self.job.admission.end_deferral();
+                self.shards.admission.end_deferral();
                 self.objects.values_mut().for_each(|tracker| tracker.damage.needs_probe = true);
             }
             Demand::Write(range) => self.generation.add_write_demand(range, now),
@@ -407,6 +422,9 @@ impl Reconciler {
         self.plan_reconfigurations(step);
         if step.changes.len() == observation_count && !self.plan_restore(step) && !self.plan_restripe(step) {
             self.plan_write_or_seal(step);
+        }
+        if step.changes.len() == observation_count {
+            self.plan_shard_changes(step);
         }
         if step.changes.is_empty() {
             self.plan_backing_removal(step);

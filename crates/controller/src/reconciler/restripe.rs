@@ -7,7 +7,7 @@ use stripefs_controller_state::command::pause::find_pause;
 use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::migration::backing::BackingChange;
 use stripefs_controller_state::migration::restripe::Restripe;
-use stripefs_controller_state::record::{MigrationIntent, SealState};
+use stripefs_controller_state::record::{FileRecord, MigrationIntent, SealState};
 use stripefs_layout::{BootTime, MigrationId};
 use stripefs_planning::hash::hash_pair;
 use stripefs_planning::restripe::{RestripeBlocker, plan_restripe};
@@ -78,6 +78,14 @@ impl Reconciler {
         })
     }
 
+    /// Returns the file's last known size, and the part of it that is data.
+    pub(super) fn estimate_sizes(&self, record: &FileRecord) -> (u64, u64) {
+        let statuses = self.objects.values().filter_map(|tracker| tracker.configure.status.as_ref());
+        let size = statuses.clone().map(|(_, status)| status.attributes.size).fold(record.size, u64::max);
+        let stored_bytes = statuses.map(|(_, status)| status.stored_bytes).fold(0, u64::saturating_add);
+        (size, stored_bytes.max(record.stored_bytes))
+    }
+
     fn continue_restripe(
         &mut self,
         step: &mut Step,
@@ -91,14 +99,12 @@ impl Reconciler {
             return Ok(false);
         } else if self.restripe.awaits_space {
             // The last known sizes spare the file's writers a seal for each try.
-            let statuses = self.objects.values().filter_map(|tracker| tracker.configure.status.as_ref());
-            let size = statuses.map(|(_, status)| status.attributes.size).fold(record.size, u64::max);
-            let sizes =
-                record.objects.iter().map(|object| self.space.sizes.get_required_bytes(record, object));
             if !step.is_due(self.restripe.next_try) {
                 self.set_wait_reason(WaitReason::NoSpace);
                 return Ok(false);
-            } else if let Err(blocker @ RestripeBlocker::AwaitsSpace) = create_plan((size, sizes.sum())) {
+            } else if let Err(blocker @ RestripeBlocker::AwaitsSpace) =
+                create_plan(self.estimate_sizes(record))
+            {
                 return Err(blocker);
             }
         }

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use stripefs_controller_state::command::file::FileChange;
 use stripefs_controller_state::command::object::{MemberChoice, ObjectChange};
+use stripefs_controller_state::command::shard::{ShardChange, ShardMove};
 use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::migration::backing::BackingChange;
-use stripefs_controller_state::record::{FileRecord, ObjectRecord, Replica};
+use stripefs_controller_state::record::{FileRecord, GroupRecord, ObjectRecord, Replica, ShardRecord};
 use stripefs_layout::{BootTime, FileId, ReplicaId, TargetId};
 use stripefs_planning::cluster::{ClusterMap, SpaceDefect, TICK_INTERVAL, USAGE_DELAY_TICKS};
 use stripefs_planning::object_sizes::ObjectSizes;
@@ -145,7 +146,30 @@ impl Reconciler {
                 }
             }
         }
+        for (group, shard) in record.list_live_shards().filter(|(_, shard)| !shard.sources.is_empty()) {
+            reservations.add_unwritten_bytes(
+                shard.location.target,
+                self.estimate_missing_bytes(record, group, shard),
+            );
+            let required_bytes = self.space.sizes.get_shard_bytes(record, group, shard);
+            reservations.add_releasable_bytes(shard.sources[0].target, required_bytes);
+        }
         reservations
+    }
+
+    /// Returns what the location of a moving shard has yet to copy.
+    pub(super) fn estimate_missing_bytes(
+        &self,
+        record: &FileRecord,
+        group: &GroupRecord,
+        shard: &ShardRecord,
+    ) -> u64 {
+        let required_bytes = self.space.sizes.get_shard_bytes(record, group, shard);
+        match &self.shards.trackers[&shard.id].status {
+            _ if shard.sync.is_none() => 0,
+            Some(status) => status.missing_bytes.max(required_bytes.saturating_sub(status.stored_bytes)),
+            None => required_bytes,
+        }
     }
 
     /// Returns the reservations for the replicas that `changes` create, and whether the changes must wait if those do
@@ -155,8 +179,23 @@ impl Reconciler {
         let get_required_bytes = |id| {
             record.find_object(id).map_or(0, |object| self.space.sizes.get_required_bytes(record, object))
         };
+        let reserve_shard = |reservations: &mut Reservations, planned: &ShardMove| {
+            if let Some((group, shard)) = record.find_shard(planned.shard) {
+                reservations.add_unwritten_bytes(
+                    planned.destination,
+                    self.space.sizes.get_shard_bytes(record, group, shard),
+                );
+            }
+        };
         for change in changes {
             match change {
+                FileChange::Shards(ShardChange::Move(moves)) => {
+                    moves.iter().for_each(|planned| reserve_shard(&mut reservations, planned));
+                }
+                FileChange::Shards(ShardChange::Relocate(planned, _)) => {
+                    reserve_shard(&mut reservations, planned);
+                    is_optional = true;
+                }
                 FileChange::Object { object, .. } => {
                     for target in list_new_targets(change) {
                         reservations.add_unwritten_bytes(target, get_required_bytes(*object));

@@ -179,7 +179,10 @@ impl Controller {
                 let total_bytes = FILES.get_row(view, &record.file)?.map_or(0, |file| file.stored_bytes);
                 (record.moved_bytes, total_bytes.max(record.moved_bytes), None)
             }
-            MigrationPhase::Copying | MigrationPhase::Mirroring | MigrationPhase::Filling => {
+            MigrationPhase::Copying
+            | MigrationPhase::Mirroring
+            | MigrationPhase::Filling
+            | MigrationPhase::Reverting { .. } => {
                 let meter = self.mailboxes.lock().get(&record.file).map(|mailbox| match record.phase {
                     MigrationPhase::Filling => *mailbox.fill_progress.lock(),
                     _ => *mailbox.migration_progress.lock(),

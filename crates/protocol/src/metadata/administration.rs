@@ -173,9 +173,18 @@ pub enum MigrationPhase {
     Aborted {
         reason: String,
     },
+    /// It will end as aborted, once the old locations have the fragments that were written meanwhile.
+    Reverting {
+        reason: String,
+    },
 }
 
 impl MigrationPhase {
+    /// Returns whether the swap can no longer happen.
+    pub fn has_abort_won(&self) -> bool {
+        matches!(self, Self::Aborted { .. } | Self::Reverting { .. })
+    }
+
     pub fn has_ended(&self) -> bool {
         matches!(self, Self::Finished | Self::Aborted { .. })
     }

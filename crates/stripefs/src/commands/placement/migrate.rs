@@ -230,7 +230,7 @@ impl Batch<'_> {
         };
         while let Some(result) = results.next().await {
             match result {
-                Ok(phase) => aborted_count += usize::from(matches!(phase, MigrationPhase::Aborted { .. })),
+                Ok(phase) => aborted_count += usize::from(phase.has_abort_won()),
                 Err(error) => {
                     return anyhow!(Interrupted).context(format!("{subject} may continue, because {error}"));
                 }

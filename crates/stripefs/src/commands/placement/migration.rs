@@ -87,6 +87,7 @@ pub fn get_phase_name(phase: &MigrationPhase) -> &'static str {
         MigrationPhase::Filling => "filling",
         MigrationPhase::Finished => "finished",
         MigrationPhase::Aborted { .. } => "aborted",
+        MigrationPhase::Reverting { .. } => "reverting",
     }
 }
 
@@ -119,7 +120,9 @@ fn format_bytes(report: &MigrationReport) -> String {
 /// Returns why the migration waits or was aborted, or else the time that it has left.
 fn format_outlook(report: &MigrationReport) -> String {
     match (&report.phase, &report.wait_reason, report.time_left) {
-        (MigrationPhase::Aborted { reason }, ..) => escape_text(reason),
+        (MigrationPhase::Aborted { reason } | MigrationPhase::Reverting { reason }, ..) => {
+            escape_text(reason)
+        }
         (_, Some(reason), _) => format!("waiting: {}", escape_text(reason.to_string())),
         (_, _, Some(time)) => format!("{} left", HumanDuration(time)),
         _ => "-".into(),
@@ -275,6 +278,9 @@ impl MigrationCommand {
                 for id in ids {
                     match administration.call(CancelMigration { id: MigrationId(id) }).await?.phase {
                         MigrationPhase::Aborted { .. } => print_line(format_args!("aborted migration {id}"))?,
+                        MigrationPhase::Reverting { .. } => {
+                            print_line(format_args!("migration {id} aborts once its shards have moved back"))?
+                        }
                         _ => swapped_ids.push(id),
                     }
                 }

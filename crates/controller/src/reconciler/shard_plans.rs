@@ -1,0 +1,72 @@
+//! Plans the commands that begin and end the syncs of a file's shards.
+
+use std::collections::BTreeMap;
+
+use stripefs_controller_state::command::file::FileChange;
+use stripefs_controller_state::command::shard::ShardChange;
+use stripefs_controller_state::record::RepackCause;
+use stripefs_planning::hash::hash_pair;
+use stripefs_planning::shard_repairs::plan_shard_repairs;
+
+use super::configure::BATCH_DELAY;
+use super::shard_sync::ShardTracker;
+use super::{Reconciler, Step};
+
+impl Reconciler {
+    /// `step.changes` must have only observations.
+    pub(super) fn plan_shard_changes(&mut self, step: &mut Step) {
+        let (cluster, record) = (step.cluster, step.record);
+        if record.striping.groups.is_empty() {
+            return;
+        }
+        let failures = record.list_live_shards().filter_map(|(group, shard)| {
+            Some((shard.id, self.shards.trackers.get_mut(&shard.id)?.find_failure(step, group, shard)?))
+        });
+        let failures: BTreeMap<_, _> = failures.collect();
+        let seed = hash_pair(self.seed, record.revision);
+        let plan = plan_shard_repairs(cluster, record, &self.space.sizes, &failures, seed);
+        let mut changes = plan.changes;
+        if changes.is_empty() {
+            changes = self.list_finished_syncs(step);
+        }
+        if changes.is_empty() && self.is_sweep_due(step) {
+            changes.push(ShardChange::Sweep);
+        }
+        step.changes.extend(changes.into_iter().map(FileChange::Shards));
+        if plan.is_blocked && step.changes.is_empty() {
+            _ = self.plan_narrower_groups(step, RepackCause::Repair);
+        }
+    }
+
+    /// Waits briefly for the syncs that are about to end, so that one command records them all.
+    fn list_finished_syncs(&mut self, step: &mut Step) -> Vec<ShardChange> {
+        let (record, state) = (step.record, &mut self.shards);
+        let shards = record.list_live_shards();
+        let finished =
+            shards.filter_map(|(group, shard)| state.trackers[&shard.id].find_result(record, group, shard));
+        let changes: Vec<_> = finished.map(ShardChange::Finish).collect();
+        if !changes.is_empty()
+            && state.trackers.values().any(ShardTracker::is_answer_expected)
+            && !step.is_due(*state.batch_end_time.get_or_insert(step.now + BATCH_DELAY))
+        {
+            return Vec::new();
+        }
+        state.batch_end_time = None;
+        changes
+    }
+
+    /// Bounds the garbage of a file that is written for long. The commands sweep one that no longer is.
+    fn is_sweep_due(&mut self, step: &mut Step) -> bool {
+        if !step.record.takes_fragments() {
+            self.shards.next_sweep_time = None;
+            return false;
+        }
+        let next_time = step.now + step.controller.options.sweep_interval;
+        let time = self.shards.next_sweep_time.get_or_insert(next_time);
+        let is_due = step.is_due(*time);
+        if is_due {
+            *time = next_time;
+        }
+        is_due
+    }
+}

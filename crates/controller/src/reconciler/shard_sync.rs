@@ -1,0 +1,310 @@
+//! Keeps the syncs running that create, move, repair and sweep a file's shards.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::FutureExt;
+use stripefs_controller_state::command::shard::FinishedSync;
+use stripefs_controller_state::record::{
+    FileRecord, GroupRecord, ShardRecord, SyncReason, compute_coded_size,
+};
+use stripefs_layout::{BootTime, Epoch, Generation, ObjectId, ReplicaId, ShardId};
+use stripefs_planning::shard_repairs::ShardFailure;
+use stripefs_planning::shards::compute_margin;
+use stripefs_protocol::AccessMode;
+use stripefs_protocol::coding::{ShardIdentity, SyncShard, SyncStatus};
+use stripefs_protocol::metadata::ServerState;
+use stripefs_protocol::storage::{CopyPriority, StorageError};
+use stripefs_rpc::{CallError, Lane};
+
+use super::admission::{Admission, build_request};
+use super::catch_up::CALL_DURATION;
+use super::{Backoff, CallResult, Event, Reconciler, Step};
+use crate::routes::{build_route, describe_group};
+
+/// What distinguishes one sync of a shard from the others.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct SyncId {
+    location: ReplicaId,
+    fence: Generation,
+    epoch: Epoch,
+}
+
+/// What the reconciler has learned about a shard's current sync.
+#[derive(Default)]
+pub struct ShardTracker {
+    id: SyncId,
+    /// The start of the call in flight.
+    call_time: Option<BootTime>,
+    backoff: Backoff,
+    synced_objects: BTreeSet<ObjectId>,
+    /// The last answer. With one, the location exists and has stored the fence.
+    pub status: Option<SyncStatus>,
+    failure: Option<ShardFailure>,
+    /// A fragment was reported as damaged, perhaps after the sync had passed it.
+    has_damage_report: bool,
+    has_lost_ranges: bool,
+    /// The lost ranges may be on a source whose disk can return.
+    awaits_source: bool,
+    /// By all syncs of this location.
+    pub copied_bytes: u64,
+}
+
+#[derive(Default)]
+pub struct ShardState {
+    pub trackers: BTreeMap<ShardId, ShardTracker>,
+    /// Held until the file's repairs have ended, so that files regain their redundancy one after another.
+    pub admission: Admission,
+    /// Until then finished syncs wait for the others.
+    pub batch_end_time: Option<BootTime>,
+    pub next_sweep_time: Option<BootTime>,
+    pub next_repack_time: BootTime,
+}
+
+impl ShardTracker {
+    fn covers_all_objects(&self, record: &FileRecord, group: &GroupRecord) -> bool {
+        record.list_referring_objects(group).all(|object| self.synced_objects.contains(&object.id))
+    }
+
+    /// Returns why the shard needs another sync or location, if it does.
+    pub(super) fn find_failure(
+        &mut self,
+        step: &Step,
+        group: &GroupRecord,
+        shard: &ShardRecord,
+    ) -> Option<ShardFailure> {
+        let can_return = |target| {
+            !step.cluster.is_reachable(target)
+                && step.cluster.get_server(target).record.state != ServerState::Removed
+        };
+        let awaits_source =
+            self.has_lost_ranges && shard.sources.iter().any(|source| can_return(source.target));
+        let has_source_returned = std::mem::replace(&mut self.awaits_source, awaits_source) && !awaits_source;
+        // Repeated reports must not keep a rebuild from reaching the damage.
+        let is_rebuilding = shard.is_degraded() && !self.covers_all_objects(step.record, group);
+        self.has_damage_report &= !self.has_lost_ranges;
+        if has_source_returned || (self.has_damage_report && !is_rebuilding) {
+            self.failure = Some(ShardFailure::Incomplete);
+        }
+        self.failure
+    }
+
+    /// Returns the result of the shard's sync, if it covers every object.
+    pub fn find_result(
+        &self,
+        record: &FileRecord,
+        group: &GroupRecord,
+        shard: &ShardRecord,
+    ) -> Option<FinishedSync> {
+        let status = self.status.as_ref().filter(|_| self.failure.is_none() && !self.awaits_source)?;
+        let SyncStatus { stored_bytes, durable_counter, .. } = *status;
+        (shard.sync? == SyncReason::Creation || self.covers_all_objects(record, group))
+            .then_some(FinishedSync { shard: shard.id, fence: shard.fence, stored_bytes, durable_counter })
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.failure == Some(ShardFailure::Full)
+    }
+
+    pub fn is_answer_expected(&self) -> bool {
+        self.call_time.is_some() && self.backoff.failure_count == 0
+    }
+}
+
+impl ShardState {
+    /// Forgets what was learned about syncs that were replaced.
+    pub fn track_syncs(&mut self, record: &FileRecord) {
+        self.trackers.retain(|&id, _| record.find_shard(id).is_some());
+        for (_, shard) in record.list_shards() {
+            let id = SyncId { location: shard.location.replica, fence: shard.fence, epoch: shard.epoch };
+            let tracker = self.trackers.entry(shard.id).or_default();
+            if tracker.id != id {
+                let copied_bytes = if tracker.id.location == id.location { tracker.copied_bytes } else { 0 };
+                *tracker = ShardTracker { id, copied_bytes, ..ShardTracker::default() };
+            }
+            tracker.has_lost_ranges &= shard.sync.is_some();
+        }
+    }
+
+    pub fn record_damage(&mut self, shard: ShardId) {
+        self.trackers.entry(shard).and_modify(|tracker| tracker.has_damage_report = true);
+    }
+}
+
+/// Returns whether the running migration decides when and how fast `shard` copies.
+fn is_migrating(shard: &ShardRecord) -> bool {
+    shard.movement.is_some() && !shard.is_degraded()
+}
+
+/// Orders repairs by how many more failures their groups survive. An object with one of two copies has a margin of 0 too.
+fn choose_repair_rank(step: &Step, group: &GroupRecord) -> CopyPriority {
+    match compute_margin(group, |target| step.cluster.is_reachable(target)) {
+        ..0 => CopyPriority::Forced,
+        0 => CopyPriority::Repair,
+        1.. => CopyPriority::Restore,
+    }
+}
+
+impl Reconciler {
+    /// Returns whether the syncs that copy outside of a migration have their slots.
+    fn admit_repairs(&mut self, step: &mut Step) -> bool {
+        let (record, cluster, now) = (step.record, step.cluster, step.now);
+        let can_proceed = |&(group, shard): &(&GroupRecord, &ShardRecord)| {
+            let tracker = &self.shards.trackers[&shard.id];
+            // A sync that cannot proceed delays no other file.
+            shard.sync >= Some(SyncReason::Move)
+                && !is_migrating(shard)
+                && cluster.is_reachable(shard.location.target)
+                && (tracker.call_time.is_some() || now >= tracker.backoff.next_attempt)
+                && !self.list_listable_objects(record, group, tracker).is_empty()
+        };
+        let repairs: Vec<_> = record.list_live_shards().filter(can_proceed).collect();
+        let admission = &mut self.shards.admission;
+        let Some(rank) = repairs.iter().map(|(group, _)| choose_repair_rank(step, group)).min() else {
+            *admission = Admission::Unrequested;
+            return false;
+        };
+        if admission.needs_request(rank) {
+            let request = build_request(record, rank, repairs.iter().map(|(_, shard)| shard.location.target));
+            admission.request_slots(step, request, self.scan_permit.as_ref(), Event::RepairSlots);
+        }
+        admission.is_admitted()
+    }
+
+    /// Returns the unsynced objects whose primaries can list their references.
+    fn list_listable_objects(
+        &self,
+        record: &FileRecord,
+        group: &GroupRecord,
+        tracker: &ShardTracker,
+    ) -> Vec<ObjectId> {
+        let objects = record.list_referring_objects(group).filter(|object| {
+            let committed = self.objects[&object.id].configure.get_committed_generation();
+            !tracker.synced_objects.contains(&object.id)
+                && object.is_activated
+                && object.get_primary().is_complete
+                && committed.max(record.confirmed_generation) >= record.generation
+        });
+        objects.map(|object| object.id).collect()
+    }
+
+    pub(super) fn start_sync_calls(&mut self, step: &mut Step) {
+        let (cluster, record) = (step.cluster, step.record);
+        let are_repairs_admitted = self.admit_repairs(step);
+        let intent = record.migration.as_ref().map(|migration| &migration.intent);
+        let may_migrate =
+            step.find_running_pause().is_none() && !self.migration.hot_file.copy_mode.is_stopped;
+        for (group, shard) in record.list_live_shards() {
+            let Some(reason) = shard.sync.filter(|_| cluster.is_reachable(shard.location.target)) else {
+                continue;
+            };
+            let tracker = &self.shards.trackers[&shard.id];
+            let is_first = tracker.status.is_none();
+            // A writer that is waiting for the layout would not find the location.
+            step.is_unsettled |=
+                is_first && reason != SyncReason::Sweep && tracker.backoff.failure_count == 0;
+            if tracker.find_result(record, group, shard).is_some()
+                || tracker.call_time.is_some()
+                || !step.is_due(tracker.backoff.next_attempt)
+            {
+                continue;
+            }
+            let lacks_fragments = tracker.status.as_ref().is_some_and(|status| status.missing_bytes > 0);
+            let (priority, may_copy) = match intent.filter(|_| is_migrating(shard)) {
+                Some(intent) => (intent.get_priority(), may_migrate),
+                None if reason >= SyncReason::Move => (CopyPriority::Repair, are_repairs_admitted),
+                None if lacks_fragments => (CopyPriority::Repair, true),
+                None => (CopyPriority::Rebalance, true),
+            };
+            let objects = if may_copy && !is_first {
+                self.list_listable_objects(record, group, tracker)
+            } else {
+                Vec::new()
+            };
+            if objects.is_empty() && !is_first {
+                continue;
+            }
+            let objects = objects.into_iter().filter_map(|id| record.find_object(id));
+            let call = SyncShard {
+                identity: ShardIdentity { shard: shard.id, file: step.file, group: group.shards[0].id },
+                group: describe_group(cluster, group),
+                // A location that vanishes later takes the synced objects with it, so it needs a new sync.
+                create: is_first.then_some(step.last_epoch),
+                capability: step.controller.capability_key.sign_capability(
+                    step.file,
+                    record.generation,
+                    AccessMode::Read,
+                ),
+                objects: objects.map(|object| build_route(cluster, object)).collect(),
+                priority,
+                bandwidth_limit: compute_bandwidth_share(record, group, shard),
+                duration: if is_first { Duration::ZERO } else { CALL_DURATION },
+            };
+            let address = cluster.get_server(shard.location.target).record.address;
+            let (reply, sync, shard) =
+                (step.controller.call_storage(address, Lane::Control, call), tracker.id, shard.id);
+            step.calls.push(reply.map(move |result| Event::Sync { shard, sync, result }).boxed());
+            self.shards.trackers.entry(shard).and_modify(|tracker| tracker.call_time = Some(step.now));
+        }
+    }
+
+    pub(super) fn handle_sync_result(
+        &mut self,
+        record: &FileRecord,
+        (id, sync): (ShardId, SyncId),
+        result: CallResult<SyncStatus>,
+        now: BootTime,
+    ) {
+        let Some(tracker) = self.shards.trackers.get_mut(&id).filter(|tracker| tracker.id == sync) else {
+            return;
+        };
+        let Some((_, shard)) = record.find_shard(id) else { return };
+        let call_time = tracker.call_time.take().unwrap_or(now);
+        let mut status = match result {
+            Ok(status) => status,
+            Err(error) => {
+                tracing::debug!(file = %self.file, shard = %id, %error, "cannot sync");
+                tracker.backoff.record_failure(now);
+                tracker.failure = match error {
+                    CallError::Service(StorageError::NoSpace) => tracker.failure.or(Some(ShardFailure::Full)),
+                    CallError::Service(StorageError::MissingReplica(replica)) if replica == sync.location => {
+                        Some(ShardFailure::Incomplete)
+                    }
+                    _ => tracker.failure,
+                };
+                return;
+            }
+        };
+        tracker.failure.take_if(|failure| *failure == ShardFailure::Full);
+        tracker.copied_bytes = tracker.copied_bytes.saturating_add(status.copied_bytes);
+        let synced_count = tracker.synced_objects.len();
+        tracker.synced_objects.extend(status.synced_objects.drain(..));
+        if tracker.status.is_none() || tracker.synced_objects.len() > synced_count || status.copied_bytes > 0
+        {
+            (tracker.backoff, self.last_activity) = (Backoff::default(), now);
+            if shard.movement.is_some() {
+                self.migration.last_progress = now;
+            }
+        } else if now - call_time < CALL_DURATION / 2 {
+            // A long listing or a limited copy may report nothing either, but it uses the whole duration.
+            tracker.backoff.record_failure(now);
+        }
+        for object in status.unavailable_objects.drain(..) {
+            self.objects.entry(object).and_modify(|tracker| tracker.configure.is_requested = true);
+        }
+        tracker.has_lost_ranges |= !status.lost_ranges.is_empty();
+        for (object, range) in status.lost_ranges.drain(..) {
+            self.objects.entry(object).and_modify(|tracker| tracker.damage.add_range(range));
+        }
+        tracker.status = Some(status);
+    }
+}
+
+/// Returns the part of the running migration's limit that `shard` gets. The limit counts the file's bytes, without
+/// parity, and does not delay an abort or a rebuild.
+fn compute_bandwidth_share(record: &FileRecord, group: &GroupRecord, shard: &ShardRecord) -> Option<u64> {
+    let limit = record.migration.as_ref()?.intent.bandwidth_limit;
+    let limit = limit.filter(|_| is_migrating(shard) && shard.get_origin().is_some())?;
+    let copying_count = record.list_moving_shards().filter(|(shard, _)| shard.sync.is_some()).count() as u64;
+    Some((compute_coded_size(group.geometry, limit) / copying_count.max(1)).clamp(1, limit.max(1)))
+}

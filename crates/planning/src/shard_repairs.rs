@@ -1,0 +1,74 @@
+//! Plans the syncs and relocations that failures and restarts call for.
+
+use std::collections::BTreeMap;
+
+use stripefs_controller_state::command::shard::ShardChange;
+use stripefs_controller_state::record::{FileRecord, SyncReason};
+use stripefs_layout::ShardId;
+
+use crate::cluster::ClusterMap;
+use crate::moves::is_misplaced;
+use crate::object_sizes::ObjectSizes;
+use crate::shard_moves::ShardPlanner;
+use crate::shards::{find_restart_reason, has_domain_conflict, list_needed_targets};
+
+/// Readers try every source, so a shard with this many moves again only if its location must be rebuilt.
+const MAX_SOURCE_COUNT: usize = 4;
+
+/// What a shard's server has reported since the fence was raised.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ShardFailure {
+    /// The location or one of its fragments is missing or corrupt.
+    Incomplete,
+    /// The location has no space for the fragments that it lacks.
+    Full,
+}
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct RepairPlan {
+    pub changes: Vec<ShardChange>,
+    /// A shard that must leave its location has no destination.
+    pub is_blocked: bool,
+}
+
+pub fn plan_shard_repairs(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    sizes: &ObjectSizes,
+    failures: &BTreeMap<ShardId, ShardFailure>,
+    seed: u64,
+) -> RepairPlan {
+    let (placement, mut plan) = (record.get_placement(), RepairPlan::default());
+    let mut planner = None;
+    for (group, shard) in record.list_live_shards() {
+        let (target, failure) = (shard.location.target, failures.get(&shard.id).copied());
+        let has_failed = cluster.needs_repair(target);
+        let must_leave = has_failed || has_domain_conflict(cluster, group, shard);
+        // A destination has few fragments of its own, so nothing is gained by waiting for its return.
+        let is_unfit_destination = (!shard.sources.is_empty() && !cluster.is_reachable(target))
+            || (shard.movement.is_some() && cluster.is_draining(target))
+            || failure == Some(ShardFailure::Full);
+        if must_leave || (is_unfit_destination && shard.sources.len() < MAX_SOURCE_COUNT) {
+            let planner =
+                planner.get_or_insert_with(|| ShardPlanner::new(cluster, record, sizes, &placement, seed));
+            let migration = record.migration.as_ref().filter(|_| shard.get_origin().is_some());
+            let planned = planner.choose_destination(group, shard, |_, target| {
+                migration.is_none_or(|migration| !is_misplaced(cluster, &migration.intent, target))
+            });
+            if let Some(planned) = planned {
+                let reason = if has_failed { SyncReason::Repair } else { SyncReason::Move };
+                plan.changes.push(ShardChange::Relocate(planned, reason));
+                continue;
+            }
+            plan.is_blocked |= must_leave && !group.is_frozen;
+        }
+        // A move that is paused or limited must not hold up the rebuild of its source's fragments.
+        let has_failed_source = shard.sync != Some(SyncReason::Repair)
+            && list_needed_targets(shard).skip(1).any(|source| cluster.needs_repair(source));
+        let reason = find_restart_reason(cluster, group, shard)
+            .max((failure == Some(ShardFailure::Incomplete)).then_some(SyncReason::Check))
+            .max(has_failed_source.then_some(SyncReason::Repair));
+        plan.changes.extend(reason.map(|reason| ShardChange::Resync(shard.id, reason)));
+    }
+    plan
+}
