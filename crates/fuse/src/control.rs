@@ -25,7 +25,7 @@ use stripefs_protocol::compute_checksum;
 use stripefs_protocol::metadata::ArchiveState;
 
 /// Changes with the encoding of any type in a value.
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const IDENTITY_PREFIX: &str = "system.stripefs.identity.";
 const STRIPING_PREFIX: &str = "system.stripefs.striping.";
 const ARCHIVE_PREFIX: &str = "system.stripefs.archive.";

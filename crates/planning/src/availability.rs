@@ -1,7 +1,10 @@
-//! Tells which objects lack a copy, or cannot be read, while targets are offline.
+//! Tells which objects and coding groups are degraded, or cannot be read, while targets are offline.
 
-use stripefs_controller_state::record::{FileRecord, ObjectRecord, Replica, TargetCheck};
+use stripefs_controller_state::record::{
+    FileRecord, GroupRecord, ObjectRecord, Replica, ShardRecord, SyncReason, TargetCheck,
+};
 use stripefs_layout::TargetId;
+use stripefs_protocol::metadata::ShardState;
 
 use crate::cluster::ClusterMap;
 use crate::failover::list_unfenced_write_sets;
@@ -16,24 +19,69 @@ pub fn is_offline(cluster: &ClusterMap, target: TargetId) -> bool {
 }
 
 /// Returns by how much the sum of the offline targets' `healthy_member_count` exceeds the number of the file's
-/// objects that those targets degrade.
+/// objects and groups that those targets degrade.
 pub fn count_repeated_members(cluster: &ClusterMap, record: &FileRecord) -> u64 {
-    let objects = record.objects.iter().filter(|object| !object.is_degraded(record.get_copy_count()));
+    let objects =
+        record.objects.iter().filter(|object| !object.is_degraded(record.get_object_copy_count(object)));
     let count_offline_copies = |object: &ObjectRecord| {
         object.list_copies().filter(|replica| is_offline(cluster, replica.target)).count() as u64
     };
-    objects.map(|object| count_offline_copies(object).saturating_sub(1)).sum()
+    let groups = list_live_groups(record).filter(|group| !group.is_degraded());
+    let count_offline_locations = |group: &GroupRecord| {
+        let locations = group.shards.iter().flat_map(ShardRecord::list_needed_locations);
+        locations.filter(|location| is_offline(cluster, location.target)).count() as u64
+    };
+    let counts = objects.map(count_offline_copies).chain(groups.map(count_offline_locations));
+    counts.map(|count| count.saturating_sub(1)).sum()
+}
+
+/// Returns the groups that are read.
+pub fn list_live_groups(record: &FileRecord) -> impl Iterator<Item = &GroupRecord> {
+    record.striping.groups.iter().filter(|group| !group.is_frozen || record.are_frozen_objects_read())
+}
+
+pub fn get_shard_state(cluster: &ClusterMap, shard: &ShardRecord) -> ShardState {
+    let list_targets = || shard.list_needed_locations().map(|location| location.target);
+    match shard.sync {
+        _ if list_targets().all(|target| cluster.is_lost(target)) => ShardState::Lost,
+        _ if list_targets().any(|target| can_return(cluster, target)) => ShardState::Offline,
+        _ if list_targets().any(|target| cluster.is_lost(target)) => ShardState::Rebuilding,
+        Some(SyncReason::Repair) => ShardState::Rebuilding,
+        _ if shard.is_degraded() || list_targets().any(|target| is_offline(cluster, target)) => {
+            ShardState::Checking
+        }
+        _ if shard.sources.is_empty() => ShardState::Complete,
+        _ => ShardState::Moving,
+    }
+}
+
+fn can_return(cluster: &ClusterMap, target: TargetId) -> bool {
+    !cluster.is_reachable(target) && !cluster.is_lost(target)
 }
 
 /// Returns the unreachable targets that hold the only copies of some of the file's bytes. A lost target cannot
 /// return, so its bytes count as damaged instead.
 pub fn list_needed_targets(cluster: &ClusterMap, record: &FileRecord) -> Vec<TargetId> {
-    let are_frozen_objects_read = record.get_fill().is_some() && record.get_backing_copy().is_none();
+    let are_frozen_objects_read = record.are_frozen_objects_read();
     let objects = record.objects.iter().filter(|object| object.freeze.is_none() || are_frozen_objects_read);
     objects
         .flat_map(|object| list_needed_replicas(cluster, record, object))
         .map(|replica| replica.target)
+        .chain(list_live_groups(record).flat_map(|group| list_needed_shard_targets(cluster, group)))
         .collect()
+}
+
+/// The record does not tell which shards a codeword uses, so this assumes that one uses all missing shards.
+fn list_needed_shard_targets(cluster: &ClusterMap, group: &GroupRecord) -> Vec<TargetId> {
+    let missing = group.shards.iter().filter(|shard| {
+        let is_empty = group.is_swept(shard) && shard.stored_bytes == 0;
+        !is_empty && get_shard_state(cluster, shard) >= ShardState::Checking
+    });
+    if missing.clone().count() <= group.geometry.parity_count.into() {
+        return Vec::new();
+    }
+    let targets = missing.flat_map(ShardRecord::list_needed_locations).map(|location| location.target);
+    targets.filter(|&target| can_return(cluster, target)).collect()
 }
 
 fn list_needed_replicas<'a>(
@@ -41,8 +89,7 @@ fn list_needed_replicas<'a>(
     record: &FileRecord,
     object: &'a ObjectRecord,
 ) -> Vec<&'a Replica> {
-    let can_return =
-        |replica: &&Replica| !cluster.is_reachable(replica.target) && !cluster.is_lost(replica.target);
+    let can_return = |replica: &&Replica| can_return(cluster, replica.target);
     let complete = || object.list_members().filter(|member| cluster.is_complete(object, member));
     if complete().any(|member| cluster.is_reachable(member.target)) {
         // A copy that may have been rolled back unnoticed waits for another.

@@ -124,7 +124,7 @@ function renderSummary({ servers, space, metadata_replicas: replicas, data, thro
   const tiles = [
     ["Storage servers", formatUp(servers), `${servers.filter((server) => server.state === "draining").length} draining`],
     ["Metadata replicas", formatUp(replicas), `leader ${replicas.find(({ role }) => role === "leader")?.address ?? "-"}`],
-    ["Stored, in all copies", formatSize(space.stored_bytes), `${formatSize(space.available_bytes)} available`],
+    ["Stored, with redundancy", formatSize(space.stored_bytes), `${formatSize(space.available_bytes)} available`],
     ["Files", formatCount(data.file_count), `${formatCount(data.degraded_object_count)} degraded objects`],
     ["Clients", formatCount(session_count), `${formatCount(throughput.metadata_calls_per_second)} metadata calls/s`],
   ];

@@ -7,9 +7,7 @@ use stripefs_controller_state::record::{FileRecord, ObjectRecord, SealState, Syn
 use stripefs_layout::{FileId, Generation};
 use stripefs_planning::failover::{is_epoch_stale, is_object_lost};
 use stripefs_protocol::AccessMode;
-use stripefs_protocol::metadata::{
-    GetLayout, LayoutGrant, MetadataError, ObjectReport, ReplicaReport, ReplicaRole, Route, StripingReport,
-};
+use stripefs_protocol::metadata::{GetLayout, LayoutGrant, MetadataError, Route};
 
 use crate::Controller;
 use crate::reconciler::{Demand, Mailbox, Progress};
@@ -228,34 +226,5 @@ impl Controller {
         if self.mailboxes.lock().contains_key(&file) {
             self.submit_demands(file, [Demand::Seal], None);
         }
-    }
-
-    pub fn get_striping(&self, file: FileId) -> Result<StripingReport, MetadataError> {
-        let record = self.load_file(file)?;
-        let cluster = self.cluster.read();
-        let report_object = |object: &ObjectRecord| {
-            let others = object.replicas.iter().filter(|replica| !object.is_member(replica.id));
-            let replicas =
-                object.list_members().chain(others).enumerate().map(|(index, replica)| ReplicaReport {
-                    location: cluster.get_location(replica),
-                    server: cluster.get_server_id(replica.target),
-                    role: match index {
-                        0 => ReplicaRole::Primary,
-                        _ if object.is_member(replica.id) => ReplicaRole::Backup,
-                        _ if replica.is_destination() => ReplicaRole::Destination,
-                        _ if replica.is_abandoned() => ReplicaRole::Retiring,
-                        _ => ReplicaRole::Standby,
-                    },
-                    is_complete: cluster.is_complete(object, replica) && !cluster.is_lost(replica.target),
-                });
-            ObjectReport { object: object.id, epoch: object.get_epoch(), replicas: replicas.collect() }
-        };
-        Ok(StripingReport::File {
-            striping: record.get_striping().into_owned(),
-            generation: record.generation,
-            layout: record.get_layout(),
-            objects: record.objects.iter().map(report_object).collect(),
-            migration: record.get_fill().or(record.migration.as_ref()).map(|migration| migration.id),
-        })
     }
 }

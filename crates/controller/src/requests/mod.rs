@@ -7,3 +7,5 @@ pub(crate) mod registration;
 mod scheduling;
 mod server;
 mod status;
+mod stop_check;
+mod striping;

@@ -5,8 +5,10 @@ use stripefs_layout::{FileId, ServerId};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DataStatus {
+    /// Includes the coding groups that are read.
     pub object_count: u64,
-    /// Objects with fewer complete and reachable replicas in the write set than their copy count.
+    /// Objects with fewer complete and reachable replicas in the write set than their copy count, and coding groups
+    /// with a shard that is offline or may lack fragments.
     pub degraded_object_count: u64,
     /// Replicas that await deletion.
     pub retired_replica_count: u64,
@@ -44,7 +46,7 @@ impl DataStatus {
 pub enum UnreadableCause {
     /// Some bytes have no intact copy, so reads of them fail.
     Damaged,
-    /// All copies of some bytes are offline, so reads of them wait.
+    /// All copies of some bytes are offline, or more shards of a group than it has parities, so reads of them wait.
     Unavailable,
 }
 

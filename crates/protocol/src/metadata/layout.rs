@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{
-    Epoch, FileId, Generation, Layout, MigrationId, ObjectId, Sequence, ServerId, SessionId, Striping,
-    TargetId, Timestamp,
+    Epoch, FileId, Generation, Geometry, Layout, MigrationId, ObjectId, Sequence, ServerId, SessionId,
+    ShardId, Striping, TargetId, Timestamp,
 };
 
 use super::{ArchiveState, GetArchiveState, MetadataError, MetadataRequest, RequestId, RestoreFile, User};
@@ -200,6 +200,43 @@ impl ObjectReport {
     }
 }
 
+/// In ascending order of severity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ShardState {
+    Complete,
+    /// Some fragments are only at a source.
+    Moving,
+    /// Its disk may have lost fragments.
+    Checking,
+    Rebuilding,
+    /// A location that may hold the only instance of a fragment is unreachable.
+    Offline,
+    /// The disks of all locations are gone.
+    Lost,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardReport {
+    pub shard: ShardId,
+    pub location: ReplicaLocation,
+    pub server: ServerId,
+    /// The earlier locations of a shard that moves.
+    pub sources: Vec<(ReplicaLocation, ServerId)>,
+    pub state: ShardState,
+    /// No sync or migration is outstanding.
+    pub is_idle: bool,
+    /// At the end of the last sync.
+    pub stored_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupReport {
+    pub geometry: Geometry,
+    /// Belongs to the objects that a restripe replaces.
+    pub is_frozen: bool,
+    pub shards: Vec<ShardReport>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StripingReport {
     Directory {
@@ -212,6 +249,12 @@ pub enum StripingReport {
         generation: Generation,
         layout: Layout,
         objects: Vec<ObjectReport>,
+        /// The code that was chosen for the current objects.
+        geometry: Option<Geometry>,
+        /// Exceeds that of `striping` if `geometry` needs more.
+        copy_count: u8,
+        /// Empty until the first large write.
+        groups: Vec<GroupReport>,
         migration: Option<MigrationId>,
     },
 }

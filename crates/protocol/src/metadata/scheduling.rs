@@ -147,6 +147,8 @@ pub enum StopBlocker {
     TooFewDomains,
     #[error("the other servers have too little space to take over its writes")]
     NoSpace,
+    #[error("too few of its shards are complete on other available servers")]
+    TooFewShards,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -160,10 +160,7 @@ pub fn evaluate_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
         Severity::Error,
         "DATA_UNAVAILABLE",
         summarize_subjects(needed_servers.map(|server| escape_text(&server.name))).map(|names| {
-            format!(
-                "{} files cannot be read, because their copies are on {names}",
-                data.unavailable_file_count
-            )
+            format!("{} files cannot be read, because their data is on {names}", data.unavailable_file_count)
         }),
         "bring those servers and their disks back; `status --list-files` lists the files",
     );
@@ -245,10 +242,13 @@ pub fn evaluate_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
         Severity::Warning,
         "DATA_DEGRADED",
         (data.degraded_object_count > 0).then(|| {
-            format!("{} of {} objects lack a complete copy", data.degraded_object_count, data.object_count)
+            format!(
+                "{} of {} objects lack a complete copy or shard",
+                data.degraded_object_count, data.object_count
+            )
         }),
         if data.unavailable_file_count + data.damaged_file_count > 0 {
-            "repair needs one readable copy, so resolve the errors first; stop no other server"
+            "repair needs readable data, so resolve the errors first; stop no other server"
         } else {
             "repair is automatic; stop no other server until it ends"
         },

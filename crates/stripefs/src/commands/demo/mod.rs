@@ -25,7 +25,8 @@ use crate::output::{escape_path, join_items, print_line};
 use crate::signals::{Interrupted, StopSignals};
 use crate::size::{format_size, parse_size};
 
-const SERVER_COUNT: usize = 6;
+/// The servers that remain can hold a coding group of the default code.
+const SERVER_COUNT: usize = 8;
 const DRAINED_SERVER_COUNT: usize = 2;
 const WRITER_MOUNT_COUNT: usize = 2;
 const FILE_NAME: &str = "checkpoint";
@@ -94,14 +95,25 @@ impl Demo<'_> {
 
     /// Returns the file's generation and the servers that hold it.
     async fn get_placement(&self) -> Result<(Generation, BTreeSet<ServerId>)> {
-        let StripingReport::File { generation, objects, .. } = self.client.get_striping(self.file).await?
+        let StripingReport::File { generation, objects, groups, .. } =
+            self.client.get_striping(self.file).await?
         else {
             anyhow::bail!("the checkpoint is a directory");
         };
-        Ok((
-            generation,
-            objects.iter().flat_map(|object| &object.replicas).map(|replica| replica.server).collect(),
-        ))
+        let replicas = objects.iter().flat_map(|object| &object.replicas).map(|replica| replica.server);
+        let shards = groups.iter().flat_map(|group| &group.shards);
+        let sources = shards.clone().flat_map(|shard| &shard.sources).map(|&(_, server)| server);
+        Ok((generation, replicas.chain(shards.map(|shard| shard.server)).chain(sources).collect()))
+    }
+
+    async fn describe_redundancy(&self) -> Result<String> {
+        match self.client.get_striping(self.file).await? {
+            StripingReport::File { geometry: Some(geometry), groups, .. } if !groups.is_empty() => {
+                Ok(format!("with code {geometry}"))
+            }
+            StripingReport::File { copy_count, .. } => Ok(format!("in {copy_count} copies")),
+            StripingReport::Directory { .. } => anyhow::bail!("the checkpoint is a directory"),
+        }
     }
 
     async fn drain_servers(&self, writers: &Job<'_>) -> Result<Drain> {
@@ -167,11 +179,12 @@ impl Demo<'_> {
         let size_error = self.client.get_attributes(self.file).await?.size.saturating_sub(size);
         let wrong_byte_count = readers.wrong_byte_count.get() + size_error;
 
+        let redundancy = self.describe_redundancy().await?;
         let results = [
             (
                 "write bandwidth",
                 format!(
-                    "{} ({} in all passes, durable in 2 copies)",
+                    "{} ({} in all passes, durable {redundancy})",
                     format_bandwidth(written_size, write_duration),
                     format_size(written_size)
                 ),

@@ -33,7 +33,7 @@ const MAX_LISTED_FILE_COUNT: usize = 3;
     after_help = "Examples:\n  stripefs status\n  stripefs status --list-files\n  stripefs --cluster ./cluster status --json"
 )]
 pub struct StatusArguments {
-    /// Instead list every file that is damaged, or whose copies are all offline
+    /// Instead list every file that is damaged, or unreadable because servers are offline
     #[arg(long)]
     list_files: bool,
     /// Print JSON
@@ -171,7 +171,7 @@ impl Overview {
                 leader.map_or_else(|| "unknown".into(), |replica| replica.address.to_string())
             ),
             format!(
-                "storage: {} of {} servers up{}, {} stored in all copies, {} available",
+                "storage: {} of {} servers up{}, {} stored with redundancy, {} available",
                 servers.iter().filter(|server| server.is_up).count(),
                 servers.len(),
                 counts.collect::<String>(),

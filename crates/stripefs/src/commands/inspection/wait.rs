@@ -18,7 +18,7 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 /// A busy follower always lacks a few log entries.
 const MAX_REPLICA_LAG: u64 = 64;
 
-/// Wait until all nodes are up and all data has its copies, so that the next node may be stopped
+/// Wait until all nodes are up and all data has its copies and shards, so that the next node may be stopped
 #[derive(Args)]
 #[command(after_help = "Examples:\n  stripefs wait\n  stripefs wait --timeout 600")]
 pub struct WaitArguments {
@@ -75,7 +75,9 @@ impl WaitArguments {
                     settled_time = settled_time.max(Instant::now() + SETTLING_TIME);
                     Some(description)
                 }
-                None if degraded_count > 0 => Some(format!("{degraded_count} objects lack a complete copy")),
+                None if degraded_count > 0 => {
+                    Some(format!("{degraded_count} objects lack a complete copy or shard"))
+                }
                 None if query_time >= settled_time => return print_line("ready"),
                 None => None,
             };

@@ -176,7 +176,8 @@ async fn check_removal(administration: &Administration, servers: &[&ServerStatus
         );
     }
     let ids = servers.iter().map(|server| server.id).collect();
-    let reasons = list_stop_blockers(administration, ids, |blocker| blocker == StopBlocker::LastCopy).await?;
+    let is_data_loss = |blocker| matches!(blocker, StopBlocker::LastCopy | StopBlocker::TooFewShards);
+    let reasons = list_stop_blockers(administration, ids, is_data_loss).await?;
     ensure!(
         reasons.is_empty(),
         "the removal may discard the last copy of some files; start the servers that are down, or pass --force\n  {}",

@@ -7,10 +7,12 @@ use clap::Args;
 use futures::future::join_all;
 use serde::Serialize;
 use stripefs_layout::{
-    Epoch, Generation, MAX_FILE_SIZE, MigrationId, ObjectId, ServerId, StripeCount, TargetId,
+    Coding, Epoch, Generation, Geometry, MAX_FILE_SIZE, MigrationId, ObjectId, ServerId, StripeCount,
+    TargetId,
 };
 use stripefs_protocol::metadata::{ObjectReport, ReplicaReport, ReplicaRole, StripingReport};
 
+use super::groups::GroupView;
 use crate::commands::common::connection::ClusterSelector;
 use crate::commands::common::location::{CONCURRENT_PATH_COUNT, FailureCounter, FileAccess, Location};
 use crate::output::{escape_text, format_table, join_items, print_json, print_line};
@@ -56,6 +58,12 @@ struct FieldSelection {
     /// Print only the number of copies
     #[arg(short = 'N', long)]
     mirror_count: bool,
+    /// Print only the code's data count, which is 0 without a code
+    #[arg(long)]
+    data_count: bool,
+    /// Print only its parity count
+    #[arg(long)]
+    parity_count: bool,
     /// Print only the layout generation
     #[arg(short, long)]
     generation: bool,
@@ -95,10 +103,14 @@ struct StripingView {
     generation: Option<Generation>,
     migration: Option<MigrationId>,
     mirror_count: u8,
+    /// `None` for whole copies, and until an automatic code is chosen.
+    code: Option<Geometry>,
+    is_code_automatic: bool,
     pool: Option<String>,
     servers: Vec<ServerId>,
     first_server: Option<ServerId>,
     components: Vec<ComponentView>,
+    groups: Vec<GroupView>,
 }
 
 fn convert_object(object: &ObjectReport) -> ObjectView {
@@ -143,13 +155,30 @@ impl StripingView {
             generation: None,
             migration: None,
             mirror_count: striping.copy_count,
+            code: if let Coding::Fixed(geometry) = striping.coding { Some(geometry) } else { None },
+            is_code_automatic: striping.get_coding() == Coding::Automatic,
             pool: striping.placement.pool.clone(),
             servers: striping.placement.servers.clone(),
             first_server: striping.placement.first_server,
             components: components.collect(),
+            groups: Vec::new(),
         };
-        if let StripingReport::File { generation, layout, objects, migration, .. } = report {
+        if let StripingReport::File {
+            generation,
+            layout,
+            objects,
+            geometry,
+            copy_count,
+            groups,
+            migration,
+            ..
+        } = report
+        {
             (view.generation, view.migration) = (Some(*generation), *migration);
+            if !objects.is_empty() {
+                (view.code, view.mirror_count) = (*geometry, *copy_count);
+            }
+            view.groups = groups.iter().map(GroupView::new).collect();
             let objects: HashMap<_, _> = objects.iter().map(|object| (object.object, object)).collect();
             for (view, component) in view.components.iter_mut().zip(&layout.components) {
                 view.objects = component
@@ -182,6 +211,12 @@ impl StripingView {
             ),
             (selection.pool, "pool", self.pool.as_ref().map(escape_text).unwrap_or_default()),
             (selection.mirror_count, "mirror_count", self.mirror_count.to_string()),
+            (selection.data_count, "data_count", self.code.map_or(0, |code| code.data_count).to_string()),
+            (
+                selection.parity_count,
+                "parity_count",
+                self.code.map_or(0, |code| code.parity_count).to_string(),
+            ),
             (selection.generation, "generation", self.generation.unwrap_or_default().to_string()),
         ];
         Ok(fields
@@ -190,11 +225,22 @@ impl StripingView {
             .collect())
     }
 
+    fn describe_redundancy(&self) -> String {
+        let is_unwritten = self.components.iter().all(|component| component.objects.is_empty());
+        match self.code {
+            Some(code) => format!("code {code} with {} copies of small writes", self.mirror_count),
+            None if self.is_code_automatic && is_unwritten => {
+                format!("{} copies or the pool's code", self.mirror_count)
+            }
+            None => format!("{} copies", self.mirror_count),
+        }
+    }
+
     fn print_layout(&self, location: &Location) -> Result<()> {
         let properties = [
             self.is_cluster_default.then(|| "the cluster's default".to_owned()),
             self.generation.map(|generation| format!("generation {generation}")),
-            Some(format!("{} copies", self.mirror_count)),
+            Some(self.describe_redundancy()),
             self.pool.as_ref().map(|pool| format!("pool {}", escape_text(pool))),
             (!self.servers.is_empty()).then(|| format!("servers {}", join_items(&self.servers, ","))),
             self.first_server.map(|server| format!("first server {server}")),
@@ -222,7 +268,7 @@ impl StripingView {
                 print_line(format_table(["STRIPE", "OBJECT", "EPOCH", "SERVERS"], rows))?;
             }
         }
-        Ok(())
+        self.groups.iter().enumerate().try_for_each(|(index, group)| print_line(group.format_text(index)))
     }
 }
 

@@ -1,0 +1,164 @@
+//! Finds the files that a stop of some servers would make unreadable or unwritable.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use stripefs_controller_state::record::tables::{FILES, TARGET_REPLICAS};
+use stripefs_controller_state::record::{
+    FileRecord, GroupRecord, ObjectRecord, Replica, ShardLocation, ShardRecord,
+};
+use stripefs_layout::{Placement, ReplicaId, TargetId};
+use stripefs_planning::availability::{get_shard_state, is_offline, list_live_groups};
+use stripefs_planning::cluster::ClusterMap;
+use stripefs_planning::failover::list_unfenced_write_sets;
+use stripefs_planning::object_sizes::ObjectSizes;
+use stripefs_planning::placement::Candidates;
+use stripefs_planning::trust::{awaits_comparison, can_fence_write_set};
+use stripefs_protocol::metadata::{CheckServerStop, MetadataError, ShardState, StopBlocker, StopCheck};
+
+use super::consistency::KnownDamage;
+use crate::Controller;
+
+const STOP_CHECK_PAGE_SIZE: usize = 4096;
+
+impl Controller {
+    pub async fn check_server_stop(
+        self: &Arc<Self>,
+        request: CheckServerStop,
+    ) -> Result<StopCheck, MetadataError> {
+        let stopped: BTreeSet<_> = {
+            let cluster = self.cluster.read();
+            if let Some(&unknown) =
+                request.servers.iter().find(|&server| !cluster.servers.contains_key(server))
+            {
+                return Err(MetadataError::UnknownServer(unknown));
+            }
+            let targets = cluster.targets.keys().copied();
+            targets.filter(|&target| request.servers.contains(&cluster.get_server_id(target))).collect()
+        };
+        self.wait_for_discovery().await;
+        let (controller, damage) = (self.clone(), self.collect_known_damage().await);
+        self.read_state_in_background(move |view, _| {
+            let cluster = controller.get_confirmed_cluster();
+            let after = request.after.map(|(target, file)| (target, (file, ReplicaId(u64::MAX))));
+            let mut check = StopCheck::default();
+            for target in stopped.range(after.map_or(TargetId(0), |key| key.0)..) {
+                let after = after.filter(|key| key.0 == *target);
+                for ((_, (file, _)), ()) in
+                    TARGET_REPLICAS.scan_rows(view, target, after.as_ref(), STOP_CHECK_PAGE_SIZE)?
+                {
+                    if check.next.replace((*target, file)) != Some((*target, file))
+                        && let Some(record) = FILES.get_row(view, &file)?
+                    {
+                        let min_copies = controller.options.min_copies;
+                        let blocker = find_stop_blocker(&cluster, &record, &stopped, &damage, min_copies);
+                        check.blockers.extend(blocker.map(|blocker| (file, blocker)));
+                    }
+                }
+                if check.next.is_some() {
+                    break;
+                }
+            }
+            Ok(check)
+        })
+        .await
+    }
+}
+
+/// Returns whether every codeword of `group` stays decodable. A moving shard needs all of its locations.
+fn can_decode_group(
+    cluster: &ClusterMap,
+    group: &GroupRecord,
+    stopped: &BTreeSet<TargetId>,
+    damage: &KnownDamage,
+) -> bool {
+    let survives = |&ShardLocation { replica, target }: &ShardLocation| {
+        !stopped.contains(&target) && cluster.is_available(target) && !damage.may_include(target, replica)
+    };
+    let is_missing = |shard: &&ShardRecord| {
+        get_shard_state(cluster, shard) >= ShardState::Checking
+            || !shard.list_needed_locations().all(survives)
+    };
+    let mut locations = group.shards.iter().flat_map(ShardRecord::list_locations);
+    !locations.any(|location| stopped.contains(&location.target))
+        || group.shards.iter().filter(is_missing).count() <= group.geometry.parity_count.into()
+}
+
+fn find_stop_blocker(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    stopped: &BTreeSet<TargetId>,
+    damage: &KnownDamage,
+    min_copies: u8,
+) -> Option<StopBlocker> {
+    let survives =
+        |replica: &Replica| !stopped.contains(&replica.target) && cluster.is_available(replica.target);
+    let can_fail_over = |object: &ObjectRecord| {
+        // Bytes that have no intact copy anywhere keep every copy damaged, and no stop makes that worse.
+        let is_intact = |member: &Replica| {
+            !damage.may_include(member.target, member.id) || !object.damaged_ranges.is_empty()
+        };
+        let may_be_outdated = |member: &Replica| {
+            is_offline(cluster, member.target) && awaits_comparison(cluster, object, member.target)
+        };
+        object
+            .list_members()
+            .filter(|member| !may_be_outdated(member))
+            .any(|member| survives(member) && cluster.is_complete(object, member) && is_intact(member))
+            && list_unfenced_write_sets(cluster, object)
+                .all(|write_set| can_fence_write_set(cluster, record, object, write_set, survives))
+    };
+    let mut affected = record
+        .objects
+        .iter()
+        .filter(|object| object.replicas.iter().any(|replica| stopped.contains(&replica.target)));
+    if !affected.all(can_fail_over) {
+        return Some(StopBlocker::LastCopy);
+    }
+    if !list_live_groups(record).all(|group| can_decode_group(cluster, group, stopped, damage)) {
+        return Some(StopBlocker::TooFewShards);
+    }
+    let placement = Placement { pool: record.get_placement().pool, ..Placement::default() };
+    let candidates = Candidates::new(cluster, &placement, 0, true);
+    let spare = candidates.list_targets(0).filter(|target| !stopped.contains(target));
+    let spare: Vec<_> = spare.collect();
+    let domains: BTreeSet<_> = spare.iter().map(|&target| cluster.get_domain(target)).collect();
+    if domains.len() < min_copies.into() {
+        return Some(StopBlocker::TooFewDomains);
+    }
+    (!can_replace_members(cluster, record, stopped, &spare, min_copies)).then_some(StopBlocker::NoSpace)
+}
+
+/// Returns whether `spare` has room for all data of the `stopped` targets, and for each replacement that the writes of
+/// `record` need.
+fn can_replace_members(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    stopped: &BTreeSet<TargetId>,
+    spare: &[TargetId],
+    min_copies: u8,
+) -> bool {
+    let pool = record.get_placement().pool;
+    let in_pool =
+        stopped.iter().filter(|&&target| pool.is_none() || pool == cluster.get_server(target).record.pool);
+    let stopped_bytes =
+        in_pool.map(|&target| cluster.get_space(target).usage.stored_bytes).fold(0, u64::saturating_add);
+    let spare_bytes = spare.iter().map(|&target| cluster.get_space(target).get_unreserved_bytes());
+    let has_total_room = stopped_bytes <= spare_bytes.fold(0, u64::saturating_add);
+    record.objects.iter().all(|object| {
+        let (leaving, staying): (Vec<&Replica>, _) =
+            object.list_copies().partition(|copy| stopped.contains(&copy.target));
+        let Some(source) = leaving.first().filter(|_| staying.len() < min_copies.into()) else { return true };
+        let mut required_bytes = ObjectSizes::default().get_required_bytes(record, object);
+        if !record.is_immutable() {
+            // The record has no current size, so the mean of the target's replicas stands in for it.
+            let usage = cluster.get_space(source.target).usage;
+            required_bytes = required_bytes.max(usage.stored_bytes / usage.replica_count.max(1));
+        }
+        has_total_room
+            && spare.iter().any(|&target| {
+                staying.iter().all(|copy| cluster.get_domain(copy.target) != cluster.get_domain(target))
+                    && cluster.get_space(target).has_room(required_bytes)
+            })
+    })
+}
