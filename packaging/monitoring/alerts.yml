@@ -21,7 +21,7 @@ groups:
         expr: max by (job, code) (stripefs_health_check_failing{code="DATA_UNAVAILABLE"}) == 1
         labels: {severity: critical}
         annotations:
-          summary: All copies of some files are offline.
+          summary: Some files cannot be read while their servers are offline.
           action: Bring back the servers that `stripefs status` names.
       - alert: StripefsArchiveCopyDamaged
         expr: max by (job, code) (stripefs_health_check_failing{code="ARCHIVE_COPY_DAMAGED"}) == 1
