@@ -8,6 +8,7 @@ use stripefs_protocol::metadata::ShardState;
 
 use crate::cluster::ClusterMap;
 use crate::failover::list_unfenced_write_sets;
+use crate::shards::{self, find_restart_reason};
 use crate::trust::can_fence_write_set;
 
 /// Returns whether the target's replicas do not count as copies now.
@@ -40,8 +41,8 @@ pub fn list_live_groups(record: &FileRecord) -> impl Iterator<Item = &GroupRecor
     record.striping.groups.iter().filter(|group| !group.is_frozen || record.are_frozen_objects_read())
 }
 
-pub fn get_shard_state(cluster: &ClusterMap, shard: &ShardRecord) -> ShardState {
-    let list_targets = || shard.list_needed_locations().map(|location| location.target);
+pub fn get_shard_state(cluster: &ClusterMap, group: &GroupRecord, shard: &ShardRecord) -> ShardState {
+    let list_targets = || shards::list_needed_targets(shard);
     match shard.sync {
         _ if list_targets().all(|target| cluster.is_lost(target)) => ShardState::Lost,
         _ if list_targets().any(|target| can_return(cluster, target)) => ShardState::Offline,
@@ -50,6 +51,7 @@ pub fn get_shard_state(cluster: &ClusterMap, shard: &ShardRecord) -> ShardState 
         _ if shard.is_degraded() || list_targets().any(|target| is_offline(cluster, target)) => {
             ShardState::Checking
         }
+        _ if find_restart_reason(cluster, group, shard) == Some(SyncReason::Check) => ShardState::Checking,
         _ if shard.sources.is_empty() => ShardState::Complete,
         _ => ShardState::Moving,
     }
@@ -75,13 +77,12 @@ pub fn list_needed_targets(cluster: &ClusterMap, record: &FileRecord) -> Vec<Tar
 fn list_needed_shard_targets(cluster: &ClusterMap, group: &GroupRecord) -> Vec<TargetId> {
     let missing = group.shards.iter().filter(|shard| {
         let is_empty = group.is_swept(shard) && shard.stored_bytes == 0;
-        !is_empty && get_shard_state(cluster, shard) >= ShardState::Checking
+        !is_empty && get_shard_state(cluster, group, shard) >= ShardState::Checking
     });
     if missing.clone().count() <= group.geometry.parity_count.into() {
         return Vec::new();
     }
-    let targets = missing.flat_map(ShardRecord::list_needed_locations).map(|location| location.target);
-    targets.filter(|&target| can_return(cluster, target)).collect()
+    missing.flat_map(shards::list_needed_targets).filter(|&target| can_return(cluster, target)).collect()
 }
 
 fn list_needed_replicas<'a>(

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use stripefs_consensus::{Transaction, View};
+use stripefs_layout::Coding;
 use stripefs_protocol::metadata::{MetadataError, ServerState, SetCopyCount};
 
 use crate::UpdateError;
@@ -28,7 +29,17 @@ pub fn set_copy_count(transaction: &mut dyn Transaction, request: &SetCopyCount)
     let &SetCopyCount { file, old_copy_count, copy_count, .. } = request;
     let mut update = FileUpdate::load(transaction, file)?;
     let mut striping = update.record.get_striping().into_owned();
-    let current_count = std::mem::replace(&mut striping.copy_count, copy_count);
+    let current_count = update.record.get_copy_count();
+    if matches!(striping.coding, Coding::Fixed(_)) || !update.record.striping.groups.is_empty() {
+        let reason = "the file is erasure-coded; `migrate -N` or `migrate --data-count --parity-count` changes its redundancy";
+        return Err(MetadataError::InvalidRequest(reason.into()).into());
+    }
+    // The code of later large writes could survive fewer failures than the requested copies.
+    if update.record.striping.geometry.is_some() {
+        striping.coding = Coding::Disabled;
+        update.record.set_geometry(None);
+    }
+    striping.copy_count = copy_count;
     striping.validate()?;
     if current_count != old_copy_count {
         let reason = format!("the copy count has changed from {old_copy_count} to {current_count}");

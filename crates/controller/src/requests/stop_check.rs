@@ -76,7 +76,7 @@ fn can_decode_group(
         !stopped.contains(&target) && cluster.is_available(target) && !damage.may_include(target, replica)
     };
     let is_missing = |shard: &&ShardRecord| {
-        get_shard_state(cluster, shard) >= ShardState::Checking
+        get_shard_state(cluster, group, shard) >= ShardState::Checking
             || !shard.list_needed_locations().all(survives)
     };
     let mut locations = group.shards.iter().flat_map(ShardRecord::list_locations);

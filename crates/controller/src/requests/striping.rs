@@ -23,7 +23,7 @@ fn report_group(cluster: &ClusterMap, group: &GroupRecord) -> GroupReport {
             location,
             server,
             sources: shard.sources.iter().map(report_location).collect(),
-            state: get_shard_state(cluster, shard),
+            state: get_shard_state(cluster, group, shard),
             is_idle: shard.is_idle(),
             stored_bytes: shard.stored_bytes,
         }

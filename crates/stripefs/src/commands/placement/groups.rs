@@ -24,7 +24,7 @@ pub struct GroupView {
     shards: Vec<ShardView>,
 }
 
-pub fn get_state_name(state: ShardState) -> &'static str {
+fn get_state_name(state: ShardState) -> &'static str {
     match state {
         ShardState::Complete => "complete",
         ShardState::Moving => "moving",

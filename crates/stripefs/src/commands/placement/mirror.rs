@@ -59,7 +59,7 @@ pub enum MirrorCommand {
 /// Returns the copy count and the objects.
 async fn fetch_objects(client: &Client, file: FileId) -> Result<(u8, Vec<ObjectReport>)> {
     match retry_query(async || client.get_striping(file).await).await? {
-        StripingReport::File { striping, objects, .. } => Ok((striping.copy_count, objects)),
+        StripingReport::File { copy_count, objects, .. } => Ok((copy_count, objects)),
         _ => bail!("not a regular file"),
     }
 }
