@@ -9,7 +9,7 @@ use stripefs_controller_state::command::Command;
 use stripefs_controller_state::record::tables::{
     Counters, FILES, MIGRATIONS, QUEUED_MIGRATIONS, RUNNING_MIGRATIONS, TargetCounts,
 };
-use stripefs_layout::{DEFAULT_COPY_COUNT, MigrationId};
+use stripefs_layout::MigrationId;
 use stripefs_planning::cluster::Pool;
 use stripefs_protocol::metadata::{
     Capacity, DamageState, DiskHealth, GetMigrations, ListMigrations, MetadataError, MigrationPhase,
@@ -28,14 +28,21 @@ impl Controller {
     /// Leaves `file_count` zero.
     pub fn get_capacity(&self) -> Result<Capacity, MetadataError> {
         let cluster = self.cluster.read();
-        let (mut capacity, copy_count) = (Capacity::default(), u64::from(DEFAULT_COPY_COUNT));
-        for (name, Pool { space, .. }) in &cluster.pools {
+        let mut capacity = Capacity::default();
+        for (name, Pool { space, coding, .. }) in &cluster.pools {
             let (available_bytes, headroom_bytes) =
-                (space.get_available_bytes() / copy_count, space.headroom_bytes);
-            let total_bytes = space.capacity_bytes.saturating_sub(headroom_bytes) / copy_count;
+                (coding.convert_free_bytes(space.get_available_bytes()), space.headroom_bytes);
+            let total_bytes = coding.convert_capacity(space.capacity_bytes.saturating_sub(headroom_bytes));
             capacity.total_bytes = capacity.total_bytes.saturating_add(total_bytes);
             capacity.available_bytes = capacity.available_bytes.saturating_add(available_bytes);
-            capacity.pools.push(PoolCapacity { pool: name.clone(), available_bytes, headroom_bytes });
+            capacity.pools.push(PoolCapacity {
+                pool: name.clone(),
+                available_bytes,
+                inline_available_bytes: space.get_available_bytes() / u64::from(coding.get_copy_count()),
+                headroom_bytes,
+                geometry: coding.geometry,
+                copy_count: coding.get_copy_count(),
+            });
         }
         Ok(capacity)
     }

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use stripefs_controller_state::command::timeline::Witness;
-use stripefs_layout::DEFAULT_COPY_COUNT;
 use stripefs_protocol::metadata::{
     Heartbeat, HeartbeatResponse, MetadataError, MetadataPosition, ReportProblems, ReportStop,
 };
@@ -39,8 +38,8 @@ impl Controller {
             return Err(MetadataError::NotLeader { leader: None });
         }
         let pool = cluster.pools.get(&cluster.servers[&heartbeat.server].record.pool);
-        let budget_bytes = pool.and_then(|pool| pool.space.get_growth_budget());
-        let growth_budget_bytes = budget_bytes.map(|bytes| bytes / u64::from(DEFAULT_COPY_COUNT));
+        let growth_budget_bytes = pool
+            .and_then(|pool| Some(pool.space.get_growth_budget()? / u64::from(pool.coding.get_copy_count())));
         Ok(HeartbeatResponse {
             position: self.get_position(),
             is_registered: cluster.record_heartbeat(&heartbeat),

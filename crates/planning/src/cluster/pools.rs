@@ -7,6 +7,7 @@ use stripefs_layout::TargetId;
 use stripefs_protocol::metadata::ServerState;
 
 use super::ClusterMap;
+use crate::capacity::PoolCoding;
 use crate::space::{PoolMember, PoolSpace, Reservations, TargetSpace};
 
 /// Two heartbeats, after which the reported usage reflects a swap or a deletion.
@@ -15,6 +16,7 @@ pub const USAGE_DELAY_TICKS: u64 = 6;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Pool {
     pub space: PoolSpace,
+    pub coding: PoolCoding,
     /// The tick since which the pool has been at its limit.
     limit_tick: Option<u64>,
     last_deletion_tick: Option<u64>,
@@ -71,6 +73,23 @@ impl ClusterMap {
         };
         self.pools = members.into_iter().map(update_pool).collect();
         self.update_spreads();
+        self.update_pool_codes();
+    }
+
+    fn update_pool_codes(&mut self) {
+        let compute_coding = |name: &Option<String>| {
+            let mut domains = BTreeMap::<_, u64>::new();
+            for target in self.list_targets_in_service(name) {
+                let bytes = domains.entry(self.get_domain(target)).or_default();
+                *bytes = bytes.saturating_add(self.get_space(target).get_unreserved_bytes());
+            }
+            PoolCoding::new(
+                self.coding.choose_default_geometry(self.spreads[name]),
+                domains.into_values().collect(),
+            )
+        };
+        let codings: Vec<_> = self.pools.keys().map(compute_coding).collect();
+        self.pools.values_mut().zip(codings).for_each(|(pool, coding)| pool.coding = coding);
     }
 
     /// Records how many referenced replicas remain on a target that is drained or repaired. Others have `None`.

@@ -20,7 +20,7 @@ impl ClusterMap {
     }
 
     /// A target that is down counts until its repair begins, so that a restart does not change the code of new files.
-    fn list_targets_in_service(&self, pool: &Option<String>) -> impl Iterator<Item = TargetId> {
+    pub(super) fn list_targets_in_service(&self, pool: &Option<String>) -> impl Iterator<Item = TargetId> {
         self.targets.keys().copied().filter(move |&target| {
             let server = &self.get_server(target).record;
             server.state == ServerState::Active

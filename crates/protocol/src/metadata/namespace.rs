@@ -4,7 +4,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{ClientId, FileId, SessionId, Striping, Timestamp};
+use stripefs_layout::{ClientId, FileId, Geometry, SessionId, Striping, Timestamp};
 
 use super::{LayoutGrant, MetadataError, MetadataRequest};
 use crate::{AccessMode, define_requests};
@@ -308,7 +308,7 @@ pub struct SetExtendedAttribute {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetCapacity;
 
-/// Space for file data at the default copy count.
+/// Space for the data of large writes, at each pool's default code.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Capacity {
     pub total_bytes: u64,
@@ -322,6 +322,11 @@ pub struct Capacity {
 pub struct PoolCapacity {
     pub pool: Option<String>,
     pub available_bytes: u64,
+    /// What fits of small files and small writes instead, which have `copy_count` copies.
+    pub inline_available_bytes: u64,
     /// Kept free for the loss of a failure domain, with every copy counted.
     pub headroom_bytes: u64,
+    /// The default code, or `None` for whole copies.
+    pub geometry: Option<Geometry>,
+    pub copy_count: u8,
 }
