@@ -4,6 +4,7 @@ mod balance;
 mod failover;
 mod fixture;
 mod generations;
+mod groups;
 mod membership;
 mod migration;
 mod placement;
