@@ -3,8 +3,10 @@
 use anyhow::{Result, ensure};
 use clap::{ArgAction, Args};
 use serde_json::json;
-use stripefs_layout::{DEFAULT_COPY_COUNT, KIB};
-use stripefs_protocol::metadata::{DiskHealth, GetCapacity, ServerState, ServerStatus, TargetStatus};
+use stripefs_layout::KIB;
+use stripefs_protocol::metadata::{
+    DiskHealth, GetCapacity, PoolCapacity, ServerState, ServerStatus, TargetStatus,
+};
 
 use crate::commands::common::connection::ClusterSelector;
 use crate::monitoring::servers::{Space, get_state_name, list_targets};
@@ -71,6 +73,7 @@ impl DfArguments {
             return print_json(&json!({
                 "targets": targets.collect::<Vec<_>>(),
                 "total": total,
+                "pools": pools.iter().map(convert_capacity).collect::<Vec<_>>(),
                 "usable_bytes": usable_bytes,
                 "headroom_bytes": headroom_bytes,
                 "file_count": status.file_count,
@@ -112,9 +115,26 @@ impl DfArguments {
                 format_size(headroom_bytes)
             ))?;
         }
-        print_line(format_args!(
-            "{} of new files fit, with {DEFAULT_COPY_COUNT} copies",
-            format_size(usable_bytes)
-        ))
+        pools.iter().try_for_each(|pool| print_line(format_capacity(pool)))
     }
+}
+
+fn format_capacity(capacity: &PoolCapacity) -> String {
+    let pool =
+        capacity.pool.as_ref().map(|name| format!(" in pool {}", escape_text(name))).unwrap_or_default();
+    let (size, copy_count) = (format_size(capacity.available_bytes), capacity.copy_count);
+    match capacity.geometry {
+        Some(geometry) => format!(
+            "{size} of new files fit{pool}, with code {geometry}, or {} of small writes with {copy_count} copies",
+            format_size(capacity.inline_available_bytes)
+        ),
+        None => format!("{size} of new files fit{pool}, with {copy_count} copies"),
+    }
+}
+
+fn convert_capacity(capacity: &PoolCapacity) -> serde_json::Value {
+    json!({
+        "pool": capacity.pool, "code": capacity.geometry, "mirror_count": capacity.copy_count,
+        "usable_bytes": capacity.available_bytes, "uncoded_usable_bytes": capacity.inline_available_bytes,
+    })
 }
