@@ -1,10 +1,12 @@
 //! The interface between services and the network.
 
 use std::future::Future;
+use std::hash::BuildHasher;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use rustc_hash::FxBuildHasher;
 use stripefs_protocol::{Call, DecodeError, Frame};
 
 /// Selects one of the connections to a peer, so that small messages never queue behind file data.
@@ -34,6 +36,13 @@ pub struct Peer {
     pub role: Role,
     pub name: Arc<str>,
     pub address: SocketAddr,
+}
+
+impl Peer {
+    /// Returns a number that all connections of one credential on one machine share.
+    pub fn get_host_key(&self) -> u64 {
+        FxBuildHasher.hash_one((self.address.ip(), &self.name))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

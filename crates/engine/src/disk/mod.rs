@@ -36,7 +36,7 @@ use self::engine::Engine;
 use self::files::SystemDirectory;
 use self::log::batch::Operation;
 use self::log::blob::{BlobData, BlobReader};
-use self::log::change_queue::QueuedOperation;
+use self::log::pipeline::QueuedOperation;
 use self::log::pipeline::STAGE_COUNT;
 use self::superblock::FORMAT_VERSION;
 use crate::assembly::{

@@ -128,13 +128,14 @@ impl TlsTransport {
             (Some(_), Lane::Poll) => Kind::Poll,
             (Some(_), _) => Kind::Call,
         };
+        let flow_key = if let Lane::Data(key) = lane { key } else { 0 };
         let lane = match lane {
             Lane::Poll => Lane::Control,
             Lane::Data(key) => Lane::Data(mix_bits(key) % self.0.options.data_connection_count),
             other => other,
         };
         if let Some(channel) = self.0.channels.read().get(&(address, lane)) {
-            channel.queue_frame(kind, frame, reply);
+            channel.queue_frame(kind, flow_key, frame, reply);
             return channel.clone();
         }
         let mut channels = self.0.channels.write();
@@ -148,7 +149,7 @@ impl TlsTransport {
             self.0.runtime.spawn(self.0.clone().run_channel(channel.clone(), lane));
             channel
         });
-        channel.queue_frame(kind, frame, reply);
+        channel.queue_frame(kind, flow_key, frame, reply);
         channel.clone()
     }
 }
@@ -242,7 +243,7 @@ impl Shared {
 }
 
 impl Channel {
-    fn queue_frame(&self, kind: Kind, frame: Frame, reply: Option<ReplySender>) {
+    fn queue_frame(&self, kind: Kind, flow_key: u64, frame: Frame, reply: Option<ReplySender>) {
         let mut state = self.state.lock();
         let was_busy = state.is_busy();
         let id = match reply {
@@ -257,7 +258,7 @@ impl Channel {
                 0
             }
         };
-        self.outbox.push_packet(Packet { kind, id, frame }, 0);
+        self.outbox.push_packet(Packet { kind, id, frame }, flow_key, 0);
         drop(state);
         if !was_busy {
             self.became_busy.notify_one();
@@ -343,7 +344,7 @@ impl Channel {
             let mut state = self.state.lock();
             if !state.polls.is_empty() {
                 drop(state);
-                self.queue_frame(Kind::Ping, Frame::default(), None);
+                self.queue_frame(Kind::Ping, 0, Frame::default(), None);
                 self.outbox.start_writing();
             } else if !has_polls && state.is_unused() {
                 // The next connection counts its messages from zero.

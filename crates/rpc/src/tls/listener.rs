@@ -10,7 +10,9 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use rustls::ServerConfig;
+use stripefs_flow::{Credit, CreditPool, Flow, MAX_SMALL_BYTES, Window};
 use stripefs_protocol::Frame;
+use stripefs_runtime::Runtime;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
@@ -39,6 +41,8 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(350);
 const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(90);
 /// A connection is not read while its unanswered calls and unsent replies hold more bytes than this.
 const MAX_HELD_SIZE: usize = 256 << 20;
+/// The file data of all unanswered calls. Further calls stay in their sockets, so the number of clients does not matter.
+const MAX_RECEIVED_BYTES: u64 = 1 << 30;
 /// Added to the size of each call, which limits a connection to 8,192 unanswered calls.
 const CALL_OVERHEAD: usize = 32 << 10;
 
@@ -48,6 +52,7 @@ pub struct Listener {
     address: SocketAddr,
     config: Arc<ServerConfig>,
     pub(super) handshakes: Arc<HandshakeQueue>,
+    pub(super) max_received_bytes: u64,
 }
 
 impl Listener {
@@ -67,6 +72,7 @@ impl Listener {
             socket,
             config: credential.server_config.clone(),
             handshakes: Arc::default(),
+max_received_bytes: MAX_RECEIVED_BYTES,
         })
     }
 
@@ -81,8 +87,9 @@ impl Listener {
 
     /// Like [`Self::serve`], but only the connections of servers run on the current runtime.
     pub async fn serve_with_client_runtime(self, service: Arc<dyn Service>, client_runtime: Handle) {
-        let Self { socket, address, config, handshakes } = self;
-        let shared = Arc::new(Shared { config, handshakes, service, client_runtime });
+        let Self { socket, address, config, handshakes, max_received_bytes } = self;
+        let memory = CreditPool::new(Runtime::from_tokio(Handle::current()), Window::with_fixed_size(max_received_bytes));
+        let shared = Arc::new(Shared { config, handshakes, memory, service, client_runtime });
         let mut connections = JoinSet::new();
         loop {
             for _ in 0..ACCEPT_BATCH_SIZE {
@@ -117,6 +124,7 @@ impl Listener {
 struct Shared {
     config: Arc<ServerConfig>,
     handshakes: Arc<HandshakeQueue>,
+    memory: Arc<CreditPool>,
     service: Arc<dyn Service>,
     client_runtime: Handle,
 }
@@ -164,7 +172,7 @@ async fn serve_connection(shared: &Shared, stream: TcpStream, address: SocketAdd
         () = sleep_in_ticks(HANDSHAKE_TIMEOUT) => return Err(io::ErrorKind::TimedOut.into()),
     };
     let connection = Arc::new(Connection::default());
-    let mut receive = pin!(connection.receive_requests(reader, &peer, shared.service.clone()));
+    let mut receive = pin!(connection.receive_requests(reader, &peer, shared));
     tokio::select! {
         result = poll_fn(|context| batch_sends(|| receive.as_mut().poll(context))) => result,
         result = connection.outbox.run_writer(writer) => result,
@@ -200,12 +208,18 @@ impl Connection {
         self: &Arc<Self>,
         mut reader: impl AsyncRead + Unpin,
         peer: &Peer,
-        service: Arc<dyn Service>,
+        Shared { service, memory, .. }: &Shared,
     ) -> io::Result<Infallible> {
         loop {
             self.outbox.backlog.wait_until_within(MAX_HELD_SIZE).await;
-            let Packet { kind, id, frame } =
-                wire::read_packet(&mut reader, wire::get_request_limit(peer.role)).await?;
+            let prefix = wire::read_prefix(&mut reader, wire::get_request_limit(peer.role)).await?;
+            // The calls that hold the memory wait for messages, so those must not wait for it.
+            let credit = if prefix.kind == Kind::Call && prefix.attached_size as u64 > MAX_SMALL_BYTES {
+                Some(self.reserve_memory(memory, peer, prefix.attached_size).await)
+            } else {
+                None
+            };
+            let Packet { kind, id, frame } = prefix.read_frame(&mut reader).await?;
             self.packet_count.fetch_add(1, Ordering::Relaxed);
             let has_data = !frame.attachments.is_empty();
             match kind {
@@ -215,7 +229,7 @@ impl Connection {
                     let poll_size = if kind == Kind::Poll { size } else { 0 };
                     self.poll_size.fetch_add(poll_size, Ordering::Relaxed);
                     let call =
-                        PendingCall { connection: Arc::downgrade(self), id, size, poll_size, reply: None };
+                        PendingCall { connection: Arc::downgrade(self), id, size, poll_size, reply: None, _credit: credit };
                     service.clone().handle_call(peer, frame, Responder::new(|reply| call.send_reply(reply)));
                 }
                 Kind::Ping => drop(self.message_count.fetch_add(1, Ordering::Relaxed)),
@@ -227,6 +241,14 @@ impl Connection {
             }
             finish_packet(has_data);
         }
+    }
+
+    async fn reserve_memory(&self, memory: &Arc<CreditPool>, peer: &Peer, size: usize) -> Credit {
+        // A backlog makes the connection send keepalives.
+        self.outbox.backlog.add_size(size);
+        let credit = memory.acquire_credit(Flow::for_client(peer.get_host_key(), 0), size as u64).await;
+        self.outbox.backlog.remove_size(size);
+        credit
     }
 
     /// Shows that this process runs while the peer waits for a reply or sends data.
@@ -279,7 +301,8 @@ impl Connection {
     fn queue_packet(&self, packet: Packet, call_size: usize) {
         let size = packet.frame.get_size();
         self.outbox.backlog.add_size(size);
-        self.outbox.push_packet(packet, size + call_size);
+        // Replies need no order, so the small ones have a flow of their own.
+        self.outbox.push_packet(packet, (size as u64 > MAX_SMALL_BYTES).into(), size + call_size);
         self.outbox.start_writing();
     }
 }
@@ -291,6 +314,7 @@ struct PendingCall {
     size: usize,
     poll_size: usize,
     reply: Option<Frame>,
+    _credit: Option<Credit>,
 }
 
 impl PendingCall {

@@ -7,11 +7,12 @@ use std::convert::Infallible;
 use std::io;
 use std::mem;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use stripefs_flow::{Class, FairQueue, Flow};
 use tokio::io::AsyncWrite;
 use tokio::sync::Notify;
 
@@ -20,15 +21,25 @@ use super::wire::{self, Kind, Packet};
 
 /// A caller writes less than this itself. `journal/write-path.md` compares other values.
 pub(super) const MAX_DIRECT_SIZE: usize = 128 << 10;
+/// A packet that arrives during a write waits for this much, and then competes with the rest.
+const MAX_BATCH_SIZE: usize = 256 << 10;
 
 type Writer = Box<dyn AsyncWrite + Send + Unpin>;
 
-#[derive(Default)]
-struct Queue {
-    packets: Vec<Packet>,
-    size: usize,
-    /// What writing `packets` releases from the [`Backlog`].
-    held_size: usize,
+/// Each packet, with what writing it releases from the [`Backlog`].
+type Queue = FairQueue<(Packet, usize), { MAX_BATCH_SIZE as u64 }>;
+
+/// Returns the next packets up to `max_size` or just beyond it, and their held size.
+fn take_batch(queue: &mut Queue, max_size: usize) -> (Vec<Packet>, usize) {
+    let (mut packets, mut size, mut total_held_size) = (Vec::new(), 0, 0);
+    while size < max_size
+        && let Some((packet, held_size)) = queue.pop_item()
+    {
+        size += packet.frame.get_size();
+        total_held_size += held_size;
+        packets.push(packet);
+    }
+    (packets, total_held_size)
 }
 
 #[derive(Default)]
@@ -53,6 +64,11 @@ impl Backlog {
         self.size.fetch_add(size, Ordering::Relaxed);
     }
 
+    pub fn remove_size(&self, size: usize) {
+        self.size.fetch_sub(size, Ordering::Relaxed);
+        self.released.notify_one();
+    }
+
     pub fn get_size(&self) -> usize {
         self.size.load(Ordering::Relaxed)
     }
@@ -68,6 +84,7 @@ impl Backlog {
 pub(super) struct Outbox {
     pub backlog: Arc<Backlog>,
     queue: Mutex<Queue>,
+    ends_with_keepalive: AtomicBool,
     /// Only the owner of the writer takes packets from `queue`, which keeps their order. Whoever unlocks
     /// this checks `queue` afterwards, for the callers that found it locked.
     writer: Mutex<WriterSlot>,
@@ -85,11 +102,11 @@ impl Drop for WriterGuard<'_> {
 
 impl Outbox {
     /// [`Self::start_writing`] must follow. `held_size` leaves the backlog once `packet` is written.
-    pub fn push_packet(&self, packet: Packet, held_size: usize) {
-        let mut queue = self.queue.lock();
-        queue.size += packet.frame.get_size();
-        queue.held_size += held_size;
-        queue.packets.push(packet);
+    /// The packets of one `flow_key` keep their order.
+    pub fn push_packet(&self, packet: Packet, flow_key: u64, held_size: usize) {
+        let (size, mut queue) = (packet.frame.get_size() as u64, self.queue.lock());
+        self.ends_with_keepalive.store(packet.kind == Kind::Keepalive, Ordering::Relaxed);
+        queue.push_item(Flow::new(Class::Application, flow_key), size, (packet, held_size));
     }
 
     /// Keeps later packets for the next connection. [`Self::run_writer`] must not be polled afterwards.
@@ -102,19 +119,18 @@ impl Outbox {
     }
 
     pub fn has_queued_keepalive(&self) -> bool {
-        self.queue.lock().packets.last().is_some_and(|packet| packet.kind == Kind::Keepalive)
+        self.has_packets() && self.ends_with_keepalive.load(Ordering::Relaxed)
     }
 
     fn has_packets(&self) -> bool {
-        !self.queue.lock().packets.is_empty()
+        !self.queue.lock().is_empty()
     }
 
-    fn write_queue(&self, mut writer: Writer, queue: Queue) -> BoxFuture<'static, io::Result<Writer>> {
+    fn write_batch(&self, mut writer: Writer, (packets, held_size): (Vec<Packet>, usize)) -> BoxFuture<'static, io::Result<Writer>> {
         let backlog = self.backlog.clone();
         Box::pin(async move {
-            wire::write_packets(&mut writer, queue.packets).await?;
-            backlog.size.fetch_sub(queue.held_size, Ordering::Relaxed);
-            backlog.released.notify_one();
+            wire::write_packets(&mut writer, packets).await?;
+            backlog.remove_size(held_size);
             Ok(writer)
         })
     }
@@ -130,10 +146,10 @@ impl Outbox {
     pub fn write_directly(&self, max_size: usize) {
         let Some(mut slot) = self.writer.try_lock() else { return };
         let mut queue = self.queue.lock();
-        let is_small = queue.size < max_size && !queue.packets.is_empty();
+        let is_small = queue.get_size() < max_size as u64 && !queue.is_empty();
         match mem::take(&mut *slot) {
             WriterSlot::Idle(writer) if is_small => {
-                let mut write = self.write_queue(writer, mem::take(&mut *queue));
+                let mut write = self.write_batch(writer, take_batch(&mut queue, max_size));
                 drop(queue);
                 *slot = match (&mut write).now_or_never() {
                     Some(Ok(writer)) => WriterSlot::Idle(writer),
@@ -162,8 +178,8 @@ impl Outbox {
         let mut writer: Writer = Box::new(writer);
         loop {
             while self.has_packets() {
-                let queue = mem::take(&mut *self.queue.lock());
-                writer = self.write_queue(writer, queue).await?;
+                let batch = take_batch(&mut self.queue.lock(), MAX_BATCH_SIZE);
+                writer = self.write_batch(writer, batch).await?;
             }
             *self.writer.lock() = WriterSlot::Idle(writer);
             if !self.has_packets() {

@@ -1,6 +1,7 @@
 //! A TCP stream that records its progress.
 
 use std::io;
+use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -13,6 +14,8 @@ use tokio::sync::Notify;
 
 use super::record::{RecordReader, RecordWriter};
 use super::usage::{ConnectionGuard, Counter};
+
+const MAX_UNSENT_BYTES: libc::c_int = 512 << 10;
 
 /// A flag that the socket sets and a timer clears.
 #[derive(Default)]
@@ -56,8 +59,19 @@ pub(super) struct Socket<Half> {
 pub(super) type SocketPair = (Socket<OwnedReadHalf>, Socket<OwnedWriteHalf>);
 pub(super) type TlsStream = (RecordReader<Socket<OwnedReadHalf>>, RecordWriter<Socket<OwnedWriteHalf>>);
 
+/// Keeps a backlog in the outbox, where a small packet can pass it, instead of in the socket.
+fn limit_unsent_bytes(stream: &TcpStream) -> io::Result<()> {
+    let (value, length) = (std::ptr::from_ref(&MAX_UNSENT_BYTES).cast(), size_of::<libc::c_int>() as libc::socklen_t);
+    // SAFETY: the option reads one `c_int`.
+    match unsafe { libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, value, length) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
 pub(super) fn split_socket(stream: TcpStream, progress: Arc<Progress>) -> io::Result<SocketPair> {
     stream.set_nodelay(true)?;
+    limit_unsent_bytes(&stream)?;
     let (reader, writer) = stream.into_split();
     Ok((
         Socket { half: reader, progress: progress.clone(), _connection: Some(ConnectionGuard::new()) },

@@ -110,6 +110,23 @@ pub(super) async fn read_packet(
     stream: &mut (impl AsyncRead + Unpin),
     size_limit: usize,
 ) -> io::Result<Packet> {
+    read_prefix(stream, size_limit).await?.read_frame(stream).await
+}
+
+/// What precedes a packet's frame.
+pub(super) struct Prefix {
+    pub kind: Kind,
+    id: u64,
+    header_size: usize,
+    size_table: Bytes,
+    pub attached_size: usize,
+}
+
+fn list_sizes(size_table: &[u8]) -> impl ExactSizeIterator<Item = usize> {
+    size_table.chunks_exact(size_of::<u32>()).map(|mut size| size.get_u32() as usize)
+}
+
+pub(super) async fn read_prefix(stream: &mut (impl AsyncRead + Unpin), size_limit: usize) -> io::Result<Prefix> {
     let mut prefix = [0; PREFIX_SIZE];
     stream.read_exact(&mut prefix).await?;
     let mut prefix = &prefix[..];
@@ -122,16 +139,21 @@ pub(super) async fn read_packet(
     check_limit("attachment count", attachment_count, MAX_ATTACHMENT_COUNT)?;
 
     let size_table = read_bytes(stream, attachment_count * size_of::<u32>()).await?;
-    let sizes = size_table.chunks_exact(size_of::<u32>()).map(|mut size| size.get_u32() as usize);
-    check_limit("frame size", header_size + sizes.clone().sum::<usize>(), size_limit)?;
+    let attached_size = list_sizes(&size_table).sum();
+    check_limit("frame size", header_size + attached_size, size_limit)?;
+    Ok(Prefix { kind, id, header_size, size_table, attached_size })
+}
 
-    let header = read_bytes(stream, header_size).await?;
-    let mut attachments = Vec::with_capacity(attachment_count);
-    for size in sizes {
-        attachments.push(read_bytes(stream, size).await?);
+impl Prefix {
+    pub async fn read_frame(self, stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Packet> {
+        let (header, sizes) = (read_bytes(stream, self.header_size).await?, list_sizes(&self.size_table));
+        let mut attachments = Vec::with_capacity(sizes.len());
+        for size in sizes {
+            attachments.push(read_bytes(stream, size).await?);
+        }
+        Counter::ReceivedMessages.add_count(1);
+        Ok(Packet { kind: self.kind, id: self.id, frame: Frame { header, attachments } })
     }
-    Counter::ReceivedMessages.add_count(1);
-    Ok(Packet { kind, id, frame: Frame { header, attachments } })
 }
 
 /// Returns a buffer of exactly `size` bytes, so that a small payload never keeps a large one allocated.

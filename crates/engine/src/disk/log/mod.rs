@@ -2,7 +2,6 @@
 
 pub(super) mod batch;
 pub(super) mod blob;
-pub(super) mod change_queue;
 mod checksums;
 pub(super) mod pipeline;
 pub(super) mod recovery;

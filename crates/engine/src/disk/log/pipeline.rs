@@ -12,12 +12,12 @@ use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use stripefs_flow::{Class, FairQueue, Flow};
 use stripefs_layout::{ReplicaId, Sequence};
 use stripefs_replication::Record;
 
 use super::batch::{Operation, Operations, write_watermark};
 use super::blob::BlobData;
-use super::change_queue::{ChangeQueue, QueuedOperation};
 use super::writer::{LogWriter, WrittenBatch};
 use crate::disk::Engine;
 use crate::disk::space::compaction::create_completion;
@@ -39,6 +39,13 @@ const MIN_OVERLAPPED_FLUSH_DURATION: Duration = Duration::from_micros(50);
 /// An apply stage that takes longer may be waiting for the disk, which only a write or flush would reveal.
 const MIN_OVERLAPPED_APPLY_DURATION: Duration = Duration::from_millis(5);
 
+pub struct QueuedOperation {
+    pub replica: ReplicaId,
+    pub operation: Operation<BlobData>,
+    pub data_bytes: u64,
+    pub completion: Completion,
+}
+
 struct PendingBatch {
     written: Result<WrittenBatch, StoreError>,
     /// One for each of the last operations. The commits and relocations before them have none.
@@ -47,7 +54,8 @@ struct PendingBatch {
 
 #[derive(Default)]
 struct PipelineState {
-    changes: ChangeQueue,
+    /// Each replica is a flow. The storage server has already admitted the changes by class and client.
+    changes: FairQueue<QueuedOperation, MAX_BATCH_BYTES>,
     /// Separate from `changes`, which can wait for the space that these operations release.
     /// Each group goes into one batch, so it is atomic.
     maintenance: VecDeque<(Operations<BlobData>, Completion)>,
@@ -82,7 +90,7 @@ enum Stage {
 
 impl PipelineState {
     fn is_change_admitted(&self, engine: &Engine) -> bool {
-        self.changes.front().is_some_and(|change| self.is_stopping || engine.admit_change(change.data_bytes))
+        self.changes.peek_item().is_some_and(|change| self.is_stopping || engine.admit_change(change.data_bytes))
     }
 
     fn can_write(&self) -> bool {
@@ -121,7 +129,7 @@ impl PipelineState {
         while batch_bytes < max_bytes
             && operations.len() < MAX_BATCH_OPERATION_COUNT
             && self.is_change_admitted(engine)
-            && let Some(change) = self.changes.pop_front()
+            && let Some(change) = self.changes.pop_item()
         {
             batch_bytes += change.data_bytes;
             operations.push(change);
@@ -152,7 +160,7 @@ impl Pipeline {
             state.queued_bytes += change.data_bytes;
             state.last_change_time = Some(now);
         }
-        state.changes.push_back(change);
+        state.changes.push_item(Flow::new(Class::Application, change.replica.0), change.data_bytes, change);
         let needs_wakeup = state.can_write() && state.claim_wakeup();
         drop(state);
         if needs_wakeup {

@@ -1,0 +1,20 @@
+//! Flow control for disks, links and connections.
+//!
+//! A [`FairQueue`] decides who is next. A [`CreditPool`] puts one in front of a resource, and admits only a [`Window`]
+//! of bytes, so that the resource's own FIFO queue stays short.
+
+mod backoff;
+mod class;
+mod credit_pool;
+mod fair_queue;
+mod send_credits;
+mod token_bucket;
+mod window;
+
+pub use backoff::Backoff;
+pub use class::{Class, Flow, MAX_SMALL_BYTES};
+pub use credit_pool::{Credit, CreditPool, PoolUsage};
+pub use fair_queue::FairQueue;
+pub use send_credits::{SendCredit, SendCredits};
+pub use token_bucket::TokenBucket;
+pub use window::Window;
