@@ -28,18 +28,19 @@ struct Account {
     class_bytes: [u64; Class::COUNT],
 }
 
-impl Account {
-    fn get_share(&self, class: Class, has_applications: bool) -> u64 {
-        if has_applications && class.is_background() {
-            self.window.size * class.get_weight() / (class.get_weight() + Class::Application.get_weight())
-        } else {
-            self.window.size
-        }
+fn compute_share(size: u64, class: Class, has_applications: bool) -> u64 {
+    if has_applications && class.is_background() {
+        size * class.get_weight() / (class.get_weight() + Class::Application.get_weight())
+    } else {
+        size
     }
+}
 
+impl Account {
     /// The last request may exceed the window, so none is too large for it.
     fn can_admit(&self, class: Class, has_applications: bool) -> bool {
-        self.used_bytes < self.window.size && self.class_bytes[class as usize] < self.get_share(class, has_applications)
+        self.used_bytes < self.window.size
+            && self.class_bytes[class as usize] < compute_share(self.window.size, class, has_applications)
     }
 }
 
@@ -78,9 +79,10 @@ impl CreditPool {
         now.0 < self.application_activity_end.load(Ordering::Relaxed)
     }
 
-    /// Returns how many bytes `class` may have in flight.
-    pub fn get_share(&self, class: Class) -> u64 {
-        self.state.lock().account.get_share(class, self.has_applications(self.runtime.get_boot_time()))
+    /// Returns how many bytes `class` may have in flight, if the window is at most `max_bytes`.
+    pub fn get_share(&self, class: Class, max_bytes: u64) -> u64 {
+        let size = self.state.lock().account.window.size.min(max_bytes);
+        compute_share(size, class, self.has_applications(self.runtime.get_boot_time()))
     }
 
     pub fn get_usage(&self) -> PoolUsage {
@@ -118,7 +120,12 @@ impl CreditPool {
     }
 
     /// Runs `start` on this thread if there is credit now, and otherwise on a task.
-    pub fn run_with_credit(self: &Arc<Self>, flow: Flow, size: u64, start: impl FnOnce(Credit) + Send + 'static) {
+    pub fn run_with_credit(
+        self: &Arc<Self>,
+        flow: Flow,
+        size: u64,
+        start: impl FnOnce(Credit) + Send + 'static,
+    ) {
         if let Some(credit) = self.try_acquire_credit(flow.class, size) {
             return start(credit);
         }
@@ -126,7 +133,13 @@ impl CreditPool {
         self.runtime.spawn(async move { start(pool.acquire_credit(flow, size).await) });
     }
 
-    fn create_credit(self: &Arc<Self>, account: &mut Account, class: Class, size: u64, now: BootTime) -> Credit {
+    fn create_credit(
+        self: &Arc<Self>,
+        account: &mut Account,
+        class: Class,
+        size: u64,
+        now: BootTime,
+    ) -> Credit {
         account.used_bytes += size;
         account.class_bytes[class as usize] += size;
         let in_flight_bytes = account.used_bytes;
@@ -240,7 +253,10 @@ mod tests {
             assert!((TARGET_LATENCY / 2..TARGET_LATENCY * 5 / 4).contains(&latency), "{latency:?}");
             sleep(3000 * SERVICE_TIME).await;
             let counts = *device.served_counts.lock().await;
-            assert!(counts[Class::Application as usize] > 1900 && counts[Class::Drain as usize] > 900, "{counts:?}");
+            assert!(
+                counts[Class::Application as usize] > 1900 && counts[Class::Drain as usize] > 900,
+                "{counts:?}"
+            );
         }
     }
 

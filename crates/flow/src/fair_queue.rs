@@ -214,7 +214,12 @@ mod tests {
     #[test]
     fn classes_share_by_weight_then_clients_and_files_equally() {
         let mut queue = FairQueue::default();
-        let flows = [Flow::for_client(1, 1), Flow::for_client(1, 2), Flow::for_client(2, 1), Flow::new(Class::Drain, 1)];
+        let flows = [
+            Flow::for_client(1, 1),
+            Flow::for_client(1, 2),
+            Flow::for_client(2, 1),
+            Flow::new(Class::Drain, 1),
+        ];
         // The time for which a flow was idle earns it nothing.
         push_items(&mut queue, flows[0], 500);
         (0..400).for_each(|_| _ = queue.pop_item());

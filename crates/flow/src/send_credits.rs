@@ -19,8 +19,12 @@ const SERVER_WINDOW: Window =
     Window { size: 8 * MIB, min_size: MIB, max_size: 256 * MIB, target_latency: Duration::from_millis(500) };
 /// Limits a node whose own link is too slow for the smallest windows of all its servers. With twice their latency, it
 /// leaves credit for the others while one server stalls.
-const TOTAL_WINDOW: Window =
-    Window { size: 32 * MIB, min_size: 4 * MIB, max_size: 4096 * MIB, target_latency: Duration::from_secs(1) };
+const TOTAL_WINDOW: Window = Window {
+    size: 32 * MIB,
+    min_size: 4 * MIB,
+    max_size: 4096 * MIB,
+    target_latency: Duration::from_secs(1),
+};
 
 pub struct SendCredits {
     runtime: Runtime,
@@ -60,9 +64,12 @@ impl SendCredits {
     }
 
     pub fn get_usage(&self) -> PoolUsage {
-        self.servers.lock().values().map(|pool| pool.get_usage()).fold(self.total.get_usage(), |sum, usage| PoolUsage {
-            queued_bytes: sum.queued_bytes + usage.queued_bytes,
-            queue_age: sum.queue_age.max(usage.queue_age),
-        })
+        self.servers.lock().values().map(|pool| pool.get_usage()).fold(
+            self.total.get_usage(),
+            |sum, usage| PoolUsage {
+                queued_bytes: sum.queued_bytes + usage.queued_bytes,
+                queue_age: sum.queue_age.max(usage.queue_age),
+            },
+        )
     }
 }

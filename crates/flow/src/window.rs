@@ -22,11 +22,12 @@ impl Window {
     pub fn record_completion(&mut self, size: u64, in_flight_bytes: u64, latency: Duration) {
         let current = self.size as f64;
         let speedup = self.target_latency.div_duration_f64(latency.max(Duration::from_nanos(1)));
-        let estimate = (in_flight_bytes as f64 * speedup).min(MAX_GROWTH_FACTOR * current);
+        let estimate = (in_flight_bytes as f64 * speedup).min(MAX_GROWTH_FACTOR * current.max(size as f64));
         // A fast request of a light load shows only a lower bound of the resource's rate.
         if estimate > current || latency > self.target_latency {
             let weight = size as f64 / self.size.max(in_flight_bytes).max(size) as f64;
-            self.size = ((current + (estimate - current) * weight) as u64).clamp(self.min_size, self.max_size);
+            self.size =
+                ((current + (estimate - current) * weight) as u64).clamp(self.min_size, self.max_size);
         }
     }
 }

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use stripefs_engine::{ReadOutput, StoreError};
+use stripefs_flow::Flow;
 use stripefs_layout::Sequence;
 use stripefs_protocol::history::Data;
 use stripefs_protocol::storage::{ObjectAccess, Read, ReadResponse, StorageError};
@@ -26,6 +27,7 @@ struct Progress {
 
 pub(crate) struct ClientRead {
     access: ObjectAccess,
+    client: u64,
     range: Range<u64>,
     pub is_leased: bool,
     progress: Mutex<Progress>,
@@ -34,15 +36,22 @@ pub(crate) struct ClientRead {
 }
 
 impl ClientRead {
-    pub fn new(Read { access, range, is_leased }: Read) -> Arc<Self> {
-        Arc::new(Self { access, range, is_leased, progress: Mutex::default(), uncommitted: OnceLock::new() })
+    pub fn new(Read { access, range, is_leased }: Read, client: u64) -> Arc<Self> {
+        Arc::new(Self {
+            access,
+            client,
+            range,
+            is_leased,
+            progress: Mutex::default(),
+            uncommitted: OnceLock::new(),
+        })
     }
 
     /// Answers from the store alone if that is in the request's sealed generation, whose data never changes.
     /// The range and the capability must have been checked.
     pub fn start_leased_read(self: &Arc<Self>, target: &Arc<Target>, responder: Responder) {
         let (read, target) = (self.clone(), target.clone());
-        target.reads.clone().submit_read(move || match read.read_store(&target) {
+        self.submit_read(target.clone(), move || match read.read_store(&target) {
             Ok(output)
                 if output.generation == read.access.capability.generation
                     && output.is_complete
@@ -52,7 +61,8 @@ impl ClientRead {
             }
             _ => {
                 let (access, range) = (read.access, read.range.clone());
-                let continuation = Continuation::Read(Self::new(Read { access, range, is_leased: false }));
+                let continuation =
+                    Continuation::Read(Self::new(Read { access, range, is_leased: false }, read.client));
                 // A runtime may have run this closure under the replica's lock.
                 target.node.runtime.clone().spawn(async move {
                     target.submit_request(access, RequestKind::ReadData, Token { responder, continuation });
@@ -64,7 +74,7 @@ impl ClientRead {
     /// The range and the capability must have been checked.
     pub fn start_early_read(self: &Arc<Self>, target: &Arc<Target>) {
         let (read, target) = (self.clone(), target.clone());
-        target.reads.clone().submit_read(move || {
+        self.submit_read(target.clone(), move || {
             let result = read.read_store(&target);
             read.update_progress(&target, |progress| progress.early_result = Some(result));
         });
@@ -102,6 +112,11 @@ impl ClientRead {
         }
     }
 
+    fn submit_read(&self, target: Arc<Target>, read: impl FnOnce() + Send + 'static) {
+        let flow = Flow::for_client(self.client, self.access.capability.file.0);
+        target.submit_data_read(flow, self.range.end - self.range.start, read);
+    }
+
     fn read_store(&self, target: &Target) -> Result<ReadOutput, StoreError> {
         target.measure_read(
             || target.store.read_range(self.access.replica, self.range.clone()),
@@ -117,10 +132,9 @@ impl ClientRead {
         responder: Responder,
     ) {
         let (read, target) = (self.clone(), target.clone());
-        target
-            .reads
-            .clone()
-            .submit_read(move || read.finish_read(&target, read.read_store(&target), fetched, responder));
+        self.submit_read(target.clone(), move || {
+            read.finish_read(&target, read.read_store(&target), fetched, responder)
+        });
     }
 
     /// A generation can commit between the confirmation and the snapshot. The client must not mistake a size

@@ -6,8 +6,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stripefs_engine::{Change, StoreError};
-use stripefs_layout::{BootTime, FileId, ReplicaId};
+use stripefs_engine::StoreError;
+use stripefs_flow::Credit;
+use stripefs_layout::{BootTime, ReplicaId};
 use stripefs_protocol::storage::StorageError;
 use stripefs_replication::{Conditions, Output, Record, Replica, ReplicaOptions, ReplicaState};
 use stripefs_rpc::batch_sends;
@@ -16,7 +17,7 @@ use tokio::sync::oneshot;
 use crate::backing::BackedObject;
 use crate::client_requests::Token;
 use crate::copy::{CatchUpProgress, Subscribers};
-use crate::io_class::RecordLoad;
+use crate::io_class::{QueuedRecord, RecordLoad, RecordQueue};
 use crate::page_leases::Subscriptions;
 use crate::target::{Slot, SlotState, Target};
 
@@ -35,6 +36,9 @@ pub(crate) struct Driver {
     /// The file data that has become durable since the replica was loaded.
     pub written_bytes: u64,
     pub target: Arc<Target>,
+    pub records: RecordQueue,
+    /// For the import that the current action submits.
+    pub import_credit: Option<Credit>,
     slot: Weak<Mutex<SlotState>>,
     submitted_count: u64,
     durable_count: u64,
@@ -67,6 +71,8 @@ impl Driver {
             backing: None,
             written_bytes: 0,
             target,
+            records: RecordQueue::default(),
+            import_credit: None,
             slot: Arc::downgrade(slot),
             submitted_count: 0,
             durable_count: 0,
@@ -74,10 +80,6 @@ impl Driver {
             is_ticking: false,
             last_use: BootTime::default(),
         }
-    }
-
-    pub fn get_file(&self) -> FileId {
-        self.replica.get_state().identity.file
     }
 
     /// Runs `action`, and then everything that it has made the state machine ask for.
@@ -170,7 +172,13 @@ impl Driver {
             }
             batch_sends(|| finish_record(&slot, load, result))
         };
-        self.target.store.submit_change(self.id, Change::Apply(record), Box::new(completion));
+        let record = QueuedRecord {
+            number: self.submitted_count,
+            record,
+            size: load.size,
+            completion: Box::new(completion),
+        };
+        self.records.submit_record(&self.target, self.id, record, self.import_credit.take());
     }
 }
 
@@ -181,8 +189,7 @@ fn finish_record(slot: &Weak<Mutex<SlotState>>, load: RecordLoad, result: Result
     match result {
         Ok(()) => driver.run_action(|driver| {
             driver.durable_count += 1;
-            driver.written_bytes +=
-                load.record_completion(&driver.target, driver.get_file(), driver.conditions.now);
+            driver.written_bytes += load.record_completion(&driver.target, driver.conditions.now);
             driver.replica.handle_durable(driver.conditions);
             driver.wake_flush_waiters();
         }),

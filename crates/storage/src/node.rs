@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use stripefs_coding::ShardClient;
+use stripefs_flow::{CreditPool, Flow};
 use stripefs_layout::{BootTime, Epoch};
 use stripefs_protocol::Frame;
 use stripefs_protocol::page_lease::{PeerEnvelope, SubscriptionHandover};
@@ -15,7 +16,7 @@ use crate::StorageOptions;
 use crate::archive::ArchiveCache;
 use crate::backing::FetchWindow;
 use crate::controller_link::ProblemQueue;
-use crate::io_class::{Direction, Link, TrafficClass, count_attached_bytes};
+use crate::io_class::{Direction, Link, count_attached_bytes};
 use crate::page_leases::Coordinators;
 use crate::registration::SeenMetadata;
 
@@ -31,6 +32,8 @@ pub(crate) struct Node {
     pub coordinators: Arc<Coordinators>,
     pub problems: ProblemQueue,
     pub archive: ArchiveCache,
+    /// For the reads of uploads, which the primaries serve as a program's.
+    pub upload_credits: Arc<CreditPool>,
     pub tier_window: Arc<FetchWindow>,
 }
 
@@ -47,12 +50,13 @@ impl Node {
 
     pub fn send_message(&self, message: PeerMessage, handover: SubscriptionHandover) {
         let lane = if is_ordered(&message) { Lane::Data(message.from.replica.0) } else { Lane::Control };
+        let flow = Flow::for_client(0, message.from.replica.0);
         let (address, frame) = (message.to.address, Frame::encode(&PeerEnvelope { message, handover }));
         if lane == Lane::Control {
             return self.transport.send_frame(address, lane, frame);
         }
         let (transport, size) = (self.transport.clone(), count_attached_bytes(&frame));
         let send = move || transport.send_frame(address, lane, frame);
-        self.link.queue_transfer(Direction::Send, TrafficClass::Application, size, send);
+        self.link.queue_transfer(Direction::Send, flow, size, send);
     }
 }

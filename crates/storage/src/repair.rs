@@ -104,7 +104,7 @@ async fn copy_range(
         let response = fetch_extents(target, fetch).await?;
         is_covered &= versions.compute_difference(&response.covered).is_empty();
         range.start = response.end.max(range.start + 1);
-        import_extents(target, replica, response.extents, VersionSet::default()).await?;
+        import_extents(target, replica, response.extents, VersionSet::default(), None).await?;
     }
     Ok(is_covered)
 }

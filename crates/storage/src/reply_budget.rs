@@ -8,10 +8,11 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use stripefs_flow::{Class, CreditPool, Flow, Window};
 use stripefs_layout::{KIB, MIB};
-use stripefs_rpc::Responder;
+use stripefs_rpc::{Peer, Responder};
 use stripefs_runtime::Runtime;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 
 const BUDGET_BYTES: u64 = 1024 * MIB;
 /// The transport counts this much for every call, and limits each connection.
@@ -19,7 +20,7 @@ const MAX_UNCOUNTED_BYTES: u64 = 32 * KIB;
 
 struct CountedData {
     data: Bytes,
-    _permit: OwnedSemaphorePermit,
+    _permit: Box<dyn Send>,
 }
 
 impl AsRef<[u8]> for CountedData {
@@ -30,16 +31,16 @@ impl AsRef<[u8]> for CountedData {
 
 pub(crate) struct ReplyBudget {
     runtime: Runtime,
-    bytes: Arc<Semaphore>,
+    bytes: Arc<CreditPool>,
     /// One permit for each connection that has a read waiting or beyond the budget.
     reserves: Mutex<FxHashMap<SocketAddr, Weak<Semaphore>>>,
 }
 
 /// Keeps `permit` until the transport drops the reply's data.
-fn attach_permit(responder: Responder, permit: OwnedSemaphorePermit) -> Responder {
+fn attach_permit(responder: Responder, permit: impl Send + Sync + 'static) -> Responder {
     Responder::new(move |mut reply| {
         if let Some(data) = reply.attachments.last_mut() {
-            *data = Bytes::from_owner(CountedData { data: std::mem::take(data), _permit: permit });
+            *data = Bytes::from_owner(CountedData { data: std::mem::take(data), _permit: Box::new(permit) });
         }
         responder.respond_with_frame(reply)
     })
@@ -47,13 +48,17 @@ fn attach_permit(responder: Responder, permit: OwnedSemaphorePermit) -> Responde
 
 impl ReplyBudget {
     pub fn new(runtime: Runtime) -> Self {
-        Self { runtime, bytes: Arc::new(Semaphore::new(BUDGET_BYTES as usize)), reserves: Mutex::default() }
+        Self {
+            bytes: CreditPool::new(runtime.clone(), Window::with_fixed_size(BUDGET_BYTES)),
+            runtime,
+            reserves: Mutex::default(),
+        }
     }
 
     /// Calls `start_read` once a reply of `size` bytes to `peer` may be created.
     pub fn admit_read(
         &self,
-        peer: SocketAddr,
+        peer: &Peer,
         size: u64,
         responder: Responder,
         start_read: impl FnOnce(Responder) + Send + 'static,
@@ -61,20 +66,17 @@ impl ReplyBudget {
         if size <= MAX_UNCOUNTED_BYTES {
             return start_read(responder);
         }
-        let size = size.min(BUDGET_BYTES) as u32;
-        if let Ok(permit) = self.bytes.clone().try_acquire_many_owned(size) {
-            return start_read(attach_permit(responder, permit));
+        if let Some(credit) = self.bytes.try_acquire_credit(Class::Application, size) {
+            return start_read(attach_permit(responder, credit));
         }
-        let (bytes, reserve) = (self.bytes.clone(), self.get_reserve(peer));
+        let (bytes, reserve) = (self.bytes.clone(), self.get_reserve(peer.address));
+        let flow = Flow::for_client(peer.get_host_key(), 0);
         self.runtime.spawn(async move {
-            let permit = tokio::select! {
+            start_read(tokio::select! {
                 biased;
-                permit = reserve.acquire_owned() => permit,
-                permit = bytes.acquire_many_owned(size) => permit,
-            };
-            if let Ok(permit) = permit {
-                start_read(attach_permit(responder, permit));
-            }
+                permit = reserve.acquire_owned() => attach_permit(responder, permit),
+                credit = bytes.acquire_credit(flow, size) => attach_permit(responder, credit),
+            })
         });
     }
 
@@ -106,7 +108,8 @@ mod tests {
                 let replies = unsent_replies[index].clone();
                 let responder = Responder::new(move |reply| replies.lock().push(reply));
                 let reply = Frame { attachments: vec![Bytes::from_static(b"data")], ..Frame::default() };
-                let peer = ([127, 0, 0, 1], index as u16).into();
+                let address = ([127, 0, 0, 1], index as u16).into();
+                let peer = &Peer { role: stripefs_rpc::Role::Client, name: "test".into(), address };
                 budget.admit_read(peer, BUDGET_BYTES / 4, responder, |next| next.respond_with_frame(reply));
             }
         };

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stripefs_engine::StoreError;
+use stripefs_flow::{Class, Flow, TokenBucket};
 use stripefs_layout::{MIB, ReplicaId, Sequence};
 use stripefs_protocol::VersionSet;
 use stripefs_protocol::metadata::Problem;
-use stripefs_protocol::storage::{CopyPriority, StorageError};
+use stripefs_protocol::storage::StorageError;
 
 use crate::copy::count_data_bytes;
 use crate::damage::{run_file_checks, run_repairs};
-use crate::io_class::IoClass;
 use crate::repair::repair_range;
 use crate::shards::report_corrupt_fragment;
 use crate::target::Target;
@@ -67,13 +67,16 @@ async fn check_tail(target: &Arc<Target>, replica: ReplicaId) {
 /// Verifies and repairs `range` and the tail. What stays damaged is added to the target's damage list.
 pub(crate) async fn scrub_range(target: &Arc<Target>, replica: ReplicaId, mut range: Range<u64>, pace: Pace) {
     check_tail(target, replica).await;
-    let class = if pace == Pace::Scrub { IoClass::Scrub } else { IoClass::Copy(CopyPriority::Repair) };
+    let class = if pace == Pace::Scrub { Class::Scrub } else { Class::Repair };
+    let (runtime, mut bucket) = (&target.node.runtime, TokenBucket::default());
     while !range.is_empty() {
-        let grant = target.scheduler.admit_chunk(class, MIB).await;
-        let (max_bytes, remaining) = (grant.get_size(), range.clone());
+        let (max_bytes, remaining) = (target.get_chunk_bytes(class).min(MIB), range.clone());
+        let credit = target.read_credits.acquire_credit(Flow::new(class, 0), max_bytes).await;
+        let start_time = runtime.get_boot_time();
         let result = target.read_store(move |store| {
             let versions = VersionSet::from_prefix(Sequence(u64::MAX));
             let (extents, end) = store.read_extents(replica, &versions, remaining, max_bytes)?;
+            credit.complete_request();
             Ok((count_data_bytes(&extents), end))
         });
         let (size, end) = match result.await {
@@ -100,11 +103,15 @@ pub(crate) async fn scrub_range(target: &Arc<Target>, replica: ReplicaId, mut ra
             }
             Err(_) => return target.corrupt_fragments.forget_offsets(replica, 0..u64::MAX),
         };
-        grant.record_usage(size);
         range.start = end.max(range.start + 1);
         if pace == Pace::Scrub {
-            let seconds = size.max(MIN_READ_COST_BYTES) as f64 / target.node.options.scrub_rate.max(1) as f64;
-            target.node.runtime.sleep(Duration::from_secs_f64(seconds)).await;
+            bucket.charge_bytes(
+                size.max(MIN_READ_COST_BYTES),
+                target.node.options.scrub_rate,
+                start_time,
+                Duration::ZERO,
+            );
+            runtime.sleep(bucket.get_ready_time() - runtime.get_boot_time()).await;
         }
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use stripefs_coding::ShardClient;
 use stripefs_engine::Store;
+use stripefs_flow::{CreditPool, Flow, PoolUsage};
 use stripefs_layout::{MAX_FILE_SIZE, MAX_STRIPE_SIZE, ServerId, TargetId};
 use stripefs_protocol::archive::UploadChunk;
 use stripefs_protocol::backing::{FillObject, MapReplica};
@@ -14,8 +15,8 @@ use stripefs_protocol::page_lease::{CoordinatorId, Footprint, PeerEnvelope, Subs
 use stripefs_protocol::peer::{MemberMessage, PeerBody, PeerMessage, PrimaryMessage, Refusal};
 use stripefs_protocol::storage::{
     CatchUp, CompareReplicas, Configure, DeleteReplicas, Fetch, FindAbsentReplicas, FindDamagedReplicas,
-    FindOutdatedReplicas, Forward, ListReplicas, MeasureLoad, Mutate, ObjectAccess, ReadClock, StorageError,
-    StorageRequest,
+    FindOutdatedReplicas, Forward, ListReplicas, MeasureLoad, Mutate, ObjectAccess, Read, ReadClock,
+    StorageError, StorageRequest,
 };
 use stripefs_protocol::{AccessMode, Call, Capability, CapabilityKey, Frame};
 
@@ -33,7 +34,7 @@ use crate::compare::compare_replicas;
 use crate::controller_link::{ProblemQueue, send_heartbeats};
 use crate::copy::{run_catch_up, serve_fetch, store_forwarded};
 use crate::damage::find_damaged_replicas;
-use crate::io_class::{Direction, Link, TrafficClass, count_attached_bytes, measure_load};
+use crate::io_class::{Direction, Link, count_attached_bytes, measure_load};
 use crate::node::{Node, is_ordered};
 use crate::page_leases::Coordinators;
 use crate::registration::{find_outdated_replicas, maintain_label, register_server, store_evidence};
@@ -42,6 +43,7 @@ use crate::scrub::run_scrub;
 use crate::target::Target;
 use crate::{StorageOptions, archive, shards};
 
+const MAX_UPLOAD_READ_BYTES: u64 = 128 << 20;
 const REPLICAS_PER_PAGE: usize = 4096;
 
 #[derive(Debug, thiserror::Error)]
@@ -71,13 +73,18 @@ impl StorageServer {
         tracing::info!(server = %registration.server, epoch = %registration.epoch, "registered");
         let problems = ProblemQueue::default();
         let coordinator = CoordinatorId { address: options.address, registration: registration.epoch };
+        let link = Link::start(&runtime, options.bandwidth_limit);
         let node = Arc::new(Node {
             start_time,
             coordinators: Coordinators::new(runtime.clone(), coordinator, &options),
             runtime: runtime.clone(),
             shard_client: ShardClient::new(runtime.clone(), transport.clone()),
             transport,
-            link: Link::start(&runtime, options.bandwidth_limit),
+            upload_credits: CreditPool::new(
+                runtime.clone(),
+                link.create_prefetch_window(MAX_UPLOAD_READ_BYTES),
+            ),
+            link,
             options,
             registration: registration.epoch,
             seen_metadata,
@@ -128,6 +135,13 @@ impl StorageServer {
         let mut sum = Traffic::default();
         self.targets.iter().for_each(|target| target.traffic.add_to(&mut sum));
         sum
+    }
+
+    /// Returns each target's ID, and its queues of writes and of reads.
+    pub fn list_queues(&self) -> impl Iterator<Item = (TargetId, [PoolUsage; 2])> {
+        self.targets
+            .iter()
+            .map(|target| (target.id, [target.write_credits.get_usage(), target.read_credits.get_usage()]))
     }
 
     /// Returns each target's ID and disk.
@@ -224,8 +238,8 @@ impl Service for StorageServer {
             }
         };
         let responder = match request {
-            StorageRequest::Mutate(_) | StorageRequest::Read(_) => {
-                self.node.link.limit_responder(size, responder)
+            StorageRequest::Mutate(Mutate { access, .. }) | StorageRequest::Read(Read { access, .. }) => {
+                self.node.link.limit_responder(Flow::for_client(0, access.replica.0), size, responder)
             }
             _ => responder,
         };
@@ -261,9 +275,10 @@ impl Service for StorageServer {
             StorageRequest::Read(read) => {
                 let kind = check_range(&read.range, MAX_STRIPE_SIZE).map(|()| RequestKind::ReadData);
                 let size = if kind.is_ok() { read.range.end - read.range.start } else { 0 };
-                let server = self.clone();
-                self.reply_budget.admit_read(peer.address, size, responder, move |responder| {
-                    let (access, continuation) = (read.access, Continuation::Read(ClientRead::new(read)));
+                let (server, client) = (self.clone(), peer.get_host_key());
+                self.reply_budget.admit_read(peer, size, responder, move |responder| {
+                    let (access, continuation) =
+                        (read.access, Continuation::Read(ClientRead::new(read, client)));
                     server.submit_client_request(access, kind, continuation, responder)
                 });
             }
@@ -304,7 +319,7 @@ impl Service for StorageServer {
             StorageRequest::PutFragment(call) => {
                 let check = shards::check_put(&self.capability_key, peer, &call);
                 match check.and_then(|()| self.find_target(call.location.target)) {
-                    Ok(target) => shards::put_fragment(target, call, responder),
+                    Ok(target) => shards::put_fragment(target, peer, call, responder),
                     Err(error) => respond_with_error(responder, error),
                 }
             }
@@ -440,9 +455,9 @@ impl Service for StorageServer {
             return tracing::warn!(peer = %peer.address, "dropped a replication message that is malformed, corrupt or not from a server");
         };
         if is_ordered(&message) {
-            let server = self.clone();
+            let (server, flow) = (self.clone(), Flow::for_client(0, message.to.replica.0));
             let deliver = move || server.deliver_message(message, handover);
-            self.node.link.queue_transfer(Direction::Receive, TrafficClass::Application, size, deliver);
+            self.node.link.queue_transfer(Direction::Receive, flow, size, deliver);
         } else {
             self.deliver_message(message, handover);
         }

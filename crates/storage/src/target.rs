@@ -8,6 +8,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 use stripefs_engine::{Change, ShardChange, Store, StoreError};
+use stripefs_flow::CreditPool;
 use stripefs_layout::{BootTime, Epoch, ReplicaId, TargetId};
 use stripefs_protocol::coding::ShardIdentity;
 use stripefs_protocol::metadata::{DiskHealth, TargetRegistration};
@@ -19,7 +20,7 @@ use tokio::sync::oneshot;
 use crate::damage::DamageList;
 use crate::disk_meter::{DiskMeter, READ_DELAY_THRESHOLD, WRITE_DELAY_THRESHOLD};
 use crate::driver::Driver;
-use crate::io_class::IoScheduler;
+use crate::io_class::{READ_WINDOW, WRITE_WINDOW};
 use crate::node::Node;
 use crate::read_queue::ReadQueue;
 use crate::shards::{CorruptFragments, SyncTable};
@@ -65,7 +66,8 @@ pub(crate) struct Target {
     pub store: Arc<dyn Store>,
     pub reads: Arc<ReadQueue>,
     pub node: Arc<Node>,
-    pub scheduler: Arc<IoScheduler>,
+    pub write_credits: Arc<CreditPool>,
+    pub read_credits: Arc<CreditPool>,
     /// The file data that has become durable since the server started.
     pub written_bytes: AtomicU64,
     /// The file data that is not durable yet.
@@ -89,15 +91,15 @@ impl Target {
     pub fn new(node: Arc<Node>, registration: TargetRegistration, store: Arc<dyn Store>) -> Self {
         let table = ReplicaTable { lowest_creation_epoch: node.registration, ..ReplicaTable::default() };
         let TargetRegistration { target: id, rollback_epoch } = registration;
-        let scheduler = IoScheduler::new(node.runtime.clone(), node.options.bandwidth_limit);
         Self {
             id,
             label_lock: Default::default(),
             rollback_epoch,
             store,
             reads: ReadQueue::new(node.runtime.clone()),
+            write_credits: CreditPool::new(node.runtime.clone(), WRITE_WINDOW),
+            read_credits: CreditPool::new(node.runtime.clone(), READ_WINDOW),
             node,
-            scheduler,
             written_bytes: AtomicU64::new(0),
             queued_bytes: AtomicU64::new(0),
             traffic: TrafficCounters::default(),
@@ -185,7 +187,7 @@ impl Target {
         let size = result.as_ref().map_or(0, get_size);
         let latency = self.node.runtime.get_boot_time() - start_time;
         self.read_meter.finish_request(number, size, start_time + latency);
-        self.scheduler.record_request(size, latency);
+        self.record_application_use(start_time + latency);
         self.traffic.reads.record_request(size, latency);
         result
     }
@@ -321,7 +323,10 @@ impl Target {
                     .into_iter()
                     .for_each(|(_, action)| action(Err(StorageError::MissingReplica(replica))));
             }
-            SlotState::Loaded(mut driver) => driver.run_action(|driver| driver.replica.step_down()),
+            SlotState::Loaded(mut driver) => {
+                driver.run_action(|driver| driver.replica.step_down());
+                driver.records.release_all(self, replica);
+            }
             SlotState::Removed => return,
         }
         self.table.write().slots.remove(&replica);
@@ -381,7 +386,6 @@ impl Target {
         let mut last_sweep = runtime.get_boot_time();
         loop {
             runtime.sleep(TICK_INTERVAL).await;
-            self.scheduler.handle_tick(self.node.link.get_application_wait());
             let ticking = std::mem::take(&mut *self.ticking.lock());
             for slot in ticking {
                 if let SlotState::Loaded(driver) = &mut *slot.lock() {

@@ -10,6 +10,7 @@ use stripefs_consensus::{ReplicatedStore, View, decode_value};
 use stripefs_controller::{Controller, LayoutLocks};
 use stripefs_controller_state::command::copies::check_copy_count;
 use stripefs_controller_state::list_revoked_names;
+use stripefs_flow::{CreditPool, Flow, Window};
 use stripefs_layout::{BootTime, DEFAULT_COPY_COUNT, FileId, Generation};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::{Create, MetadataError, NewFile, SetStriping};
@@ -26,6 +27,10 @@ use crate::state::tables::SESSIONS;
 use crate::state::{Change, Command, Reply, check_schema};
 
 const LAZY_CONFIRMATION_MILLISECONDS: u64 = 25;
+/// What a client's change counts as, whatever its size.
+const PROPOSAL_COST: u64 = 1 << 20;
+/// Further changes of clients wait in a fair queue, so that they delay neither a failover nor a less busy client.
+const MAX_CLIENT_PROPOSAL_COUNT: u64 = 2048;
 
 pub(super) struct Leader {
     pub runtime: Runtime,
@@ -38,6 +43,7 @@ pub(super) struct Leader {
     pub deadlines: Deadlines,
     pub removed_files: Mutex<RemovedFiles>,
     point_reads: PointReads,
+    proposal_credits: Arc<CreditPool>,
     pub reports: Mutex<ReportTable>,
     /// The credential names that were revoked when the term began.
     pub initial_revoked_names: BTreeSet<String>,
@@ -100,6 +106,10 @@ impl Leader {
         let leases = Leases::new(term, options, runtime.get_boot_time());
         let (runtime, store) = (runtime.clone(), store.clone());
         Ok(Arc::new(Self {
+            proposal_credits: CreditPool::new(
+                runtime.clone(),
+                Window::with_fixed_size(MAX_CLIENT_PROPOSAL_COUNT * PROPOSAL_COST),
+            ),
             runtime,
             store,
             term,
@@ -163,6 +173,12 @@ impl Leader {
     /// Commits `change` without regard to read leases.
     pub async fn propose_change<T: DeserializeOwned>(&self, change: Change) -> Result<T> {
         let id = change.get_request_id();
+        let _credit = match id {
+            Some(id) => Some(
+                self.proposal_credits.acquire_credit(Flow::for_client(id.client.0, 0), PROPOSAL_COST).await,
+            ),
+            None => None,
+        };
         let command = Command { term: self.term, time: self.runtime.get_wall_time(), change };
         let result = self.propose_before_deadline(id, commit_command(&*self.store, command)).await;
         self.controller.notify_state_changed();

@@ -72,7 +72,7 @@ impl Listener {
             socket,
             config: credential.server_config.clone(),
             handshakes: Arc::default(),
-max_received_bytes: MAX_RECEIVED_BYTES,
+            max_received_bytes: MAX_RECEIVED_BYTES,
         })
     }
 
@@ -88,7 +88,10 @@ max_received_bytes: MAX_RECEIVED_BYTES,
     /// Like [`Self::serve`], but only the connections of servers run on the current runtime.
     pub async fn serve_with_client_runtime(self, service: Arc<dyn Service>, client_runtime: Handle) {
         let Self { socket, address, config, handshakes, max_received_bytes } = self;
-        let memory = CreditPool::new(Runtime::from_tokio(Handle::current()), Window::with_fixed_size(max_received_bytes));
+        let memory = CreditPool::new(
+            Runtime::from_tokio(Handle::current()),
+            Window::with_fixed_size(max_received_bytes),
+        );
         let shared = Arc::new(Shared { config, handshakes, memory, service, client_runtime });
         let mut connections = JoinSet::new();
         loop {
@@ -228,8 +231,14 @@ impl Connection {
                     self.outbox.backlog.add_size(size);
                     let poll_size = if kind == Kind::Poll { size } else { 0 };
                     self.poll_size.fetch_add(poll_size, Ordering::Relaxed);
-                    let call =
-                        PendingCall { connection: Arc::downgrade(self), id, size, poll_size, reply: None, _credit: credit };
+                    let call = PendingCall {
+                        connection: Arc::downgrade(self),
+                        id,
+                        size,
+                        poll_size,
+                        reply: None,
+                        _credit: credit,
+                    };
                     service.clone().handle_call(peer, frame, Responder::new(|reply| call.send_reply(reply)));
                 }
                 Kind::Ping => drop(self.message_count.fetch_add(1, Ordering::Relaxed)),

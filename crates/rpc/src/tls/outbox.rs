@@ -126,7 +126,11 @@ impl Outbox {
         !self.queue.lock().is_empty()
     }
 
-    fn write_batch(&self, mut writer: Writer, (packets, held_size): (Vec<Packet>, usize)) -> BoxFuture<'static, io::Result<Writer>> {
+    fn write_batch(
+        &self,
+        mut writer: Writer,
+        (packets, held_size): (Vec<Packet>, usize),
+    ) -> BoxFuture<'static, io::Result<Writer>> {
         let backlog = self.backlog.clone();
         Box::pin(async move {
             wire::write_packets(&mut writer, packets).await?;

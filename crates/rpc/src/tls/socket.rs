@@ -61,9 +61,12 @@ pub(super) type TlsStream = (RecordReader<Socket<OwnedReadHalf>>, RecordWriter<S
 
 /// Keeps a backlog in the outbox, where a small packet can pass it, instead of in the socket.
 fn limit_unsent_bytes(stream: &TcpStream) -> io::Result<()> {
-    let (value, length) = (std::ptr::from_ref(&MAX_UNSENT_BYTES).cast(), size_of::<libc::c_int>() as libc::socklen_t);
+    let (value, length) =
+        (std::ptr::from_ref(&MAX_UNSENT_BYTES).cast(), size_of::<libc::c_int>() as libc::socklen_t);
     // SAFETY: the option reads one `c_int`.
-    match unsafe { libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, value, length) } {
+    match unsafe {
+        libc::setsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, value, length)
+    } {
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),
     }

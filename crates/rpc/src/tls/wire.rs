@@ -126,7 +126,10 @@ fn list_sizes(size_table: &[u8]) -> impl ExactSizeIterator<Item = usize> {
     size_table.chunks_exact(size_of::<u32>()).map(|mut size| size.get_u32() as usize)
 }
 
-pub(super) async fn read_prefix(stream: &mut (impl AsyncRead + Unpin), size_limit: usize) -> io::Result<Prefix> {
+pub(super) async fn read_prefix(
+    stream: &mut (impl AsyncRead + Unpin),
+    size_limit: usize,
+) -> io::Result<Prefix> {
     let mut prefix = [0; PREFIX_SIZE];
     stream.read_exact(&mut prefix).await?;
     let mut prefix = &prefix[..];

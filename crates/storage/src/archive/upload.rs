@@ -6,22 +6,24 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use stripefs_archive::{MAX_CHUNK_SIZE, get_chunk_range};
+use stripefs_flow::{Class, Flow};
 use stripefs_layout::{ObjectId, Piece};
 use stripefs_protocol::Call;
 use stripefs_protocol::archive::{UploadChunk, UploadOutcome};
 use stripefs_protocol::metadata::{LayoutGrant, Route};
-use stripefs_protocol::storage::{CopyPriority, MapObject, MapResponse, ObjectAccess, Read, StorageError};
+use stripefs_protocol::storage::{MapObject, MapResponse, ObjectAccess, Read, StorageError};
 use stripefs_rpc::{CallError, Lane};
 
-use crate::io_class::IoClass;
 use crate::target::Target;
 
 const MAX_CONCURRENT_CALL_COUNT: usize = 8;
+/// A shorter read of a backed object still fetches and replicates this much.
+const MIN_READ_COST_BYTES: u64 = 256 << 10;
 
 struct SourceFailure(ObjectId, StorageError);
 
 struct SealedFile<'a> {
-    /// Any local target, whose I/O classes pace the reads.
+    /// Any local target.
     target: &'a Target,
     grant: &'a LayoutGrant,
 }
@@ -97,10 +99,16 @@ impl SealedFile<'_> {
         }
         let Some((first, last)) = data_ranges.first().zip(data_ranges.last()) else { return Ok(Vec::new()) };
         let (start, end) = (first.start, last.end);
-        self.target.scheduler.admit_bytes(IoClass::Copy(CopyPriority::Rebalance), end - start).await;
-        let _permit = self.target.scheduler.acquire_upload_permit(end - start).await;
+        let flow = Flow::new(Class::Rebalance, self.grant.capability.file.0);
+        let credit = self
+            .target
+            .node
+            .upload_credits
+            .acquire_credit(flow, (end - start).max(MIN_READ_COST_BYTES))
+            .await;
         let response =
             self.call_primary(object, |access| Read { access, range: start..end, is_leased: false }).await?;
+        credit.complete_request();
         if !response.data.is_intact() {
             return Err(SourceFailure(object, StorageError::ChecksumMismatch));
         }

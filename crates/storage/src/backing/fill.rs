@@ -3,24 +3,21 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::OptionFuture;
-use stripefs_layout::{BootTime, MIB, intersect_ranges};
+use stripefs_flow::{TokenBucket, Window};
+use stripefs_layout::{MIB, intersect_ranges};
 use stripefs_protocol::backing::{FillObject, FillStatus};
 use stripefs_protocol::history::{Data, Mutation};
 use stripefs_protocol::storage::StorageError;
 
 use super::chunks::Chunk;
 use super::{BackedObject, FetchWindow, access_backing, read_replica};
-use crate::io_class::IoClass;
 use crate::target::Target;
 
 /// Half of a replica's tail, which leaves the other half to clients.
 const MAX_RUNNING_BYTES: u64 = 8 * MIB;
 const MAX_RUNNING_CHUNK_COUNT: usize = 32;
-/// Writes and generation changes commit after the fills before them, at the speed of the slowest member.
-const TARGET_COMMIT_LATENCY: Duration = Duration::from_millis(200);
 
 /// The position of the fill. Every byte before the first of `chunks`, or else before `mapped_end`, is done.
 #[derive(Default)]
@@ -28,37 +25,10 @@ pub(super) struct FillCursor {
     /// Each with an upper bound of its data in the backing.
     chunks: VecDeque<(Range<u64>, u64)>,
     mapped_end: u64,
-    /// The bytes that the bandwidth limit permitted at `credit_time`.
-    credit_bytes: f64,
-    credit_time: Option<BootTime>,
-    /// A chunk starts while at most this many bytes are in flight.
-    window_bytes: u64,
-}
-
-impl FillCursor {
-    /// Doubles the window in each round of fast commits, and shrinks it by each slow one.
-    fn record_commit(&mut self, size: u64, latency: Duration) {
-        self.window_bytes = if latency < TARGET_COMMIT_LATENCY {
-            (self.window_bytes + size).min(MAX_RUNNING_BYTES)
-        } else {
-            self.window_bytes.saturating_sub(size)
-        };
-    }
-
-    /// Takes `size` bytes of credit, or returns how long that must wait.
-    fn take_credit(&mut self, call: &FillObject, now: BootTime, size: u64) -> Result<(), Duration> {
-        let Some(limit) = call.bandwidth_limit.map(|limit| limit.max(1) as f64) else { return Ok(()) };
-        let elapsed = now - self.credit_time.replace(now).unwrap_or(now);
-        let max_credit = size as f64 + limit * call.duration.as_secs_f64();
-        self.credit_bytes = (self.credit_bytes + limit * elapsed.as_secs_f64()).min(max_credit);
-        if self.credit_bytes < size as f64 {
-            return Err(
-                Duration::from_secs_f64((size as f64 - self.credit_bytes) / limit) + Duration::from_millis(1)
-            );
-        }
-        self.credit_bytes -= size as f64;
-        Ok(())
-    }
+    /// For the bandwidth limit.
+    bucket: TokenBucket,
+    /// Writes and generation changes commit after the fills before them, at the speed of the slowest member.
+    window: Option<Window>,
 }
 
 pub(crate) async fn run_fill(target: Arc<Target>, call: FillObject) -> Result<FillStatus, StorageError> {
@@ -102,54 +72,50 @@ impl BackedObject {
     ) -> Result<(), StorageError> {
         let runtime = &self.target.node.runtime;
         let deadline = runtime.get_boot_time() + call.duration;
-        // These are the first of `cursor.chunks`.
-        let mut running = VecDeque::<Arc<Chunk>>::new();
+        // These are the first of `cursor.chunks`, each with the bytes in flight at its start.
+        let mut running = VecDeque::<(Arc<Chunk>, u64)>::new();
         let mut running_bytes = 0;
-        let max_running_bytes = self.target.scheduler.get_max_prefetch_bytes().min(MAX_RUNNING_BYTES);
+        let initial_window = self.target.node.link.create_prefetch_window(MAX_RUNNING_BYTES);
         loop {
             let now = runtime.get_boot_time();
             if now < deadline
-                && running_bytes < max_running_bytes
-                && running_bytes <= cursor.window_bytes
+                && running_bytes < cursor.window.unwrap_or(initial_window).size
                 && running.len() < MAX_RUNNING_CHUNK_COUNT
             {
                 match cursor.chunks.get(running.len()).cloned() {
-                    Some((range, size)) => match cursor.take_credit(call, now, size) {
-                        Ok(()) => {
-                            let window = self.get_source().get_window();
-                            // A source without a window admits each fetch to its I/O class itself.
-                            if window.is_some() {
-                                self.target.scheduler.admit_bytes(IoClass::Copy(call.priority), size).await;
-                            }
-                            let _turn =
-                                OptionFuture::from(window.as_deref().map(FetchWindow::wait_for_capacity))
-                                    .await;
-                            running.push_back(self.start_chunk(range, call.priority));
-                            running_bytes += size;
-                            continue;
+                    Some((range, size)) if cursor.bucket.get_ready_time() <= now => {
+                        if let Some(limit) = call.bandwidth_limit {
+                            cursor.bucket.charge_bytes(size, limit, now, call.duration);
                         }
-                        Err(delay) if running.is_empty() => {
-                            runtime.sleep(delay.min(deadline - now)).await;
-                            continue;
-                        }
-                        Err(_) => {}
-                    },
+                        let window = self.get_source().get_window();
+                        let _turn =
+                            OptionFuture::from(window.as_deref().map(FetchWindow::wait_for_capacity)).await;
+                        running_bytes += size;
+                        running.push_back((self.start_chunk(range, call.priority), running_bytes));
+                        continue;
+                    }
+                    Some(_) if running.is_empty() => {
+                        runtime.sleep(cursor.bucket.get_ready_time().min(deadline) - now).await;
+                        continue;
+                    }
                     None if cursor.mapped_end < end => {
                         self.map_chunks(cursor, end).await?;
                         continue;
                     }
-                    None => {}
+                    _ => {}
                 }
             }
-            let Some(chunk) = running.pop_front() else { return Ok(()) };
+            let Some((chunk, in_flight_bytes)) = running.pop_front() else { return Ok(()) };
             let latency = chunk.stored.wait().await.clone()?;
             let size = cursor.chunks.pop_front().map_or(0, |(_, size)| size);
             running_bytes -= size;
-            cursor.record_commit(size, latency);
+            cursor.window.get_or_insert(initial_window).record_completion(size, in_flight_bytes, latency);
             // Bytes that were written or faulted in earlier were not fetched.
             let pieces = chunk.fetched.get().into_iter().flatten().flatten();
-            cursor.credit_bytes +=
-                size.saturating_sub(pieces.map(|(_, data)| data.get_length()).sum()) as f64;
+            let unused_bytes = size.saturating_sub(pieces.map(|(_, data)| data.get_length()).sum());
+            call.bandwidth_limit
+                .into_iter()
+                .for_each(|limit| cursor.bucket.refund_bytes(unused_bytes, limit));
         }
     }
 

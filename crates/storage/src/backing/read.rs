@@ -96,7 +96,7 @@ impl BackedObject {
         let streams = &mut self.read_streams.lock().0;
         let index = streams.iter().position(|(expected, _)| expected.contains(&first.start));
         let consumed_bytes = index.and_then(|index| streams.remove(index)).map_or(0, |stream| stream.1);
-        let max_planned_bytes = self.target.scheduler.get_max_prefetch_bytes().min(MAX_READ_AHEAD_BYTES);
+        let max_planned_bytes = self.target.node.link.get_max_prefetch_bytes().min(MAX_READ_AHEAD_BYTES);
         let (mut planned, mut planned_bytes) = (Vec::new(), 0);
         for chunk in self.list_chunks(last.end..MAX_FILE_SIZE) {
             if planned_bytes >= consumed_bytes.min(max_planned_bytes) {

@@ -1,25 +1,24 @@
 //! A destination's passes over its sources, each of which copies the versions that it lacks.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
-use stripefs_layout::{BootTime, KIB, MIB, ReplicaId, Sequence};
+use stripefs_flow::{Credit, Flow, TokenBucket};
+use stripefs_layout::{BootTime, KIB, ReplicaId, Sequence};
 use stripefs_protocol::VersionSet;
 use stripefs_protocol::object::ReplicaLocation;
-use stripefs_protocol::storage::{CatchUp, CatchUpStatus, CopyPriority, Fetch, FetchResponse, StorageError};
+use stripefs_protocol::storage::{CatchUp, CatchUpStatus, Fetch, FetchResponse, StorageError};
 
 use super::fetch::{count_data_bytes, fetch_extents, import_extents};
 use super::ranges::PendingRanges;
-use crate::io_class::IoClass;
 use crate::target::Target;
 
-/// The I/O classes of the source and the destination lower this.
-const MAX_CHUNK_BYTES: u64 = 8 * MIB;
-/// The next chunks are fetched while this many are being flushed, or more behind a long queue.
-const MAX_UNFLUSHED_CHUNK_COUNT: usize = 3;
+/// A copy fetches this many chunks at once, so that the source reads while the link carries data.
+const FETCH_COUNT: usize = 2;
+/// A bandwidth limit keeps the tokens of a short delay, so that the average reaches it.
+const BURST_DURATION: Duration = Duration::from_millis(100);
 /// A smaller import counts as this much, which bounds the number of unflushed ones.
 const MIN_IMPORT_BYTES: u64 = 64 * KIB;
 /// How long an interrupted pass keeps its replica in memory, and with it its position.
@@ -61,8 +60,8 @@ struct Pass {
     /// Why a source could not supply everything.
     error: Option<StorageError>,
     last_use: BootTime,
-    /// The bandwidth limit permits no fetch before this time.
-    next_fetch: BootTime,
+    /// For the bandwidth limit.
+    bucket: TokenBucket,
 }
 
 impl Pass {
@@ -106,8 +105,8 @@ struct Copier<'a> {
     status: CatchUpStatus,
     /// What the destination stored when the call began.
     initial_stored_bytes: u64,
-    /// The size and the completion of each import.
-    unflushed: VecDeque<(u64, BoxFuture<'static, Result<(), StorageError>>)>,
+    /// The completion of each import.
+    unflushed: Vec<BoxFuture<'static, Result<(), StorageError>>>,
 }
 
 pub(crate) async fn run_catch_up(target: Arc<Target>, call: CatchUp) -> Result<CatchUpStatus, StorageError> {
@@ -133,14 +132,14 @@ pub(crate) async fn run_catch_up(target: Arc<Target>, call: CatchUp) -> Result<C
         call: &call,
         pass,
         status: CatchUpStatus::default(),
-        unflushed: VecDeque::new(),
+        unflushed: Vec::new(),
     };
     let outcome = copier.continue_pass().await;
     if !matches!(outcome, Ok(false)) {
         target.repairs.release_space(replica);
     }
     // The cursor is worth keeping only if everything before it is stored.
-    copier.wait_for_imports(0, 0).await?;
+    copier.wait_for_imports().await?;
     let Copier { mut pass, status, .. } = copier;
     let (pass_bytes, source_stored_bytes) = (pass.copied_bytes, pass.source_stored_bytes);
     pass.last_use = runtime.get_boot_time();
@@ -148,7 +147,7 @@ pub(crate) async fn run_catch_up(target: Arc<Target>, call: CatchUp) -> Result<C
     let has_finished_pass = outcome?;
     // The import also makes a replica that this call created durable, and thus visible in the store.
     if call.create.is_some() && pass_bytes == 0 {
-        import_extents(&target, replica, Vec::new(), VersionSet::default()).await?;
+        import_extents(&target, replica, Vec::new(), VersionSet::default(), None).await?;
     }
     let info = target.read_store(move |store| store.get_replica_info(replica)).await;
     Ok(CatchUpStatus {
@@ -170,11 +169,11 @@ impl Copier<'_> {
         let runtime = &self.target.node.runtime;
         let deadline = runtime.get_boot_time() + self.call.duration;
         while let Some(source) = self.find_next_source() {
-            let delay = self.pass.next_fetch.min(deadline) - runtime.get_boot_time();
+            let delay = self.pass.bucket.get_ready_time().min(deadline) - runtime.get_boot_time();
             if !delay.is_zero() {
                 runtime.sleep(delay).await;
             }
-            if self.pass.next_fetch > deadline {
+            if self.pass.bucket.get_ready_time() > deadline {
                 return Ok(false);
             }
             let has_finished_source = match self.copy_chunk(source).await? {
@@ -228,17 +227,12 @@ impl Copier<'_> {
         let (replica, priority) = (self.call.destination.replica, self.call.priority);
         let local_state = self.target.query_replica(replica, None, move |driver| {
             let state = driver.replica.get_state();
-            (
-                state.identity.file,
-                state.get_committed_prefix(),
-                state.covered.is_empty() && state.tail.is_empty(),
-            )
+            (state.get_committed_prefix(), state.covered.is_empty() && state.tail.is_empty())
         });
-        let (file, committed, is_empty) = local_state.await?;
+        let (committed, is_empty) = local_state.await?;
         // Several rounds per second keep the subscription alive, and the rate smooth.
         let round_bytes = self.call.bandwidth_limit.map_or(u64::MAX, |limit| (limit / 8).max(4 * KIB));
-        let fetch_count = self.target.scheduler.get_concurrency(IoClass::Copy(self.call.priority));
-        let fetch_count = fetch_count.min((round_bytes / MAX_CHUNK_BYTES).max(1)) as usize;
+        let fetch_count = if self.call.bandwidth_limit.is_some() { 1 } else { FETCH_COUNT };
         let cursor = self.pass.cursor.as_mut().filter(|cursor| cursor.source == source.replica);
         let is_new_source = cursor.is_none();
         let whole_object = PendingRanges::default().plan_fetches(1);
@@ -257,7 +251,7 @@ impl Copier<'_> {
             subscriber: Some(self.call.destination)
                 .filter(|_| self.call.subscribes && self.call.sources.first() == Some(&source)),
             priority: self.call.priority,
-            max_bytes: round_bytes.min(MAX_CHUNK_BYTES),
+            max_bytes: round_bytes,
         };
         let start_time = self.target.node.runtime.get_boot_time();
         let fetches = ranges
@@ -266,9 +260,6 @@ impl Copier<'_> {
         let (results, mut size, mut error) = (join_all(fetches).await, 0, None);
         for (range, result) in ranges.into_iter().zip(results) {
             let Ok(mut response) = result.map_err(|cause| error = Some(cause)) else { continue };
-            if priority == CopyPriority::Drain {
-                self.target.scheduler.record_drain_fetch(file, source.replica, response.stored_bytes);
-            }
             self.check_space(&response)?;
             if is_new_source {
                 let cursor = self.create_cursor(source.replica, &response).await?;
@@ -277,16 +268,13 @@ impl Copier<'_> {
                 }
                 self.pass.cursor = Some(cursor);
             }
-            size += self.store_chunk(range.start, response);
+            let cost = count_data_bytes(&response.extents).max(MIN_IMPORT_BYTES);
+            let credit = self.target.write_credits.acquire_credit(Flow::new(priority, replica.0), cost).await;
+            size += self.store_chunk(range.start, response, credit);
         }
         if let Some(limit) = self.call.bandwidth_limit {
-            // Credit from a short delay is kept, so that the average reaches the limit.
-            let earliest = BootTime(start_time.0.saturating_sub(100_000_000));
-            self.pass.next_fetch = self.pass.next_fetch.max(earliest)
-                + Duration::from_secs_f64(size as f64 / limit.max(1) as f64);
+            self.pass.bucket.charge_bytes(size, limit, start_time, BURST_DURATION);
         }
-        let window = self.target.scheduler.get_import_window(IoClass::Copy(priority));
-        self.wait_for_imports(MAX_UNFLUSHED_CHUNK_COUNT.max(2 * fetch_count), window).await?;
         Ok(error.map_or(Ok(self.pass.cursor.is_none()), Err))
     }
 
@@ -319,7 +307,7 @@ impl Copier<'_> {
     }
 
     /// Imports a chunk and advances the cursor, or removes it after the last one. Returns the data size.
-    fn store_chunk(&mut self, start: u64, response: FetchResponse) -> u64 {
+    fn store_chunk(&mut self, start: u64, response: FetchResponse, credit: Credit) -> u64 {
         let size = count_data_bytes(&response.extents);
         self.status.copied_bytes += size;
         self.status.skipped_bytes += response.skipped_bytes;
@@ -334,23 +322,20 @@ impl Copier<'_> {
         let finished = self.pass.cursor.take_if(|cursor| cursor.pending.is_empty());
         let versions = finished.map(|cursor| cursor.get_copied_versions()).unwrap_or_default();
         if !response.extents.is_empty() || !versions.is_empty() {
-            let import =
-                import_extents(self.target, self.call.destination.replica, response.extents, versions);
-            self.unflushed.push_back((size.max(MIN_IMPORT_BYTES), Box::pin(import)));
+            let import = import_extents(
+                self.target,
+                self.call.destination.replica,
+                response.extents,
+                versions,
+                Some(credit),
+            );
+            self.unflushed.push(Box::pin(import));
         }
         size
     }
 
-    /// Waits until the unflushed imports are within `allowed_count`, or within `allowed_bytes`.
-    async fn wait_for_imports(
-        &mut self,
-        allowed_count: usize,
-        allowed_bytes: u64,
-    ) -> Result<(), StorageError> {
-        while self.unflushed.len() > allowed_count
-            && self.unflushed.iter().map(|(size, _)| size).sum::<u64>() > allowed_bytes
-            && let Some((_, import)) = self.unflushed.pop_front()
-        {
+    async fn wait_for_imports(&mut self) -> Result<(), StorageError> {
+        for import in self.unflushed.drain(..) {
             if let Err(error) = import.await {
                 self.pass.cursor = None;
                 return Err(error);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use stripefs_engine::{Store, StoreError};
+use stripefs_flow::{Credit, Flow};
 use stripefs_layout::{MIB, ReplicaId};
 use stripefs_protocol::VersionSet;
 use stripefs_protocol::coding::Content;
@@ -10,7 +11,7 @@ use stripefs_protocol::history::{Data, Extent};
 use stripefs_protocol::storage::{CopyPriority, Fetch, FetchResponse, StorageError};
 use stripefs_rpc::{CallError, Lane};
 
-use crate::io_class::{Direction, Grant, IoClass, TrafficClass};
+use crate::io_class::Direction;
 use crate::repair::repair_range;
 use crate::target::Target;
 
@@ -32,14 +33,10 @@ pub(super) fn verify_extents(extents: &[Extent]) -> Result<(), StorageError> {
     if extents.iter().all(is_intact) { Ok(()) } else { Err(StorageError::ChecksumMismatch) }
 }
 
-/// Waits for the fetch's I/O class on `target`, and lowers its size to what is admitted.
-async fn admit_fetch(target: &Target, fetch: &mut Fetch) -> Option<Grant> {
-    if fetch.versions.is_empty() {
-        return None;
-    }
-    let grant = target.scheduler.admit_chunk(IoClass::Copy(fetch.priority), fetch.max_bytes).await;
-    fetch.max_bytes = grant.get_size();
-    Some(grant)
+/// Lowers the size of `fetch` to a chunk of `target`, and returns its flow.
+fn limit_fetch(target: &Target, fetch: &mut Fetch) -> Flow {
+    fetch.max_bytes = fetch.max_bytes.min(target.get_chunk_bytes(fetch.priority.into()));
+    Flow::new(fetch.priority, fetch.source.replica.0)
 }
 
 pub(crate) async fn serve_fetch(
@@ -47,7 +44,6 @@ pub(crate) async fn serve_fetch(
     mut fetch: Fetch,
 ) -> Result<FetchResponse, StorageError> {
     let (replica, committed, subscriber) = (fetch.source.replica, fetch.committed.clone(), fetch.subscriber);
-    let priority = fetch.priority;
     // Subscribing comes before reading, so each version is either forwarded or among those read.
     let preparation = target.query_replica(replica, None, move |driver| {
         driver.replica.handle_committed_prefix(&committed);
@@ -55,24 +51,26 @@ pub(crate) async fn serve_fetch(
             .map_or(0, |subscriber| driver.subscribers.renew_subscription(subscriber, driver.conditions.now));
         // A serving primary always has records in flight, and none that the caller needs.
         (
-            driver.get_file(),
             driver.replica.get_state().get_last_sequence(),
             skipped_bytes,
             (!driver.replica.is_serving()).then(|| driver.wait_until_flushed()),
         )
     });
-    let (file, last_sequence, skipped_bytes, flush) = preparation.await?;
+    let (last_sequence, skipped_bytes, flush) = preparation.await?;
     if let Some(flush) = flush {
         flush.await?;
     }
     // A repair's own fetch starts no repair here, or two corrupt copies would call each other forever.
     let is_scan = fetch.range.end == u64::MAX || fetch.priority != CopyPriority::Blocking;
-    let grant = admit_fetch(&target, &mut fetch).await;
+    let flow = limit_fetch(&target, &mut fetch);
+    let credit = if fetch.versions.is_empty() {
+        None
+    } else {
+        Some(target.read_credits.acquire_credit(flow, fetch.max_bytes).await)
+    };
     let response = target.read_store(move |store| read_response(store, &fetch)).await;
     let response = response.map_err(|error| target.convert_error(error))?;
-    if priority == CopyPriority::Drain {
-        target.scheduler.record_drain_fetch(file, replica, response.stored_bytes);
-    }
+    credit.into_iter().for_each(Credit::complete_request);
     if let Some((sequence, range)) = response.corrupt.clone().filter(|_| is_scan) {
         let target = target.clone();
         // The result reaches the controller as a report.
@@ -83,8 +81,7 @@ pub(crate) async fn serve_fetch(
             .spawn(async move { _ = repair_range(&target, replica, sequence, range).await });
     }
     let size = count_data_bytes(&response.extents);
-    grant.into_iter().for_each(|grant| grant.record_usage(size));
-    target.node.link.wait_for_transfer(Direction::Send, TrafficClass::Copy, size).await;
+    target.node.link.wait_for_transfer(Direction::Send, flow, size).await;
     Ok(FetchResponse { last_sequence, skipped_bytes, ..response })
 }
 
@@ -127,9 +124,9 @@ fn read_response(store: &dyn Store, fetch: &Fetch) -> Result<FetchResponse, Stor
     })
 }
 
-/// Calls the source once this target admits the chunk, and verifies what it returns.
+/// Calls the source, and verifies what it returns.
 pub(crate) async fn fetch_extents(target: &Target, mut fetch: Fetch) -> Result<FetchResponse, StorageError> {
-    let grant = admit_fetch(target, &mut fetch).await;
+    let flow = limit_fetch(target, &mut fetch);
     let source = fetch.source;
     let lane = if fetch.priority == CopyPriority::Blocking {
         Lane::Data(source.replica.0)
@@ -143,8 +140,7 @@ pub(crate) async fn fetch_extents(target: &Target, mut fetch: Fetch) -> Result<F
         })?;
     verify_extents(&response.extents)?;
     let size = count_data_bytes(&response.extents);
-    target.node.link.wait_for_transfer(Direction::Receive, TrafficClass::Copy, size).await;
-    grant.into_iter().for_each(|grant| grant.record_usage(size));
+    target.node.link.wait_for_transfer(Direction::Receive, flow, size).await;
     Ok(response)
 }
 
@@ -154,10 +150,14 @@ pub(crate) fn import_extents(
     replica: ReplicaId,
     extents: Vec<Extent>,
     versions: VersionSet,
+    credit: Option<Credit>,
 ) -> impl Future<Output = Result<(), StorageError>> + Send + use<> {
     let import = target.query_replica(replica, None, move |driver| {
         driver.replica.handle_import(extents, versions);
-        driver.wait_until_flushed()
+        driver.import_credit = credit;
+        let flush = driver.wait_until_flushed();
+        driver.import_credit = None;
+        flush
     });
     async move { import.await?.await }
 }

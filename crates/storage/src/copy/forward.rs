@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use stripefs_flow::{Class, Flow};
 use stripefs_layout::{BootTime, MIB};
 use stripefs_protocol::VersionSet;
 use stripefs_protocol::history::Extent;
@@ -14,7 +15,7 @@ use stripefs_rpc::Lane;
 
 use super::fetch::{count_data_bytes, import_extents, verify_extents};
 use crate::driver::Driver;
-use crate::io_class::{Direction, TrafficClass};
+use crate::io_class::Direction;
 use crate::target::Target;
 
 /// A subscription ends unless a fetch renews it within this time.
@@ -77,14 +78,14 @@ impl Subscribers {
                 continue;
             }
             counters.in_flight_bytes.fetch_add(size + CALL_OVERHEAD_BYTES, Ordering::Relaxed);
-            target.scheduler.record_forward(state.identity.file, size);
+            let flow = Flow::new(Class::Forward, subscriber.location.replica.0);
             let forward = Forward {
                 destination: subscriber.location,
                 extents: extents.clone(),
                 versions: versions.clone(),
             };
             let (runtime, transport) = (node.runtime.clone(), node.transport.clone());
-            node.link.queue_transfer(Direction::Send, TrafficClass::Forward, size, move || {
+            node.link.queue_transfer(Direction::Send, flow, size, move || {
                 let reply = transport.call(forward.destination.address, Lane::Background, forward);
                 runtime.spawn(async move {
                     if reply.await.is_err() {
@@ -104,11 +105,11 @@ pub(crate) async fn store_forwarded(target: Arc<Target>, forward: Forward) -> Re
         return Err(StorageError::NoSpace);
     }
     let size = count_data_bytes(&extents);
-    target.node.link.wait_for_transfer(Direction::Receive, TrafficClass::Forward, size).await;
-    import_extents(&target, destination.replica, extents, versions).await?;
-    let scheduler = target.scheduler.clone();
+    let flow = Flow::new(Class::Forward, destination.replica.0);
+    target.node.link.wait_for_transfer(Direction::Receive, flow, size).await;
+    let credit = target.write_credits.acquire_credit(flow, size).await;
+    import_extents(&target, destination.replica, extents, versions, Some(credit)).await?;
     let count_bytes = move |driver: &mut Driver| {
-        scheduler.record_forward(driver.get_file(), size);
         driver.catch_up.iter().for_each(|progress| progress.count_forwarded_bytes(size));
     };
     target.query_replica(destination.replica, None, count_bytes).await

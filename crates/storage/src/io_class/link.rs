@@ -3,14 +3,13 @@
 //! Only file data waits here. Keepalives, acknowledgements and confirmations pass, so a server with a long
 //! queue is slow to its peers but never silent.
 
-use std::collections::VecDeque;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use stripefs_layout::BootTime;
+use stripefs_flow::{FairQueue, Flow, TokenBucket, Window};
 use stripefs_protocol::Frame;
 use stripefs_rpc::Responder;
 use stripefs_runtime::Runtime;
@@ -18,28 +17,8 @@ use tokio::sync::{Notify, oneshot};
 
 /// Unused bandwidth is saved for this long, which covers the timer's resolution and a copy's round trip.
 const BURST_DURATION: Duration = Duration::from_millis(10);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum TrafficClass {
-    Application,
-    /// Applications' fragments. In a queue of their own, they do not delay the references that commit them.
-    Fragment,
-    /// Writes that are forwarded to a migration destination.
-    Forward,
-    Copy,
-}
-
-impl TrafficClass {
-    /// Copies are admitted by their I/O class before they queue here. Forwarded writes can have two
-    /// destinations for each replicated write, and cannot slow their writers down if they lag.
-    fn get_weight(self) -> u64 {
-        if self.is_application() { 1 } else { 2 }
-    }
-
-    fn is_application(self) -> bool {
-        matches!(self, Self::Application | Self::Fragment)
-    }
-}
+const MIN_PREFETCH_BYTES: u64 = 64 << 10;
+const MAX_PREFETCH_DURATION: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Direction {
@@ -49,68 +28,14 @@ pub(crate) enum Direction {
 
 struct Transfer {
     size: u64,
-    queue_time: BootTime,
     action: Box<dyn FnOnce() + Send>,
-}
-
-#[derive(Default)]
-struct ClassQueue {
-    transfers: VecDeque<Transfer>,
-    /// The bytes that the class has transferred, divided by its weight.
-    virtual_time: u64,
-}
-
-/// How long application transfers have waited since the server started.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct WaitTotal {
-    duration: Duration,
-    count: u64,
-}
-
-impl WaitTotal {
-    pub(super) fn compute_mean_since(self, earlier: Self) -> Duration {
-        (self.duration - earlier.duration).div_f64((self.count - earlier.count).max(1) as f64)
-    }
-}
-
-/// A start-time fair queue.
-#[derive(Default)]
-struct Queues {
-    classes: [ClassQueue; 4],
-    virtual_time: u64,
-    application_wait: WaitTotal,
-}
-
-impl Queues {
-    fn push_transfer(&mut self, class: TrafficClass, transfer: Transfer) {
-        let queue = &mut self.classes[class as usize];
-        queue.virtual_time = queue.virtual_time.max(self.virtual_time);
-        queue.transfers.push_back(transfer);
-    }
-
-    fn pop_transfer(&mut self, now: BootTime) -> Option<Transfer> {
-        let classes =
-            [TrafficClass::Application, TrafficClass::Fragment, TrafficClass::Forward, TrafficClass::Copy]
-                .into_iter();
-        let (class, queue) = classes
-            .zip(&mut self.classes)
-            .filter(|(_, queue)| !queue.transfers.is_empty())
-            .min_by_key(|(_, queue)| queue.virtual_time)?;
-        let transfer = queue.transfers.pop_front()?;
-        self.virtual_time = queue.virtual_time;
-        queue.virtual_time += transfer.size / class.get_weight();
-        if class.is_application() && transfer.size > 0 {
-            self.application_wait.duration += now - transfer.queue_time;
-            self.application_wait.count += 1;
-        }
-        Some(transfer)
-    }
 }
 
 /// One direction of a limited link.
 struct Shaper {
     runtime: Runtime,
-    queues: Mutex<Queues>,
+    rate: NonZeroU64,
+    queue: Mutex<FairQueue<Transfer>>,
     transfer_queued: Notify,
 }
 
@@ -118,23 +43,24 @@ impl Shaper {
     fn start(runtime: &Runtime, direction: Direction, rate: NonZeroU64) -> Arc<Self> {
         let shaper = Arc::new(Self {
             runtime: runtime.clone(),
-            queues: Mutex::default(),
+            rate,
+            queue: Mutex::default(),
             transfer_queued: Notify::new(),
         });
-        runtime.spawn(shaper.clone().run_transfers(direction, rate));
+        runtime.spawn(shaper.clone().run_transfers(direction));
         shaper
     }
 
-    async fn run_transfers(self: Arc<Self>, direction: Direction, rate: NonZeroU64) {
-        let mut idle_time = BootTime::default();
+    async fn run_transfers(self: Arc<Self>, direction: Direction) {
+        let mut bucket = TokenBucket::default();
         loop {
             let now = self.runtime.get_boot_time();
-            let Some(Transfer { size, action, .. }) = self.queues.lock().pop_transfer(now) else {
+            let Some(Transfer { size, action, .. }) = self.queue.lock().pop_item() else {
                 self.transfer_queued.notified().await;
                 continue;
             };
-            let earliest = BootTime(now.0.saturating_sub(BURST_DURATION.as_nanos() as u64));
-            idle_time = idle_time.max(earliest) + Duration::from_secs_f64(size as f64 / rate.get() as f64);
+            bucket.charge_bytes(size, self.rate.get(), now, BURST_DURATION);
+            let idle_time = bucket.get_ready_time();
             // The sender passes a frame on at its first byte and the receiver at its last, so two limited
             // servers cost the slower one's time rather than the sum.
             let mut action = Some(action);
@@ -166,41 +92,54 @@ impl Link {
         Self(limit.map(|rate| directions.map(|direction| Shaper::start(runtime, direction, rate))))
     }
 
-    pub fn get_application_wait(&self) -> WaitTotal {
-        let waits = self.0.iter().flatten().map(|shaper| shaper.queues.lock().application_wait);
-        waits.fold(WaitTotal::default(), |total, wait| WaitTotal {
-            duration: total.duration + wait.duration,
-            count: total.count + wait.count,
-        })
+    /// Returns the bytes that pass in `duration`.
+    pub fn get_bytes_per(&self, duration: Duration) -> u64 {
+        self.0
+            .as_ref()
+            .map_or(u64::MAX, |[shaper, _]| (shaper.rate.get() as f64 * duration.as_secs_f64()).ceil() as u64)
     }
 
-    /// Runs `action` when `size` bytes may pass. The transfers of one class keep their order.
+    /// Returns the limit on one object's fill or read-ahead in flight, behind which its writes and activations wait.
+    pub fn get_max_prefetch_bytes(&self) -> u64 {
+        self.get_bytes_per(MAX_PREFETCH_DURATION)
+    }
+
+    /// Returns a window of up to `max_bytes` for data that other servers must read or store ahead of programs' calls.
+    pub fn create_prefetch_window(&self, max_bytes: u64) -> Window {
+        let max_size = self.get_max_prefetch_bytes().min(max_bytes).max(MIN_PREFETCH_BYTES);
+        Window {
+            size: MIN_PREFETCH_BYTES,
+            min_size: MIN_PREFETCH_BYTES,
+            max_size,
+            target_latency: MAX_PREFETCH_DURATION,
+        }
+    }
+
+    /// Runs `action` when `size` bytes may pass. The transfers of one flow keep their order.
     pub fn queue_transfer(
         &self,
         direction: Direction,
-        class: TrafficClass,
+        flow: Flow,
         size: u64,
         action: impl FnOnce() + Send + 'static,
     ) {
         let Some(shapers) = &self.0 else { return action() };
         let shaper = &shapers[direction as usize];
-        let transfer =
-            Transfer { size, queue_time: shaper.runtime.get_boot_time(), action: Box::new(action) };
-        shaper.queues.lock().push_transfer(class, transfer);
+        shaper.queue.lock().push_item(flow, size, Transfer { size, action: Box::new(action) });
         shaper.transfer_queued.notify_one();
     }
 
-    pub async fn wait_for_transfer(&self, direction: Direction, class: TrafficClass, size: u64) {
+    pub async fn wait_for_transfer(&self, direction: Direction, flow: Flow, size: u64) {
         if self.0.is_some() && size > 0 {
             let (sender, receiver) = oneshot::channel();
-            self.queue_transfer(direction, class, size, move || _ = sender.send(()));
+            self.queue_transfer(direction, flow, size, move || _ = sender.send(()));
             _ = receiver.await;
         }
     }
 
     /// Holds an application's reply until the file data of its request and of the reply has passed.
     /// Holding the request instead would let a long queue expire every write's deadline.
-    pub fn limit_responder(&self, request_size: u64, responder: Responder) -> Responder {
+    pub fn limit_responder(&self, flow: Flow, request_size: u64, responder: Responder) -> Responder {
         if self.0.is_none() {
             return responder;
         }
@@ -212,29 +151,7 @@ impl Link {
                 (size, _) => (Direction::Receive, size),
             };
             let respond = move || responder.respond_with_frame(reply);
-            link.queue_transfer(transfer.0, TrafficClass::Application, transfer.1, respond);
+            link.queue_transfer(transfer.0, flow, transfer.1, respond);
         })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn backlogged_classes_share_by_weight_and_an_idle_class_saves_no_credit() {
-        let mut queues = Queues::default();
-        let push_transfers = |queues: &mut Queues, class, size, count| {
-            for _ in 0..count {
-                let transfer = Transfer { size, queue_time: BootTime::default(), action: Box::new(|| {}) };
-                queues.push_transfer(class, transfer);
-            }
-        };
-        push_transfers(&mut queues, TrafficClass::Application, 1000, 200);
-        (0..100).for_each(|_| drop(queues.pop_transfer(BootTime::default())));
-        push_transfers(&mut queues, TrafficClass::Copy, 1002, 100);
-        let sizes = (0..30).map(|_| queues.pop_transfer(BootTime::default()).unwrap().size);
-        let copy_count = sizes.filter(|&size| size == 1002).count();
-        assert!((19..=21).contains(&copy_count), "{copy_count} of 30 transfers were copies");
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use stripefs_layout::{BootTime, FileId};
+use stripefs_layout::BootTime;
 use stripefs_protocol::coding::Content;
 use stripefs_protocol::history::Mutation;
 
@@ -35,11 +35,10 @@ impl RecordLoad {
     }
 
     /// Returns the size of the record's file data.
-    pub fn record_completion(self, target: &Target, file: FileId, now: BootTime) -> u64 {
+    pub fn record_completion(self, target: &Target, now: BootTime) -> u64 {
         target.written_bytes.fetch_add(self.size, Ordering::Relaxed);
         if let Some(start_time) = self.write_start {
-            target.scheduler.record_request(self.size, now - start_time);
-            target.scheduler.record_file_write(file, self.size);
+            target.record_application_use(now);
             target.traffic.writes.record_request(self.size, now - start_time);
         } else {
             target.traffic.record_copy(self.size);

@@ -1,14 +1,11 @@
-//! Divides a server's network and disks between applications and background work.
-//!
-//! A copy is admitted by its source and by its destination. Each class runs at the highest of three rates:
-//! the spare capacity, which follows application latency; a fixed ratio of the applications' rate, so that
-//! saturation cannot starve it; and a floor.
+//! Divides a server's network and disks between applications and background work, by the weights of their classes.
 
-mod feedback;
+mod credits;
 mod link;
 mod load;
-mod scheduler;
+mod record_queue;
 
-pub(crate) use link::{Direction, Link, TrafficClass, count_attached_bytes};
+pub(crate) use credits::{READ_WINDOW, WRITE_WINDOW};
+pub(crate) use link::{Direction, Link, count_attached_bytes};
 pub(crate) use load::{RecordLoad, measure_load};
-pub(crate) use scheduler::{Grant, IoClass, IoScheduler};
+pub(crate) use record_queue::{QueuedRecord, RecordQueue};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use stripefs_engine::{Change, FragmentWriter, ShardChange};
+use stripefs_engine::{Change, ShardChange};
 use stripefs_layout::ReplicaId;
 use stripefs_protocol::history::Data;
 use stripefs_protocol::storage::StorageError;
@@ -21,11 +21,7 @@ impl Target {
         is_application_write: bool,
         finish: impl FnOnce(&Target, Result<(), StorageError>) + Send + 'static,
     ) {
-        let (size, file) = match &change {
-            ShardChange::Put { writer: FragmentWriter::Client(file), data, .. } => (data.get_length(), *file),
-            ShardChange::Put { data, .. } => (data.get_length(), Default::default()),
-            _ => Default::default(),
-        };
+        let size = if let ShardChange::Put { data, .. } = &change { data.get_length() } else { 0 };
         let now = self.node.runtime.get_boot_time();
         let load = RecordLoad { size, write_start: is_application_write.then_some(now) };
         let number = self.write_meter.start_request(now);
@@ -38,7 +34,7 @@ impl Target {
             target.queued_bytes.fetch_sub(size, Ordering::Relaxed);
             target.write_meter.finish_request(number, size, now);
             if result.is_ok() {
-                load.record_completion(&target, file, now);
+                load.record_completion(&target, now);
             }
             finish(&target, result.map_err(|error| target.convert_error(error)))
         };

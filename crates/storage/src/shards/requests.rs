@@ -7,15 +7,16 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use stripefs_engine::{FragmentWriter, ShardChange, StoreError};
-use stripefs_layout::MAX_STRIPE_SIZE;
+use stripefs_flow::{Credit, Flow};
+use stripefs_layout::{MAX_STRIPE_SIZE, ReplicaId};
 use stripefs_protocol::coding::{FreeFragments, PutFragment, ReadFragment, ShardLoad};
 use stripefs_protocol::history::Data;
-use stripefs_protocol::storage::StorageError;
+use stripefs_protocol::storage::{CopyPriority, StorageError};
 use stripefs_protocol::{AccessMode, Capability, CapabilityKey, Payload};
 use stripefs_rpc::{Peer, Responder, Role, batch_sends};
 
 use crate::client_requests::{check_range, respond_with_error};
-use crate::io_class::{Direction, IoClass, TrafficClass};
+use crate::io_class::Direction;
 use crate::reply_budget::ReplyBudget;
 use crate::target::Target;
 
@@ -52,30 +53,28 @@ pub(crate) fn check_read(key: &CapabilityKey, peer: &Peer, call: &ReadFragment) 
     check_range(&(call.range.start.into()..call.range.end.into()), MAX_STRIPE_SIZE)
 }
 
+fn get_flow(peer: &Peer, priority: Option<CopyPriority>, replica: ReplicaId) -> Flow {
+    priority.map_or_else(
+        || Flow::for_client(peer.get_host_key(), replica.0),
+        |priority| Flow::new(priority, replica.0),
+    )
+}
+
 /// `call` must have passed [`check_put`].
-pub(crate) fn put_fragment(target: &Arc<Target>, call: PutFragment, responder: Responder) {
+pub(crate) fn put_fragment(target: &Arc<Target>, peer: &Peer, call: PutFragment, responder: Responder) {
     let (size, owner) = (call.data.get_length(), target.clone());
-    let Some(priority) = call.priority else {
-        // A fragment that waits for a limited link is load too.
-        target.queued_bytes.fetch_add(size, Ordering::Relaxed);
-        return target.node.link.queue_transfer(
-            Direction::Receive,
-            TrafficClass::Fragment,
-            size,
-            move || {
-                owner.queued_bytes.fetch_sub(size, Ordering::Relaxed);
-                store_fragment(&owner, call, responder)
-            },
-        );
-    };
-    target.node.runtime.spawn(async move {
-        owner.scheduler.admit_bytes(IoClass::Copy(priority), size).await;
-        owner.node.link.wait_for_transfer(Direction::Receive, TrafficClass::Copy, size).await;
-        store_fragment(&owner, call, responder)
+    let flow = get_flow(peer, call.priority, call.location.replica);
+    // A fragment that waits for the link or for credit is load too.
+    target.queued_bytes.fetch_add(size, Ordering::Relaxed);
+    target.node.link.queue_transfer(Direction::Receive, flow, size, move || {
+        owner.write_credits.clone().run_with_credit(flow, size, move |credit| {
+            owner.queued_bytes.fetch_sub(size, Ordering::Relaxed);
+            store_fragment(&owner, call, credit, responder)
+        })
     });
 }
 
-fn store_fragment(target: &Arc<Target>, call: PutFragment, responder: Responder) {
+fn store_fragment(target: &Arc<Target>, call: PutFragment, credit: Credit, responder: Responder) {
     let PutFragment { location, capability, priority, key, data } = call;
     if target.is_full() {
         return respond_with_error(responder, StorageError::NoSpace);
@@ -84,6 +83,7 @@ fn store_fragment(target: &Arc<Target>, call: PutFragment, responder: Responder)
         capability.map_or(FragmentWriter::Server, |capability| FragmentWriter::Client(capability.file));
     let change = ShardChange::Put { key, writer, data };
     target.submit_shard_change(location.replica, change, priority.is_none(), move |target, result| {
+        credit.complete_request();
         let get_load = |()| ShardLoad {
             queued_bytes: target.queued_bytes.load(Ordering::Relaxed),
             available_bytes: target.get_unreserved_bytes(),
@@ -101,20 +101,13 @@ pub(crate) fn read_fragment(
     responder: Responder,
 ) {
     let (size, owner) = (call.range.len() as u64, target.clone());
-    let Some(priority) = call.priority else {
-        return budget.admit_read(peer.address, size, responder, move |responder| {
-            submit_read(owner, call, TrafficClass::Fragment, responder)
-        });
-    };
-    target.node.runtime.spawn(async move {
-        owner.scheduler.admit_bytes(IoClass::Copy(priority), size).await;
-        submit_read(owner, call, TrafficClass::Copy, responder)
-    });
+    let flow = get_flow(peer, call.priority, call.location.replica);
+    budget.admit_read(peer, size, responder, move |responder| submit_read(owner, call, flow, responder));
 }
 
 /// One thread reads and replies, which saves a hop back to a task.
-fn submit_read(target: Arc<Target>, call: ReadFragment, class: TrafficClass, responder: Responder) {
-    target.reads.clone().submit_read(move || {
+fn submit_read(target: Arc<Target>, call: ReadFragment, flow: Flow, responder: Responder) {
+    target.clone().submit_data_read(flow, call.range.len() as u64, move || {
         let read = || read_verified_range(&target, &call);
         let result = match call.priority {
             None => target.measure_read(read, Payload::get_length),
@@ -122,7 +115,7 @@ fn submit_read(target: Arc<Target>, call: ReadFragment, class: TrafficClass, res
         };
         match result {
             Ok(data) => {
-                target.node.link.queue_transfer(Direction::Send, class, data.get_length(), move || {
+                target.node.link.queue_transfer(Direction::Send, flow, data.get_length(), move || {
                     responder.respond::<ReadFragment>(Ok(data))
                 })
             }

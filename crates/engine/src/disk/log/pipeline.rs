@@ -90,7 +90,9 @@ enum Stage {
 
 impl PipelineState {
     fn is_change_admitted(&self, engine: &Engine) -> bool {
-        self.changes.peek_item().is_some_and(|change| self.is_stopping || engine.admit_change(change.data_bytes))
+        self.changes
+            .peek_item()
+            .is_some_and(|change| self.is_stopping || engine.admit_change(change.data_bytes))
     }
 
     fn can_write(&self) -> bool {
