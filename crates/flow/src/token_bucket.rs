@@ -29,6 +29,23 @@ impl TokenBucket {
         self.ready_time = Some(ready_time + get_transfer_time(size, rate));
     }
 
+    /// Charges a transfer only if the balance covers it, which can exceed a burst. Otherwise returns when it will.
+    pub fn try_charge_bytes(
+        &mut self,
+        size: u64,
+        rate: u64,
+        now: BootTime,
+        burst_duration: Duration,
+    ) -> Result<(), BootTime> {
+        self.charge_bytes(size, rate, now, burst_duration + get_transfer_time(size, rate));
+        let ready_time = self.get_ready_time();
+        if ready_time <= now {
+            return Ok(());
+        }
+        self.refund_bytes(size, rate);
+        Err(ready_time)
+    }
+
     pub fn refund_bytes(&mut self, size: u64, rate: u64) {
         let nanoseconds = get_transfer_time(size, rate).as_nanos() as u64;
         self.ready_time = self.ready_time.map(|time| BootTime(time.0.saturating_sub(nanoseconds)));

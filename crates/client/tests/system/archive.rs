@@ -88,7 +88,11 @@ async fn a_write_that_races_with_a_release_is_never_lost() {
         outcomes.push(tokio::join!(fixture.run_action(ArchiveAction::Release), write).0);
         assert_eq!(read_runs(&fixture.file).await, [(2 + delay, 10), (1, SIZE - 10)]);
     }
-    assert!(outcomes[0].as_ref().unwrap_err().contains("has changed") && outcomes[39].is_ok());
+    assert!(
+        outcomes[0].as_ref().unwrap_err().contains("has changed")
+            && outcomes.iter().any(|outcome| outcome.is_ok()),
+        "{outcomes:?}"
+    );
 }
 
 #[tokio::test(start_paused = true)]

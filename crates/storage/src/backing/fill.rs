@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::OptionFuture;
 use stripefs_flow::{TokenBucket, Window};
@@ -83,10 +84,17 @@ impl BackedObject {
                 && running.len() < MAX_RUNNING_CHUNK_COUNT
             {
                 match cursor.chunks.get(running.len()).cloned() {
-                    Some((range, size)) if cursor.bucket.get_ready_time() <= now => {
-                        if let Some(limit) = call.bandwidth_limit {
-                            cursor.bucket.charge_bytes(size, limit, now, call.duration);
+                    Some((_, size))
+                        if let Some(limit) = call.bandwidth_limit
+                            && let Err(ready_time) =
+                                cursor.bucket.try_charge_bytes(size, limit, now, call.duration) =>
+                    {
+                        if running.is_empty() {
+                            runtime.sleep(ready_time.min(deadline) - now + Duration::from_millis(1)).await;
+                            continue;
                         }
+                    }
+                    Some((range, size)) => {
                         let window = self.get_source().get_window();
                         let _turn =
                             OptionFuture::from(window.as_deref().map(FetchWindow::wait_for_capacity)).await;
@@ -94,15 +102,11 @@ impl BackedObject {
                         running.push_back((self.start_chunk(range, call.priority), running_bytes));
                         continue;
                     }
-                    Some(_) if running.is_empty() => {
-                        runtime.sleep(cursor.bucket.get_ready_time().min(deadline) - now).await;
-                        continue;
-                    }
                     None if cursor.mapped_end < end => {
                         self.map_chunks(cursor, end).await?;
                         continue;
                     }
-                    _ => {}
+                    None => {}
                 }
             }
             let Some((chunk, in_flight_bytes)) = running.pop_front() else { return Ok(()) };

@@ -9,7 +9,7 @@ use stripefs_flow::{Credit, Flow, TokenBucket};
 use stripefs_layout::{BootTime, KIB, ReplicaId, Sequence};
 use stripefs_protocol::VersionSet;
 use stripefs_protocol::object::ReplicaLocation;
-use stripefs_protocol::storage::{CatchUp, CatchUpStatus, Fetch, FetchResponse, StorageError};
+use stripefs_protocol::storage::{CatchUp, CatchUpStatus, CopyPriority, Fetch, FetchResponse, StorageError};
 
 use super::fetch::{count_data_bytes, fetch_extents, import_extents};
 use super::ranges::PendingRanges;
@@ -101,6 +101,7 @@ impl CatchUpProgress {
 struct Copier<'a> {
     target: &'a Arc<Target>,
     call: &'a CatchUp,
+    forwarded_bytes: &'a AtomicU64,
     pass: Pass,
     status: CatchUpStatus,
     /// What the destination stored when the call began.
@@ -130,6 +131,7 @@ pub(crate) async fn run_catch_up(target: Arc<Target>, call: CatchUp) -> Result<C
         initial_stored_bytes: initial_info.map_or(0, |info| info.stored_bytes),
         target: &target,
         call: &call,
+        forwarded_bytes: &progress.forwarded_bytes,
         pass,
         status: CatchUpStatus::default(),
         unflushed: Vec::new(),
@@ -224,7 +226,11 @@ impl Copier<'_> {
         &mut self,
         source: ReplicaLocation,
     ) -> Result<Result<bool, StorageError>, StorageError> {
-        let (replica, priority) = (self.call.destination.replica, self.call.priority);
+        let (replica, mut priority) = (self.call.destination.replica, self.call.priority);
+        // Forwarding lasts as long as the copy does, so a slower copy costs the writers more in total.
+        if self.forwarded_bytes.load(Ordering::Relaxed) > 0 {
+            priority = priority.min(CopyPriority::Drain);
+        }
         let local_state = self.target.query_replica(replica, None, move |driver| {
             let state = driver.replica.get_state();
             (state.get_committed_prefix(), state.covered.is_empty() && state.tail.is_empty())
@@ -250,7 +256,7 @@ impl Copier<'_> {
             committed,
             subscriber: Some(self.call.destination)
                 .filter(|_| self.call.subscribes && self.call.sources.first() == Some(&source)),
-            priority: self.call.priority,
+            priority,
             max_bytes: round_bytes,
         };
         let start_time = self.target.node.runtime.get_boot_time();

@@ -105,6 +105,7 @@ pub(crate) async fn store_forwarded(target: Arc<Target>, forward: Forward) -> Re
         return Err(StorageError::NoSpace);
     }
     let size = count_data_bytes(&extents);
+    target.record_application_use(target.node.runtime.get_boot_time());
     let flow = Flow::new(Class::Forward, destination.replica.0);
     target.node.link.wait_for_transfer(Direction::Receive, flow, size).await;
     let credit = target.write_credits.acquire_credit(flow, size).await;
