@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 pub use reader::{ReadError, SliceError};
+use stripefs_flow::SendCredits;
 use stripefs_layout::ObjectId;
 use stripefs_protocol::Capability;
 use stripefs_protocol::coding::CodingGroup;
@@ -61,11 +62,13 @@ pub struct ShardClient {
     runtime: Runtime,
     transport: Arc<dyn Transport>,
     loads: Mutex<LoadTable>,
+    /// The node's inline writes use them too.
+    pub credits: SendCredits,
 }
 
 impl ShardClient {
     pub fn new(runtime: Runtime, transport: Arc<dyn Transport>) -> Self {
-        Self { runtime, transport, loads: Mutex::default() }
+        Self { credits: SendCredits::new(runtime.clone()), runtime, transport, loads: Mutex::default() }
     }
 
     /// Returns when `size` bytes may be transferred again, for a transfer that has run for `elapsed` where

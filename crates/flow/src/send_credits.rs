@@ -31,6 +31,7 @@ pub struct SendCredits {
     servers: Mutex<FxHashMap<SocketAddr, Arc<CreditPool>>>,
     total: Arc<CreditPool>,
     resent_bytes: AtomicU64,
+    hedge_count: AtomicU64,
 }
 
 pub struct SendCredit([Credit; 2]);
@@ -45,7 +46,13 @@ impl SendCredit {
 impl SendCredits {
     pub fn new(runtime: Runtime) -> Self {
         let total = CreditPool::new(runtime.clone(), TOTAL_WINDOW);
-        Self { runtime, servers: Mutex::default(), total, resent_bytes: AtomicU64::new(0) }
+        Self {
+            runtime,
+            servers: Mutex::default(),
+            total,
+            resent_bytes: AtomicU64::new(0),
+            hedge_count: AtomicU64::new(0),
+        }
     }
 
     pub async fn acquire_credit(&self, server: SocketAddr, flow: Flow, size: u64) -> SendCredit {
@@ -54,9 +61,18 @@ impl SendCredits {
         SendCredit([pool.acquire_credit(flow, size).await, self.total.acquire_credit(flow, size).await])
     }
 
-    /// Counts file data that is sent a second time, by a retry or a hedge.
+    /// Counts file data that is sent a second time.
     pub fn record_resend(&self, size: u64) {
         self.resent_bytes.fetch_add(size, Ordering::Relaxed);
+    }
+
+    pub fn record_hedge(&self, size: u64) {
+        self.hedge_count.fetch_add(1, Ordering::Relaxed);
+        self.record_resend(size);
+    }
+
+    pub fn get_hedge_count(&self) -> u64 {
+        self.hedge_count.load(Ordering::Relaxed)
     }
 
     pub fn get_resent_bytes(&self) -> u64 {

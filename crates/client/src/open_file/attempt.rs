@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use stripefs_flow::{Class, Flow, MAX_SMALL_BYTES, SendCredit};
 use stripefs_layout::{BootTime, Epoch, ObjectId};
 use stripefs_protocol::Call;
 use stripefs_protocol::archive::ArchiveError;
@@ -29,6 +30,30 @@ fn create_route_failure(route: &Route, is_unreachable: bool) -> RouteFailure {
 }
 
 impl OpenFile {
+    /// Waits until `size` bytes of file data may be sent to the primary of `target`. A small request needs no credit.
+    pub(super) async fn acquire_send_credit(
+        &self,
+        target: &ObjectView,
+        size: u64,
+    ) -> Result<Option<SendCredit>, AttemptError> {
+        if size <= MAX_SMALL_BYTES {
+            return Ok(None);
+        }
+        let (context, address) = (&self.context, target.route.primary.address);
+        let (flow, start_time) = (Flow::new(Class::Application, self.id.0), context.runtime.get_boot_time());
+        let credit = context.shards.credits.acquire_credit(address, flow, size).await;
+        let now = context.runtime.get_boot_time();
+        // Otherwise the waiting calls would each take their own timeout, one window after another.
+        if now - start_time >= SILENCE_TIMEOUT / 2 && target.server.is_suspect(now) {
+            return Err(RpcError::ConnectFailed {
+                address,
+                reason: "the calls ahead of this one have timed out".into(),
+            }
+            .into());
+        }
+        Ok(Some(credit))
+    }
+
     /// Sends `call` to the primary of `target`, and waits until that answers or is replaced.
     pub(super) async fn send_attempt<C: Call<Error = StorageError>>(
         self: &Arc<Self>,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use stripefs_flow::SendCredit;
 use stripefs_layout::{BootTime, Generation, ObjectId, Version};
 use stripefs_protocol::Capability;
 use stripefs_protocol::history::WriteId;
@@ -47,6 +48,16 @@ pub(super) struct Mutation {
     /// primary recognizes a retry before it checks the generation, so the outcome is definite.
     pub(super) capability: Option<Capability>,
     pub(super) lock_epoch: LockEpoch,
+}
+
+fn get_inline_size(operation: &Operation) -> u64 {
+    match operation {
+        Operation::Write { data, .. }
+        | Operation::WriteBack { data, .. }
+        | Operation::Append { data, .. }
+        | Operation::CopyOverflow { data, .. } => data.data.len() as u64,
+        _ => 0,
+    }
 }
 
 /// Returns whether the attempt that failed with `error` may have or still get a version.
@@ -130,7 +141,7 @@ impl OpenFile {
             self.get_writable_view(0..0).await?;
         }
         let (overwritten_range, mut has_recalled_pages) = (mutation.operation.get_overwritten_range(), false);
-        let mut coded_write = CodedWrite::default();
+        let (mut coded_write, mut was_sent) = (CodedWrite::default(), false);
         loop {
             let view = match mutation.capability {
                 Some(_) => self.get_view(),
@@ -160,15 +171,23 @@ impl OpenFile {
             }
             let operation = reference.unwrap_or_else(|| mutation.operation.clone());
             let lane = view.choose_lane(object, &operation);
-            let sample = target.server.clock.fetch_sample(context, target.route.primary.address, lane);
-            let sample = match self.wait_for_primary(target, sample).await {
-                Ok(sample) => sample,
+            let size = get_inline_size(&operation);
+            let preparation = async {
+                let credit = self.acquire_send_credit(target, size).await?;
+                Ok((
+                    credit,
+                    target.server.clock.fetch_sample(context, target.route.primary.address, lane).await?,
+                ))
+            };
+            let (credit, sample) = match self.wait_for_primary(target, preparation).await {
+                Ok(prepared) => prepared,
                 Err(error) => {
                     Box::pin(self.prepare_retry(&mut retry, &view, object, error)).await?;
                     continue;
                 }
             };
             let Some(expiry) = self.get_expiry(mutation.lock_epoch, attempts.get_lifetime(&retry))? else {
+                drop(credit);
                 self.wait_for_lease().await;
                 retry.reset(context.runtime.get_boot_time());
                 continue;
@@ -186,7 +205,12 @@ impl OpenFile {
             step.record_attempt(&view.layout, (object, &mutation.operation), (id, capability), expiry);
             let is_generation_known =
                 *first_generation.get_or_insert(capability.generation) == capability.generation;
-            let error = match self.send_attempt(target, lane, call).await {
+            if std::mem::replace(&mut was_sent, true) {
+                context.shards.credits.record_resend(size);
+            }
+            let result = self.send_attempt(target, lane, call).await;
+            credit.filter(|_| result.is_ok()).into_iter().for_each(SendCredit::complete_request);
+            let error = match result {
                 Ok(response) => {
                     target.server.clock.record_sample(response.clock, context.runtime.get_boot_time());
                     let (range, size) = Footprint::new(&mutation.operation).get_effect(response.offset);

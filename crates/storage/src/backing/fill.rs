@@ -84,24 +84,24 @@ impl BackedObject {
                 && running.len() < MAX_RUNNING_CHUNK_COUNT
             {
                 match cursor.chunks.get(running.len()).cloned() {
-                    Some((_, size))
-                        if let Some(limit) = call.bandwidth_limit
-                            && let Err(ready_time) =
-                                cursor.bucket.try_charge_bytes(size, limit, now, call.duration) =>
-                    {
-                        if running.is_empty() {
+                    Some((range, size)) => match call.bandwidth_limit.map_or(Ok(()), |limit| {
+                        cursor.bucket.try_charge_bytes(size, limit, now, call.duration)
+                    }) {
+                        Err(ready_time) if running.is_empty() => {
                             runtime.sleep(ready_time.min(deadline) - now + Duration::from_millis(1)).await;
                             continue;
                         }
-                    }
-                    Some((range, size)) => {
-                        let window = self.get_source().get_window();
-                        let _turn =
-                            OptionFuture::from(window.as_deref().map(FetchWindow::wait_for_capacity)).await;
-                        running_bytes += size;
-                        running.push_back((self.start_chunk(range, call.priority), running_bytes));
-                        continue;
-                    }
+                        Err(_) => {}
+                        Ok(()) => {
+                            let window = self.get_source().get_window();
+                            let _turn =
+                                OptionFuture::from(window.as_deref().map(FetchWindow::wait_for_capacity))
+                                    .await;
+                            running_bytes += size;
+                            running.push_back((self.start_chunk(range, call.priority), running_bytes));
+                            continue;
+                        }
+                    },
                     None if cursor.mapped_end < end => {
                         self.map_chunks(cursor, end).await?;
                         continue;

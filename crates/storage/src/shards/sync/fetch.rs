@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefs_coding::{ReadError, ShardAccess};
+use stripefs_flow::Flow;
 use stripefs_layout::BootTime;
 use stripefs_protocol::Payload;
 use stripefs_protocol::coding::{LocateFragments, MAX_LOCATED_KEY_COUNT, ReadFragment, SyncShard};
@@ -13,7 +14,7 @@ use stripefs_rpc::{CallError, Lane};
 
 use super::find_shard_route;
 use super::scan::MissingFragment;
-use crate::io_class::{Direction, TrafficClass};
+use crate::io_class::Direction;
 use crate::node::Node;
 
 /// After a source has failed to answer, fragments are decoded for this long.
@@ -111,7 +112,11 @@ impl<'a> FragmentFetcher<'a> {
                 Ok(data) => {
                     self.node
                         .link
-                        .wait_for_transfer(Direction::Receive, TrafficClass::Copy, received_bytes)
+                        .wait_for_transfer(
+                            Direction::Receive,
+                            Flow::new(call.priority, key.object.0),
+                            received_bytes,
+                        )
                         .await;
                     return Ok(data);
                 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefs_engine::{FragmentWriter, ShardChange};
+use stripefs_flow::Flow;
 use stripefs_layout::{BootTime, Generation, KIB, MIB, ObjectId, ReplicaId};
 use stripefs_protocol::Payload;
 use stripefs_protocol::coding::{FragmentKey, SyncShard, SyncStatus};
@@ -18,7 +19,6 @@ use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
 use super::scan::ObjectScan;
 use super::task::sync_objects;
-use crate::io_class::IoClass;
 use crate::target::Target;
 
 /// Transfers start for this long after the end of a call, which covers the round trip to the next one.
@@ -206,7 +206,7 @@ impl SyncTable {
 
 impl ShardSync {
     fn new(target: &Target, replica: ReplicaId, fence: Generation, call: Arc<SyncShard>) -> Self {
-        let window_bytes = target.scheduler.get_max_prefetch_bytes().min(MAX_WINDOW_BYTES);
+        let window_bytes = target.node.link.get_max_prefetch_bytes().min(MAX_WINDOW_BYTES);
         let state = State {
             call,
             pause_time: BootTime::default(),
@@ -288,7 +288,6 @@ impl ShardSync {
         let is_repair = matches!(call.priority, CopyPriority::Repair | CopyPriority::Restore);
         let missing_bytes = self.state.lock().count_missing_bytes();
         target.check_copy_space(self.replica, missing_bytes, is_repair).map_err(Outcome::Failed)?;
-        target.scheduler.admit_bytes(IoClass::Copy(call.priority), size).await;
         Ok((call, permit))
     }
 
@@ -304,11 +303,14 @@ impl ShardSync {
         data: Payload,
     ) -> Result<(), Outcome> {
         let (size, put) = (data.get_length(), ShardChange::Put { key, writer: FragmentWriter::Sync, data });
+        let flow = Flow::new(self.state.lock().call.priority, self.replica.0);
+        let credit = target.write_credits.acquire_credit(flow, size).await;
         let flush = {
             let state = self.state.lock();
             (!state.is_discarded).then(|| target.apply_shard_change(self.replica, put))
         };
         flush.ok_or(Outcome::Interrupted)?.await.map_err(Outcome::Failed)?;
+        credit.complete_request();
         let mut state = self.state.lock();
         state.copied_bytes += size;
         state.attempts.entry(key.object).and_modify(|attempt| attempt.missing_bytes -= size);
