@@ -39,6 +39,8 @@ pub trait LayoutLocks: Send + Sync + 'static {
     fn has_older_lock(&self, file: FileId, generation: Generation) -> bool;
     /// Returns whether a client holds `file` for writing. This only decides when the file is sealed.
     fn has_writers(&self, file: FileId) -> bool;
+    /// Recalls the read leases on `file`, which must have a queued migration. Returns whether none is left.
+    fn recall_read_leases(&self, file: FileId) -> bool;
 }
 
 pub struct Controller {

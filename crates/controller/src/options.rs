@@ -43,6 +43,10 @@ pub struct ControllerOptions {
     /// The interval between searches of a target for replicas that no layout references. A target is also
     /// searched after each registration.
     pub orphan_scan_interval: Duration,
+    /// How long after its last change a file is repacked, if large codewords would make it smaller.
+    pub repack_age: Duration,
+    /// A repack starts by itself only if it frees this many bytes.
+    pub min_repack_bytes: u64,
     /// The archive tier, unless an administrator configures one.
     pub default_tier: Option<TierLocation>,
     /// The interval between searches of the archive tier for copies that no file references.
@@ -85,6 +89,8 @@ impl Default for ControllerOptions {
             hot_file_timeout: Duration::from_secs(6 * 3600),
             migration_retention: Duration::from_secs(3600),
             orphan_scan_interval: Duration::from_secs(6 * 3600),
+            repack_age: Duration::from_secs(24 * 3600),
+            min_repack_bytes: 16 << 20,
             default_tier: None,
             tier_search_interval: Duration::from_secs(24 * 3600),
             archive_chunk_size: 16 << 20,

@@ -14,6 +14,7 @@ pub mod hot_file;
 pub mod moves;
 pub mod object_sizes;
 pub mod placement;
+pub mod repack;
 pub mod restripe;
 pub mod shard_moves;
 pub mod shard_repairs;

@@ -6,7 +6,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{ArchiveCopyId, Generation, Layout, ObjectId, Sequence, Stripe};
 
-use crate::coding::CodingGroup;
 use crate::object::ReplicaLocation;
 use crate::storage::CopyPriority;
 
@@ -29,8 +28,6 @@ pub struct FrozenLayout {
     pub layout: Layout,
     /// Sorted by object ID.
     pub objects: Vec<FrozenObject>,
-    /// Hold the fragments that the objects refer to.
-    pub groups: Vec<CodingGroup>,
     /// The uncopied overflow at the end of the file, and the object that stores it.
     pub overflow: Option<(ObjectId, Range<u64>)>,
 }
@@ -54,6 +51,8 @@ pub struct FillObject {
     /// Bytes per second. Fills that reads cause do not count.
     pub bandwidth_limit: Option<u64>,
     pub duration: Duration,
+    /// A piece that no group takes is stored inline. Otherwise it fails the call.
+    pub permits_inline: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

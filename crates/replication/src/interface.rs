@@ -66,7 +66,7 @@ pub struct MutationRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum RequestKind {
     Mutate(MutationRequest),
-    /// A `Fill` or `AdvanceFill` from the primary's own server. It is valid in every generation.
+    /// A `Fill` or `AdvanceFill` from the primary's own server. Without a reference, it is valid in every generation.
     Fill(Mutation),
     /// Needs a complete primary.
     ReadData,

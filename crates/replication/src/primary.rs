@@ -211,6 +211,15 @@ impl Primary {
             && let Some(request) = requests.unassigned.pop_front()
         {
             match request.kind {
+                // The fences of a later generation may have voided its fragments.
+                RequestKind::Fill(Mutation::Fill { data: Content::Reference(_), .. })
+                    if request.generation < self.head.generation =>
+                {
+                    local.send_reply(
+                        request.token,
+                        Err(StorageError::StaleGeneration { current: self.head.generation }),
+                    )
+                }
                 RequestKind::Fill(mutation) => self.assign_fill(local, requests, request.token, mutation),
                 _ => self.assign_mutation(local, requests, request),
             }

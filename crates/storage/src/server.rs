@@ -197,7 +197,7 @@ impl StorageServer {
             Ok(target) => {
                 target.clone().run_action(primary.location.replica, creation, move |driver| match driver {
                     Ok(driver) => {
-                        driver.update_backing(&target, configure.backing.take());
+                        driver.update_backing(&target, &mut configure);
                         driver.subscriptions.begin_epoch(&configure.configuration);
                         let token = Token { responder, continuation: Continuation::Configure };
                         driver.replica.handle_configure(driver.conditions, token, configure);

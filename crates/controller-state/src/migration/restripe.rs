@@ -30,12 +30,6 @@ pub struct Restripe {
     pub unseals: bool,
 }
 
-impl RestripePlan {
-    pub fn list_targets(&self) -> impl Iterator<Item = TargetId> + '_ {
-        self.components.iter().flat_map(|(_, write_sets)| write_sets.iter().flatten().copied())
-    }
-}
-
 pub(super) fn swap_objects(update: &mut FileUpdate, restripe: Restripe) -> Result<(), UpdateError> {
     let Restripe { id, generation, sequences, overflow, plan, unseals } = restripe;
     check_condition(update.record.generation == generation, "the file has a new generation")?;

@@ -3,6 +3,7 @@
 mod monitor;
 mod queue;
 mod rebalance;
+mod repack;
 mod scan;
 pub(crate) mod survey;
 mod target_checks;
@@ -34,6 +35,7 @@ pub fn start_tasks(controller: &Arc<Controller>) {
         controller.spawn_task(|controller| queue::scan_migration_queue(controller, priority));
     }
     controller.spawn_task(rebalance::run_rebalances);
+    controller.spawn_task(repack::repack_old_files);
     controller.spawn_task(scan::expire_migration_records);
     controller.spawn_monitor(survey::run_surveys(controller.clone()));
     controller.spawn_task(targets::supervise_targets);

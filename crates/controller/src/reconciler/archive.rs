@@ -13,7 +13,7 @@ use stripefs_controller_state::record::{FileRecord, MigrationIntent};
 use stripefs_layout::{BootTime, MIB, MigrationId};
 use stripefs_planning::allocation::has_draining_target;
 use stripefs_planning::hash::hash_pair;
-use stripefs_planning::restripe::{ComponentPlan, plan_fill};
+use stripefs_planning::restripe::{FillPlan, plan_fill};
 use stripefs_protocol::archive::ArchiveError;
 use stripefs_protocol::metadata::{MetadataError, WaitReason};
 use stripefs_protocol::storage::StorageError;
@@ -140,7 +140,8 @@ impl Reconciler {
         }
         if self.restore.demand.is_some() || self.generation.has_write_demands() {
             match plan_objects(step, hash_pair(self.seed, step.record.revision)) {
-                Ok(components) => {
+                Ok(plan) => {
+                    let (group_change, components) = (plan.get_group_change(), plan.components);
                     let bandwidth_limit = self.restore.demand.flatten();
                     let uses_draining_servers = has_draining_target(step.cluster, &components);
                     self.restore.fill_start_time = step.now + FILL_DELAY;
@@ -149,6 +150,7 @@ impl Reconciler {
                         uses_draining_servers,
                         bandwidth_limit,
                     }));
+                    step.changes.extend(group_change);
                 }
                 Err(error) => {
                     self.restore.demand = None;
@@ -235,9 +237,9 @@ impl Reconciler {
 }
 
 /// Places every component that the backing reaches.
-fn plan_objects(step: &Step, seed: u64) -> Result<Vec<ComponentPlan>, MetadataError> {
+fn plan_objects(step: &Step, seed: u64) -> Result<FillPlan, MetadataError> {
     let (record, min_copies) = (step.record, step.controller.options.min_copies);
     let length = record.backing.as_ref().map_or(0, |backing| backing.length);
     let sizes = (length, record.get_backed_bytes());
-    Ok(plan_fill(step.cluster, record, sizes, min_copies, seed)?.0)
+    plan_fill(step.cluster, (&record.get_striping(), false), sizes, min_copies, seed)
 }

@@ -23,6 +23,9 @@ use super::{Backoff, CallResult, Event, Reconciler, Step};
 /// Progress is reported, and limits apply, at this interval.
 const CALL_DURATION: Duration = Duration::from_millis(500);
 const MAX_DELAY_AFTER_CONFIGURE: Duration = Duration::from_millis(100);
+/// After this many failed calls in a row, which take several seconds, the fill stops waiting for usable shards.
+const MAX_CODED_FAILURE_COUNT: u32 = 12;
+const INLINE_PERIOD: Duration = Duration::from_secs(60);
 /// Bounds the size of the command that frees objects.
 const MAX_RECORDED_ENTRY_COUNT: usize = 16_384;
 
@@ -36,6 +39,8 @@ pub struct FillState {
     pub source_error: Option<StorageError>,
     /// The call in flight began before the source may have been repaired.
     is_outdated: bool,
+    /// Until then the calls permit inline data.
+    inline_end: BootTime,
 }
 
 impl FillState {
@@ -60,7 +65,6 @@ pub(super) fn describe_backing(step: &Step, object: &ObjectRecord) -> Option<Box
         SourceRecord::Archive(copy) => BackingSource::Archive(*copy),
         SourceRecord::Objects { layout, overflow } => BackingSource::Objects(FrozenLayout {
             layout: layout.clone(),
-            groups: Vec::new(),
             objects: step
                 .record
                 .objects
@@ -188,6 +192,9 @@ impl Reconciler {
                 continue;
             }
             state.is_in_flight = true;
+            if state.backoff.failure_count >= MAX_CODED_FAILURE_COUNT {
+                state.inline_end = step.now + INLINE_PERIOD;
+            }
             let primary = step.cluster.get_location(object.get_primary());
             let call = FillObject {
                 primary,
@@ -195,6 +202,7 @@ impl Reconciler {
                 priority: fill.intent.get_priority(),
                 bandwidth_limit,
                 duration: CALL_DURATION,
+                permits_inline: step.now < state.inline_end,
             };
             let (reply, object) =
                 (step.controller.call_storage(primary.address, Lane::Control, call), object.id);

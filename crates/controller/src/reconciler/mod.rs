@@ -16,6 +16,7 @@ mod generation;
 mod hot_file;
 mod mailbox;
 mod migration;
+mod repack;
 mod restripe;
 mod shard_plans;
 mod shard_sync;
@@ -149,6 +150,7 @@ pub struct Reconciler {
     migration: migration::MigrationState,
     avoided_server: Option<failure_reports::AvoidedServer>,
     restripe: restripe::RestripeState,
+    garbage_check: repack::GarbageCheck,
     job: archive::JobState,
     restore: archive::RestoreState,
     shards: shard_sync::ShardState,
@@ -179,6 +181,7 @@ impl Reconciler {
             migration: Default::default(),
             avoided_server: None,
             restripe: Default::default(),
+            garbage_check: Default::default(),
             job: Default::default(),
             restore: Default::default(),
             shards: Default::default(),
@@ -256,6 +259,7 @@ impl Reconciler {
         let now = controller.runtime.get_boot_time();
         self.track_epochs(&record);
         self.shards.track_syncs(&record);
+        self.track_sweeps(&record);
         events.into_iter().for_each(|event| self.handle_event(&record, event, now));
         demands.into_iter().for_each(|demand| self.handle_demand(&record, demand, now));
         let has_writers = self.exchange_lock_state(&record);
@@ -428,6 +432,7 @@ impl Reconciler {
         }
         if step.changes.is_empty() {
             self.plan_backing_removal(step);
+            self.plan_garbage_repack(step);
         }
         if step.changes.is_empty() {
             self.plan_migration(step);

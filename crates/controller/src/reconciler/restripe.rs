@@ -6,9 +6,10 @@ use stripefs_controller_state::command::file::FileChange;
 use stripefs_controller_state::command::pause::find_pause;
 use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::migration::backing::BackingChange;
-use stripefs_controller_state::migration::restripe::Restripe;
+use stripefs_controller_state::migration::restripe::{Restripe, RestripePlan};
 use stripefs_controller_state::record::{FileRecord, MigrationIntent, SealState};
 use stripefs_layout::{BootTime, MigrationId};
+use stripefs_planning::cluster::TICK_INTERVAL;
 use stripefs_planning::hash::hash_pair;
 use stripefs_planning::restripe::{RestripeBlocker, plan_restripe};
 use stripefs_planning::space::Reservations;
@@ -113,7 +114,7 @@ impl Reconciler {
         if state.admission.needs_request(intent.get_priority()) {
             // The size of an unsealed file is not known yet.
             let size = if record.is_immutable() { record.size } else { u64::MAX };
-            let (plan, _) = create_plan((size, 0))?;
+            let (_, plan) = create_plan((size, 0))?;
             let sources = record.objects.iter().map(|object| object.get_primary().target);
             let request = build_request(record, intent.get_priority(), sources.chain(plan.list_targets()));
             state.admission.request_slots(step, request, self.scan_permit.as_ref(), Event::RestripeSlots);
@@ -139,20 +140,27 @@ impl Reconciler {
                 ids().zip(&statuses).map(|(object, status)| (object, size..status.attributes.append_end));
             let overflow =
                 overflows.filter(|(_, range)| !range.is_empty()).max_by_key(|(_, range)| range.end);
+            // The swap then changes the size, and nothing has recalled the leases on a file that queued itself.
+            if overflow.is_some() && !step.controller.locks.recall_read_leases(step.file) {
+                step.is_due(step.now + TICK_INTERVAL);
+                return Ok(true);
+            }
             let size = overflow.as_ref().map_or(size, |(_, range)| range.end);
-            let (plan, reservations) =
+            let (striping, plan) =
                 create_plan((size, statuses.iter().map(|status| status.stored_bytes).sum()))?;
             let sequences = ids().zip(statuses.iter().map(|status| status.committed)).collect();
+            let group_change = plan.get_group_change();
             let restripe = Restripe {
                 id,
                 generation: record.generation,
                 sequences,
                 overflow,
-                plan,
+                plan: RestripePlan { striping, components: plan.components },
                 unseals: had_writers,
             };
             step.changes.push(FileChange::Backing(BackingChange::Restripe(Box::new(restripe))));
-            self.restripe.reservations = reservations;
+            step.changes.extend(group_change);
+            self.restripe.reservations = plan.reservations;
         } else if is_refused
             || (step.is_due(start_time + SEAL_TIMEOUT) && self.generation.has_write_demands())
         {

@@ -39,7 +39,7 @@ pub(super) struct Leader {
     pub controller: Arc<Controller>,
     sessions: Arc<SharedSessions>,
     pub lock_waiters: Mutex<LockWaiters>,
-    pub leases: Leases,
+    pub leases: Arc<Leases>,
     pub deadlines: Deadlines,
     pub removed_files: Mutex<RemovedFiles>,
     point_reads: PointReads,
@@ -51,21 +51,37 @@ pub(super) struct Leader {
 
 /// The controller's view of the sessions. It may hold its own locks during these calls, so nothing calls
 /// the controller with this mutex held.
-struct SharedSessions(Mutex<SessionTable>);
+struct SharedSessions {
+    runtime: Runtime,
+    table: Mutex<SessionTable>,
+    leases: Arc<Leases>,
+}
 
 impl LayoutLocks for SharedSessions {
     fn revoke_locks(&self, file: FileId, generation: Generation) {
-        self.0.lock().revoke_locks(file, generation);
+        self.table.lock().revoke_locks(file, generation);
     }
 
     fn has_older_lock(&self, file: FileId, generation: Generation) -> bool {
-        let table = self.0.lock();
+        let table = self.table.lock();
         !table.is_recovered() || table.locks.get_oldest_generation(file).is_some_and(|held| held < generation)
     }
 
     fn has_writers(&self, file: FileId) -> bool {
-        let table = self.0.lock();
+        let table = self.table.lock();
         table.may_have_unknown_writers() || table.locks.has_writer(file)
+    }
+
+    fn recall_read_leases(&self, file: FileId) -> bool {
+        let (files, now) = ([file], self.runtime.get_boot_time());
+        let is_in_grace_period =
+            now < self.leases.grace_end && self.table.lock().has_session_of_earlier_term();
+        let mut leases = self.leases.table.lock();
+        // The change refuses a lease to a query that has read the file before its migration was queued.
+        leases.begin_change(&files);
+        let end_time = leases.recall_leases(&files, None);
+        leases.end_change(&files, now);
+        end_time <= now && !is_in_grace_period
     }
 }
 
@@ -94,7 +110,12 @@ impl Leader {
         let view = store.get_view();
         let initial_revoked_names = runtime.run_blocking(move || list_revoked_names(&*view)).await?;
         let table = SessionTable::new(term, rows, runtime.get_boot_time());
-        let sessions = Arc::new(SharedSessions(Mutex::new(table)));
+        let leases = Arc::new(Leases::new(term, options, runtime.get_boot_time()));
+        let sessions = Arc::new(SharedSessions {
+            runtime: runtime.clone(),
+            table: Mutex::new(table),
+            leases: leases.clone(),
+        });
         let controller = Controller::start(
             runtime.clone(),
             transport.clone(),
@@ -103,7 +124,6 @@ impl Leader {
             key,
             options.controller.clone(),
         )?;
-        let leases = Leases::new(term, options, runtime.get_boot_time());
         let (runtime, store) = (runtime.clone(), store.clone());
         Ok(Arc::new(Self {
             proposal_credits: CreditPool::new(
@@ -139,7 +159,7 @@ impl Leader {
 
     /// Calls `function` with the session table locked, then reports the files that lost their last writer.
     pub fn with_sessions<T>(&self, function: impl FnOnce(&mut SessionTable) -> T) -> T {
-        let mut table = self.sessions.0.lock();
+        let mut table = self.sessions.table.lock();
         let result = function(&mut table);
         let files = table.locks.take_files_without_writer();
         drop(table);

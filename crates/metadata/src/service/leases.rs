@@ -25,7 +25,7 @@ const GRACE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub(super) struct Leases {
     pub table: Mutex<LeaseTable>,
     /// The leases of earlier leaders have expired by then.
-    grace_end: BootTime,
+    pub grace_end: BootTime,
     /// Selected by a name's hash. A removal excludes other changes of the name, so that it removes the file
     /// whose leases it has recalled.
     name_locks: Vec<RwLock<()>>,

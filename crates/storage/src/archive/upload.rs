@@ -6,14 +6,18 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use stripefs_archive::{MAX_CHUNK_SIZE, get_chunk_range};
+use stripefs_coding::{ShardAccess, SliceError};
 use stripefs_flow::{Class, Flow};
 use stripefs_layout::{ObjectId, Piece};
 use stripefs_protocol::Call;
 use stripefs_protocol::archive::{UploadChunk, UploadOutcome};
 use stripefs_protocol::metadata::{LayoutGrant, Route};
-use stripefs_protocol::storage::{MapObject, MapResponse, ObjectAccess, Read, StorageError};
+use stripefs_protocol::storage::{
+    CopyPriority, MapObject, MapResponse, ObjectAccess, Read, ReadResponse, StorageError,
+};
 use stripefs_rpc::{CallError, Lane};
 
+use crate::references::convert_read_error;
 use crate::target::Target;
 
 const MAX_CONCURRENT_CALL_COUNT: usize = 8;
@@ -112,13 +116,34 @@ impl SealedFile<'_> {
         if !response.data.is_intact() {
             return Err(SourceFailure(object, StorageError::ChecksumMismatch));
         }
-        let bytes =
-            response.assemble_data(start, Vec::new()).map_err(|error| SourceFailure(object, error))?;
+        let bytes = self
+            .resolve_references(object, start, &response)
+            .await
+            .map_err(|error| SourceFailure(object, error))?;
         // A client reads zeros after the end of the response.
         let clamp = |offset: u64| bytes.len().min((offset - start) as usize);
         let parts =
             data_ranges.iter().map(|data| (data.start, bytes.slice(clamp(data.start)..clamp(data.end))));
         Ok(parts.filter(|(_, data)| !data.is_empty()).collect())
+    }
+
+    /// Returns the bytes of `response`, which `object` has sent for a read from `offset`.
+    async fn resolve_references(
+        &self,
+        object: ObjectId,
+        offset: u64,
+        response: &ReadResponse,
+    ) -> Result<Bytes, StorageError> {
+        let (node, priority) = (&self.target.node, Some(CopyPriority::Rebalance));
+        let access = ShardAccess { object, groups: &self.grant.groups, capability: None, priority };
+        let SliceError { range, codeword, error } =
+            match node.shard_client.read_response(access, offset, response).await {
+                Ok(data) => return Ok(data),
+                Err(error) => error,
+            };
+        let failed = response.references.iter().find(|(_, slice)| slice.reference.codeword == codeword);
+        let (_, slice) = failed.ok_or(StorageError::NotReady)?;
+        Err(convert_read_error(node, access, (range, &slice.reference), error).await)
     }
 
     /// Returns an offset before which the file has no data after `start`.

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use stripefs_layout::{Epoch, Generation, intersect_ranges, subtract_ranges};
-use stripefs_protocol::Frame;
 use stripefs_protocol::history::Mutation;
 use stripefs_protocol::storage::{CopyPriority, MutateResponse, StorageError};
+use stripefs_protocol::{Frame, Payload};
 use stripefs_replication::{Request, RequestKind};
 use stripefs_rpc::Responder;
 use tokio::sync::{SetOnce, oneshot};
@@ -60,10 +60,23 @@ impl ChunkTable {
     }
 }
 
+/// Joins adjacent pieces, so that many small writes become one fill.
+fn join_pieces(pieces: &[(u64, Payload)]) -> Pieces {
+    let groups = pieces.chunk_by(|(offset, payload), (next, _)| offset + payload.data.len() as u64 == *next);
+    let join_group = |group: &[(u64, Payload)]| match group {
+        [piece] => piece.clone(),
+        _ => {
+            let parts: Vec<&[u8]> = group.iter().map(|(_, payload)| &*payload.data).collect();
+            (group[0].0, Payload::new(parts.concat().into()))
+        }
+    };
+    groups.map(join_group).collect()
+}
+
 impl BackedObject {
     /// Returns the whole chunks that share a byte with `range`, in ascending order.
     pub(super) fn list_chunks(&self, range: Range<u64>) -> impl Iterator<Item = Range<u64>> + '_ {
-        let chunk_bytes = self.get_source().get_chunk_bytes();
+        let chunk_bytes = self.chunk_bytes;
         let find_chunk = move |offset: u64| {
             let start = self.stripe.find_owned_range(offset..range.end)?.start;
             let aligned_start = start - start % chunk_bytes;
@@ -103,7 +116,7 @@ impl BackedObject {
                 shared_chunk.is_required.get().is_none() && !object.chunks.lock().stores_reads();
             let stored = match fetched {
                 Ok(_) if skips_store => Err(StorageError::NotReady),
-                Ok(pieces) => object.store_pieces(pieces).await,
+                Ok(pieces) => object.store_pieces(pieces, priority).await,
                 Err(error) => Err(error),
             };
             object.chunks.lock().running.remove(&range.start);
@@ -146,11 +159,12 @@ impl BackedObject {
             self.target.node.runtime.sleep(ESCALATION_DELAY).await;
             read_with(CopyPriority::Blocking).await
         };
-        let mut pieces = tokio::select! {
+        let pieces = tokio::select! {
             biased;
             result = read_with(priority) => result?,
             result = escalate, if can_escalate => result?,
         };
+        let mut pieces = join_pieces(&pieces);
         // A hole never counts as filled, so the request also returns the filled extents between two holes.
         pieces.retain(|(offset, payload)| {
             list_overlaps(&unfilled_ranges, *offset..offset + payload.data.len() as u64).next().is_some()
@@ -170,7 +184,7 @@ impl BackedObject {
         Ok(pieces)
     }
 
-    async fn store_pieces(&self, pieces: Pieces) -> Result<Duration, StorageError> {
+    async fn store_pieces(&self, pieces: Pieces, priority: CopyPriority) -> Result<Duration, StorageError> {
         if pieces.is_empty() {
             return Ok(Duration::ZERO);
         }
@@ -182,7 +196,7 @@ impl BackedObject {
             MAX_RUNNING_FILL_COUNT,
             |(offset, data)| async move {
                 let _slot = self.fill_slots.acquire().await;
-                self.commit_fill(Mutation::Fill { offset, data: data.into() }).await
+                self.store_piece(offset, data, priority).await
             },
         );
         let result = fills.await.map(|()| runtime.get_boot_time() - start_time);
@@ -192,8 +206,12 @@ impl BackedObject {
         result
     }
 
-    /// Returns once `mutation` is committed on the whole write set.
-    pub(super) async fn commit_fill(&self, mutation: Mutation) -> Result<(), StorageError> {
+    /// Returns once `mutation` is committed on the whole write set. A reference is refused unless `generation` is current.
+    pub(super) async fn commit_fill(
+        &self,
+        mutation: Mutation,
+        generation: Generation,
+    ) -> Result<(), StorageError> {
         let (sender, receiver) = oneshot::channel::<Frame>();
         let responder = Responder::new(move |reply| drop(sender.send(reply)));
         self.target.run_action(self.replica, None, move |driver| match driver {
@@ -201,7 +219,7 @@ impl BackedObject {
                 let request = Request {
                     token: Token { responder, continuation: Continuation::Mutate(None) },
                     route_epoch: Epoch::default(),
-                    generation: Generation::default(),
+                    generation,
                     kind: RequestKind::Fill(mutation),
                 };
                 driver.replica.handle_request(driver.conditions, request);

@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
 use stripefs_flow::{TokenBucket, Window};
-use stripefs_layout::{MIB, intersect_ranges};
+use stripefs_layout::{Generation, MIB, intersect_ranges};
 use stripefs_protocol::backing::{FillObject, FillStatus};
 use stripefs_protocol::history::{Data, Mutation};
 use stripefs_protocol::storage::StorageError;
@@ -55,12 +56,13 @@ impl BackedObject {
         backed_range: Range<u64>,
     ) -> Result<(), StorageError> {
         let mut cursor = self.fill_cursor.lock().await;
+        self.permits_inline.store(call.permits_inline, Ordering::Relaxed);
         cursor.mapped_end = cursor.mapped_end.max(backed_range.start);
         cursor.chunks.retain(|(range, _)| !intersect_ranges(range, &backed_range).is_empty());
         let result = self.copy_chunks(&mut cursor, call, backed_range.end).await;
         let end = cursor.chunks.front().map_or(cursor.mapped_end, |(range, _)| range.start);
         if end > backed_range.start {
-            self.commit_fill(Mutation::AdvanceFill { end }).await?;
+            self.commit_fill(Mutation::AdvanceFill { end }, Generation::default()).await?;
         }
         result
     }

@@ -1,5 +1,6 @@
 //! The source of a restripe: the file's previous objects.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,11 +9,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use stripefs_layout::{KIB, ObjectId, Stripe, intersect_ranges, merge_ranges};
 use stripefs_protocol::Payload;
 use stripefs_protocol::backing::{FrozenLayout, MapReplica};
+use stripefs_protocol::coding::{Content, ReferenceSlice};
+use stripefs_protocol::history::Data;
 use stripefs_protocol::storage::{CopyPriority, MapResponse, StorageError};
 
 use super::frozen_replicas::FrozenReplicas;
-use super::read_replica;
 use super::source::{Pieces, Source};
+use super::{SharedRoutes, read_replica};
+use crate::references::convert_read_error;
 use crate::target::Target;
 
 const MAX_CONCURRENT_MAP_COUNT: usize = 32;
@@ -23,11 +27,12 @@ const MAX_PAGE_COUNT: usize = 8;
 pub(super) struct FrozenSource {
     target: Arc<Target>,
     frozen: FrozenLayout,
+    routes: SharedRoutes,
 }
 
 impl FrozenSource {
-    pub fn new(target: Arc<Target>, frozen: FrozenLayout) -> Self {
-        Self { target, frozen }
+    pub fn new(target: Arc<Target>, frozen: FrozenLayout, routes: SharedRoutes) -> Self {
+        Self { target, frozen, routes }
     }
 
     fn find_object(&self, id: ObjectId) -> Result<FrozenReplicas<'_>, StorageError> {
@@ -44,16 +49,61 @@ impl FrozenSource {
         priority: CopyPriority,
     ) -> Result<Pieces, StorageError> {
         let object = self.find_object(id)?;
-        let mut pieces = Vec::new();
+        let (mut pieces, mut codewords) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         while !range.is_empty() {
             let page = object.read_page(range.clone(), priority).await?;
             range.start = page.end;
             for (offset, content) in page.pieces {
-                // A reference must never read as a hole.
-                pieces.push((offset, content.get_payload().ok_or(StorageError::NotReady)?.clone()));
+                match content {
+                    Content::Reference(slice) => {
+                        let codeword_offset = offset.wrapping_sub(slice.range.start.into());
+                        codewords
+                            .entry((codeword_offset, slice.reference.codeword))
+                            .or_default()
+                            .push((offset, slice));
+                    }
+                    content => {
+                        pieces.push((offset, content.get_payload().ok_or(StorageError::NotReady)?.clone()))
+                    }
+                }
             }
         }
+        let reads = codewords.values().map(|slices| self.read_codeword(id, slices, priority));
+        pieces.extend(try_join_all(reads).await?.into_iter().flatten());
+        pieces.sort_by_key(|(offset, _)| *offset);
         Ok(pieces)
+    }
+
+    /// Reads `slices`, which are the live parts of one codeword in ascending order, with one request per fragment.
+    async fn read_codeword(
+        &self,
+        id: ObjectId,
+        slices: &[(u64, ReferenceSlice)],
+        priority: CopyPriority,
+    ) -> Result<Pieces, StorageError> {
+        let Some(((start, first), (last_start, last))) = slices.first().zip(slices.last()) else {
+            return Ok(Vec::new());
+        };
+        let span =
+            ReferenceSlice { reference: first.reference.clone(), range: first.range.start..last.range.end };
+        let (node, routes) = (&self.target.node, self.routes.lock().clone());
+        let access = routes.access_shards(id, priority);
+        match node.shard_client.read_slice(access, &span).await {
+            Ok(data) => {
+                let get_index = |offset: u32| (offset - span.range.start) as usize;
+                let select_part = |(offset, slice): &(u64, ReferenceSlice)| {
+                    (
+                        *offset,
+                        Payload::new(data.slice(get_index(slice.range.start)..get_index(slice.range.end))),
+                    )
+                };
+                Ok(slices.iter().map(select_part).collect())
+            }
+            Err(error) => {
+                let range = *start..last_start + last.get_length();
+                Err(convert_read_error(node, access, (range, &span.reference), error).await)
+            }
+        }
     }
 
     async fn map_object(
@@ -68,19 +118,6 @@ impl FrozenSource {
         let data_ranges = data_ranges.into_iter().flat_map(|range| owned.list_owned_ranges(range)).collect();
         Ok(MapResponse { data_ranges, end })
     }
-}
-
-/// Joins adjacent pieces, so that many small writes become one fill.
-fn join_pieces(pieces: &[(u64, Payload)]) -> Pieces {
-    let groups = pieces.chunk_by(|(offset, payload), (next, _)| offset + payload.data.len() as u64 == *next);
-    let join_group = |group: &[(u64, Payload)]| match group {
-        [piece] => piece.clone(),
-        _ => {
-            let parts: Vec<&[u8]> = group.iter().map(|(_, payload)| &*payload.data).collect();
-            (group[0].0, Payload::new(parts.concat().into()))
-        }
-    };
-    groups.map(join_group).collect()
 }
 
 impl Source for FrozenSource {
@@ -124,7 +161,7 @@ impl Source for FrozenSource {
         let parts =
             parts.chain(overflow.map(|(origin, overflow)| (*origin, intersect_ranges(overflow, &range))));
         let reads = try_join_all(parts.map(|(object, range)| self.read_object(object, range, priority)));
-        Box::pin(async move { Ok(join_pieces(&reads.await?.concat())) })
+        Box::pin(async move { Ok(reads.await?.concat()) })
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod archived;
 mod chunks;
+mod coded;
 mod fill;
 mod frozen;
 mod frozen_replicas;
@@ -14,27 +15,38 @@ mod window;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 pub(crate) use fill::run_fill;
 pub(crate) use frozen::serve_replica_map;
 use parking_lot::Mutex;
 pub(crate) use read::{FetchedData, complete_map, read_unfilled};
 use stripefs_engine::{Store, StoreError};
-use stripefs_layout::{ReplicaId, Stripe, intersect_ranges};
+use stripefs_layout::{ObjectId, ReplicaId, Stripe, intersect_ranges};
 use stripefs_protocol::backing::{Backing, BackingSource};
 use stripefs_protocol::metadata::Problem;
-use stripefs_protocol::storage::StorageError;
+use stripefs_protocol::storage::{Configure, StorageError};
 pub(crate) use window::FetchWindow;
 
+use self::coded::ShardRoutes;
 use self::source::{Source, open_source};
 use crate::driver::Driver;
 use crate::target::Target;
+
+type SharedRoutes = Arc<Mutex<Arc<ShardRoutes>>>;
 
 /// What a loaded primary keeps about its backing.
 pub(crate) struct BackedObject {
     target: Arc<Target>,
     replica: ReplicaId,
+    id: ObjectId,
     stripe: Stripe,
+    /// From the last `FillObject` call.
+    permits_inline: AtomicBool,
+    /// Of the highest generation so far. The source shares them.
+    routes: SharedRoutes,
+    /// A chunk is a contiguous part of the stripe between two multiples of this.
+    chunk_bytes: u64,
     source: Mutex<(BackingSource, Arc<dyn Source>)>,
     chunks: Mutex<chunks::ChunkTable>,
     /// One for each fill that is queued or uncommitted.
@@ -46,22 +58,37 @@ pub(crate) struct BackedObject {
 
 impl Driver {
     /// Takes over the backing of a `Configure` call. The replicas of a source can move between two calls.
-    pub fn update_backing(&mut self, target: &Arc<Target>, backing: Option<Box<Backing>>) {
-        let Some(Backing { stripe, source }) = backing.map(|backing| *backing) else {
+    pub fn update_backing(&mut self, target: &Arc<Target>, configure: &mut Configure) {
+        let Some(Backing { stripe, source }) = configure.backing.take().map(|backing| *backing) else {
             // A delayed call can precede the one that made the object backed.
             self.backing.take_if(|_| self.replica.get_state().committed.attributes.backed_range.is_empty());
             return;
         };
-        let open = || (source.clone(), open_source(target, &source));
+        let generation =
+            configure.generation_changes.last().map(|change| change.generation).unwrap_or_default();
+        let routes = Arc::new(ShardRoutes { generation, groups: configure.groups.clone() });
         match &self.backing {
-            Some(object) if object.source.lock().0 == source => {}
-            Some(object) => *object.source.lock() = open(),
+            Some(object) if generation < object.routes.lock().generation => {}
+            Some(object) => {
+                *object.routes.lock() = routes;
+                let mut current = object.source.lock();
+                if current.0 != source {
+                    *current = (source.clone(), open_source(target, &source, &object.routes));
+                }
+            }
             None => {
+                let codeword_bytes = routes.get_codeword_bytes();
+                let routes = Arc::new(Mutex::new(routes));
+                let opened = open_source(target, &source, &routes);
                 self.backing = Some(Arc::new(BackedObject {
                     target: target.clone(),
                     replica: self.id,
+                    id: configure.configuration.identity.object,
                     stripe,
-                    source: Mutex::new(open()),
+                    permits_inline: AtomicBool::new(false),
+                    routes,
+                    chunk_bytes: opened.get_chunk_bytes().max(codeword_bytes),
+                    source: Mutex::new((source, opened)),
                     chunks: Mutex::default(),
                     fill_slots: tokio::sync::Semaphore::new(chunks::MAX_RUNNING_FILL_COUNT),
                     read_streams: Mutex::default(),

@@ -9,9 +9,9 @@ use stripefs_protocol::Payload;
 use stripefs_protocol::backing::BackingSource;
 use stripefs_protocol::storage::{CopyPriority, MapResponse, StorageError};
 
-use super::FetchWindow;
 use super::archived::ArchiveSource;
 use super::frozen::FrozenSource;
+use super::{FetchWindow, SharedRoutes};
 use crate::target::Target;
 
 /// Verified, non-empty, disjoint pieces of data with their file offsets, in ascending order.
@@ -37,8 +37,7 @@ pub(super) trait Source: Send + Sync {
         priority: CopyPriority,
     ) -> BoxFuture<'_, Result<Pieces, StorageError>>;
 
-    /// A chunk is a contiguous part of an object's stripe between two multiples of this. The smallest read waits
-    /// for a whole one.
+    /// Returns the least size of a chunk. The smallest read waits for a whole one.
     fn get_chunk_bytes(&self) -> u64 {
         MIB
     }
@@ -49,9 +48,15 @@ pub(super) trait Source: Send + Sync {
     }
 }
 
-pub(super) fn open_source(target: &Arc<Target>, source: &BackingSource) -> Arc<dyn Source> {
+pub(super) fn open_source(
+    target: &Arc<Target>,
+    source: &BackingSource,
+    routes: &SharedRoutes,
+) -> Arc<dyn Source> {
     match source {
         BackingSource::Archive(copy) => Arc::new(ArchiveSource { node: target.node.clone(), copy: *copy }),
-        BackingSource::Objects(layout) => Arc::new(FrozenSource::new(target.clone(), layout.clone())),
+        BackingSource::Objects(layout) => {
+            Arc::new(FrozenSource::new(target.clone(), layout.clone(), routes.clone()))
+        }
     }
 }

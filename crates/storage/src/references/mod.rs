@@ -1,8 +1,10 @@
 //! What a primary does with the references that its object stores.
 
 mod inline_buffer;
+mod loss;
 
 pub(crate) use inline_buffer::InlineBuffer;
+pub(crate) use loss::convert_read_error;
 use stripefs_layout::{ReplicaId, ShardId};
 use stripefs_protocol::coding::{MAX_LOCATED_KEY_COUNT, ReferencePage, ReferenceSlice};
 use stripefs_protocol::storage::StorageError;

@@ -1,0 +1,76 @@
+//! Finds old files that large codewords would make smaller, and queues their repack.
+//!
+//! No index lists them, because a file also qualifies when its pool grows, or when an earlier release has written it.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use stripefs_controller_state::command::Command;
+use stripefs_controller_state::command::file::{FileChange, UpdateFile};
+use stripefs_controller_state::migration::MigrationChange;
+use stripefs_controller_state::record::RepackCause;
+use stripefs_controller_state::record::tables::FILES;
+use stripefs_layout::FileId;
+use stripefs_planning::repack::is_loosely_packed;
+use stripefs_protocol::metadata::MetadataError;
+
+use super::{PAGE_SIZE, log_failure};
+use crate::Controller;
+
+const SCANS_PER_REPACK_AGE: u32 = 4;
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A queued file gets no read lease, and an administrator's migration waits behind it.
+const MAX_QUEUED_MIGRATION_COUNT: u64 = 16;
+
+pub async fn repack_old_files(controller: Arc<Controller>) {
+    loop {
+        controller
+            .runtime
+            .sleep((controller.options.repack_age / SCANS_PER_REPACK_AGE).max(POLL_INTERVAL))
+            .await;
+        log_failure("find files to repack", scan_files(&controller).await);
+    }
+}
+
+async fn scan_files(controller: &Arc<Controller>) -> Result<(), MetadataError> {
+    let (runtime, mut cursor) = (&controller.runtime, None);
+    loop {
+        let (reader, start_time) = (controller.clone(), runtime.get_boot_time());
+        let now = SystemTime::from(runtime.get_wall_time());
+        let page = controller.read_state_in_background(move |view, _| {
+            let mut rows = FILES.scan_rows(view, &(), cursor.as_ref(), PAGE_SIZE)?;
+            let last_file = rows.last().map(|(file, _)| *file);
+            rows.retain(|(_, record)| {
+                now.duration_since(record.change_time.into())
+                    .is_ok_and(|age| age >= reader.options.repack_age)
+                    && is_loosely_packed(&reader.cluster.read(), record, reader.options.min_repack_bytes)
+            });
+            Ok((Vec::from_iter(rows.into_iter().map(|(file, record)| (file, record.revision))), last_file))
+        });
+        let (files, last_file @ Some(_)) = page.await? else { return Ok(()) };
+        cursor = last_file;
+        // The scan gets a tenth of one core.
+        runtime.sleep(9 * (runtime.get_boot_time() - start_time)).await;
+        for (file, revision) in files {
+            while controller.read_state(|_, counters| Ok(counters.queued_migration_count))?
+                >= MAX_QUEUED_MIGRATION_COUNT
+            {
+                runtime.sleep(POLL_INTERVAL).await;
+            }
+            log_failure("queue a repack", queue_repack(controller, file, revision).await);
+        }
+    }
+}
+
+/// Is refused if the file has changed since `revision`.
+async fn queue_repack(
+    controller: &Arc<Controller>,
+    file: FileId,
+    revision: u64,
+) -> Result<(), MetadataError> {
+    let changes = vec![FileChange::Migration(MigrationChange::QueueRepack(RepackCause::Age))];
+    let update = UpdateFile { file, revision, now: controller.runtime.get_wall_time(), changes };
+    let () = controller.propose_command(&Command::UpdateFile(update)).await?;
+    controller.notify_file_changed(file);
+    Ok(())
+}

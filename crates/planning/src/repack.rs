@@ -1,0 +1,67 @@
+//! Decides whether rewriting a file in order frees enough space.
+
+use stripefs_controller_state::record::{FileRecord, compute_coded_size};
+
+use crate::cluster::ClusterMap;
+use crate::groups::choose_geometry;
+
+/// A file is repacked at once if it stores more than this many times its expected bytes.
+const MAX_GARBAGE_FACTOR: u64 = 2;
+/// An old file is repacked if it stores this much more than its large codewords would.
+const MAX_EXCESS_PERCENT: u64 = 10;
+
+/// Returns the bytes on all disks of the file's shards, and of `inline_bytes` in its replicas.
+fn count_disk_bytes(record: &FileRecord, inline_bytes: u64) -> (u64, u64) {
+    let shards = record.list_groups(false).flat_map(|group| &group.shards);
+    (
+        shards.map(|shard| shard.stored_bytes).fold(0, u64::saturating_add),
+        inline_bytes.saturating_mul(record.get_copy_count().into()),
+    )
+}
+
+/// Returns whether a swept file stores too much for its `data_bytes`, of which references hold `coded_bytes`. A sweep
+/// cannot free a codeword of which one byte is live.
+pub fn has_excess_garbage(
+    record: &FileRecord,
+    (data_bytes, coded_bytes): (u64, u64),
+    min_saved_bytes: u64,
+) -> bool {
+    let Some(geometry) = record.striping.geometry.filter(|_| !record.striping.is_packed) else {
+        return false;
+    };
+    let (shard_bytes, replica_bytes) = count_disk_bytes(record, data_bytes.saturating_sub(coded_bytes));
+    let live_shard_bytes = compute_coded_size(geometry, coded_bytes);
+    let garbage_bytes = shard_bytes.saturating_sub(live_shard_bytes);
+    let expected_bytes = live_shard_bytes.saturating_add(replica_bytes);
+    garbage_bytes >= min_saved_bytes && garbage_bytes > expected_bytes.saturating_mul(MAX_GARBAGE_FACTOR - 1)
+}
+
+/// Returns whether an idle, sealed file would take much less space in large codewords, with no less protection.
+pub fn is_loosely_packed(cluster: &ClusterMap, record: &FileRecord, min_saved_bytes: u64) -> bool {
+    let inline_bytes = record.stored_bytes.saturating_sub(record.striping.coded_bytes);
+    let (shard_bytes, replica_bytes) = count_disk_bytes(record, inline_bytes);
+    let disk_bytes = shard_bytes.saturating_add(replica_bytes);
+    if disk_bytes < min_saved_bytes
+        || record.backing.is_some()
+        || record.has_outstanding_work()
+        || record.is_damaged()
+        || !record.queued_migrations.is_empty()
+    {
+        return false;
+    }
+    let (striping, has_groups) = (record.get_striping(), !record.striping.groups.is_empty());
+    let Some(geometry) = choose_geometry(cluster, striping.get_coding(), &striping.placement, has_groups)
+    else {
+        return false;
+    };
+    let mut repacked = FileRecord::new(&striping, record.change_time);
+    repacked.set_geometry(Some(geometry));
+    let packed_bytes = compute_coded_size(geometry, record.stored_bytes);
+    // What a fill has left inline, such as short extents, would stay so.
+    let is_packed = record.striping.is_packed && record.striping.geometry == Some(geometry);
+    !is_packed
+        && cluster.coding.needs_groups(&repacked, &(0..record.size))
+        && record.striping.geometry.is_none_or(|current| current.parity_count <= geometry.parity_count)
+        && disk_bytes.saturating_sub(packed_bytes)
+            > min_saved_bytes.max(packed_bytes / 100 * MAX_EXCESS_PERCENT)
+}
