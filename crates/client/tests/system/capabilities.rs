@@ -74,17 +74,9 @@ async fn storage_server_checks_the_capability_and_the_role() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_code_and_a_reference_are_refused_because_no_file_has_shards() {
+async fn a_reference_is_refused_in_a_file_without_shards() {
     let cluster = Cluster::start().await;
     let (client, link) = cluster.start_client(WaitPolicy::Timeout);
-    let coding = Coding::Fixed(Geometry { data_count: 2, parity_count: 1 });
-    let options = OpenOptions {
-        striping: Some(Striping { coding, ..Striping::default() }),
-        ..OpenOptions::for_creating(0o644)
-    };
-    let error = client.open_path(ROOT, "/coded", &options).await.err().unwrap();
-    assert!(error.to_string().contains("code 2+1 is not available"), "{error}");
-
     let (file, (sender, writes)) = (open_striped(&client, 1).await, std::sync::mpsc::channel());
     link.set_interceptor(move |request| {
         if let Request::Storage(StorageRequest::Mutate(write)) = request {

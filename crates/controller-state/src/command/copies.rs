@@ -3,20 +3,45 @@
 use std::collections::BTreeSet;
 
 use stripefs_consensus::{Transaction, View};
-use stripefs_layout::Coding;
+use stripefs_layout::{Coding, DEFAULT_COPY_COUNT, Placement, ServerId, Striping};
 use stripefs_protocol::metadata::{MetadataError, ServerState, SetCopyCount};
 
 use crate::UpdateError;
 use crate::record::FileUpdate;
 use crate::record::tables::SERVERS;
 
-/// Refuses a `copy_count` that the active servers of `pool` could not place.
-pub fn check_copy_count(view: &dyn View, copy_count: u8, pool: Option<&String>) -> Result<(), UpdateError> {
-    let servers = SERVERS.scan_rows(view, &(), None, usize::MAX)?.into_iter().map(|(_, server)| server);
-    let usable = servers.filter(|server| {
-        server.state == ServerState::Active && (pool.is_none() || pool == server.pool.as_ref())
+/// Refuses a code or a copy count that the active servers of the striping's placement could not hold. The default
+/// copy count is always accepted: a new cluster may not have its servers yet.
+pub fn check_domain_count(view: &dyn View, striping: &Striping) -> Result<(), UpdateError> {
+    let Placement { pool, servers, .. } = &striping.placement;
+    if let Coding::Fixed(geometry) = striping.coding {
+        let (required_count, domain_count) =
+            (geometry.get_fragment_count(), count_domains(view, pool, servers)?);
+        if domain_count < required_count {
+            let reason = format!(
+                "code {geometry} needs {required_count} failure domains, and the file may use {domain_count}"
+            );
+            return Err(MetadataError::InvalidRequest(reason).into());
+        }
+    }
+    if striping.copy_count > DEFAULT_COPY_COUNT {
+        check_copy_count(view, striping.copy_count, pool)?;
+    }
+    Ok(())
+}
+
+/// An empty `listed` admits every server of `pool`.
+fn count_domains(view: &dyn View, pool: &Option<String>, listed: &[ServerId]) -> Result<usize, UpdateError> {
+    let servers = SERVERS.scan_rows(view, &(), None, usize::MAX)?.into_iter().filter(|(id, server)| {
+        server.state == ServerState::Active
+            && (pool.is_none() || *pool == server.pool)
+            && (listed.is_empty() || listed.contains(id))
     });
-    let domain_count = usable.map(|server| server.failure_domain).collect::<BTreeSet<_>>().len();
+    Ok(servers.map(|(_, server)| server.failure_domain).collect::<BTreeSet<_>>().len())
+}
+
+fn check_copy_count(view: &dyn View, copy_count: u8, pool: &Option<String>) -> Result<(), UpdateError> {
+    let domain_count = count_domains(view, pool, &[])?;
     if domain_count < copy_count.into() {
         let reason =
             format!("{copy_count} copies need as many failure domains, and the file may use {domain_count}");
@@ -46,9 +71,10 @@ pub fn set_copy_count(transaction: &mut dyn Transaction, request: &SetCopyCount)
         return Err(MetadataError::InvalidRequest(reason).into());
     }
     if copy_count > current_count {
-        check_copy_count(update.transaction, copy_count, update.record.get_placement().pool.as_ref())?;
+        check_copy_count(update.transaction, copy_count, &update.record.get_placement().pool)?;
     }
     update.record.set_striping(striping);
+    update.record.striping.frozen_copy_count = None;
     update.record.revision += 1;
     Ok(update.store_record()?)
 }

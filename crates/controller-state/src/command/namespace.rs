@@ -2,7 +2,7 @@
 //! leader calls `Controller::notify_file_changed`.
 
 use stripefs_consensus::{StoreError, Transaction, View};
-use stripefs_layout::{Coding, FileId, Generation, MAX_FILE_SIZE, Placement, Striping, Timestamp};
+use stripefs_layout::{FileId, Generation, MAX_FILE_SIZE, Placement, Striping, Timestamp};
 use stripefs_protocol::metadata::{FileError, MetadataError};
 
 use crate::UpdateError;
@@ -39,10 +39,6 @@ pub fn get_file_summary(view: &dyn View, file: FileId) -> Result<Option<FileSumm
 /// Refuses a striping that is out of limits or names an unknown server or pool.
 pub fn check_striping(view: &dyn View, striping: &Striping) -> Result<(), UpdateError> {
     striping.validate()?;
-    if let Coding::Fixed(geometry) = striping.coding {
-        let reason = format!("code {geometry} is not available: this version stores only whole copies");
-        return Err(MetadataError::InvalidRequest(reason).into());
-    }
     check_placement(view, &striping.placement)
 }
 

@@ -8,10 +8,10 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use stripefs_consensus::{ReplicatedStore, View, decode_value};
 use stripefs_controller::{Controller, LayoutLocks};
-use stripefs_controller_state::command::copies::check_copy_count;
+use stripefs_controller_state::command::copies::check_domain_count;
 use stripefs_controller_state::list_revoked_names;
 use stripefs_flow::{CreditPool, Flow, Window};
-use stripefs_layout::{BootTime, DEFAULT_COPY_COUNT, FileId, Generation};
+use stripefs_layout::{BootTime, Coding, DEFAULT_COPY_COUNT, FileId, Generation};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::{Create, MetadataError, NewFile, SetStriping};
 use stripefs_runtime::Runtime;
@@ -167,23 +167,24 @@ impl Leader {
         result
     }
 
-    /// Runs before the proposal, because the commands in an older log must keep their effect. The default count
-    /// is always accepted: a new cluster may not have its servers yet.
-    async fn check_copy_count(&self, change: &Change) -> Result<()> {
+    /// Runs before the proposal, because the commands in an older log must keep their effect.
+    async fn check_domain_count(&self, change: &Change) -> Result<()> {
         let (Change::Create(Create { new_file: NewFile::Regular { striping: Some(striping) }, .. })
         | Change::SetStriping(SetStriping { striping: Some(striping), .. })) = change
         else {
             return Ok(());
         };
-        if striping.copy_count <= DEFAULT_COPY_COUNT || striping.validate().is_err() {
+        let is_default =
+            striping.copy_count <= DEFAULT_COPY_COUNT && !matches!(striping.coding, Coding::Fixed(_));
+        if is_default || striping.validate().is_err() {
             return Ok(());
         }
-        let (copy_count, pool) = (striping.copy_count, striping.placement.pool.clone());
-        self.read_state(move |view| Ok(check_copy_count(view, copy_count, pool.as_ref())?)).await
+        let striping = striping.clone();
+        self.read_state(move |view| Ok(check_domain_count(view, &striping)?)).await
     }
 
     pub async fn commit_change<T: DeserializeOwned>(&self, change: Change) -> Result<T> {
-        self.check_copy_count(&change).await?;
+        self.check_domain_count(&change).await?;
         match Conflicts::from_change(&change) {
             Some(conflicts) => self.commit_after_recalls(change, conflicts).await,
             None => self.propose_change(change).await,
