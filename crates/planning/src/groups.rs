@@ -32,7 +32,7 @@ pub struct CodingPolicy {
 
 impl Default for CodingPolicy {
     fn default() -> Self {
-        Self { codes_by_default: false, min_fragment_length: 128 * KIB as u32, inline_length: 4 * MIB }
+        Self { codes_by_default: true, min_fragment_length: 128 * KIB as u32, inline_length: 4 * MIB }
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use stripefs_client::*;
-use stripefs_layout::{Coding, Generation, Geometry, ShardId};
+use stripefs_layout::{Generation, ShardId};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::coding::{CodewordId, FragmentPlacement, Reference, ReferenceSlice};
 use stripefs_protocol::metadata::GetLayout;
