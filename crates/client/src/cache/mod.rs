@@ -8,6 +8,7 @@ mod leases;
 mod listings;
 mod opens;
 mod queries;
+mod references;
 
 use std::collections::VecDeque;
 use std::sync::Weak;
@@ -19,6 +20,7 @@ pub(crate) use extents::{Extent, FetchKind};
 use listings::Listings;
 use opens::RetainedOpen;
 use parking_lot::{Mutex, MutexGuard};
+use references::ReferenceCache;
 use rustc_hash::FxHashMap;
 use stripefs_layout::{BootTime, FileId};
 use stripefs_protocol::metadata::{Attributes, DirectoryPage, LeaseHolder, MAX_NAME_LENGTH, Name, User};
@@ -55,6 +57,7 @@ pub(crate) struct CacheState {
     /// The files with a [`RetainedOpen`], and when it ends, in that order.
     retention_queue: VecDeque<(FileId, BootTime)>,
     pub(crate) extents: ExtentCache,
+    pub(crate) references: ReferenceCache,
 }
 
 struct CachedFile {
@@ -177,6 +180,7 @@ impl CacheState {
             .map_or(0, |directory| directory.names.len() + directory.page_entry_count);
         if let Some(cached) = self.files.remove(&file) {
             self.extents.remove_extents(cached.lease_number);
+            self.references.remove_pages(cached.lease_number);
         }
     }
 

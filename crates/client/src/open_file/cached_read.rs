@@ -13,6 +13,7 @@ use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{LeaseQuery, RequestSeal};
 
 use super::OpenFile;
+use super::leased_references::PageRequests;
 use crate::cache::{Extent, FetchKind, FileLease};
 use crate::{Error, Result};
 
@@ -41,6 +42,7 @@ pub(super) struct LeaseRequests {
     uncached_read_count: u32,
     /// A lease's number, and the sealed generation that a read has confirmed under it.
     pub(super) confirmed_generation: Option<(u64, Generation)>,
+    pub(super) pages: PageRequests,
 }
 
 /// The duty to fill an extent. Dropping it unfinished sends the extent's other readers to the servers.

@@ -7,6 +7,7 @@ mod coded_read;
 mod coded_write;
 mod departure;
 mod lease_holder;
+mod leased_references;
 mod locks;
 mod mutate;
 mod overflow;

@@ -75,6 +75,12 @@ impl OpenFile {
         let unit =
             view.layout.get_unit(range.start).filter(|unit| view.is_sealed && range.end <= unit.range.end);
         if let Some(object) = unit.and_then(|unit| unit.object) {
+            if !view.groups.is_empty()
+                && let Some(data) =
+                    Box::pin(self.read_cached_references(&view, (lease_number, object), range.clone())).await
+            {
+                return Ok(data);
+            }
             let proof = Some((lease_number, view.get_generation()));
             let is_leased = self.lease_requests.lock().confirmed_generation == proof;
             if let Some(response) = self.send_read(&view, object, range.clone(), is_leased).await? {
