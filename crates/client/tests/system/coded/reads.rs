@@ -102,6 +102,7 @@ async fn small_reads_of_a_sealed_file_use_cached_references_until_a_write() {
     test.file.close().await.unwrap();
     sleep_seconds(60).await;
     let (client, link) = test.cluster.start_mount();
+    client.enable_cache();
     let reader = client.open_path(ROOT, "/file", &OpenOptions::for_reading()).await.unwrap();
     let take_read_count = count_requests(&link, |request| matches!(request, StorageRequest::Read(_)));
     for (unit_offset, has_object_reads) in [(10_000, true), (30_000, false)] {

@@ -79,7 +79,7 @@ async fn a_write_that_lacks_its_last_16_bytes_keeps_its_code() {
 async fn a_write_back_is_coded_and_does_not_extend_the_file() {
     let (test, data) = (CodedFile::start(6, 1).await, create_pattern(1, 3 * UNIT));
     test.file.set_size(2 * UNIT).await.unwrap();
-    test.file.write_back(0, data.clone(), vec![0..data.len()]).await.unwrap();
+    test.file.write_back(0, data.clone(), Vec::from_iter(Some(0..data.len()))).await.unwrap();
     assert_eq!(test.count_coded_bytes().await, 2 * UNIT);
     test.assert_content(&data[..2 * UNIT as usize]).await;
 }
@@ -171,4 +171,29 @@ async fn full_disks_refuse_a_large_write_and_keep_the_old_data() {
     let result = test.file.write_at(6 * UNIT, create_pattern(2, UNIT)).await;
     assert_eq!(result.unwrap_err().get_errno(), libc::ENOSPC);
     test.assert_content(&data).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn fragments_that_a_sync_has_deleted_before_their_reference_are_sent_again() {
+    let mut test = CodedFile::start(6, 1).await;
+    test.write_units(1, 1).await;
+    let (client, link) = test.cluster.start_client(WaitPolicy::Forever);
+    let writer = open_striped(&client, 3).await;
+    let mut is_cut_off = false;
+    link.set_interceptor(move |request| {
+        is_cut_off |= matches!(request, Request::Storage(request) if is_reference(request));
+        if is_cut_off { Fault::Refuse } else { Fault::None }
+    });
+    // Each registration raises the fences of its server's shards, and syncs them.
+    let restarts = async {
+        for index in 0..6 {
+            sleep_seconds(4).await;
+            test.cluster.restart_server(index, test.cluster.disks[index].clone()).await;
+        }
+        sleep_seconds(4).await;
+        link.clear_interceptor();
+    };
+    assert_eq!(tokio::join!(writer.write_at(0, create_pattern(2, UNIT)), restarts).0, Ok(()));
+    test.assert_content(&create_pattern(2, UNIT)).await;
+    assert_eq!(test.count_coded_bytes().await, UNIT);
 }
