@@ -4,11 +4,13 @@ mod assembly;
 mod disk;
 mod extent_map;
 mod memory;
+mod overwrites;
 mod shard;
 mod store;
 mod stored_content;
 
 pub use disk::{DiskOptions, DiskStore, OpenError};
 pub use memory::MemoryStore;
+pub use overwrites::OverwrittenCodeword;
 pub use shard::{FragmentWriter, ShardChange, ShardInfo, StoredFragment};
 pub use store::*;

@@ -23,11 +23,12 @@ use crate::assembly::{
     collect_mapped_ranges, load_tail,
 };
 use crate::extent_map::{ExtentMap, Run};
+use crate::overwrites::OverwriteLog;
 use crate::shard::{ShardState, build_replica_identity, get_key_range, locate_fragment_range};
 use crate::stored_content::{StoredContent, convert_record, wrap_bytes};
 use crate::{
-    Change, Completion, MappedRange, ReadOutput, ReplicaInfo, ShardChange, ShardInfo, Store, StoreError,
-    StoredFragment,
+    Change, Completion, MappedRange, OverwrittenCodeword, ReadOutput, ReplicaInfo, ShardChange, ShardInfo,
+    Store, StoreError, StoredFragment,
 };
 
 const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
@@ -75,11 +76,11 @@ impl Replica {
         Self { state, extents, stored_bytes: 0, owned_bytes: 0, coded_bytes: 0, shard }
     }
 
-    fn apply_record(&mut self, record: Record<StoredContent<Payload>>) {
+    fn apply_record(&mut self, record: Record<StoredContent<Payload>>) -> Vec<OverwrittenCodeword> {
         let store_payload =
             |payload: Payload| StoredBytes { bytes: payload.data, is_corrupt: payload.is_damaged };
         let Ok(record) = record.map_data(|content| Ok::<_, Infallible>(content.map_bytes(store_payload)));
-        let stripe = self.state.identity.stripe;
+        let (stripe, mut overwritten) = (self.state.identity.stripe, Vec::new());
         self.state.apply_record(record, |extent| {
             let run = Run::from_extent(extent);
             let existing = self.extents.iterate_runs(run.range.clone()).map(Ok::<_, Infallible>);
@@ -87,7 +88,9 @@ impl Replica {
                 self.stored_bytes -= old.get_data_length();
                 self.owned_bytes -= old.count_owned_bytes(&stripe);
                 self.coded_bytes -= old.count_coded_bytes(&stripe);
+                overwritten.extend(OverwrittenCodeword::from_run(old));
             });
+            overwritten.extend(OverwrittenCodeword::from_run(&run).filter(|_| parts.is_empty()));
             for part in parts {
                 self.stored_bytes += part.get_data_length();
                 self.owned_bytes += part.count_owned_bytes(&stripe);
@@ -95,6 +98,7 @@ impl Replica {
                 self.extents.overwrite_run(part);
             }
         });
+        overwritten
     }
 
     fn corrupt_range(&mut self, range: &Range<u64>) -> bool {
@@ -121,7 +125,7 @@ impl Replica {
 }
 
 #[derive(Clone, Default)]
-struct Replicas(BTreeMap<ReplicaId, Replica>);
+struct Replicas(BTreeMap<ReplicaId, Replica>, OverwriteLog);
 
 impl Replicas {
     fn apply_change(&mut self, id: ReplicaId, change: Change) -> Result<(), StoreError> {
@@ -130,10 +134,8 @@ impl Replicas {
                 self.0.entry(id).or_insert_with(|| Replica::new(identity, None));
             }
             Change::Apply(record) => {
-                self.0
-                    .get_mut(&id)
-                    .ok_or(StoreError::MissingReplica(id))?
-                    .apply_record(convert_record(record));
+                let replica = self.0.get_mut(&id).ok_or(StoreError::MissingReplica(id))?;
+                self.1.add_codewords(id, replica.apply_record(convert_record(record)));
             }
             Change::Delete => drop(self.0.remove(&id)),
             Change::Shard(change) => self.apply_shard_change(id, change)?,
@@ -162,7 +164,7 @@ impl Replicas {
     fn apply_commits<'a>(&mut self, commits: impl IntoIterator<Item = &'a (ReplicaId, Sequence)>) {
         for (id, last) in commits {
             if let Some(replica) = self.0.get_mut(id) {
-                replica.apply_record(Record::Commit(*last));
+                self.1.add_codewords(*id, replica.apply_record(Record::Commit(*last)));
             }
         }
     }
@@ -225,7 +227,7 @@ impl MemoryStore {
             capacity_bytes,
             health: DiskHealth::Healthy,
             durable: replicas.clone(),
-            visible: replicas,
+            visible: Replicas(replicas.0, OverwriteLog::default()),
             unlogged_commits: Vec::new(),
             queue: VecDeque::new(),
             wake_callback: None,
@@ -431,6 +433,10 @@ impl Store for MemoryStore {
                 stored_bytes: stored.stored_bytes,
             })
             .collect())
+    }
+
+    fn take_overwritten_codewords(&self) -> Vec<(ReplicaId, OverwrittenCodeword)> {
+        self.0.lock().visible.1.take_codewords()
     }
 
     fn write_label(&self, label: DiskLabel) -> Result<(), StoreError> {

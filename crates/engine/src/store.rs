@@ -14,7 +14,7 @@ use stripefs_protocol::storage::StoredReplica;
 use stripefs_protocol::{Payload, VersionSet};
 use stripefs_replication::{Record, ReplicaState};
 
-use crate::{ShardChange, ShardInfo, StoredFragment};
+use crate::{OverwrittenCodeword, ShardChange, ShardInfo, StoredFragment};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum StoreError {
@@ -175,6 +175,9 @@ pub trait Store: Send + Sync + 'static {
     fn find_damaged_ranges(&self, _checks_files: bool) -> Result<DamagedRanges, StoreError> {
         Ok(DamagedRanges::default())
     }
+
+    /// Returns the codewords that commits and imports have overwritten since the last call, up to a fixed count.
+    fn take_overwritten_codewords(&self) -> Vec<(ReplicaId, OverwrittenCodeword)>;
 
     /// Replaces the label durably, without raising the durable counter. Writes to the disk.
     fn write_label(&self, label: DiskLabel) -> Result<(), StoreError>;

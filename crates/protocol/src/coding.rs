@@ -52,6 +52,11 @@ impl Reference {
         self.length.div_ceil(self.data_count.max(1).into())
     }
 
+    /// Returns the key of the fragment on `shard`, given the object that stores this reference.
+    pub fn find_key(&self, object: ObjectId, shard: ShardId) -> Option<FragmentKey> {
+        self.list_fragments(object).find_map(|(key, placement)| (placement.shard == shard).then_some(key))
+    }
+
     /// Returns each fragment's key and placement, given the object that stores this reference.
     pub fn list_fragments(&self, object: ObjectId) -> impl Iterator<Item = (FragmentKey, FragmentPlacement)> {
         (0..=u8::MAX).zip(&self.fragments).map(move |(index, placement)| {

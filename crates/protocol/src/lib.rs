@@ -22,6 +22,7 @@ pub mod peer;
 mod placeholder;
 pub mod storage;
 pub mod timing;
+pub mod verification;
 mod version_set;
 
 pub use call::Call;

@@ -24,6 +24,7 @@ use crate::page_lease::{
     CoordinatorId, HolderDigest, PollRecalls, PublishChange, Recalls, ReleasePageLease, SizeBound, Subscribe,
     Subscribed, Subscription, Unsubscribe,
 };
+use crate::verification::{CodewordCheck, RestoreFragment, VerifyReferences};
 use crate::{Capability, Payload, VersionSet, define_requests};
 
 define_requests! {
@@ -64,6 +65,8 @@ define_requests! {
         MapReplica => MapResponse,
         ListReferences => ReferencePage,
         FreeFragments => (),
+        RestoreFragment => (),
+        VerifyReferences => CodewordCheck,
         LocateFragments => Vec<Option<u64>>,
     }
 }

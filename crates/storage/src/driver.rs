@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use stripefs_engine::StoreError;
 use stripefs_flow::Credit;
 use stripefs_layout::{BootTime, ReplicaId};
+use stripefs_protocol::coding::CodingGroup;
 use stripefs_protocol::storage::StorageError;
 use stripefs_replication::{Conditions, Output, Record, Replica, ReplicaOptions, ReplicaState};
 use stripefs_rpc::batch_sends;
@@ -33,6 +34,8 @@ pub(crate) struct Driver {
     pub catch_up: Option<Arc<CatchUpProgress>>,
     /// Shared with the running reads and fills.
     pub backing: Option<Arc<BackedObject>>,
+    /// From the last `Configure` since the replica was loaded.
+    pub groups: Vec<CodingGroup>,
     /// The file data that has become durable since the replica was loaded.
     pub written_bytes: u64,
     pub target: Arc<Target>,
@@ -69,6 +72,7 @@ impl Driver {
             ),
             catch_up: None,
             backing: None,
+            groups: Vec::new(),
             written_bytes: 0,
             target,
             records: RecordQueue::default(),

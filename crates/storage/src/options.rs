@@ -30,6 +30,8 @@ pub struct StorageOptions {
     pub scrub_interval: Duration,
     /// Bytes per second and target.
     pub scrub_rate: u64,
+    /// An overwritten codeword is freed after one to two times this, so that few running reads must start again.
+    pub free_delay: Duration,
     pub tier_opener: TierOpener,
     /// For testing the checkers; see [`Defect`].
     pub defect: Option<Defect>,
@@ -62,6 +64,7 @@ impl StorageOptions {
             scrub_interval: Duration::from_secs(3600),
             // Reads a full 30 TB disk in three weeks.
             scrub_rate: 16 * MIB,
+            free_delay: Duration::from_secs(2),
             tier_opener: TierOpener::default(),
             defect: None,
             page_lease_defect: None,

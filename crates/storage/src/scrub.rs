@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use stripefs_engine::StoreError;
 use stripefs_flow::{Class, Flow, TokenBucket};
-use stripefs_layout::{MIB, ReplicaId, Sequence};
+use stripefs_layout::{BootTime, MIB, ReplicaId, Sequence};
 use stripefs_protocol::VersionSet;
 use stripefs_protocol::metadata::Problem;
 use stripefs_protocol::storage::StorageError;
+use stripefs_protocol::verification::{ScrubCodewords, VerificationDepth, VerifyCodewords};
+use stripefs_rpc::MetadataClient;
 
 use crate::copy::count_data_bytes;
 use crate::damage::{run_file_checks, run_repairs};
@@ -17,6 +19,7 @@ use crate::repair::repair_range;
 use crate::shards::report_corrupt_fragment;
 use crate::target::Target;
 
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(30);
 const REPLICAS_PER_PAGE: usize = 256;
 /// Each read counts as at least this, so that many small replicas do not saturate the disk with seeks.
 const MIN_READ_COST_BYTES: u64 = MIB / 16;
@@ -28,11 +31,12 @@ pub(crate) enum Pace {
     Repair,
 }
 
-pub(crate) async fn run_scrub(target: Arc<Target>) {
-    futures::future::join3(run_passes(&target), run_file_checks(&target), run_repairs(&target)).await;
+pub(crate) async fn run_scrub(target: Arc<Target>, metadata: MetadataClient) {
+    futures::future::join3(run_passes(&target, &metadata), run_file_checks(&target), run_repairs(&target))
+        .await;
 }
 
-async fn run_passes(target: &Arc<Target>) {
+async fn run_passes(target: &Arc<Target>, metadata: &MetadataClient) {
     let (runtime, options) = (&target.node.runtime, &target.node.options);
     // The first pass starts at a random replica, so that frequent restarts leave none unchecked.
     let mut skipped_count =
@@ -48,7 +52,10 @@ async fn run_passes(target: &Arc<Target>) {
                 after = Some(stored.replica);
                 match skipped_count.checked_sub(1) {
                     Some(remaining_count) => skipped_count = remaining_count,
-                    None => scrub_range(target, stored.replica, 0..u64::MAX, Pace::Scrub).await,
+                    None => {
+                        scrub_range(target, stored.replica, 0..u64::MAX, Pace::Scrub).await;
+                        scrub_codewords(target, metadata, stored.replica).await;
+                    }
                 }
             }
         }
@@ -68,11 +75,10 @@ async fn check_tail(target: &Arc<Target>, replica: ReplicaId) {
 pub(crate) async fn scrub_range(target: &Arc<Target>, replica: ReplicaId, mut range: Range<u64>, pace: Pace) {
     check_tail(target, replica).await;
     let class = if pace == Pace::Scrub { Class::Scrub } else { Class::Repair };
-    let (runtime, mut bucket) = (&target.node.runtime, TokenBucket::default());
     while !range.is_empty() {
         let (max_bytes, remaining) = (target.get_chunk_bytes(class).min(MIB), range.clone());
         let credit = target.read_credits.acquire_credit(Flow::new(class, 0), max_bytes).await;
-        let start_time = runtime.get_boot_time();
+        let start_time = target.node.runtime.get_boot_time();
         let result = target.read_store(move |store| {
             let versions = VersionSet::from_prefix(Sequence(u64::MAX));
             let (extents, end) = store.read_extents(replica, &versions, remaining, max_bytes)?;
@@ -105,13 +111,37 @@ pub(crate) async fn scrub_range(target: &Arc<Target>, replica: ReplicaId, mut ra
         };
         range.start = end.max(range.start + 1);
         if pace == Pace::Scrub {
-            bucket.charge_bytes(
-                size.max(MIN_READ_COST_BYTES),
-                target.node.options.scrub_rate,
-                start_time,
-                Duration::ZERO,
-            );
-            runtime.sleep(bucket.get_ready_time() - runtime.get_boot_time()).await;
+            wait_for_scrub_rate(target, size, start_time).await;
         }
+    }
+}
+
+/// Waits until the scrub may continue after a read of `size` bytes that began at `start_time`.
+async fn wait_for_scrub_rate(target: &Target, size: u64, start_time: BootTime) {
+    let (node, mut bucket) = (&target.node, TokenBucket::default());
+    bucket.charge_bytes(size.max(MIN_READ_COST_BYTES), node.options.scrub_rate, start_time, Duration::ZERO);
+    node.runtime.sleep(bucket.get_ready_time() - node.runtime.get_boot_time()).await;
+}
+
+/// Follows the references of a primary, since no shard can tell that it lacks a fragment. The calls go through the
+/// controller, which has the current routes and starts the repairs.
+async fn scrub_codewords(target: &Target, metadata: &MetadataClient, replica: ReplicaId) -> Option<()> {
+    let identity = target.read_store(move |store| {
+        store.get_replica_info(replica).ok().filter(|info| info.coded_bytes > 0)?;
+        let state = store.load_replica(replica).ok()?;
+        (state.write_set.first()?.location.replica == replica).then_some(state.identity)
+    });
+    let (identity, mut offset) = (identity.await?, 0);
+    loop {
+        let (file, object, start_time) =
+            (identity.file, identity.object, target.node.runtime.get_boot_time());
+        let request =
+            ScrubCodewords(VerifyCodewords { file, object, offset, depth: VerificationDepth::Content });
+        let check = metadata.call(request, Some(VERIFICATION_TIMEOUT)).await.ok()??;
+        if let Some((range, defect)) = check.defects.first() {
+            tracing::warn!(%file, %object, ?range, %defect, defect_count = check.defects.len(), "a codeword is damaged");
+        }
+        wait_for_scrub_rate(target, check.checked_bytes, start_time).await;
+        offset = check.next_offset?;
     }
 }

@@ -18,6 +18,7 @@ use stripefs_protocol::storage::{
     FindOutdatedReplicas, Forward, ListReplicas, MeasureLoad, Mutate, ObjectAccess, Read, ReadClock,
     StorageError, StorageRequest,
 };
+use stripefs_protocol::verification::{RestoreFragment, VerifyReferences};
 use stripefs_protocol::{AccessMode, Call, Capability, CapabilityKey, Frame};
 
 use stripefs_replication::{MutationRequest, RequestKind};
@@ -37,6 +38,7 @@ use crate::damage::find_damaged_replicas;
 use crate::io_class::{Direction, Link, count_attached_bytes, measure_load};
 use crate::node::{Node, is_ordered};
 use crate::page_leases::Coordinators;
+use crate::references::{run_frees, verify_references};
 use crate::registration::{find_outdated_replicas, maintain_label, register_server, store_evidence};
 use crate::reply_budget::ReplyBudget;
 use crate::scrub::run_scrub;
@@ -104,7 +106,8 @@ impl StorageServer {
             shutdown: SetOnce::new(),
         });
         for target in &server.targets {
-            runtime.spawn(run_scrub(target.clone()));
+            runtime.spawn(run_scrub(target.clone(), metadata.clone()));
+            runtime.spawn(run_frees(target.clone()));
             runtime.spawn(maintain_label(target.clone()));
             let target = target.clone();
             runtime.spawn(async move { target.run_timers().await });
@@ -198,6 +201,7 @@ impl StorageServer {
                 target.clone().run_action(primary.location.replica, creation, move |driver| match driver {
                     Ok(driver) => {
                         driver.update_backing(&target, &mut configure);
+                        driver.groups = std::mem::take(&mut configure.groups);
                         driver.subscriptions.begin_epoch(&configure.configuration);
                         let token = Token { responder, continuation: Continuation::Configure };
                         driver.replica.handle_configure(driver.conditions, token, configure);
@@ -403,6 +407,16 @@ impl Service for StorageServer {
             StorageRequest::FreeFragments(call) => {
                 self.spawn_call::<FreeFragments, _>(call.location.target, responder, |target| {
                     shards::free_fragments(target, call)
+                });
+            }
+            StorageRequest::RestoreFragment(call) => {
+                self.spawn_call::<RestoreFragment, _>(call.location.target, responder, |target| {
+                    shards::restore_fragment(target, call)
+                });
+            }
+            StorageRequest::VerifyReferences(call) => {
+                self.spawn_call::<VerifyReferences, _>(call.primary.target, responder, |target| {
+                    verify_references(target, call)
                 });
             }
             StorageRequest::CompareReplicas(call) => {

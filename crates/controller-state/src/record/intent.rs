@@ -16,7 +16,7 @@ pub enum RepackCause {
     Age,
     /// A drain leaves a group fewer failure domains than it has shards.
     Drain,
-    /// A failure does.
+    /// A failure does, or a codeword has wrong parity.
     Repair,
     /// The placement of a requested migration does.
     Migration,

@@ -13,13 +13,14 @@ use std::sync::Arc;
 use futures::future::join_all;
 use stripefs_consensus::{StoreError, View};
 use stripefs_controller_state::command::Command;
-use stripefs_controller_state::record::ObjectRecord;
 use stripefs_controller_state::record::tables::{FILES, RETIRED_REPLICAS, TARGET_REPLICAS};
-use stripefs_layout::{FileId, ReplicaId, TargetId};
+use stripefs_controller_state::record::{ObjectRecord, ShardLocation};
+use stripefs_layout::{Epoch, FileId, ObjectId, ReplicaId, ShardId, TargetId};
 use stripefs_protocol::Call;
 use stripefs_protocol::metadata::*;
-use stripefs_protocol::object::ReplicaLocation;
+use stripefs_protocol::object::{ObjectIdentity, ReplicaLocation};
 use stripefs_protocol::storage::{FindAbsentReplicas, FindDamagedReplicas, ListReplicas, StorageError};
+use stripefs_protocol::verification::{CodewordDefect, VerificationDepth, VerifyCodewords};
 use stripefs_rpc::Lane;
 
 use crate::Controller;
@@ -34,16 +35,32 @@ enum CheckError {
     Target(CheckFailure),
 }
 
-/// Returns the object, if the replica is in its write set and has been seen to exist. Other replicas are
-/// not created yet, or are known not to count as a copy.
-fn find_member_object(
+enum Owner {
+    Object(Box<ObjectRecord>),
+    Shard(ShardId),
+}
+
+/// Returns the owner of a member of a write set, or of a shard's location, that has been seen to exist. Other
+/// replicas are not created yet, or are known not to count as a copy.
+fn find_owner(view: &dyn View, (file, replica): (FileId, ReplicaId)) -> Result<Option<Owner>, StoreError> {
+    let Some(record) = FILES.get_row(view, &file)? else { return Ok(None) };
+    let shard = record
+        .list_live_shards()
+        .find(|(_, shard)| shard.location.replica == replica && shard.sync.is_none());
+    let shard = shard.map(|(_, shard)| Owner::Shard(shard.id));
+    let is_owner =
+        |object: &ObjectRecord| object.list_members().any(|member| member.id == replica && !member.is_new);
+    Ok(shard.or_else(|| record.objects.into_iter().find(is_owner).map(|object| Owner::Object(object.into()))))
+}
+
+/// Returns the object, if the replica is its primary and may hold references.
+fn find_referring_object(
     view: &dyn View,
     (file, replica): (FileId, ReplicaId),
-) -> Result<Option<ObjectRecord>, StoreError> {
-    let objects = FILES.get_row(view, &file)?.map(|record| record.objects).unwrap_or_default();
-    Ok(objects
-        .into_iter()
-        .find(|object| object.list_members().any(|member| member.id == replica && !member.is_new)))
+) -> Result<Option<ObjectId>, StoreError> {
+    let record = FILES.get_row(view, &file)?.filter(|record| !record.striping.groups.is_empty());
+    let mut objects = record.into_iter().flat_map(|record| record.objects);
+    Ok(objects.find(|object| object.get_primary().id == replica).map(|object| object.id))
 }
 
 /// The damaged replicas of the targets that have any. `None` is a target that has not named them.
@@ -94,6 +111,9 @@ impl Controller {
         let result = match cursor {
             CheckCursor::Referenced { after } => self.find_missing_replicas(target, after, repairs).await,
             CheckCursor::Stored { after } => self.find_orphaned_replicas(target, after, repairs).await,
+            CheckCursor::Fragments { after, offset } => {
+                self.find_incomplete_shards(target, after, offset, repairs).await
+            }
         };
         match result {
             Ok(page) => Ok(Ok(page)),
@@ -150,32 +170,107 @@ impl Controller {
         let missing = self.read_state_in_background(move |view, _| {
             let mut missing = Vec::new();
             for key in keys {
-                if find_member_object(&*earlier_view, key)?.is_some() {
-                    missing.extend(find_member_object(view, key)?.map(|object| (key, object)));
+                if find_owner(&*earlier_view, key)?.is_some() {
+                    missing.extend(find_owner(view, key)?.map(|owner| (key, owner)));
                 }
             }
             Ok(missing)
         });
         let mut inconsistencies = Vec::new();
-        for ((file, replica), object) in missing.await? {
+        for ((file, replica), owner) in missing.await? {
             let is_missing = absent.contains(&replica);
             let kind = if is_missing { InconsistencyKind::Missing } else { InconsistencyKind::Damaged };
-            inconsistencies.push(Inconsistency { kind, file, object: object.id, replica });
+            let (owner, identity, epoch, problems) = match owner {
+                Owner::Object(object) => {
+                    let address = self.cluster.read().get_server(target).record.address;
+                    // A report is void if the server has restarted since the object's epoch. The activation
+                    // of a new epoch then finds the replica missing.
+                    let problems = vec![
+                        Problem::MemberMissing(ReplicaLocation { replica, target, address }),
+                        Problem::EpochTooOld,
+                    ];
+                    (ReplicaOwner::Object(object.id), object.get_identity(file), object.get_epoch(), problems)
+                }
+                Owner::Shard(shard) => {
+                    let identity = ObjectIdentity { file, ..ObjectIdentity::default() };
+                    (
+                        ReplicaOwner::Shard(Some(shard)),
+                        identity,
+                        Epoch::default(),
+                        vec![Problem::ShardIncomplete(shard)],
+                    )
+                }
+            };
+            inconsistencies.push(Inconsistency { kind, file, owner, replica, target });
             // A target repairs its damaged replicas by itself.
             if repairs && is_missing {
-                let address = self.cluster.read().get_server(target).record.address;
-                // A report is void if the server has restarted since the object's epoch. The activation
-                // of a new epoch then finds the replica missing.
-                let problems = [
-                    Problem::MemberMissing(ReplicaLocation { replica, target, address }),
-                    Problem::EpochTooOld,
-                ];
-                let (identity, epoch) = (object.get_identity(file), object.get_epoch());
-                let reports = problems.map(|problem| ProblemReport { identity, epoch, problem }).into();
+                let reports =
+                    problems.into_iter().map(|problem| ProblemReport { identity, epoch, problem }).collect();
                 self.report_problems(ReportProblems { reports })?;
             }
         }
         Ok(CheckedPage { replica_count, inconsistencies, next })
+    }
+
+    async fn find_incomplete_shards(
+        self: &Arc<Self>,
+        target: TargetId,
+        after: Option<(FileId, ReplicaId)>,
+        offset: Option<u64>,
+        repairs: bool,
+    ) -> Result<CheckedPage, CheckError> {
+        let search = self.read_state_in_background(move |view, _| {
+            if let Some(key) = after.filter(|_| offset.is_some()) {
+                return Ok(Some((key, find_referring_object(view, key)?)));
+            }
+            let rows = TARGET_REPLICAS.scan_rows(
+                view,
+                &target,
+                after.map(|key| (target, key)).as_ref(),
+                PAGE_SIZE,
+            )?;
+            for &((_, key), ()) in &rows {
+                if let Some(object) = find_referring_object(view, key)? {
+                    return Ok(Some((key, Some(object))));
+                }
+            }
+            Ok(rows.get(PAGE_SIZE - 1).map(|&((_, key), ())| (key, None)))
+        });
+        let mut page = CheckedPage { replica_count: 0, inconsistencies: Vec::new(), next: None };
+        let Some((key @ (file, _), object)) = search.await? else { return Ok(page) };
+        page.next = Some(CheckCursor::Fragments { after: Some(key), offset: None });
+        let Some(object) = object else { return Ok(page) };
+        let request = VerifyCodewords {
+            file,
+            object,
+            offset: offset.unwrap_or(0),
+            depth: VerificationDepth::Existence,
+        };
+        let (record, check) = match self.check_codewords(&request).await {
+            Ok(Some(result)) => result,
+            Ok(None) => return Ok(page),
+            Err(MetadataError::Unavailable(reason)) => return Err(CheckError::Target(reason)),
+            Err(error) => return Err(error.into()),
+        };
+        page.next = Some(CheckCursor::Fragments { after: Some(key), offset: check.next_offset });
+        // The check of its own target reports a shard that does not answer.
+        for (_, shard) in record.list_shards() {
+            if check.defects.iter().any(|(_, defect)| *defect == CodewordDefect::MissingFragment(shard.id)) {
+                let (ShardLocation { replica, target }, owner) =
+                    (shard.location, ReplicaOwner::Shard(Some(shard.id)));
+                page.inconsistencies.push(Inconsistency {
+                    kind: InconsistencyKind::Incomplete,
+                    file,
+                    owner,
+                    replica,
+                    target,
+                });
+            }
+        }
+        if repairs {
+            self.repair_codewords(file, &record, &check).await?;
+        }
+        Ok(page)
     }
 
     async fn find_orphaned_replicas(
@@ -187,6 +282,7 @@ impl Controller {
         let page = self.call_target(target, ListReplicas { target, after }).await?;
         let replica_count = page.len() as u64;
         let next = page.last().map(|last| CheckCursor::Stored { after: Some(last.replica) });
+        let next = next.or(Some(CheckCursor::Fragments { after: None, offset: None }));
         self.confirm_leadership().await?;
         let unknown = self.read_state_in_background(move |view, _| {
             let mut unknown = Vec::new();
@@ -195,7 +291,16 @@ impl Controller {
                 if TARGET_REPLICAS.get_row(view, &(target, (file, replica)))?.is_none()
                     && RETIRED_REPLICAS.get_row(view, &(target, replica))?.is_none()
                 {
-                    unknown.push(Inconsistency { kind: InconsistencyKind::Orphaned, file, object, replica });
+                    let is_shard = stored.identity == ObjectIdentity { file, ..ObjectIdentity::default() };
+                    let owner =
+                        if is_shard { ReplicaOwner::Shard(None) } else { ReplicaOwner::Object(object) };
+                    unknown.push(Inconsistency {
+                        kind: InconsistencyKind::Orphaned,
+                        file,
+                        owner,
+                        replica,
+                        target,
+                    });
                 }
             }
             Ok(unknown)

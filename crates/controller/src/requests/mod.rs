@@ -1,6 +1,7 @@
 //! The methods that answer requests. A read is linearizable if its caller has confirmed the leadership first.
 
 mod administration;
+mod codewords;
 mod consistency;
 pub(crate) mod layout;
 pub(crate) mod registration;

@@ -27,6 +27,7 @@ use super::space::reclamation::{ReadEpoch, Reclamation};
 use super::superblock::load_disk_id;
 use super::{DiskOptions, OpenError};
 use crate::StoreError;
+use crate::overwrites::OverwriteLog;
 
 const MIN_SEGMENT_BYTES: u64 = 64 << 10;
 const MAX_SEGMENT_BYTES: u64 = 64 << 20;
@@ -88,6 +89,7 @@ pub(super) struct Engine {
     pub reclamation: Mutex<Reclamation>,
     pub read_epoch: ReadEpoch,
     pub damage: DamageLog,
+    pub overwrites: Mutex<OverwriteLog>,
     /// An application has read since the reclamation thread last cleared this.
     pub has_read: AtomicBool,
     pub checkpoint_signal: Signal,
@@ -143,6 +145,7 @@ impl Engine {
             reclamation: Mutex::new(Reclamation::new(checkpoint.copy_position.segment)),
             read_epoch: ReadEpoch::default(),
             damage: DamageLog::default(),
+            overwrites: Mutex::default(),
             has_read: AtomicBool::new(false),
             checkpoint_signal: Signal::default(),
             reclamation_signal: Signal::default(),

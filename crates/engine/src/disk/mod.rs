@@ -46,8 +46,8 @@ use crate::assembly::{
 use crate::extent_map::Run;
 use crate::stored_content::convert_record;
 use crate::{
-    Change, Completion, DamagedRanges, MappedRange, ReadOutput, ReplicaInfo, ShardInfo, Store, StoreError,
-    StoredFragment,
+    Change, Completion, DamagedRanges, MappedRange, OverwrittenCodeword, ReadOutput, ReplicaInfo, ShardInfo,
+    Store, StoreError, StoredFragment,
 };
 
 const STALL_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -303,6 +303,10 @@ impl Store for DiskStore {
 
     fn find_damaged_ranges(&self, checks_files: bool) -> Result<DamagedRanges, StoreError> {
         self.engine.run_critical_io(|| self.engine.find_damaged_ranges(checks_files))
+    }
+
+    fn take_overwritten_codewords(&self) -> Vec<(ReplicaId, OverwrittenCodeword)> {
+        self.engine.overwrites.lock().take_codewords()
     }
 
     fn write_label(&self, label: DiskLabel) -> Result<(), StoreError> {

@@ -6,6 +6,7 @@ use stripefs_consensus::View;
 use stripefs_layout::MigrationId;
 use stripefs_protocol::Frame;
 use stripefs_protocol::metadata::*;
+use stripefs_protocol::verification::VerifyCodewords;
 
 use super::Leader;
 use super::dispatch::encode_response;
@@ -70,6 +71,9 @@ impl Leader {
             }
             Request::VerifyReplica(request) => {
                 encode_response::<VerifyReplica>(controller.verify_replica(request).await?)
+            }
+            Request::VerifyCodewords(request) => {
+                encode_response::<VerifyCodewords>(controller.verify_codewords(request).await?)
             }
             Request::CheckServerStop(request) => {
                 encode_response::<CheckServerStop>(controller.check_server_stop(request).await?)

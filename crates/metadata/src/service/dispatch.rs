@@ -6,6 +6,7 @@ use stripefs_consensus::View;
 use stripefs_controller_state::record::freed::{find_freed_write, list_freed_erasures};
 use stripefs_layout::FileId;
 use stripefs_protocol::metadata::*;
+use stripefs_protocol::verification::ScrubCodewords;
 use stripefs_protocol::{Call, Frame};
 
 use super::Leader;
@@ -278,6 +279,9 @@ impl Leader {
             ServerRequest::ReportNode(report) => {
                 self.reports.lock().record_node(report, self.runtime.get_boot_time());
                 encode_response::<ReportNode>(())
+            }
+            ServerRequest::ScrubCodewords(request) => {
+                encode_response::<ScrubCodewords>(controller.verify_codewords(request.0).await?)
             }
             ServerRequest::ReportStop(request) => {
                 controller.record_stop(&request);

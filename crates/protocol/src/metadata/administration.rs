@@ -18,6 +18,7 @@ use super::{DiskHealth, MetadataError, MetadataRequest, RequestId, SetSlowdownBu
 use crate::define_requests;
 use crate::metadata::archive::*;
 use crate::storage::CopyPriority;
+use crate::verification::{CodewordCheck, VerifyCodewords};
 
 define_requests! {
     AdministrationRequest within MetadataRequest::Administration, MetadataError {
@@ -34,6 +35,7 @@ define_requests! {
         CancelRebalance => RebalanceStatus,
         SetCopyCount => (),
         VerifyReplica => Option<Comparison>,
+        VerifyCodewords => Option<CodewordCheck>,
         CheckServerStop => StopCheck,
         CheckTarget => Result<CheckedPage, CheckFailure>,
         SetServerState => (),

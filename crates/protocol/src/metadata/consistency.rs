@@ -1,7 +1,7 @@
 //! The comparison of layouts with what targets hold.
 
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{FileId, ObjectId, ReplicaId, TargetId};
+use stripefs_layout::{FileId, ObjectId, ReplicaId, ShardId, TargetId};
 
 /// Where the check of a target continues.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -10,6 +10,12 @@ pub enum CheckCursor {
     Referenced { after: Option<(FileId, ReplicaId)> },
     /// Looks in the layouts for the replicas that the target holds.
     Stored { after: Option<ReplicaId> },
+    /// Looks on the shards for the fragments that the target's primaries refer to.
+    Fragments {
+        after: Option<(FileId, ReplicaId)>,
+        /// Where the replica `after` continues, unless it is finished.
+        offset: Option<u64>,
+    },
 }
 
 impl CheckCursor {
@@ -27,20 +33,31 @@ pub struct CheckTarget {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum InconsistencyKind {
-    /// A member of a write set has existed, and no longer does.
+    /// A member of a write set, or a shard, has existed, and no longer does.
     Missing,
     /// No layout references the replica, and it does not await deletion.
     Orphaned,
-    /// A member of a write set has bytes that its target cannot read, and has not repaired them yet.
+    /// A member of a write set, or a shard, has bytes that its target cannot read, and has not repaired them yet.
     Damaged,
+    /// A shard lacks fragments that an object refers to.
+    Incomplete,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inconsistency {
     pub kind: InconsistencyKind,
     pub file: FileId,
-    pub object: ObjectId,
+    pub owner: ReplicaOwner,
     pub replica: ReplicaId,
+    /// Differs from the checked target for an incomplete shard, which the checks of several targets can report.
+    pub target: TargetId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplicaOwner {
+    Object(ObjectId),
+    /// An orphan's ID is unknown.
+    Shard(Option<ShardId>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ use super::{
 };
 use crate::archive::TierConfiguration;
 use crate::object::{ObjectIdentity, ReplicaLocation};
+use crate::verification::{CodewordCheck, ScrubCodewords};
 use crate::{CapabilityKey, define_requests};
 
 define_requests! {
@@ -21,6 +22,7 @@ define_requests! {
         ReportProblems => (),
         ReportStop => (),
         ReportNode => (),
+        ScrubCodewords => Option<CodewordCheck>,
     }
 }
 
@@ -173,7 +175,7 @@ pub enum Problem {
     ReplicaCorrupt(ReplicaId),
     /// The primary refuses writes that add data, because its target's growth budget is exhausted.
     BudgetExhausted,
-    /// A fragment of the shard fails its checksum. The report's identity has only the file.
+    /// A fragment of the shard is missing or corrupt. The report's identity has only the file.
     ShardIncomplete(ShardId),
 }
 

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefs_engine::{
-    Change, Completion, MappedRange, MemoryStore, ReadOutput, ReplicaInfo, ShardChange, ShardInfo, Store,
-    StoreError, StoredFragment,
+    Change, Completion, MappedRange, MemoryStore, OverwrittenCodeword, ReadOutput, ReplicaInfo, ShardChange,
+    ShardInfo, Store, StoreError, StoredFragment,
 };
 use stripefs_layout::{ObjectId, ReplicaId, Sequence};
 use stripefs_protocol::coding::{Content, FragmentKey};
@@ -223,6 +223,10 @@ impl Store for Disk {
         limit: usize,
     ) -> Result<Vec<StoredReplica>, StoreError> {
         self.store.list_replicas(after, limit)
+    }
+
+    fn take_overwritten_codewords(&self) -> Vec<(ReplicaId, OverwrittenCodeword)> {
+        self.store.take_overwritten_codewords()
     }
 
     fn write_label(&self, label: DiskLabel) -> Result<(), StoreError> {

@@ -7,5 +7,7 @@ mod requests;
 mod sync;
 
 pub(crate) use corruption::{CorruptFragments, report_corrupt_fragment};
-pub(crate) use requests::{check_put, check_read, free_fragments, put_fragment, read_fragment};
+pub(crate) use requests::{
+    check_put, check_read, free_fragments, put_fragment, read_fragment, restore_fragment,
+};
 pub(crate) use sync::{SyncTable, find_shard_route, sync_shard};

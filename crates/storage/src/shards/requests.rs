@@ -12,6 +12,7 @@ use stripefs_layout::{MAX_STRIPE_SIZE, ReplicaId};
 use stripefs_protocol::coding::{FreeFragments, PutFragment, ReadFragment, ShardLoad};
 use stripefs_protocol::history::Data;
 use stripefs_protocol::storage::{CopyPriority, StorageError};
+use stripefs_protocol::verification::RestoreFragment;
 use stripefs_protocol::{AccessMode, Capability, CapabilityKey, Payload};
 use stripefs_rpc::{Peer, Responder, Role, batch_sends};
 
@@ -40,12 +41,16 @@ pub(crate) fn check_put(key: &CapabilityKey, peer: &Peer, call: &PutFragment) ->
     if !call.capability.is_none_or(permits_write) {
         return Err(StorageError::PermissionDenied);
     }
-    let length = call.data.get_length();
+    check_fragment(&call.data)
+}
+
+fn check_fragment(data: &Payload) -> Result<(), StorageError> {
+    let length = data.get_length();
     if !(1..=MAX_STRIPE_SIZE).contains(&length) {
         let reason = format!("a fragment has {length} bytes, expected 1 to {MAX_STRIPE_SIZE}");
         return Err(StorageError::InvalidRequest(reason));
     }
-    if call.data.is_intact() { Ok(()) } else { Err(StorageError::ChecksumMismatch) }
+    if data.is_intact() { Ok(()) } else { Err(StorageError::ChecksumMismatch) }
 }
 
 pub(crate) fn check_read(key: &CapabilityKey, peer: &Peer, call: &ReadFragment) -> Result<(), StorageError> {
@@ -145,4 +150,13 @@ fn read_verified_range(target: &Target, call: &ReadFragment) -> Result<Payload, 
 
 pub(crate) async fn free_fragments(target: Arc<Target>, call: FreeFragments) -> Result<(), StorageError> {
     target.apply_shard_change(call.location.replica, ShardChange::Delete(call.keys)).await
+}
+
+pub(crate) async fn restore_fragment(target: Arc<Target>, call: RestoreFragment) -> Result<(), StorageError> {
+    let RestoreFragment { location, key, data } = call;
+    check_fragment(&data)?;
+    target.check_copy_space(location.replica, data.get_length(), false)?;
+    target
+        .apply_shard_change(location.replica, ShardChange::Put { key, writer: FragmentWriter::Sync, data })
+        .await
 }

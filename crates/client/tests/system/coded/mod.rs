@@ -1,6 +1,9 @@
 //! Files whose large writes are erasure-coded.
 
+mod frees;
 mod reads;
+mod shard_sync;
+mod verification;
 mod writes;
 
 use std::sync::Arc;

@@ -114,7 +114,7 @@ impl Ledger {
                     changes.usage.record_blob(id, shard.state.get_next_offset(), data);
                 }
                 let record = wrap_bytes(shard.apply_change(&index, change)?);
-                replica.apply_record(&index, record, &mut changes.usage)?
+                replica.apply_record(&index, record, &mut changes.usage)?;
             }
             (Operation::Delete, Some(_)) => {
                 let deleted = replica
@@ -125,7 +125,8 @@ impl Ledger {
                 totals.replica_count -= 1;
             }
             (Operation::Apply(record), Some(replica)) => {
-                replica.apply_record(&index, record, &mut changes.usage)?
+                let overwritten = replica.apply_record(&index, record, &mut changes.usage)?;
+                engine.overwrites.lock().add_codewords(id, overwritten);
             }
             (Operation::Relocate { source, origin, copy }, Some(replica)) => {
                 replica.relocate_blob(&index, source, origin, copy, &mut changes.usage)?;

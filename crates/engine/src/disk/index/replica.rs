@@ -11,6 +11,7 @@ use stripefs_replication::{Record, ReplicaState};
 
 use super::IndexSnapshot;
 use super::shard::Shard;
+use crate::OverwrittenCodeword;
 use crate::disk::log::blob::Blob;
 use crate::disk::log::segments::LogPosition;
 use crate::disk::space::usage::UsageChanges;
@@ -152,7 +153,7 @@ impl Replica {
         index: &Arc<IndexSnapshot>,
         record: Record<StoredContent<Blob>>,
         usage: &mut UsageChanges,
-    ) -> io::Result<()> {
+    ) -> io::Result<Vec<OverwrittenCodeword>> {
         let state = &mut Arc::make_mut(&mut self.row).state;
         let is_activation = matches!(record, Record::Activate(_));
         let is_commit = matches!(record, Record::Commit(_) | Record::Resolve(_));
@@ -165,13 +166,14 @@ impl Replica {
         state.apply_record(record, |extent| extents.push(extent));
         let added_entries = state.tail.iter().skip(retained_count);
         iterate_blobs(added_entries).for_each(|blob| usage.retain_bytes(blob, blob.length));
+        let mut overwritten = Vec::new();
         for extent in extents {
             if let Some(StoredContent::Bytes(blob)) = extent.data.as_ref().filter(|_| is_commit) {
                 usage.release_bytes(blob, blob.length);
             }
-            self.store_run(index, Run::from_extent(extent), usage)?;
+            self.store_run(index, Run::from_extent(extent), usage, &mut overwritten)?;
         }
-        Ok(())
+        Ok(overwritten)
     }
 
     fn store_run(
@@ -179,6 +181,7 @@ impl Replica {
         index: &Arc<IndexSnapshot>,
         run: Run<Blob>,
         usage: &mut UsageChanges,
+        overwritten: &mut Vec<OverwrittenCodeword>,
     ) -> io::Result<()> {
         let existing = self.snapshot_runs(index, run.range.clone(), usize::MAX).iterate_runs()?;
         let row = Arc::make_mut(&mut self.row);
@@ -187,7 +190,9 @@ impl Replica {
             row.owned_bytes -= old.count_owned_bytes(&row.state.identity.stripe);
             row.coded_bytes -= old.count_coded_bytes(&row.state.identity.stripe);
             old.get_bytes().iter().for_each(|blob| usage.release_bytes(blob, old.get_data_length()));
+            overwritten.extend(OverwrittenCodeword::from_run(old));
         })?;
+        overwritten.extend(OverwrittenCodeword::from_run(&run).filter(|_| parts.is_empty()));
         for part in parts {
             row.stored_bytes += part.get_data_length();
             row.owned_bytes += part.count_owned_bytes(&row.state.identity.stripe);

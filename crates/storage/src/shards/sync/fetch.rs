@@ -57,10 +57,8 @@ impl<'a> FragmentFetcher<'a> {
         locations.sort_by_key(|(shard, _)| *shard != own_shard);
         let mut ranks = BTreeMap::new();
         for (location_index, (shard, location)) in locations.into_iter().enumerate() {
-            let find_key = |fragment: &MissingFragment| {
-                let mut siblings = fragment.reference.list_fragments(fragment.key.object);
-                siblings.find_map(|(key, placement)| (placement.shard == shard).then_some(key))
-            };
+            let find_key =
+                |fragment: &MissingFragment| fragment.reference.find_key(fragment.key.object, shard);
             let keys: Vec<_> = fragments
                 .iter()
                 .filter_map(find_key)

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefs_engine::{FragmentWriter, ShardChange};
-use stripefs_flow::Flow;
+use stripefs_flow::{Flow, TokenBucket};
 use stripefs_layout::{BootTime, Generation, KIB, MIB, ObjectId, ReplicaId};
 use stripefs_protocol::Payload;
 use stripefs_protocol::coding::{FragmentKey, SyncShard, SyncStatus};
@@ -31,7 +31,7 @@ const MAX_WINDOW_BYTES: u64 = 32 * MIB;
 /// A smaller transfer counts as this much, which bounds the number of transfers.
 const MIN_TRANSFER_BYTES: u64 = 64 * KIB;
 /// Credit from a delay of up to this is kept, so that the average rate reaches the bandwidth limit.
-const MAX_CREDIT_NANOSECONDS: u64 = 100_000_000;
+const BURST_DURATION: Duration = Duration::from_millis(100);
 
 /// The syncs of one target, by their location.
 #[derive(Default)]
@@ -74,8 +74,7 @@ struct State {
     suspected_losses: BTreeMap<ObjectId, SuspectedLoss>,
     /// Since the last reply.
     copied_bytes: u64,
-    /// The start and the size of the last transfer, for the bandwidth limit.
-    last_transfer: (BootTime, u64),
+    bandwidth: TokenBucket,
 }
 
 impl State {
@@ -85,13 +84,6 @@ impl State {
 
     fn is_idle(&self) -> bool {
         self.attempts.values().all(|attempt| attempt.outcome.is_some())
-    }
-
-    /// Returns when the bandwidth limit permits the next transfer.
-    fn get_transfer_time(&self) -> BootTime {
-        let (time, size) = self.last_transfer;
-        let get_delay = |limit: u64| Duration::from_secs_f64(size as f64 / limit.max(1) as f64);
-        time + self.call.bandwidth_limit.map(get_delay).unwrap_or_default()
     }
 }
 
@@ -155,6 +147,9 @@ impl SyncTable {
                 state.attempts.insert(object, Attempt::default());
             }
         }
+        if call.bandwidth_limit > state.call.bandwidth_limit {
+            state.bandwidth = TokenBucket::default();
+        }
         state.call = call;
         drop((state, syncs));
         if !scans.is_empty() {
@@ -214,7 +209,7 @@ impl ShardSync {
             attempts: BTreeMap::new(),
             suspected_losses: BTreeMap::new(),
             copied_bytes: 0,
-            last_transfer: Default::default(),
+            bandwidth: TokenBucket::default(),
         };
         Self {
             replica,
@@ -274,10 +269,10 @@ impl ShardSync {
             let call = self.wait_for_call(target, object).await?;
             let delay = {
                 let (now, mut state) = (runtime.get_boot_time(), self.state.lock());
-                let time = state.get_transfer_time();
+                let Some(limit) = call.bandwidth_limit else { break call };
+                let time = state.bandwidth.get_ready_time();
                 if time <= now {
-                    state.last_transfer =
-                        (time.max(BootTime(now.0.saturating_sub(MAX_CREDIT_NANOSECONDS))), size);
+                    state.bandwidth.charge_bytes(size, limit, now, BURST_DURATION);
                     break call;
                 }
                 time - now

@@ -115,9 +115,7 @@ impl ObjectScan {
     ) -> BTreeMap<FragmentKey, MissingFragment> {
         let mut fenced = BTreeMap::new();
         for (offset, slice) in page.slices {
-            let mut fragments = slice.reference.list_fragments(self.object);
-            let Some((key, _)) = fragments.find(|(_, placement)| placement.shard == call.identity.shard)
-            else {
+            let Some(key) = slice.reference.find_key(self.object, call.identity.shard) else {
                 continue;
             };
             self.referenced.insert(FxBuildHasher.hash_one(key));

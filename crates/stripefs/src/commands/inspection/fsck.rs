@@ -1,6 +1,7 @@
 //! `stripefs fsck`.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 
 use anyhow::Result;
 use clap::Args;
@@ -9,8 +10,10 @@ use indicatif::ProgressBar;
 use serde::Serialize;
 use serde_json::json;
 use stripefs_client::Administration;
-use stripefs_layout::TargetId;
-use stripefs_protocol::metadata::{CheckCursor, CheckTarget, Inconsistency, InconsistencyKind, ServerStatus};
+use stripefs_layout::{ReplicaId, TargetId};
+use stripefs_protocol::metadata::{
+    CheckCursor, CheckTarget, Inconsistency, InconsistencyKind, ReplicaOwner, ServerStatus,
+};
 
 use crate::commands::ExitStatus;
 use crate::commands::common::connection::{ClusterSelector, retry_query};
@@ -26,8 +29,8 @@ const EXIT_INCOMPLETE: u8 = 4;
 
 /// Compare the layouts with what the targets hold, while the cluster is in use
 ///
-/// Exits with 0 if they agree, 3 if a replica is missing, damaged or orphaned, and otherwise 4 if a target could not
-/// be checked.
+/// Exits with 0 if they agree, 3 if a replica is missing, damaged, incomplete or orphaned, and otherwise 4 if a
+/// target could not be checked.
 #[derive(Args)]
 #[command(after_help = "Examples:
   stripefs fsck
@@ -54,6 +57,7 @@ struct Totals {
     stored_replica_count: u64,
     missing_count: u64,
     damaged_count: u64,
+    incomplete_count: u64,
     orphaned_count: u64,
 }
 
@@ -62,6 +66,8 @@ struct Check<'a> {
     administration: &'a Administration,
     progress: ProgressBar,
     totals: RefCell<Totals>,
+    servers: &'a [ServerStatus],
+    incomplete_shards: RefCell<BTreeSet<ReplicaId>>,
 }
 
 impl Check<'_> {
@@ -71,26 +77,42 @@ impl Check<'_> {
 
     async fn report_inconsistencies(
         &self,
-        server: &ServerStatus,
-        target: TargetId,
-        inconsistencies: Vec<Inconsistency>,
+        checked_server: &ServerStatus,
+        mut inconsistencies: Vec<Inconsistency>,
     ) -> Result<()> {
+        // Each object that refers to an incomplete shard reports it.
+        inconsistencies.retain(|finding| {
+            finding.kind != InconsistencyKind::Incomplete
+                || self.incomplete_shards.borrow_mut().insert(finding.replica)
+        });
         let files = inconsistencies.iter().map(|inconsistency| inconsistency.file).collect();
         let files = NamedFile::look_up_all(self.administration, files).await?;
-        for (Inconsistency { kind, file, object, replica }, named) in inconsistencies.into_iter().zip(files) {
+        for (Inconsistency { kind, file, owner, replica, target }, named) in
+            inconsistencies.into_iter().zip(files)
+        {
             let totals = &mut *self.totals.borrow_mut();
             let (kind, count) = match kind {
                 InconsistencyKind::Missing => ("missing", &mut totals.missing_count),
                 InconsistencyKind::Damaged => ("damaged", &mut totals.damaged_count),
+                InconsistencyKind::Incomplete => ("incomplete", &mut totals.incomplete_count),
                 InconsistencyKind::Orphaned => ("orphaned", &mut totals.orphaned_count),
             };
             *count += 1;
+            let server =
+                self.servers.iter().find(|server| server.targets.iter().any(|known| known.id == target));
+            let server = server.unwrap_or(checked_server);
+            let (owner, object, shard) = match owner {
+                ReplicaOwner::Object(object) => (format!("object {object}"), Some(object), None),
+                ReplicaOwner::Shard(Some(shard)) => (format!("shard {shard}"), None, Some(shard)),
+                ReplicaOwner::Shard(None) => ("a shard".into(), None, None),
+            };
             let (name, path) = (escape_text(&server.name), named.format_path());
             self.print_finding(
-                format!("{kind}: replica {replica} of object {object}, target {target} on {name}: {path}"),
+                format!("{kind}: replica {replica} of {owner}, target {target} on {name}: {path}"),
                 json!({
                     "kind": kind, "server": server.id, "server_name": server.name, "target": target,
-                    "file": file, "path": named.get_json_path(), "object": object, "replica": replica,
+                    "file": file, "path": named.get_json_path(), "object": object, "shard": shard,
+                    "replica": replica,
                 }),
             )?;
         }
@@ -125,7 +147,7 @@ impl Check<'_> {
             }
             self.progress.inc(page.replica_count);
             if !page.inconsistencies.is_empty() {
-                self.report_inconsistencies(server, target, page.inconsistencies).await?;
+                self.report_inconsistencies(server, page.inconsistencies).await?;
             }
             next = page.next;
         }
@@ -154,7 +176,13 @@ impl FsckArguments {
                 totals.damaged_count
             ))?;
         }
-        match (totals.missing_count + totals.orphaned_count, self.repair) {
+        if totals.incomplete_count > 0 {
+            print_line(format_args!(
+                "{} incomplete: each of these shards lacks fragments that a file refers to",
+                totals.incomplete_count
+            ))?;
+        }
+        match (totals.missing_count + totals.incomplete_count + totals.orphaned_count, self.repair) {
             (0, _) => Ok(()),
             (_, false) => print_line("next: stripefs fsck --repair"),
             (_, true) => print_line("the repair has started; next: stripefs wait && stripefs fsck"),
@@ -175,8 +203,14 @@ impl FsckArguments {
             .map(|(_, target)| target.referenced_replica_count + target.usage.replica_count)
             .sum();
         let progress = create_progress_bar("checking replicas", ProgressUnit::Items, expected_count);
-        let check =
-            Check { arguments: &self, administration: &administration, progress, totals: RefCell::default() };
+        let check = Check {
+            arguments: &self,
+            administration: &administration,
+            progress,
+            totals: RefCell::default(),
+            servers: &status.servers,
+            incomplete_shards: RefCell::default(),
+        };
         stream::iter(list_targets())
             .map(|(server, target)| check.check_target(server, target.id))
             .buffer_unordered(CONCURRENT_TARGET_COUNT)
@@ -185,7 +219,7 @@ impl FsckArguments {
         check.progress.finish_and_clear();
         let totals = check.totals.into_inner();
         self.print_totals(&totals)?;
-        if totals.missing_count + totals.damaged_count + totals.orphaned_count > 0 {
+        if totals.missing_count + totals.damaged_count + totals.incomplete_count + totals.orphaned_count > 0 {
             Err(ExitStatus(EXIT_INCONSISTENT).into())
         } else if totals.unchecked_target_count > 0 {
             Err(ExitStatus(EXIT_INCOMPLETE).into())

@@ -1,5 +1,6 @@
 //! `stripefs mirror`.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -8,11 +9,12 @@ use clap::{Args, Subcommand};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 use stripefs_client::Client;
-use stripefs_layout::{DEFAULT_COPY_COUNT, FileId};
+use stripefs_layout::{DEFAULT_COPY_COUNT, FileId, ObjectId};
 use stripefs_protocol::metadata::{
     Comparison, Discrepancy, ObjectReport, ReplicaReport, ReplicaRole, SetCopyCount, StripingReport,
     VerifyReplica,
 };
+use stripefs_protocol::verification::{VerificationDepth, VerifyCodewords};
 
 use crate::commands::common::connection::{ClusterSelector, retry_query};
 use crate::commands::common::location::{FailureCounter, FileAccess, Location};
@@ -45,7 +47,7 @@ pub enum MirrorCommand {
     /// Drop copies and free their space; two always remain
     #[command(after_help = "Example:\n  stripefs mirror split -N 2 /mnt/scratch/results")]
     Split(CopyArguments),
-    /// Compare the content of all copies, even while programs write, and fail if they differ
+    /// Compare all copies, and all parity with its data, even while programs write, and fail if they differ
     #[command(after_help = "Example:\n  stripefs mirror verify /mnt/scratch/run7")]
     Verify {
         /// Print one line of JSON for each file
@@ -110,6 +112,7 @@ async fn change_copy_count(client: &Client, location: &Location, file: FileId, c
 struct Verification {
     equal_bytes: u64,
     skipped_bytes: u64,
+    coded_bytes: u64,
     problems: Vec<String>,
     /// A replica left its write set before it was compared.
     is_outdated: bool,
@@ -154,7 +157,35 @@ async fn verify_object(
             }));
         }
     }
+    verify_codewords(client, file, id, &mut result).await?;
     Ok(result)
+}
+
+/// Adds one problem for each kind of defect, since a lost shard affects most codewords.
+async fn verify_codewords(
+    client: &Client,
+    file: FileId,
+    object: ObjectId,
+    result: &mut Verification,
+) -> Result<()> {
+    let (mut next_offset, mut defects) = (Some(0), BTreeMap::new());
+    while let Some(offset) = next_offset {
+        let request = VerifyCodewords { file, object, offset, depth: VerificationDepth::Content };
+        let Some(check) = client.get_administration().call(request).await? else {
+            result.is_outdated = true;
+            break;
+        };
+        for (range, defect) in check.defects {
+            defects.entry(defect).or_insert((range, 0_u64)).1 += 1;
+        }
+        result.coded_bytes += check.checked_bytes;
+        next_offset = check.next_offset;
+    }
+    result.problems.extend(defects.into_iter().map(|(defect, (range, count))| match count {
+        1 => format!("bytes {range:?}: {defect}"),
+        _ => format!("{count} codewords, the first at bytes {range:?}: {defect}"),
+    }));
+    Ok(())
 }
 
 async fn verify_file(client: &Client, location: &Location, file: FileId, is_json: bool) -> Result<()> {
@@ -168,19 +199,24 @@ async fn verify_file(client: &Client, location: &Location, file: FileId, is_json
         }
         let equal_bytes = results.iter().map(|result| result.equal_bytes).sum();
         let skipped_bytes = results.iter().map(|result| result.skipped_bytes).sum();
+        let coded_bytes = results.iter().map(|result| result.coded_bytes).sum();
         if is_json {
             print_json(&json!({
                 "path": location.get_argument().to_string_lossy(),
                 "mirror_count": copy_count,
                 "equal_bytes": equal_bytes,
                 "skipped_bytes": skipped_bytes,
+                "coded_bytes": coded_bytes,
                 "problems": problems,
             }))?;
         } else if problems.is_empty() {
             let (name, equal, skipped) =
                 (location.format_argument(), format_size(equal_bytes), format_size(skipped_bytes));
-            let remark =
+            let mut remark =
                 if skipped_bytes > 0 { format!("; {skipped} were being written") } else { String::new() };
+            if coded_bytes > 0 {
+                remark += &format!("; verified the parity of {}", format_size(coded_bytes));
+            }
             print_line(format_args!("{name}: {copy_count} copies agree, compared {equal}{remark}"))?;
         }
         ensure!(problems.is_empty(), "{}", join_items(problems, "; "));

@@ -1,0 +1,247 @@
+//! The scrub, `fsck` and `mirror verify` follow references, and the damage that they find is repaired.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use stripefs_engine::{Change, FragmentWriter, ShardChange, Store};
+use stripefs_protocol::Payload;
+use stripefs_protocol::coding::{FragmentKey, ShardRoute};
+use stripefs_protocol::metadata::{CheckCursor, CheckTarget, InconsistencyKind, ReplicaOwner};
+use stripefs_protocol::storage::{Operation, StorageRequest};
+use stripefs_protocol::verification::{CodewordDefect, VerificationDepth, VerifyCodewords};
+use stripefs_rpc::{Lane, Transport};
+
+use super::{CodedFile, FRAGMENT_LENGTH, create_pattern};
+use crate::fixture::*;
+
+#[derive(Clone, Copy, Debug)]
+enum Damage {
+    Deleted,
+    Corrupt,
+    /// The fragment passes its block checksums, and differs from its reference.
+    Replaced,
+}
+
+const DAMAGES: [Damage; 3] = [Damage::Deleted, Damage::Corrupt, Damage::Replaced];
+
+fn create_wrong_fragment() -> Payload {
+    Payload::new(create_pattern(99, FRAGMENT_LENGTH))
+}
+
+impl CodedFile {
+    /// Returns the fragment `index` of the codeword in stripe unit `unit`.
+    async fn find_fragment(&self, unit: usize, index: usize) -> (ShardRoute, FragmentKey) {
+        let (_, object, slice) = self.list_references().await.remove(unit);
+        let (key, placement) = slice.reference.list_fragments(object).nth(index).unwrap();
+        (self.get_shard(placement.shard).await, key)
+    }
+
+    fn read_stored_fragment(&self, (route, key): &(ShardRoute, FragmentKey)) -> Option<Payload> {
+        self.get_disk(route).read_fragment(route.location.replica, *key, 0..u32::MAX).ok()
+    }
+
+    fn apply_store_change(&self, route: &ShardRoute, change: Change) {
+        self.get_disk(route).submit_change(route.location.replica, change, Box::new(Result::unwrap));
+        self.get_disk(route).flush_changes(usize::MAX);
+    }
+
+    fn inject_damage(&self, &(ref route, key): &(ShardRoute, FragmentKey), damage: Damage) {
+        let (disk, replica) = (self.get_disk(route), route.location.replica);
+        let change = match damage {
+            Damage::Deleted => ShardChange::Delete(vec![key]),
+            Damage::Replaced => {
+                ShardChange::Put { key, writer: FragmentWriter::Sync, data: create_wrong_fragment() }
+            }
+            Damage::Corrupt => {
+                return assert!(
+                    disk.corrupt_range(replica, disk.locate_fragment(replica, key).unwrap().unwrap())
+                );
+            }
+        };
+        self.apply_store_change(route, Change::Shard(change));
+    }
+
+    /// Returns the checked bytes, and each defect with its stripe unit.
+    async fn verify_codewords(&self) -> (u64, BTreeSet<(u64, CodewordDefect)>) {
+        let (mut checked_bytes, mut defects, file) = (0, BTreeSet::new(), self.file.get_id());
+        for route in self.get_grant().await.routes {
+            let mut next_offset = Some(0);
+            while let Some(offset) = next_offset {
+                let request =
+                    VerifyCodewords { file, object: route.object, offset, depth: VerificationDepth::Content };
+                let check = self.client.get_administration().call(request).await.unwrap().unwrap();
+                defects.extend(check.defects.into_iter().map(|(range, defect)| (range.start / UNIT, defect)));
+                (checked_bytes, next_offset) = (checked_bytes + check.checked_bytes, check.next_offset);
+            }
+        }
+        (checked_bytes, defects)
+    }
+
+    async fn check_targets(&self, repairs: bool) -> Vec<(InconsistencyKind, ReplicaOwner)> {
+        let mut findings = Vec::new();
+        for target in BTreeSet::from_iter(self.list_shards().await.iter().map(|route| route.location.target))
+        {
+            let mut next = Some(CheckCursor::START);
+            while let Some(cursor) = next {
+                let page =
+                    self.client.get_administration().call(CheckTarget { target, cursor, repairs }).await;
+                let page = page.unwrap().unwrap();
+                findings.extend(page.inconsistencies.iter().map(|finding| (finding.kind, finding.owner)));
+                next = page.next;
+            }
+        }
+        findings
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_verification_reports_and_repairs_each_kind_of_damage_to_data_or_parity() {
+    let test = CodedFile::start(6, 1).await;
+    let data = test.write_units(1, 6).await;
+    for (damage, index) in DAMAGES.into_iter().flat_map(|damage| [(damage, 1), (damage, 4)]) {
+        let fragment = test.find_fragment(2, index).await;
+        let expected = test.read_stored_fragment(&fragment);
+        test.inject_damage(&fragment, damage);
+        let defect = (2, CodewordDefect::MissingFragment(fragment.0.shard));
+        assert_eq!(test.verify_codewords().await, (6 * UNIT, [defect].into()), "{damage:?}");
+        sleep_seconds(5).await;
+        assert_eq!(test.read_stored_fragment(&fragment), expected, "{damage:?}");
+        assert_eq!(test.verify_codewords().await, (6 * UNIT, [].into()));
+    }
+    test.assert_content(&data).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_scrub_repairs_parity_that_nothing_reads() {
+    let test = CodedFile::start(6, 1).await;
+    test.write_units(1, 3).await;
+    test.file.close().await.unwrap();
+    // The sweep at the seal would find the deleted fragment.
+    sleep_seconds(600).await;
+    let mut originals = Vec::new();
+    for (unit, damage) in DAMAGES.into_iter().enumerate() {
+        let fragment = test.find_fragment(unit, 4).await;
+        originals.push((fragment.clone(), test.read_stored_fragment(&fragment)));
+        test.inject_damage(&fragment, damage);
+    }
+    sleep_seconds(2900).await;
+    assert!(originals.iter().all(|(fragment, expected)| test.read_stored_fragment(fragment) != *expected));
+    sleep_seconds(200).await;
+    assert!(originals.iter().all(|(fragment, expected)| test.read_stored_fragment(fragment) == *expected));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_of_a_corrupt_fragment_starts_its_repair() {
+    let test = CodedFile::start(6, 1).await;
+    let data = test.write_units(1, 3).await;
+    let fragment = test.find_fragment(1, 0).await;
+    let expected = test.read_stored_fragment(&fragment);
+    test.inject_damage(&fragment, Damage::Corrupt);
+    test.assert_content(&data).await;
+    sleep_seconds(10).await;
+    assert_eq!(test.read_stored_fragment(&fragment), expected);
+    assert_eq!(test.check_targets(false).await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fsck_finds_a_missing_fragment_or_shard_and_repairs_it_on_request() {
+    let test = CodedFile::start(6, 1).await;
+    test.write_units(1, 6).await;
+    assert_eq!(test.check_targets(false).await, []);
+    let fragment = test.find_fragment(4, 2).await;
+    let owner = ReplicaOwner::Shard(Some(fragment.0.shard));
+    for (kind, change) in [
+        (InconsistencyKind::Incomplete, Change::Shard(ShardChange::Delete(vec![fragment.1]))),
+        (InconsistencyKind::Missing, Change::Delete),
+    ] {
+        test.apply_store_change(&fragment.0, change);
+        for repairs in [false, true] {
+            let findings = test.check_targets(repairs).await;
+            assert!(findings.iter().all(|finding| finding.1 == owner), "{findings:?}");
+            assert!(findings.contains(&(kind, owner)) || (repairs && !findings.is_empty()), "{findings:?}");
+            sleep_seconds(5).await;
+        }
+        assert_eq!(test.check_targets(false).await, []);
+        assert_eq!(test.verify_codewords().await, (6 * UNIT, [].into()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_undecodable_codeword_is_recorded_as_lost_and_the_others_are_repaired() {
+    let test = CodedFile::start(6, 1).await;
+    let data = test.write_units(1, 6).await;
+    let (first, second) = (test.find_fragment(0, 0).await, test.find_fragment(0, 1).await);
+    test.apply_store_change(&first.0, Change::Delete);
+    test.inject_damage(&second, Damage::Deleted);
+    test.verify_codewords().await;
+    sleep_seconds(20).await;
+    let missing = [first, second].map(|(route, _)| (0, CodewordDefect::MissingFragment(route.shard)));
+    assert_eq!(
+        test.verify_codewords().await.1,
+        [missing[0], missing[1], (0, CodewordDefect::Undecodable)].into()
+    );
+    assert!(test.get_grant().await.routes.iter().any(|route| route.is_damaged));
+    assert!(!test.file.read_at(0, 1).await.unwrap_err().is_retryable());
+    assert_eq!(test.file.read_at(UNIT, usize::MAX).await, Ok(data.slice(UNIT as usize..)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn parity_that_a_client_has_miscomputed_is_found_and_rewritten() {
+    let test = CodedFile::start(6, 1).await;
+    test.write_units(1, 1).await;
+    let (data, captured) = (create_pattern(2, UNIT), Arc::new(Mutex::new(None)));
+    let slot = captured.clone();
+    test.link.set_interceptor(move |request| match request {
+        Request::Storage(StorageRequest::Mutate(write)) => {
+            *slot.lock() = Some(write.clone());
+            Fault::Delay(std::time::Duration::from_millis(200))
+        }
+        _ => Fault::None,
+    });
+    // The delayed original then counts as a duplicate.
+    let send_altered_write = async {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        let mut write = captured.lock().take().unwrap();
+        test.link.clear_interceptor();
+        let Operation::WriteReference { slice, .. } = &mut write.operation else {
+            panic!("expected a reference")
+        };
+        Arc::make_mut(&mut slice.reference).fragments[4].checksum = create_wrong_fragment().checksum;
+        let (key, placement) =
+            slice.reference.list_fragments(test.list_references().await[0].1).last().unwrap();
+        test.inject_damage(&(test.get_shard(placement.shard).await, key), Damage::Replaced);
+        let routes = test.get_grant().await.routes;
+        let route = routes.iter().find(|route| route.object == key.object).unwrap();
+        (test.link.clone() as Arc<dyn Transport>)
+            .call(route.primary.address, Lane::Control, write)
+            .await
+            .unwrap();
+    };
+    tokio::join!(test.file.write_at(0, data.clone()), send_altered_write).0.unwrap();
+    assert_eq!(test.verify_codewords().await, (UNIT, [(0, CodewordDefect::WrongParity)].into()));
+    sleep_seconds(60).await;
+    assert_eq!(test.verify_codewords().await, (UNIT, [].into()));
+    test.assert_content(&data).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_codeword_that_is_freed_during_its_verification_is_no_defect() {
+    let test = CodedFile::start(6, 1).await;
+    test.write_units(1, 1).await;
+    let fragment = test.find_fragment(0, 0).await;
+    for link in &test.cluster.server_links {
+        link.set_interceptor(|request| match request {
+            Request::Storage(StorageRequest::ReadFragment(_)) => {
+                Fault::Delay(std::time::Duration::from_millis(400))
+            }
+            _ => Fault::None,
+        });
+    }
+    let overwrite = async {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        test.write_units(2, 1).await;
+        test.inject_damage(&fragment, Damage::Deleted);
+    };
+    assert_eq!(tokio::join!(test.verify_codewords(), overwrite).0, (UNIT, [].into()));
+}

@@ -1,0 +1,109 @@
+//! Has a primary verify its object's codewords, and starts the repair of their defects.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use stripefs_controller_state::command::Command;
+use stripefs_controller_state::command::file::{FileChange, UpdateFile};
+use stripefs_controller_state::migration::MigrationChange;
+use stripefs_controller_state::record::tables::FILES;
+use stripefs_controller_state::record::{FileRecord, ObjectRecord, RepackCause, SyncReason};
+use stripefs_layout::{Epoch, FileId, ObjectId};
+use stripefs_protocol::metadata::{MetadataError, Problem, ProblemReport, ReportProblems};
+use stripefs_protocol::object::ObjectIdentity;
+use stripefs_protocol::verification::{CodewordCheck, CodewordDefect, VerifyCodewords, VerifyReferences};
+use stripefs_rpc::Lane;
+
+use crate::Controller;
+use crate::routes::describe_groups;
+
+/// A check whose layout has changed meanwhile is repeated.
+const MAX_ATTEMPT_COUNT: usize = 4;
+
+/// Returns the object, unless it is gone or only waits to be freed.
+fn find_live_object(record: &FileRecord, object: ObjectId) -> Option<&ObjectRecord> {
+    record.find_object(object).filter(|object| object.freeze.is_none() || record.are_frozen_objects_read())
+}
+
+impl Controller {
+    pub async fn verify_codewords(
+        self: &Arc<Self>,
+        request: VerifyCodewords,
+    ) -> Result<Option<CodewordCheck>, MetadataError> {
+        let Some((record, check)) = self.check_codewords(&request).await? else { return Ok(None) };
+        self.repair_codewords(request.file, &record, &check).await?;
+        Ok(Some(check))
+    }
+
+    /// Returns the result with the record for which it holds, or `None` if the object is gone.
+    pub(super) async fn check_codewords(
+        &self,
+        request: &VerifyCodewords,
+    ) -> Result<Option<(FileRecord, CodewordCheck)>, MetadataError> {
+        let &VerifyCodewords { file, object: id, offset, depth } = request;
+        let create_error =
+            |reason: &str| MetadataError::Unavailable(format!("object {id} of file {file}: {reason}"));
+        let load_record = || self.read_state(|view, _| FILES.get_row(view, &file));
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let Some(record) = load_record()? else { return Ok(None) };
+            let Some(object) = find_live_object(&record, id) else { return Ok(None) };
+            if record.striping.groups.is_empty() {
+                return Ok(Some((record, CodewordCheck::default())));
+            }
+            if !object.get_primary().is_complete {
+                return Err(create_error("its primary is incomplete"));
+            }
+            let call = {
+                let cluster = self.cluster.read();
+                let (primary, groups) =
+                    (cluster.get_location(object.get_primary()), describe_groups(&cluster, &record));
+                VerifyReferences { primary, object: id, groups, offset, depth }
+            };
+            let result = self.call_storage(call.primary.address, Lane::Control, call).await;
+            // Under outdated routes, or on a deposed primary, fragments seem to be missing.
+            if !result.as_ref().is_ok_and(|check| check.defects.is_empty()) {
+                self.confirm_leadership().await?;
+                let get_version = |record: &FileRecord| {
+                    Some((record.generation, find_live_object(record, id)?.get_epoch()))
+                };
+                if load_record()?.as_ref().and_then(get_version) != get_version(&record) {
+                    continue;
+                }
+            }
+            return Ok(Some((record, result.map_err(|error| create_error(&error.to_string()))?)));
+        }
+        Err(create_error("its layout has changed during every attempt"))
+    }
+
+    pub(super) async fn repair_codewords(
+        self: &Arc<Self>,
+        file: FileId,
+        record: &FileRecord,
+        check: &CodewordCheck,
+    ) -> Result<(), MetadataError> {
+        let defects: BTreeSet<_> = check.defects.iter().map(|(_, defect)| *defect).collect();
+        if defects.contains(&CodewordDefect::WrongParity) {
+            // The reference has the checksum of the wrong parity, so the data needs a new codeword.
+            let changes = vec![FileChange::Migration(MigrationChange::QueueRepack(RepackCause::Repair))];
+            let update = UpdateFile {
+                file,
+                revision: self.load_file(file)?.revision,
+                now: self.runtime.get_wall_time(),
+                changes,
+            };
+            if let Err(error) = self.propose_command(&Command::UpdateFile(update)).await {
+                tracing::debug!(%file, %error, "cannot queue the repack of a file with wrong parity");
+            }
+        }
+        let problems = defects.into_iter().filter_map(|defect| match defect {
+            // A report would restart a sync that is already fetching fragments.
+            CodewordDefect::MissingFragment(shard) => (record.find_shard(shard)?.1.sync
+                < Some(SyncReason::Move))
+            .then_some(Problem::ShardIncomplete(shard)),
+            _ => None,
+        });
+        let identity = ObjectIdentity { file, ..ObjectIdentity::default() };
+        let reports = problems.map(|problem| ProblemReport { identity, epoch: Epoch::default(), problem });
+        self.report_problems(ReportProblems { reports: reports.collect() })
+    }
+}

@@ -1,0 +1,161 @@
+//! Frees the fragments of a codeword some seconds after its last live byte is overwritten, punched or truncated.
+//!
+//! Any step may fail or be lost, since a sweep deletes what remains.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use stripefs_engine::{OverwrittenCodeword, Store, StoreError};
+use stripefs_layout::{ObjectId, ReplicaId};
+use stripefs_protocol::coding::{CodewordId, CodingGroup, FragmentKey, FreeFragments, Reference};
+use stripefs_protocol::metadata::Problem;
+use stripefs_protocol::object::ReplicaLocation;
+use stripefs_rpc::Lane;
+
+use super::has_live_bytes;
+use crate::driver::Driver;
+use crate::node::Node;
+use crate::target::Target;
+
+const KEYS_PER_CALL: usize = 1024;
+const MAX_CONCURRENT_CALL_COUNT: usize = 64;
+/// A shard on a stalled disk must not delay the frees of the others.
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+type Codewords = BTreeMap<CodewordId, OverwrittenCodeword>;
+type KeysByLocation = BTreeMap<ReplicaId, (ReplicaLocation, Vec<FragmentKey>)>;
+
+pub(crate) async fn run_frees(target: Arc<Target>) {
+    let mut due = BTreeMap::new();
+    loop {
+        target.node.runtime.sleep(target.node.options.free_delay).await;
+        let mut recent = BTreeMap::<ReplicaId, Codewords>::new();
+        for (replica, codeword) in target.store.take_overwritten_codewords() {
+            recent.entry(replica).or_default().insert(codeword.reference.codeword, codeword);
+        }
+        for &replica in recent.keys() {
+            target.run_action(replica, None, |driver| driver.into_iter().for_each(request_missing_groups));
+        }
+        let mut keys = KeysByLocation::new();
+        for (replica, codewords) in std::mem::replace(&mut due, recent) {
+            let query = target.query_replica(replica, None, |driver| {
+                is_primary(driver)
+                    .then(|| (driver.replica.get_state().identity.object, driver.groups.clone()))
+            });
+            if let Ok(Some((object, groups))) = query.await
+                && let Ok(dead) =
+                    target.read_store(move |store| select_dead_codewords(store, replica, codewords)).await
+            {
+                add_fragments(&mut keys, object, &groups, &dead);
+            }
+        }
+        send_frees(&target.node, keys).await;
+    }
+}
+
+/// A deposed primary counts too. This only keeps the members from sending each free several times.
+fn is_primary(driver: &Driver) -> bool {
+    driver.replica.get_state().write_set.first().is_some_and(|member| member.location.replica == driver.id)
+}
+
+/// A primary that is loaded again serves its epoch without a `Configure`.
+fn request_missing_groups(driver: &mut Driver) {
+    if is_primary(driver) && driver.groups.is_empty() {
+        let state = driver.replica.get_state();
+        driver.target.node.problems.add_report(state.identity, state.activated_epoch, Problem::NotReady);
+    }
+}
+
+/// Only one version refers to a codeword, and a replica that covers it holds all of its live bytes. So a codeword
+/// that such a replica lacks is never referenced again.
+fn select_dead_codewords(
+    store: &dyn Store,
+    replica: ReplicaId,
+    codewords: Codewords,
+) -> Result<Vec<Arc<Reference>>, StoreError> {
+    let (covered, mut dead) = (store.get_replica_info(replica)?.covered, Vec::new());
+    for codeword in codewords.into_values().filter(|codeword| covered.contains(codeword.sequence)) {
+        if !has_live_bytes(store, replica, codeword.reference.codeword, codeword.range)? {
+            dead.push(codeword.reference);
+        }
+    }
+    Ok(dead)
+}
+
+fn add_fragments(
+    keys: &mut KeysByLocation,
+    object: ObjectId,
+    groups: &[CodingGroup],
+    dead: &[Arc<Reference>],
+) {
+    let routes: BTreeMap<_, _> =
+        groups.iter().flat_map(|group| &group.shards).map(|route| (route.shard, route)).collect();
+    for (key, placement) in dead.iter().flat_map(|reference| reference.list_fragments(object)) {
+        let Some(route) = routes.get(&placement.shard) else { continue };
+        for &location in route.sources.iter().chain([&route.location]) {
+            keys.entry(location.replica).or_insert((location, Vec::new())).1.push(key);
+        }
+    }
+}
+
+async fn send_frees(node: &Node, keys: KeysByLocation) {
+    let mut calls = Vec::new();
+    for (location, keys) in keys.into_values() {
+        calls.extend(keys.chunks(KEYS_PER_CALL).map(|keys| FreeFragments { location, keys: keys.to_vec() }));
+    }
+    let send_call = |call: FreeFragments| async move {
+        let reply = node.transport.call(call.location.address, Lane::Control, call);
+        _ = node.runtime.run_with_timeout(CALL_TIMEOUT, reply).await;
+    };
+    stream::iter(calls).for_each_concurrent(MAX_CONCURRENT_CALL_COUNT, send_call).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use stripefs_engine::{Change, MemoryStore};
+    use stripefs_layout::Sequence;
+    use stripefs_protocol::VersionSet;
+    use stripefs_protocol::coding::{Content, ReferenceSlice};
+    use stripefs_protocol::history::Extent;
+    use stripefs_replication::Record;
+
+    use super::*;
+
+    const REPLICA: ReplicaId = ReplicaId(1);
+
+    /// Imports the bytes `stored` of a codeword of 100 bytes at offset 1000, erases `erased`, and counts the dead.
+    fn count_dead_codewords(stored: Range<u32>, is_covered: bool, erased: Range<u64>) -> usize {
+        let reference =
+            Reference { codeword: CodewordId([1; 16]), data_count: 2, length: 100, fragments: Vec::new() };
+        let range = 1000 + u64::from(stored.start)..1000 + u64::from(stored.end);
+        let data = Some(Content::Reference(ReferenceSlice { reference: reference.into(), range: stored }));
+        let extents = vec![
+            Extent { sequence: Sequence(1), is_fill: false, range, data },
+            Extent { sequence: Sequence(2), is_fill: false, range: erased, data: None },
+        ];
+        let (store, versions) = (MemoryStore::new(1), VersionSet::from_prefix(Sequence(is_covered.into())));
+        for change in
+            [Change::Create(Default::default()), Change::Apply(Record::Import { extents, versions })]
+        {
+            store.submit_change(REPLICA, change, Box::new(Result::unwrap));
+        }
+        store.flush_changes(usize::MAX);
+        let [(_, codeword)] = store.take_overwritten_codewords().try_into().unwrap();
+        assert_eq!(codeword.range, 1000..1100);
+        select_dead_codewords(&*store, REPLICA, [(codeword.reference.codeword, codeword)].into())
+            .unwrap()
+            .len()
+    }
+
+    #[test]
+    fn a_codeword_is_dead_only_without_live_bytes_on_a_replica_that_covers_its_version() {
+        assert_eq!(count_dead_codewords(0..100, true, 1000..1100), 1);
+        assert_eq!(count_dead_codewords(0..100, true, 1000..1099), 0);
+        assert_eq!(count_dead_codewords(40..60, true, 1040..1060), 1);
+        assert_eq!(count_dead_codewords(40..60, false, 1040..1060), 0);
+    }
+}

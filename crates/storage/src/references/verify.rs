@@ -1,0 +1,182 @@
+//! Follows an object's references to their fragments, for the scrub, `fsck` and `mirror verify`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use stripefs_coding::{ReadError, ShardAccess};
+use stripefs_flow::Flow;
+use stripefs_layout::{MIB, ObjectId};
+use stripefs_protocol::coding::{FragmentKey, LocateFragments, Reference, ReferenceSlice, ShardRoute};
+use stripefs_protocol::history::Data;
+use stripefs_protocol::storage::{CopyPriority, StorageError};
+use stripefs_protocol::verification::{
+    CodewordCheck, CodewordDefect, RestoreFragment, VerificationDepth, VerifyReferences,
+};
+use stripefs_rpc::{CallError, Lane};
+
+use super::{has_live_bytes, list_references};
+use crate::io_class::Direction;
+use crate::node::Node;
+use crate::target::Target;
+
+const PRIORITY: CopyPriority = CopyPriority::Rebalance;
+/// A call reads no further batch after this time, or after this many bytes.
+const CALL_DURATION: Duration = Duration::from_millis(250);
+const MAX_CALL_BYTES: u64 = 64 * MIB;
+/// The codewords of a batch are read at once.
+const BATCH_BYTES: u64 = 8 * MIB;
+/// A shard that takes longer counts as unreachable.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
+
+struct Codeword {
+    /// Its first live part.
+    range: Range<u64>,
+    reference: Arc<Reference>,
+    defects: BTreeSet<CodewordDefect>,
+}
+
+pub(crate) async fn verify_references(
+    target: Arc<Target>,
+    call: VerifyReferences,
+) -> Result<CodewordCheck, StorageError> {
+    let (node, owner, replica) = (&target.node, target.clone(), call.primary.replica);
+    let page = target.read_store(move |_| list_references(&owner, replica, call.offset, None)).await?;
+    let (mut codewords, mut ids, mut next_offset) = (Vec::new(), BTreeSet::new(), page.next_offset);
+    for (offset, slice) in page.slices.iter().filter(|(_, slice)| ids.insert(slice.reference.codeword)) {
+        let range = *offset..offset + slice.get_length();
+        codewords.push(Codeword { range, reference: slice.reference.clone(), defects: BTreeSet::new() });
+    }
+    if call.depth == VerificationDepth::Content {
+        let count = check_contents(node, &call, &mut codewords).await;
+        next_offset = codewords.drain(count..).next().map(|codeword| codeword.range.start).or(next_offset);
+    }
+    check_existence(node, &call, &mut codewords).await;
+    let slices = page.slices.iter().filter(|(offset, _)| next_offset.is_none_or(|end| *offset < end));
+    let checked_bytes = slices.map(|(_, slice)| slice.get_length()).sum();
+    let defects = target.read_store(move |store| {
+        let mut defects = Vec::new();
+        for Codeword { range, reference, defects: found } in codewords {
+            // It may have been overwritten and freed since the listing.
+            let span = range.start..range.start + u64::from(reference.length);
+            if !found.is_empty() && has_live_bytes(store, replica, reference.codeword, span)? {
+                defects.extend(found.into_iter().map(|defect| (range.clone(), defect)));
+            }
+        }
+        Ok(defects)
+    });
+    let defects = defects.await.map_err(|error| target.convert_error(error))?;
+    Ok(CodewordCheck { next_offset, checked_bytes, defects })
+}
+
+async fn check_existence(node: &Node, call: &VerifyReferences, codewords: &mut [Codeword]) {
+    let mut lookups = Vec::new();
+    for route in call.groups.iter().flat_map(|group| &group.shards) {
+        lookups.push(find_absent_fragments(node, call.object, route, codewords));
+    }
+    for (index, defect) in join_all(lookups).await.into_iter().flatten() {
+        codewords[index].defects.insert(defect);
+    }
+}
+
+/// Returns the indexes of the `codewords` whose fragment on the shard of `route` is at none of its locations.
+async fn find_absent_fragments(
+    node: &Node,
+    object: ObjectId,
+    route: &ShardRoute,
+    codewords: &[Codeword],
+) -> Vec<(usize, CodewordDefect)> {
+    let find_key = |(index, codeword): (usize, &Codeword)| {
+        Some((codeword.reference.find_key(object, route.shard)?, index))
+    };
+    let mut absent: BTreeMap<FragmentKey, usize> =
+        codewords.iter().enumerate().filter_map(find_key).collect();
+    let mut defect = CodewordDefect::MissingFragment(route.shard);
+    for location in [&route.sources[..], &[route.location]].concat() {
+        if absent.is_empty() || route.is_lost {
+            break;
+        }
+        let request = LocateFragments { location, keys: absent.keys().copied().collect() };
+        let reply = node.transport.call(location.address, Lane::Data(location.replica.0), request);
+        match node.runtime.run_with_timeout(LOOKUP_TIMEOUT, reply).await {
+            Ok(Ok(offsets)) => {
+                let mut offsets = offsets.into_iter();
+                absent.retain(|_, _| offsets.next().flatten().is_none());
+            }
+            Ok(Err(CallError::Service(StorageError::MissingReplica(_)))) => {}
+            _ => defect = CodewordDefect::UnreachableShard(route.shard),
+        }
+    }
+    absent.into_values().map(|index| (index, defect)).collect()
+}
+
+/// Reads the first of `codewords`, and returns their count.
+async fn check_contents(node: &Node, call: &VerifyReferences, codewords: &mut [Codeword]) -> usize {
+    let priority = Some(PRIORITY);
+    let access = ShardAccess { object: call.object, groups: &call.groups, capability: None, priority };
+    let (deadline, mut count, mut size) = (node.runtime.get_boot_time() + CALL_DURATION, 0, 0);
+    while count < codewords.len()
+        && size < MAX_CALL_BYTES
+        && (count == 0 || node.runtime.get_boot_time() < deadline)
+    {
+        let (start, limit) = (count, size + BATCH_BYTES);
+        while count < codewords.len() && size < limit {
+            size += u64::from(codewords[count].reference.length);
+            count += 1;
+        }
+        join_all(codewords[start..count].iter_mut().map(|codeword| check_content(node, access, codeword)))
+            .await;
+    }
+    count
+}
+
+async fn check_content(
+    node: &Node,
+    access: ShardAccess<'_>,
+    Codeword { reference, defects, .. }: &mut Codeword,
+) {
+    let size = u64::from(reference.get_fragment_length()) * reference.fragments.len() as u64;
+    node.link.wait_for_transfer(Direction::Receive, Flow::new(PRIORITY, access.object.0), size).await;
+    match node.shard_client.verify_codeword(access, reference).await {
+        Ok(failures) => {
+            for (index, error) in failures {
+                let shard = reference.fragments[usize::from(index)].shard;
+                if error == ReadError::Missing {
+                    defects.insert(CodewordDefect::MissingFragment(shard));
+                    restore_fragment(node, access, reference, index).await;
+                } else {
+                    defects.insert(CodewordDefect::UnreachableShard(shard));
+                }
+            }
+        }
+        Err(ReadError::Missing) => {
+            let slice = ReferenceSlice { reference: reference.clone(), range: 0..reference.length };
+            defects.insert(match node.shard_client.read_slice(access, &slice).await {
+                Ok(_) => CodewordDefect::WrongParity,
+                Err(_) => CodewordDefect::Undecodable,
+            });
+        }
+        Err(ReadError::Unavailable) => _ = defects.insert(CodewordDefect::Unavailable),
+    }
+}
+
+/// A sync replaces only the fragments that are absent or fail their block checksums, and not one that differs from
+/// its reference in any other way.
+async fn restore_fragment(
+    node: &Node,
+    access: ShardAccess<'_>,
+    reference: &Reference,
+    index: u8,
+) -> Option<()> {
+    let (key, placement) = reference.list_fragments(access.object).nth(index.into())?;
+    let route =
+        access.groups.iter().flat_map(|group| &group.shards).find(|route| route.shard == placement.shard);
+    let location = route.filter(|route| !route.is_lost)?.location;
+    let data = node.shard_client.rebuild_fragment(access, reference, index).await.ok()?;
+    node.transport
+        .call(location.address, Lane::Background, RestoreFragment { location, key, data })
+        .await
+        .ok()
+}
