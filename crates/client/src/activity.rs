@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use stripefs_flow::SendCredits;
 use stripefs_layout::FileId;
 use stripefs_protocol::metadata::{Activity, ActivitySource, REPORT_INTERVAL, ReportActivity};
 
@@ -199,6 +200,12 @@ impl Client {
     #[doc(hidden)]
     pub fn create_account(&self, uid: u32) -> Account {
         Account::new(&self.context.meter, uid, None, None)
+    }
+
+    /// Returns the state of flow control, for monitoring.
+    #[doc(hidden)]
+    pub fn get_send_credits(&self) -> &SendCredits {
+        &self.context.shards.credits
     }
 
     /// Returns the calls of all accounts since the client was created.

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use stripefs_flow::Backoff;
 use stripefs_layout::{BootTime, FileId};
 use stripefs_protocol::timing::WRITE_ATTEMPT_LIFETIME;
 use tokio::sync::SetOnce;
@@ -17,7 +18,7 @@ use crate::context::Context;
 use crate::retry::{MIN_ATTEMPT_LIFETIME, Retry};
 use crate::{Client, Result};
 
-const MAX_LIFETIME_EXTENSION: Duration = Duration::from_secs(60);
+const LIFETIME_EXTENSION: Backoff = Backoff::new(MIN_ATTEMPT_LIFETIME, Duration::from_secs(60));
 const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// When a dropped change can no longer take effect.
@@ -93,8 +94,7 @@ impl<'a> Attempts<'a> {
     /// lifetime, an equal one might never arrive in time.
     pub(crate) fn extend_lifetime(&mut self, expiry: BootTime) {
         if expiry - self.context.runtime.get_boot_time() < WRITE_ATTEMPT_LIFETIME / 4 {
-            self.lifetime_extension =
-                (2 * self.lifetime_extension).clamp(MIN_ATTEMPT_LIFETIME, MAX_LIFETIME_EXTENSION);
+            self.lifetime_extension = LIFETIME_EXTENSION.increase_delay(self.lifetime_extension);
         }
     }
 

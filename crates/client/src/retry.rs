@@ -3,13 +3,13 @@
 use std::fmt::Display;
 use std::time::Duration;
 
+use stripefs_flow::Backoff;
 use stripefs_layout::BootTime;
 use stripefs_protocol::timing::{SILENCE_TIMEOUT, UNREACHABLE_TIMEOUT, WRITE_ATTEMPT_LIFETIME};
 
 use crate::{Error, WaitPolicy};
 
-const MIN_BACKOFF: Duration = Duration::from_millis(2);
-const MAX_BACKOFF: Duration = Duration::from_millis(100);
+const BACKOFF: Backoff = Backoff::new(Duration::from_millis(2), Duration::from_millis(100));
 pub(crate) const MIN_ATTEMPT_LIFETIME: Duration = Duration::from_millis(500);
 
 pub(crate) struct Retry {
@@ -60,7 +60,7 @@ impl Retry {
     }
 
     pub(crate) fn get_backoff(&self) -> Duration {
-        (MIN_BACKOFF * (1 << self.failure_count.saturating_sub(1).min(16))).min(MAX_BACKOFF)
+        BACKOFF.get_delay(self.failure_count.saturating_sub(1))
     }
 
     /// Returns a lifetime that ends with the timeout, because an error must wait for every attempt's end.

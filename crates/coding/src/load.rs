@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use stripefs_flow::Backoff;
 use stripefs_layout::{BootTime, TargetId};
 use stripefs_protocol::coding::{ShardLoad, ShardRoute};
 
@@ -14,8 +15,7 @@ const REPORT_LIFETIME: Duration = Duration::from_millis(500);
 const MAX_LATE_COUNT: u32 = 3;
 /// A target that had no space gets no fragments for this long.
 const FULL_DURATION: Duration = Duration::from_millis(500);
-const MIN_AVOIDANCE: Duration = Duration::from_millis(250);
-const MAX_AVOIDANCE_DOUBLING_COUNT: u32 = 5;
+const AVOIDANCE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(8));
 /// Hedges add at most one byte in this many.
 const BYTES_PER_HEDGED_BYTE: u64 = 20;
 const MAX_HEDGE_CREDIT_BYTES: u64 = 64 << 20;
@@ -84,8 +84,7 @@ impl LoadTable {
     fn start_avoidance(&mut self, target: TargetId, now: BootTime) {
         let load = self.targets.entry(target).or_default();
         if now >= load.avoidance_end {
-            load.avoidance_end =
-                now + MIN_AVOIDANCE * (1 << load.failure_count.min(MAX_AVOIDANCE_DOUBLING_COUNT));
+            load.avoidance_end = now + AVOIDANCE_BACKOFF.get_delay(load.failure_count);
             load.failure_count = load.failure_count.saturating_add(1);
             load.is_only_late = load.failure_count < MAX_LATE_COUNT;
         }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use stripefs_client::Client;
+use stripefs_flow::Backoff;
 use stripefs_handover::Store;
 use tokio::sync::SetOnce;
 use tokio::time::sleep;
@@ -25,7 +26,7 @@ use crate::{MountError, MountOptions};
 /// The longest time for which one attempt to drain delays new requests.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(1500);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
-const MAX_DRAIN_BACKOFF: Duration = Duration::from_secs(60);
+const DRAIN_BACKOFF: Backoff = Backoff::new(DRAIN_TIMEOUT, Duration::from_secs(60));
 
 /// What becomes of the requests that the previous worker has read and not answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,7 +136,7 @@ impl Worker {
     /// Stops reading requests for good, and returns once this process is a [drained](Predecessor::Drained)
     /// predecessor. If requests are slow, as in an outage, it keeps serving and tries again later.
     pub async fn drain_requests(&self) {
-        let mut backoff = DRAIN_TIMEOUT;
+        let mut backoff = DRAIN_BACKOFF.min_delay;
         loop {
             self.runner.threads.set_paused(true);
             if self.wait_until_drained().await {
@@ -147,7 +148,7 @@ impl Worker {
                 "the replacement of the worker waits for requests that are still running"
             );
             sleep(backoff).await;
-            backoff = (2 * backoff).min(MAX_DRAIN_BACKOFF);
+            backoff = DRAIN_BACKOFF.increase_delay(backoff);
         }
     }
 

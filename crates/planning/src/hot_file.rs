@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use stripefs_flow::Backoff;
 use stripefs_layout::{BootTime, KIB, TargetId};
 use stripefs_protocol::metadata::SlowdownBudget;
 
@@ -16,8 +17,7 @@ const LAG_THRESHOLD: f64 = 0.9;
 const MIN_WRITE_RATE: f64 = 32.0 * KIB as f64;
 /// A job waits for its slowest writer, so a greater loss at one target counts as the whole file's.
 const MAX_TARGET_SLOWDOWN: f64 = 0.5;
-const MIN_RETRY_DELAY: Duration = Duration::from_secs(15);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(300);
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(15), Duration::from_secs(300));
 
 /// Bytes per second at one destination target.
 #[derive(Clone, Copy, Debug, Default)]
@@ -169,7 +169,7 @@ impl HotFilePolicy {
         if !self.lagging_targets.insert(target) && !self.slow_targets.contains(&target) {
             self.slow_targets.push(target);
         }
-        let delay = (MIN_RETRY_DELAY * (1 << self.back_off_count.min(8))).min(MAX_RETRY_DELAY);
+        let delay = RETRY_BACKOFF.get_delay(self.back_off_count);
         self.verdict = Verdict::BackOff(BackOff { target, slowdown, capacity, retry_time: now + delay });
         self.first_back_off_time.get_or_insert(now);
         (self.back_off_count, self.bad_round_count) = (self.back_off_count.saturating_add(1), 0);

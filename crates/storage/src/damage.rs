@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stripefs_engine::DamagedRanges;
+use stripefs_flow::Backoff;
 use stripefs_layout::ReplicaId;
 use stripefs_protocol::history::Entry;
 use stripefs_protocol::metadata::DamageState;
@@ -17,7 +18,7 @@ use crate::target::Target;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// While repairs fail, their interval doubles up to this.
-const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(32);
+const RETRY_BACKOFF: Backoff = Backoff::new(POLL_INTERVAL, Duration::from_secs(32));
 
 #[derive(Default)]
 struct State {
@@ -111,6 +112,6 @@ pub(crate) async fn run_repairs(target: &Arc<Target>) {
             state.in_repair = None;
             has_progress |= !state.pending.0.contains_key(&replica);
         }
-        interval = if has_progress { POLL_INTERVAL } else { MAX_RETRY_INTERVAL.min(2 * interval) };
+        interval = if has_progress { POLL_INTERVAL } else { RETRY_BACKOFF.increase_delay(interval) };
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use stripefs_flow::Backoff;
 use stripefs_layout::{BootTime, Generation};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{LeaseQuery, RequestSeal};
@@ -32,7 +33,7 @@ const LEASE_REQUEST_INTERVAL: Duration = Duration::from_millis(250);
 /// The number of small or consecutive reads of an unsealed file after which a seal is worth its cost.
 const SEAL_REQUEST_READ_COUNT: u32 = 8;
 /// The interval doubles up to this, because a writer that keeps reopening the file has to undo each seal.
-const MAX_SEAL_REQUEST_INTERVAL: Duration = Duration::from_secs(16);
+const SEAL_REQUEST_BACKOFF: Backoff = Backoff::new(LEASE_REQUEST_INTERVAL, Duration::from_secs(16));
 
 #[derive(Default)]
 pub(super) struct LeaseRequests {
@@ -200,8 +201,7 @@ impl OpenFile {
         if requests.uncached_read_count < SEAL_REQUEST_READ_COUNT || now < requests.next_seal_time {
             return;
         }
-        requests.seal_interval =
-            (2 * requests.seal_interval).clamp(LEASE_REQUEST_INTERVAL, MAX_SEAL_REQUEST_INTERVAL);
+        requests.seal_interval = SEAL_REQUEST_BACKOFF.increase_delay(requests.seal_interval);
         (requests.next_seal_time, requests.uncached_read_count) = (now + requests.seal_interval, 0);
         drop(requests);
         if context.sessions.layout_locks.lock().get_mode(file) == AccessMode::Read {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
+use stripefs_flow::Backoff;
 use stripefs_layout::{BootTime, ObjectId};
 use stripefs_protocol::metadata::AcquirePageLease;
 use stripefs_protocol::page_lease::*;
@@ -25,6 +26,7 @@ use crate::session::LeaderLease;
 use crate::{Error, Result};
 
 const RETRY_DELAY: Duration = Duration::from_millis(20);
+const GRANT_BACKOFF: Backoff = Backoff::new(RETRY_DELAY, SILENCE_TIMEOUT);
 /// The interval at which a holder at a coordinator checks whether the leader can take over.
 const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -248,7 +250,7 @@ impl LeaseHolder {
                     // A lock update that crosses a grant voids its lease, and is repeated. At a constant
                     // interval, each repetition could cross the next grant.
                     if self.access_state(|shared, _| !shared.has_leader_lease()) {
-                        backoff = (2 * retry_delay).min(SILENCE_TIMEOUT);
+                        backoff = GRANT_BACKOFF.increase_delay(retry_delay);
                     }
                     self.file.context.runtime.sleep(retry_delay).await;
                     Ok(())

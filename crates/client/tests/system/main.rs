@@ -12,6 +12,7 @@ mod concurrent_names;
 mod failures;
 mod files;
 mod fixture;
+mod flow_control;
 mod fragmented_restore;
 mod fragments;
 mod hot_files;

@@ -8,6 +8,7 @@ use stripefs_controller_state::command::Command;
 use stripefs_controller_state::command::archive::{AdvanceJob, JobChange};
 use stripefs_controller_state::record::archive::ArchiveJob;
 use stripefs_controller_state::record::{FileRecord, SealState};
+use stripefs_flow::Backoff;
 use stripefs_layout::{BootTime, FileId, MigrationId, ObjectId};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::archive::{ArchiveCopy, ArchiveError, ChunkRun, FileDescription};
@@ -19,7 +20,7 @@ use stripefs_rpc::{CallError, Lane};
 
 use crate::Controller;
 
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_secs(2));
 /// The delays add up to 2.5 s.
 const MAX_ATTEMPT_COUNT: u32 = 9;
 const MIN_RUNNING_CHUNK_COUNT: usize = 4;
@@ -100,7 +101,7 @@ impl Job {
         for attempt_index in 0..MAX_ATTEMPT_COUNT - 1 {
             match attempt().await {
                 Err(JobError::Transient(_)) => {
-                    self.controller.runtime.sleep(MIN_RETRY_DELAY * (1 << attempt_index)).await
+                    self.controller.runtime.sleep(RETRY_BACKOFF.get_delay(attempt_index)).await
                 }
                 result => return result,
             }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use stripefs_controller_state::command::timeline::Witness;
 use stripefs_controller_state::record::archive::ArchiveCounters;
+use stripefs_flow::Backoff;
 use stripefs_protocol::archive::ListCopies;
 use stripefs_protocol::metadata::MetadataError;
 use stripefs_protocol::timing::HEARTBEAT_INTERVAL;
@@ -12,16 +13,16 @@ use stripefs_protocol::timing::HEARTBEAT_INTERVAL;
 use crate::Controller;
 use crate::background::log_failure;
 
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+const RETRY_BACKOFF: Backoff = Backoff::new(HEARTBEAT_INTERVAL, Duration::from_secs(60));
 
 /// Finds a rollback before any upload needs the answer. A tier that is configured later has no copies of its own.
 pub async fn verify_tier_at_start(controller: Arc<Controller>) {
-    let mut delay = HEARTBEAT_INTERVAL;
+    let mut delay = RETRY_BACKOFF.min_delay;
     while controller.get_tier().is_some()
         && log_failure("verify the tier", controller.verify_tier().await).is_none()
     {
         controller.runtime.sleep(delay).await;
-        delay = (2 * delay).min(MAX_RETRY_DELAY);
+        delay = RETRY_BACKOFF.increase_delay(delay);
     }
 }
 

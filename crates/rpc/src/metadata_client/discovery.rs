@@ -10,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use stripefs_protocol::metadata::{CheckLeader, MetadataError, WaitForLeadership};
 
 use super::{
-    Error, Leader, MetadataClient, NO_LEADER_ERROR, Route, Shared, increase_delay, is_connection_error,
+    Error, Leader, MetadataClient, NO_LEADER_ERROR, RETRY_BACKOFF, Route, Shared, is_connection_error,
 };
 use crate::{CallError, Lane, RpcError};
 
@@ -77,7 +77,7 @@ impl MetadataClient {
             {
                 current.route = route;
             }
-            delay = increase_delay(delay);
+            delay = RETRY_BACKOFF.increase_delay(delay);
         }
     }
 
@@ -116,7 +116,7 @@ impl MetadataClient {
             };
             errors.insert(route.address, Some(error));
             self.record_discovery_error(&errors)?;
-            probes.push(self.probe_route(route, increase_delay(delay)));
+            probes.push(self.probe_route(route, RETRY_BACKOFF.increase_delay(delay)));
         }
     }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use stripefs_flow::Backoff;
 use stripefs_protocol::metadata::{CheckLeader, MetadataError, MetadataRequest, RelayRequest};
 use stripefs_protocol::{Call, Frame};
 use stripefs_runtime::Runtime;
@@ -15,8 +16,7 @@ use stripefs_runtime::Runtime;
 use crate::transport::decode_reply;
 use crate::{CallError, Lane, RpcError, Transport};
 
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(160);
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(160));
 
 /// Well below the transport's idle timeout.
 const CONNECTION_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
@@ -166,7 +166,7 @@ impl MetadataClient {
             if !delay.is_zero() {
                 self.0.runtime.sleep(delay).await;
             }
-            delay = increase_delay(delay);
+            delay = RETRY_BACKOFF.increase_delay(delay);
         }
     }
 
@@ -183,10 +183,6 @@ impl MetadataClient {
         let request = MetadataRequest::Relay(RelayRequest::Forward { leader: route.address, request });
         decode_reply::<C>(self.0.transport.call_frame(relay, lane, Frame::encode(&request)).await?)
     }
-}
-
-fn increase_delay(delay: Duration) -> Duration {
-    (delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)
 }
 
 fn is_connection_error(error: &Error) -> bool {

@@ -130,6 +130,44 @@ async fn a_server_refuses_a_client_without_a_certificate() {
     assert!(error.to_string().contains("CertificateRequired"), "{error}");
 }
 
+/// Passes each call's responder to the test.
+struct HoldingService(tokio::sync::mpsc::UnboundedSender<crate::Responder>);
+
+impl crate::Service for HoldingService {
+    fn handle_call(self: Arc<Self>, _: &crate::Peer, request: Frame, responder: crate::Responder) {
+        if request.attachments.is_empty() {
+            responder.respond_with_frame(request)
+        } else {
+            _ = self.0.send(responder)
+        }
+    }
+
+    fn handle_message(self: Arc<Self>, _: &crate::Peer, _: Frame) {}
+}
+
+#[tokio::test]
+async fn clients_that_ignore_credits_share_one_memory_limit_and_get_keepalives() {
+    const CALL_SIZE: usize = 1 << 20;
+    let credential = Authority::generate().unwrap().issue_credential(Role::Server, "node").unwrap();
+    let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), &credential).unwrap();
+    listener.max_received_bytes = 2 * CALL_SIZE as u64;
+    let (address, (sender, mut responders)) =
+        (listener.get_address(), tokio::sync::mpsc::unbounded_channel());
+    tokio::spawn(listener.serve(Arc::new(HoldingService(sender))));
+    let request = Frame { attachments: vec![vec![1; CALL_SIZE].into()], ..Frame::default() };
+    let clients = [(); 8].map(|()| TlsTransport::new(&credential));
+    let replies = clients.each_ref().map(|client| client.call_frame(address, Lane::Data(0), request.clone()));
+    let held = [responders.recv().await.unwrap(), responders.recv().await.unwrap()];
+    tokio::time::sleep(2 * stripefs_protocol::timing::SILENCE_TIMEOUT).await;
+    clients[0].call_frame(address, Lane::Control, Frame::default()).await.unwrap();
+    assert!(responders.is_empty());
+    held.into_iter().for_each(|responder| responder.respond_with_frame(Frame::default()));
+    for _ in 2..clients.len() {
+        responders.recv().await.unwrap().respond_with_frame(Frame::default());
+    }
+    futures::future::try_join_all(replies).await.unwrap();
+}
+
 #[global_allocator]
 static ALLOCATOR: stripefs_fuzz::LimitedAllocator = stripefs_fuzz::LimitedAllocator;
 

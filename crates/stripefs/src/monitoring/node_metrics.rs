@@ -56,6 +56,13 @@ pub fn add_storage_metrics(scrape: &Scrape, server: &StorageServer) {
     scrape.add_counters("stripefs_storage_requests_total", "Reads and writes of programs.", ["operation"], counts);
     let times = [(["read"], traffic.read_time.as_secs_f64()), (["write"], traffic.write_time.as_secs_f64())];
     scrape.add_counters("stripefs_storage_request_seconds_total", "The time that they waited for the disks.", ["operation"], times);
+    let queues: Vec<_> = server.list_queues()
+        .flat_map(|(id, usages)| ["write", "read"].map(|operation| [id.to_string(), operation.into()]).into_iter().zip(usages))
+        .collect();
+    let sizes = queues.iter().map(|(labels, usage)| (labels.clone(), usage.queued_bytes));
+    scrape.add_gauges("stripefs_target_queued_bytes", "File data that waits for the disk's credit.", ["target", "operation"], sizes);
+    let ages = queues.iter().map(|(labels, usage)| (labels.clone(), usage.queue_age.as_millis() as u64));
+    scrape.add_gauges("stripefs_target_queue_age_milliseconds", "How long the oldest of it has waited.", ["target", "operation"], ages);
 
     let targets: Vec<_> = server.list_stores().map(|(id, store)| (id, store.get_usage(), store.get_health())).collect();
     let add_target_gauges = |name, help, get_value: fn(&TargetUsage, DiskHealth) -> u64| {
@@ -75,5 +82,10 @@ pub fn add_mount_metrics(scrape: &Scrape, client: &Client, requests: RequestMetr
     let activity = client.get_total_activity();
     let bytes = [(["read"], activity.read_bytes as f64), (["write"], activity.written_bytes as f64)];
     scrape.add_counters("stripefs_mount_bytes_total", "File data that programs have read and written.", ["operation"], bytes);
+    let (credits, usage) = (client.get_send_credits(), client.get_send_credits().get_usage());
+    scrape.add_gauge("stripefs_mount_queued_bytes", "File data that waits for a server's credit.", usage.queued_bytes);
+    scrape.add_gauge("stripefs_mount_queue_age_milliseconds", "How long the oldest of it has waited.", usage.queue_age.as_millis() as u64);
+    scrape.add_counter("stripefs_mount_hedges_total", "Late fragments that were sent to another shard.", credits.get_hedge_count() as f64);
+    scrape.add_counter("stripefs_mount_resent_bytes_total", "File data that hedges and retries of inline writes have sent again.", credits.get_resent_bytes() as f64);
     scrape.add_gauge("stripefs_mount_lease_valid", "1 while the mount's session has a lease.", client.has_lease().into());
 }
