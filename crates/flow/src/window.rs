@@ -26,8 +26,11 @@ impl Window {
         // A fast request of a light load shows only a lower bound of the resource's rate.
         if estimate > current || latency > self.target_latency {
             let weight = size as f64 / self.size.max(in_flight_bytes).max(size) as f64;
-            self.size =
-                ((current + (estimate - current) * weight) as u64).clamp(self.min_size, self.max_size);
+            // At this pace half of the returned credit is granted again, so the head of the queue never waits long.
+            let floor = self.size.min(in_flight_bytes).saturating_sub(size / 2);
+            self.size = ((current + (estimate - current) * weight) as u64)
+                .max(floor)
+                .clamp(self.min_size, self.max_size);
         }
     }
 }
