@@ -97,6 +97,12 @@ impl CreditPool {
         self.create_credit(&mut self.state.lock().account, class, size, now)
     }
 
+    /// Takes credit from a second window, which the waiting requests cannot use.
+    pub(crate) fn try_acquire_reserve(self: &Arc<Self>, class: Class, size: u64) -> Option<Credit> {
+        let (now, account) = (self.runtime.get_boot_time(), &mut self.state.lock().account);
+        (account.used_bytes < 2 * account.window.size).then(|| self.create_credit(account, class, size, now))
+    }
+
     /// Returns `None` if the request would have to wait.
     pub fn try_acquire_credit(self: &Arc<Self>, class: Class, size: u64) -> Option<Credit> {
         let (now, account) = (self.runtime.get_boot_time(), &mut self.state.lock().account);

@@ -26,20 +26,43 @@ const TOTAL_WINDOW: Window = Window {
     target_latency: Duration::from_secs(1),
 };
 
+struct Server {
+    pool: Arc<CreditPool>,
+    /// Of each file that has a request waiting or in flight.
+    request_counts: Mutex<FxHashMap<u64, usize>>,
+}
+
+struct CountedRequest {
+    server: Arc<Server>,
+    file: u64,
+}
+
+impl Drop for CountedRequest {
+    fn drop(&mut self) {
+        let mut counts = self.server.request_counts.lock();
+        if *counts.entry(self.file).and_modify(|count| *count -= 1).or_default() == 0 {
+            counts.remove(&self.file);
+        }
+    }
+}
+
 pub struct SendCredits {
     runtime: Runtime,
-    servers: Mutex<FxHashMap<SocketAddr, Arc<CreditPool>>>,
+    servers: Mutex<FxHashMap<SocketAddr, Arc<Server>>>,
     total: Arc<CreditPool>,
     resent_bytes: AtomicU64,
     hedge_count: AtomicU64,
 }
 
-pub struct SendCredit([Credit; 2]);
+pub struct SendCredit {
+    credits: [Credit; 2],
+    _request: CountedRequest,
+}
 
 impl SendCredit {
     /// See [`Credit::complete_request`].
     pub fn complete_request(self) {
-        self.0.into_iter().for_each(Credit::complete_request);
+        self.credits.into_iter().for_each(Credit::complete_request);
     }
 }
 
@@ -55,10 +78,24 @@ impl SendCredits {
         }
     }
 
-    pub async fn acquire_credit(&self, server: SocketAddr, flow: Flow, size: u64) -> SendCredit {
-        let create_pool = || CreditPool::new(self.runtime.clone(), SERVER_WINDOW);
-        let pool = self.servers.lock().entry(server).or_insert_with(create_pool).clone();
-        SendCredit([pool.acquire_credit(flow, size).await, self.total.acquire_credit(flow, size).await])
+    pub async fn acquire_credit(&self, address: SocketAddr, flow: Flow, size: u64) -> SendCredit {
+        let create_server = || {
+            Arc::new(Server {
+                pool: CreditPool::new(self.runtime.clone(), SERVER_WINDOW),
+                request_counts: Mutex::default(),
+            })
+        };
+        let server = self.servers.lock().entry(address).or_insert_with(create_server).clone();
+        let is_only_request =
+            *server.request_counts.lock().entry(flow.file).and_modify(|count| *count += 1).or_insert(1) == 1;
+        let request = CountedRequest { server, file: flow.file };
+        // The window may be held by other files' writes, which wait for a slow member of their write sets.
+        let reserve = is_only_request.then(|| request.server.pool.try_acquire_reserve(flow.class, size));
+        let credit = match reserve.flatten() {
+            Some(credit) => credit,
+            None => request.server.pool.acquire_credit(flow, size).await,
+        };
+        SendCredit { credits: [credit, self.total.acquire_credit(flow, size).await], _request: request }
     }
 
     /// Counts file data that is sent a second time.
@@ -80,7 +117,7 @@ impl SendCredits {
     }
 
     pub fn get_usage(&self) -> PoolUsage {
-        self.servers.lock().values().map(|pool| pool.get_usage()).fold(
+        self.servers.lock().values().map(|server| server.pool.get_usage()).fold(
             self.total.get_usage(),
             |sum, usage| PoolUsage {
                 queued_bytes: sum.queued_bytes + usage.queued_bytes,

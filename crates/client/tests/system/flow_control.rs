@@ -116,7 +116,6 @@ async fn saturating_writers_send_each_byte_once_and_delay_a_light_job_little() {
         tokio::join!(job.run_writers(512), repeat_write(&light_file, 0, create_data(3, 4 * KIB)));
     light_durations.sort();
     let light_duration = light_durations[light_durations.len() * 9 / 10];
-    eprintln!("{outcome:?} {light_duration:?}");
     assert!(outcome.rate > 80.0 && outcome.sent_bytes_per_byte <= 1.05, "{outcome:?}");
     assert!(outcome.slowest_call.as_secs_f64() < 1.5 * 512.0 / outcome.rate, "{outcome:?}");
     assert!(light_duration < Duration::from_millis(150), "{light_duration:?}");
@@ -130,7 +129,6 @@ async fn a_slow_client_gets_its_link_and_causes_no_failover() {
     let job = Job::start(&cluster, UPLINK_RATE).await;
     let replicas = job.list_replicas().await;
     let outcome = job.run_writers(128).await;
-    eprintln!("{outcome:?}");
     assert!(outcome.rate > 0.9 * UPLINK_RATE as f64 && outcome.sent_bytes_per_byte <= 1.05, "{outcome:?}");
     assert!(outcome.slowest_call.as_secs() < 2 * 128 / UPLINK_RATE, "{outcome:?}");
     assert_eq!(job.list_replicas().await, replicas);
@@ -147,7 +145,6 @@ async fn a_slow_server_leaves_its_client_credit_for_the_others() {
     let (outcome, durations) =
         tokio::join!(job.run_writers(128), repeat_write(&other_file, 0, create_data(3, MIB)));
     let slowest_call = durations.into_iter().max().unwrap();
-    eprintln!("{outcome:?} {slowest_call:?}");
     assert!(outcome.sent_bytes_per_byte <= 1.05, "{outcome:?}");
     assert!(slowest_call < Duration::from_millis(500), "{slowest_call:?}");
 }
