@@ -9,7 +9,6 @@ use parking_lot::Mutex;
 use stripefs_client::*;
 use stripefs_layout::{KIB, MIB, ServerId};
 use stripefs_metadata::MetadataOptions;
-use stripefs_protocol::coding::PutFragment;
 use stripefs_protocol::metadata::{GetMigrations, MigrationPhase};
 use stripefs_protocol::storage::{Mutate, Operation, StorageRequest};
 use tokio::time::{Instant, sleep};
@@ -48,13 +47,16 @@ impl Job {
         let (client, link) = cluster.start_client(WaitPolicy::Timeout);
         let file = create_file(&client, "/checkpoint", &[0, 1, 2, 3]).await;
         let (sent_bytes, mut idle_time) = (Arc::new(Mutex::new(0)), Instant::now());
-        let counter = sent_bytes.clone();
+        let (counter, file_id) = (sent_bytes.clone(), file.get_id());
         link.set_interceptor(move |request| match request {
-            Request::Storage(
-                StorageRequest::Mutate(Mutate { operation: Operation::Write { data, .. }, .. })
-                | StorageRequest::PutFragment(PutFragment { data, .. }),
-            ) => {
-                *counter.lock() += data.data.len() as u64;
+            Request::Storage(StorageRequest::Mutate(Mutate {
+                access,
+                operation: Operation::Write { data, .. },
+                ..
+            })) => {
+                if access.capability.file == file_id {
+                    *counter.lock() += data.data.len() as u64;
+                }
                 let transfer_time =
                     Duration::from_secs_f64(data.data.len() as f64 / (uplink_rate * MIB) as f64);
                 idle_time = idle_time.max(Instant::now()) + transfer_time;
