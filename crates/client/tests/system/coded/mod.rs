@@ -1,7 +1,9 @@
 //! Files whose large writes are erasure-coded.
 
+mod fills;
 mod frees;
 mod reads;
+mod repack;
 mod shard_sync;
 mod verification;
 mod writes;
