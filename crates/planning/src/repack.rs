@@ -57,8 +57,14 @@ pub fn is_loosely_packed(cluster: &ClusterMap, record: &FileRecord, min_saved_by
     let mut repacked = FileRecord::new(&striping, record.change_time);
     repacked.set_geometry(Some(geometry));
     let packed_bytes = compute_coded_size(geometry, record.stored_bytes);
-    // What a fill has left inline, such as short extents, would stay so.
-    let is_packed = record.striping.is_packed && record.striping.geometry == Some(geometry);
+    // Short extents would stay as a fill has left them. Without any, that fill had too few usable shards.
+    let codeword_bytes = u64::from(geometry.data_count) * u64::from(cluster.coding.min_fragment_length);
+    let has_short_extents = record.stored_bytes < record.size
+        || striping.components.iter().any(|component| {
+            component.stripe_size < codeword_bytes || !component.stripe_size.is_power_of_two()
+        });
+    let is_packed =
+        has_short_extents && record.striping.is_packed && record.striping.geometry == Some(geometry);
     !is_packed
         && cluster.coding.needs_groups(&repacked, &(0..record.size))
         && record.striping.geometry.is_none_or(|current| current.parity_count <= geometry.parity_count)

@@ -7,7 +7,8 @@ use stripefs_protocol::storage::CopyPriority;
 
 use super::{load_report, update_report};
 use crate::UpdateError;
-use crate::command::namespace::{check_placement, check_striping};
+use crate::command::copies::check_domain_count;
+use crate::command::namespace::check_placement;
 use crate::error::check_condition;
 use crate::record::tables::{ENDED_MIGRATIONS, MIGRATIONS, QUEUED_MIGRATIONS};
 use crate::record::{FileUpdate, MigrationIntent, MigrationKind, MigrationRecord, RepackCause};
@@ -29,8 +30,8 @@ pub fn start_migration(
     if let Some(change) = &request.restriping {
         let striping =
             intent.change_striping(&FileUpdate::load(transaction, request.file)?.record.get_striping())?;
-        if change.coding.is_some() {
-            check_striping(transaction, &striping)?;
+        if change.coding.is_some() || change.copy_count.is_some() {
+            check_domain_count(transaction, &striping)?;
         }
     }
     queue_intent(transaction, request.file, intent)

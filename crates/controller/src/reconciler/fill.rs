@@ -23,8 +23,9 @@ use super::{Backoff, CallResult, Event, Reconciler, Step};
 /// Progress is reported, and limits apply, at this interval.
 const CALL_DURATION: Duration = Duration::from_millis(500);
 const MAX_DELAY_AFTER_CONFIGURE: Duration = Duration::from_millis(100);
-/// After this many failed calls in a row, which take several seconds, the fill stops waiting for usable shards.
-const MAX_CODED_FAILURE_COUNT: u32 = 12;
+/// After this many failed calls in a row, the fill stops waiting for usable shards. They take 15 s, which outlasts
+/// a writer's avoidance of a target that has failed.
+const MAX_CODED_FAILURE_COUNT: u32 = 20;
 const INLINE_PERIOD: Duration = Duration::from_secs(60);
 /// Bounds the size of the command that frees objects.
 const MAX_RECORDED_ENTRY_COUNT: usize = 16_384;

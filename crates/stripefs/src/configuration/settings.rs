@@ -73,6 +73,9 @@ define_settings!(MetadataSettings {
     /// How long a migration backs off from its file's writes before it aborts [default: 21600]
     #[arg(long = "hot-file-timeout", value_name = "SECONDS")]
     hot_file_timeout_seconds: Option<u32>,
+    /// How long after its last change a file is repacked, if that makes it smaller [default: 86400]
+    #[arg(long = "repack-age", value_name = "SECONDS")]
+    repack_age_seconds: Option<u32>,
     /// A directory that is the archive tier until `tier configure` sets one; set it on all replicas
     #[arg(long, value_name = "DIR")]
     default_tier: Option<PathBuf>,

@@ -109,6 +109,9 @@ pub fn run_metadata_replica(configuration: &Configuration, override_startup_prob
     if let Some(seconds) = configuration.metadata.hot_file_timeout_seconds {
         options.controller.hot_file_timeout = std::time::Duration::from_secs(seconds.into());
     }
+    if let Some(seconds) = configuration.metadata.repack_age_seconds {
+        options.controller.repack_age = std::time::Duration::from_secs(seconds.into());
+    }
     if let Some(path) = &configuration.metadata.default_tier {
         // Each replica's path must be the same. If the directory is missing, the storage servers report it.
         let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use rustix::fs::{FallocateFlags, XattrFlags, fallocate, lgetxattr, llistxattr, setxattr};
 use serde_json::{Value, json};
-use stripefs::local::{ClusterOptions, NodeKind, NodeName};
+use stripefs::local::{ClusterOptions, NodeKind, NodeName, ServerOptions};
 
 use crate::fixture::{CommandRunner, TestCluster, expect_success, list_all_nodes, wait_until};
 use crate::workload::{KIB, MIB, assert_content};
@@ -204,7 +204,7 @@ fn write_fixture(archive: &Path) {
     run_tar(&cluster, "--create", archive, &[&options[..], &DISKS].concat());
 }
 
-fn verify_fixture(archive: &Path) {
+fn verify_fixture(archive: &Path) -> TestCluster {
     let cluster =
         TestCluster::create(&ClusterOptions { server_count: SERVER_COUNT, ..ClusterOptions::default() });
     let directory = cluster.get_directory();
@@ -230,13 +230,41 @@ fn verify_fixture(archive: &Path) {
     cluster.run_command("wait");
     cluster.run_command("mirror verify stripefs:/");
     cluster.run_command("fsck");
+    cluster
+}
+
+/// Converts two files of a fixture to a code and back, while they are open and written.
+fn convert_files(cluster: &TestCluster) {
+    cluster.add_servers(1, &ServerOptions::default()).unwrap();
+    for name in ["checkpointed/overwritten", "logged/striped"] {
+        let file = File::options().read(true).write(true).open(cluster.get_path(0, name)).unwrap();
+        let mut content = fs::read(cluster.get_directory().join("expected").join(name)).unwrap();
+        let min_shard_bytes = content.len().min(MIB) as u64 * 3 / 2;
+        for (flags, is_coded) in [("--data-count 2 --parity-count 1 -S 1M", true), ("-N 2", false)] {
+            // A file of up to 4 MiB stays inline.
+            content.resize(content.len() + 4 * MIB, 0);
+            file.write_all_at(b"end", content.len() as u64).unwrap();
+            content.extend(b"end");
+            cluster.run_command(&format!("migrate {flags} stripefs:/{name}"));
+            assert_content(&file, &content);
+            wait_until("the shards hold the old data only if the file is coded", || {
+                let layout = cluster.query_json(&format!("getstripe stripefs:/{name}"));
+                let groups = layout["groups"].as_array().into_iter().flatten();
+                let shards = groups.flat_map(|group| group["shards"].as_array().unwrap());
+                let shard_bytes: u64 = shards.map(|shard| shard["stored_bytes"].as_u64().unwrap()).sum();
+                if is_coded { shard_bytes >= min_shard_bytes } else { shard_bytes == 0 }
+            });
+            cluster.run_command(&format!("mirror verify stripefs:/{name}"));
+        }
+    }
+    cluster.run_command("fsck");
 }
 
 #[test]
-fn data_directory_of_every_release_opens_with_all_its_bytes() {
+fn data_directory_of_every_release_opens_with_all_its_bytes_and_converts_online() {
     let archives = list_tree(Path::new(FIXTURE_DIRECTORY));
     assert!(!archives.is_empty());
-    archives.iter().for_each(|archive| verify_fixture(archive));
+    archives.iter().for_each(|archive| convert_files(&verify_fixture(archive)));
 }
 
 /// With `STRIPEFS_WRITE_FIXTURE` set, the result becomes this version's fixture.

@@ -62,7 +62,7 @@ impl CodedFile {
 async fn partial_overwrites_and_killed_clients_leave_bounded_garbage_and_none_after_the_repack() {
     let (mut setup, mut content) = CodedFile::start_written(create_coding(4, 1), |options| {
         configure_repacks(options);
-        options.controller.sweep_interval = Duration::from_secs(2);
+        options.controller.sweep_interval = Duration::from_secs(10);
     })
     .await;
     let mut peak_bytes = 0;
@@ -71,7 +71,8 @@ async fn partial_overwrites_and_killed_clients_leave_bounded_garbage_and_none_af
         setup.overwrite_range(&mut content, round, round * UNIT / 2, 5000).await;
         setup.kill_client_before_its_references().await;
         peak_bytes = peak_bytes.max(setup.count_stored_bytes());
-        sleep_seconds(1).await;
+        // A killed client's layout lock delays the next repack until its session has expired.
+        sleep_seconds(20).await;
     }
     // The rounds have written 53 times as much.
     assert!(peak_bytes <= 7 * PACKED_BYTES, "the open file stored {peak_bytes} bytes");
@@ -94,7 +95,7 @@ async fn a_seal_starts_a_repack_only_above_twice_the_expected_bytes() {
     sleep_seconds(CLEANUP_SECONDS).await;
     assert_eq!(
         (setup.get_first_object().await, setup.count_stored_bytes()),
-        (first_object, PACKED_BYTES * 7 / 4)
+        (first_object, PACKED_BYTES + SIZE)
     );
     setup.file = open_striped(&setup.client, 3).await;
     for index in 0..UNIT_COUNT {
