@@ -56,6 +56,8 @@ struct Session {
     is_mount: bool,
     /// The page leases that earlier leaders have granted have expired by then.
     inherited_page_lease_end: BootTime,
+    /// An earlier leader has opened it, so it may have grants that this one does not know.
+    is_inherited: bool,
     is_evicted: bool,
     answered_number: u64,
     acknowledged_number: u64,
@@ -89,6 +91,7 @@ impl Session {
             has_unknown_locks: true,
             is_of_earlier_term: silence < LEASE_DURATION,
             is_evicted,
+            is_inherited: true,
             is_mount: description.mount_point.is_some(),
             // No leader has extended them during the recorded silence.
             inherited_page_lease_end: now + PAGE_LEASE_DURATION.saturating_sub(silence),

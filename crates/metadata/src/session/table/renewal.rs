@@ -79,8 +79,16 @@ impl SessionTable {
 
         let holder = Holder::Session(request.session);
         let mut new_files = Vec::new();
-        for &LayoutLockUpdate { file, lock, page_lease } in &request.updates {
+        for &LayoutLockUpdate { file, mut lock, page_lease } in &request.updates {
             let session = get_live_session(&mut self.sessions, request.session)?;
+            // The client awaits its first grant. If it died now, generation zero would keep the replicas of swaps
+            // that preceded its open.
+            if let Some(lock) =
+                lock.as_mut().filter(|lock| lock.generation == Generation::default() && !session.is_inherited)
+            {
+                let held = self.locks.get_lock(file, holder);
+                lock.generation = held.map_or(self.locks.get_generation(file), |held| held.generation);
+            }
             let granted_at = session.locked_files.get(&file).copied();
             if is_delayed || granted_at.flatten().is_some_and(|number| number >= acknowledged) {
                 session.request_update(file)?;
