@@ -74,8 +74,8 @@ async fn partial_overwrites_and_killed_clients_leave_bounded_garbage_and_none_af
         // A killed client's layout lock delays the next repack until its session has expired.
         sleep_seconds(20).await;
     }
-    // The rounds have written 53 times as much.
-    assert!(peak_bytes <= 7 * PACKED_BYTES, "the open file stored {peak_bytes} bytes");
+    // The rounds write 53 times as much. The frozen and the new objects each hold the file and at most three rounds.
+    assert!(peak_bytes <= 9 * PACKED_BYTES, "the open file stored {peak_bytes} bytes");
     setup.close_for_writing().await;
     sleep_seconds(2 * REPACK_AGE_SECONDS).await;
     let stored_bytes = setup.count_stored_bytes();
