@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -23,13 +24,15 @@ use stripefs_rpc::MetadataClient;
 use stripefs_storage::{PageLeaseDefect, StorageOptions, StorageServer};
 
 use crate::administration::archive::HEALTHY_TIER;
+use crate::coding::draw_coding_policy;
 use crate::platform::{Disk, DiskObserver, Executor, Host, Network, Process, Random};
 use crate::report::Recorder;
 use crate::space::draw_ample_capacity;
 use crate::{Defect, Violation};
 
-/// Two domains remain when one server drains and another fails.
-const MIN_STORAGE_COUNT: usize = 4;
+/// Two domains remain when one of four servers drains and another fails. Six get a code by default, and eight with
+/// two disks each get two parities.
+const STORAGE_COUNT_WEIGHTS: [(usize, u32); 6] = [(4, 4), (5, 4), (6, 5), (7, 3), (8, 2), (9, 1)];
 
 /// One storage machine.
 #[derive(Clone)]
@@ -49,6 +52,11 @@ pub(crate) struct Cluster {
     pub metadata_count: usize,
     pub storage_count: usize,
     pub client_count: usize,
+    /// Every file survives this many lost disks.
+    pub max_lost_disk_count: u8,
+    /// The faults that have destroyed data since the cluster was last fully redundant.
+    pub lost_disk_count: AtomicU8,
+    pub is_metadata_old: AtomicBool,
     pub machines: Mutex<Vec<StorageMachine>>,
     pub controller_options: ControllerOptions,
     /// The storage servers that have registered since they started.
@@ -65,6 +73,7 @@ impl Cluster {
     pub fn start(executor: &Arc<Executor>, recorder: &Arc<Recorder>, defect: Option<Defect>) -> Arc<Self> {
         let random = &executor.random;
         let metadata_count = *random.choose_item(&[3, 3, 5]);
+        let storage_count = random.choose_weighted(&STORAGE_COUNT_WEIGHTS);
         let tier = MemoryTier::new(executor.start_process("tier").get_runtime());
         tier.set_faults(HEALTHY_TIER);
         let cluster = Arc::new(Self {
@@ -78,10 +87,15 @@ impl Cluster {
             observer: Arc::default(),
             tier,
             metadata_count,
-            storage_count: random.draw_number(MIN_STORAGE_COUNT..=6),
+            storage_count,
+            max_lost_disk_count: if storage_count > 5 && random.draw_bool(0.35) { 2 } else { 1 },
+            lost_disk_count: 0.into(),
+            is_metadata_old: false.into(),
             client_count: random.draw_number(2..=4),
             machines: Mutex::default(),
             controller_options: ControllerOptions {
+                coding: draw_coding_policy(random),
+                sweep_interval: random.draw_duration(300.0..20_000.0),
                 repair_grace_period: random.draw_duration(500.0..30_000.0),
                 seal_delay: random.draw_duration(50.0..5000.0),
                 target_slot_count: random.draw_number(1..=4),
@@ -119,8 +133,9 @@ impl Cluster {
             defect,
         });
         (0..metadata_count).for_each(|index| cluster.start_metadata(index));
-        for index in 0..cluster.storage_count {
-            let disks = (0..*random.choose_item(&[1, 1, 2])).map(|_| cluster.create_disk(index)).collect();
+        let disk_counts: &[_] = if storage_count >= 8 && random.draw_bool(0.5) { &[2] } else { &[1, 1, 2] };
+        for index in 0..storage_count {
+            let disks = (0..*random.choose_item(disk_counts)).map(|_| cluster.create_disk(index)).collect();
             cluster.machines.lock().push(StorageMachine { name: format!("storage-{index}"), disks });
             cluster.start_storage(index);
         }

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -132,8 +132,6 @@ pub(crate) struct FaultInjector<'a> {
     weights: Vec<(Fault, u32)>,
     /// The hosts whose process or disks a running fault controls.
     reserved_hosts: Mutex<BTreeSet<Host>>,
-    /// A second loss in one round could destroy the last copy.
-    has_destroyed_data: AtomicBool,
 }
 
 impl<'a> FaultInjector<'a> {
@@ -144,16 +142,7 @@ impl<'a> FaultInjector<'a> {
             Some(fault) => vec![(fault, 1)],
             None => cluster.get_random().choose_subset(&[&SINGLE_FAULT_WEIGHTS, extra_weights].concat()),
         };
-        let (reserved_hosts, has_destroyed_data) = Default::default();
-        Self {
-            workload,
-            cluster,
-            administrator,
-            is_single_fault,
-            weights,
-            reserved_hosts,
-            has_destroyed_data,
-        }
+        Self { workload, cluster, administrator, is_single_fault, weights, reserved_hosts: Mutex::default() }
     }
 
     /// Injects one fault after another until `deadline`. Several of these may run at once.
@@ -175,10 +164,12 @@ impl<'a> FaultInjector<'a> {
                 _ => vec![host],
             };
             if hosts.iter().any(|host| self.reserved_hosts.lock().contains(host))
-                || (fault.destroys_data() && self.has_destroyed_data.swap(true, Relaxed))
+                || (fault.destroys_data()
+                    && cluster.lost_disk_count.load(Relaxed) == cluster.max_lost_disk_count)
             {
                 continue;
             }
+            cluster.lost_disk_count.fetch_add(fault.destroys_data().into(), Relaxed);
             self.reserved_hosts.lock().extend(&hosts);
             tracing::warn!("fault {fault:?} starts on {host:?}");
             cluster.recorder.count_event("fault", fault);
@@ -351,7 +342,13 @@ impl<'a> FaultInjector<'a> {
             Fault::UnnoticedRollback => self.roll_back_unnoticed(index).await,
             Fault::CorruptData => {
                 for stored in disk.list_replicas(None, usize::MAX).unwrap_or_default() {
-                    let start = random.draw_number(0..32) * CELL_SIZE as u64;
+                    let fragments =
+                        disk.list_fragments(stored.replica, None, None, usize::MAX).unwrap_or_default();
+                    let start = if fragments.is_empty() {
+                        random.draw_number(0..32) * CELL_SIZE as u64
+                    } else {
+                        random.draw_number(random.choose_item(&fragments).offsets.clone())
+                    };
                     disk.store.corrupt_range(stored.replica, start..start + 16 * CELL_SIZE as u64);
                 }
             }

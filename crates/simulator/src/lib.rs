@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `platform` | The executor, the network and the disks |
 //! | `cluster`, `election` | The servers, and a model of Raft's elections |
-//! | `workload`, `administration` | What clients and administrators do |
+//! | `workload`, `administration`, `coding` | What clients and administrators do |
 //! | `faults`, `old_state` | What goes wrong |
 //! | `space` | Disks that fill up |
 //! | `scenario` | The phases of a run |
@@ -17,6 +17,7 @@
 mod administration;
 mod checks;
 mod cluster;
+mod coding;
 mod election;
 mod faults;
 mod history;

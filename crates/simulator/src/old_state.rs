@@ -1,6 +1,7 @@
 //! Faults in which state goes back in time, or exists twice.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use stripefs_engine::Store;
@@ -116,6 +117,7 @@ impl FaultInjector<'_> {
         let storage: Vec<_> = (0..cluster.storage_count).map(Host::Storage).collect();
         cluster.refusable_hosts.lock().extend(&storage);
         let mut newest_state = None;
+        cluster.is_metadata_old.store(true, Relaxed);
         self.crash_hosts(&hosts, async { newest_state = Some(cluster.consensus.replace_state(old_state)) })
             .await;
         cluster.recorder.count_event("metadata", format_args!("Rollback"));
@@ -125,6 +127,7 @@ impl FaultInjector<'_> {
         let refused = storage.iter().copied().filter(|host| !cluster.serving_hosts.lock().contains(host));
         let hosts: Vec<_> = replicas.into_iter().chain(refused).collect();
         self.crash_hosts(&hosts, async { _ = cluster.consensus.replace_state(newest_state) }).await;
+        cluster.is_metadata_old.store(false, Relaxed);
         cluster.refusable_hosts.lock().retain(|host| !storage.contains(host));
     }
 }

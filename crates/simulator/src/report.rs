@@ -26,6 +26,8 @@ pub enum Violation {
     TornData(String),
     #[error("acknowledged before it was durable on enough servers: {0}")]
     NotDurable(String),
+    #[error("a live reference lacks fragments: {0}")]
+    LostFragments(String),
     #[error("a migration changed the attributes: {0}")]
     AttributesChanged(String),
     #[error("a release left a damaged copy as the only one: {0}")]

@@ -10,7 +10,9 @@ use stripefs_client::{Client, Error, FileId, WaitPolicy};
 use stripefs_protocol::metadata::{ArchiveAction, Attributes, ServerState};
 
 use crate::administration::Administrator;
-use crate::checks::{check_convergence, check_damaged_release, check_history, check_outage_status};
+use crate::checks::{
+    check_convergence, check_damaged_release, check_history, check_outage_status, monitor_fragments,
+};
 use crate::cluster::Cluster;
 use crate::faults::FaultInjector;
 use crate::platform::{Executor, Host};
@@ -37,7 +39,14 @@ pub(crate) fn start_scenario(executor: &Arc<Executor>, recorder: &Arc<Recorder>,
     cluster.elect_leader();
     process.spawn_task(cluster.clone().run_elections());
     let scenario = Scenario { workload: Workload::new(cluster.clone()), cluster, client, options };
-    process.spawn_task(async move { scenario.cluster.recorder.finish_run(scenario.run_rounds().await) });
+    process.spawn_task(async move {
+        let result = tokio::select! {
+            biased;
+            result = scenario.run_rounds() => result,
+            violation = monitor_fragments(&scenario.cluster, &scenario.client) => Err(violation),
+        };
+        scenario.cluster.recorder.finish_run(result);
+    });
 }
 
 struct Scenario {
@@ -263,6 +272,7 @@ impl Scenario {
             }
         };
         let result = self.cluster.require_progress("convergence", PROGRESS_TIMEOUT, convergence).await;
+        self.cluster.lost_disk_count.store(0, Relaxed);
         result.map_err(|_| Violation::Divergence(reason))
     }
 

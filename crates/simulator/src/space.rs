@@ -81,18 +81,23 @@ struct Filler {
 }
 
 impl Filler {
-    async fn create(client: &Client, random: &Random, index: u32) -> Result<Self, Error> {
-        let name = format!("filler-{index}");
-        let striping = Some(Striping::new(STRIPE_SIZE, StripeCount::AtMost(random.draw_number(1..=4))));
-        let creation = client.create_file(
-            &ROOT_USER,
-            FileId::ROOT,
-            name.as_bytes(),
-            0o666,
-            striping,
-            AccessMode::ReadWrite,
-        );
-        let handle = creation.await?.0;
+    async fn create(
+        client: &Client,
+        cluster: &Cluster,
+        index: u32,
+        has_default_code: bool,
+    ) -> Result<Self, Error> {
+        let (name, mode) = (format!("filler-{index}"), AccessMode::ReadWrite);
+        let striping =
+            Striping::new(STRIPE_SIZE, StripeCount::AtMost(cluster.get_random().draw_number(1..=4)));
+        let handle = if has_default_code {
+            client
+                .create_file(&ROOT_USER, FileId::ROOT, name.as_bytes(), 0o666, Some(striping), mode)
+                .await?
+                .0
+        } else {
+            cluster.create_protected_file(client, &name, striping, mode).await?.0
+        };
         Ok(Self { name, handle, first_cell: (index + 1) * CELLS_PER_FILLER, acknowledged_count: 0.into() })
     }
 
@@ -155,7 +160,8 @@ impl FillRound<'_, '_> {
         let (cluster, client, random) = (self.cluster, self.administrator.client, self.cluster.get_random());
         cluster.recorder.count_event("space", format_args!("FillRound"));
         let drained_names = self.drain_server().await.map_err(convert_error)?;
-        let fillers = (0..random.draw_number(1..=5)).map(|index| Filler::create(client, random, index));
+        let fillers =
+            (0..random.draw_number(1..=5)).map(|index| Filler::create(client, cluster, index, false));
         let fillers = try_join_all(fillers).await.map_err(convert_error)?;
         cluster.shrink_disks(random.draw_number(5..=12) * MIB);
         if random.draw_bool(0.1) {
@@ -280,7 +286,8 @@ impl FillRound<'_, '_> {
         while has_replicas(cluster, &files) {
             cluster.executor.sleep(POLL_INTERVAL).await;
         }
-        let filler = Filler::create(client, cluster.get_random(), next_index).await.map_err(convert_error)?;
+        // The offered bytes are those of the default code.
+        let filler = Filler::create(client, cluster, next_index, true).await.map_err(convert_error)?;
         for record_index in 0..RECORD_COUNT_AFTER_DELETION {
             if record_index == offered_bytes / RECORD_BYTES {
                 self.expand_disks((RECORD_COUNT_AFTER_DELETION - record_index) * RECORD_BYTES).await?;

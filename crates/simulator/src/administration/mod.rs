@@ -7,7 +7,9 @@ mod scheduling;
 use std::sync::atomic::Ordering::Relaxed;
 
 use stripefs_client::{Client, Error, FileId, Placement};
-use stripefs_layout::{ComponentChange, KIB, MAX_FILE_SIZE, MigrationId, ServerId, StripeCount};
+use stripefs_layout::{
+    ComponentChange, KIB, MAX_FILE_SIZE, MigrationId, ServerId, StripeCount, StripingChange,
+};
 use stripefs_protocol::metadata::{
     ArchiveAction, CancelMigration, GetMigrations, MetadataError, MigrationPhase, ServerState,
     SetServerState, SetSlowdownBudget, SlowdownBudget,
@@ -24,6 +26,8 @@ enum Command {
     MigrateAndCancel,
     Restripe,
     RestripeAndCancel,
+    /// Rewrites a file with another code, as whole copies, or as it is.
+    Convert,
     /// Starts to drain one server, or ends the current drain.
     ToggleDrain,
     ReplaceFile,
@@ -36,7 +40,7 @@ enum Command {
     Restore,
 }
 
-const COMMAND_WEIGHTS: [(Command, u32); 12] = [
+const COMMAND_WEIGHTS: [(Command, u32); 13] = [
     (Command::Schedule, 12),
     (Command::Archive, 2),
     (Command::Release, 2),
@@ -44,6 +48,7 @@ const COMMAND_WEIGHTS: [(Command, u32); 12] = [
     (Command::Restore, 2),
     (Command::Restripe, 8),
     (Command::RestripeAndCancel, 2),
+    (Command::Convert, 5),
     (Command::Migrate, 10),
     (Command::MigrateAndCancel, 4),
     (Command::ToggleDrain, 3),
@@ -78,6 +83,7 @@ impl Administrator<'_> {
         match command {
             Command::Migrate => self.start_migration(self.workload.choose_file().id).await.map(drop),
             Command::Restripe => self.start_restripe(self.workload.choose_file().id).await.map(drop),
+            Command::Convert => self.start_conversion().await,
             Command::MigrateAndCancel | Command::RestripeAndCancel => {
                 let file = self.workload.choose_file().id;
                 let id = match command {
@@ -148,14 +154,29 @@ impl Administrator<'_> {
             stripe_size: Some(STRIPE_SIZE * random.draw_number(1..=if end == MAX_FILE_SIZE { 3 } else { 2 })),
             stripe_count: random.draw_bool(0.8).then(|| StripeCount::AtMost(random.draw_number(1..=3))),
         });
-        self.queue_migration(file, Some(changes.collect())).await
+        self.queue_migration(file, Some(Vec::from_iter(changes).into())).await
+    }
+
+    pub async fn start_repack(&mut self, file: FileId) -> Result<Option<MigrationId>, Error> {
+        self.queue_migration(file, Some(StripingChange::default())).await
+    }
+
+    async fn start_conversion(&mut self) -> Result<(), Error> {
+        let (cluster, file) = (&self.workload.cluster, self.workload.choose_file());
+        if cluster.get_random().draw_bool(0.25) {
+            return self.start_repack(file.id).await.map(drop);
+        }
+        let (coding, copy_count) = cluster.draw_protection();
+        file.copy_counts.lock().converted.push(copy_count);
+        let change = StripingChange { components: None, coding: Some(coding), copy_count: Some(copy_count) };
+        self.queue_migration(file.id, Some(change)).await.map(drop)
     }
 
     /// Returns `None` if the request is refused, as it is for a file with too many queued migrations.
     async fn queue_migration(
         &mut self,
         file: FileId,
-        changes: Option<Vec<ComponentChange>>,
+        change: Option<StripingChange>,
     ) -> Result<Option<MigrationId>, Error> {
         let random = self.workload.cluster.get_random();
         let mut placement = Placement::default();
@@ -165,8 +186,8 @@ impl Administrator<'_> {
         }
         let bandwidth_limit = random.draw_bool(0.3).then(|| random.draw_number(64..1024) * KIB);
         let administration = self.client.get_administration();
-        let result = match changes {
-            Some(changes) => administration.start_restripe(file, changes, placement, bandwidth_limit).await,
+        let result = match change {
+            Some(change) => administration.start_conversion(file, change, placement, bandwidth_limit).await,
             None => administration.start_migration(file, placement, bandwidth_limit).await,
         };
         match result {

@@ -1,7 +1,5 @@
 //! The administrator's commands that pause migrations, rebalance, and change and compare copies.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use stripefs_client::{Error, StripingReport};
 use stripefs_protocol::metadata::{
     CancelRebalance, Discrepancy, MetadataError, PauseMigrations, PlanRebalance, SetCopyCount,
@@ -55,15 +53,19 @@ impl Administrator<'_> {
             }
             // Drains and faults need spare servers, as for a file that is created with three copies.
             ChangeCopyCount if cluster.storage_count > 4 => {
-                let old_copy_count = file.copy_count.load(Relaxed);
-                let copy_count = if old_copy_count == 2 { 3 } else { 2 };
+                let Some(record) = cluster.list_file_records().remove(&file.id) else { return Ok(()) };
+                let (old_copy_count, min_copy_count) =
+                    (record.get_copy_count(), cluster.max_lost_disk_count + 1);
+                let copy_count = min_copy_count + u8::from(old_copy_count == min_copy_count);
                 match administration
                     .call_with_id(|id| SetCopyCount { id, file: file.id, old_copy_count, copy_count })
                     .await
                 {
-                    Ok(()) => file.copy_count.store(copy_count, Relaxed),
+                    Ok(()) => file.copy_counts.lock().requested = copy_count,
                     Err(Error::Metadata(MetadataError::InvalidRequest(reason)))
-                        if reason.contains("failure domains") => {}
+                        if ["failure domains", "erasure-coded", "has changed"]
+                            .iter()
+                            .any(|cause| reason.contains(cause)) => {}
                     Err(error) => return Err(error),
                 }
             }

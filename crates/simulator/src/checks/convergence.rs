@@ -1,8 +1,9 @@
 //! Compares the layouts with what the disks hold, once faults and clients have stopped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stripefs_client::{Client, StripingReport};
+use stripefs_controller_state::record::{FileRecord, GroupRecord};
 use stripefs_engine::Store;
 use stripefs_layout::{MAX_FILE_SIZE, ReplicaId};
 use stripefs_protocol::metadata::{GetRebalance, ObjectReport, ReplicaRole, ServerState};
@@ -10,7 +11,7 @@ use stripefs_protocol::metadata::{GetRebalance, ObjectReport, ReplicaRole, Serve
 use crate::administration::archive::find_leaked_object;
 use crate::administration::remove_replaced_servers;
 use crate::platform::Disk;
-use crate::workload::Workload;
+use crate::workload::{TestFile, Workload};
 
 /// Each stored replica, with its server's index and its disk.
 type StoredReplicas<'a> = BTreeMap<ReplicaId, (usize, &'a Disk)>;
@@ -54,6 +55,11 @@ pub(crate) async fn check_convergence(workload: &Workload, client: &Client) -> R
             other => return Err(format!("the striping of file {} is {other:?}", file.id)),
         }
     }
+    for file in workload.cluster.list_coded_files() {
+        file.check_fragment_counts(0)?;
+        file.check_garbage()?;
+        file.check_fragment_data()?;
+    }
     let machines = workload.cluster.machines.lock();
     let mut stored = StoredReplicas::new();
     for (index, machine) in machines.iter().enumerate() {
@@ -62,15 +68,57 @@ pub(crate) async fn check_convergence(workload: &Workload, client: &Client) -> R
             stored.extend(replicas.iter().map(|stored| (stored.replica, (index, &**disk))));
         }
     }
+    let records = workload.cluster.list_file_records();
     for (file, objects) in layouts {
+        let record = &records[&file.id];
+        check_copy_count(&file, record)?;
         for object in &objects {
-            check_object(object, file.copy_count.load(std::sync::atomic::Ordering::Relaxed), &mut stored)
+            let current = record.find_object(object.object).ok_or("an object was freed during the check")?;
+            check_object(object, record.get_object_copy_count(current), &mut stored)
                 .map_err(|reason| format!("file {}: {reason} in {object:?}", file.id))?;
+        }
+    }
+    for (file, record) in &records {
+        for group in &record.striping.groups {
+            let is_read = !group.is_frozen || record.are_frozen_objects_read();
+            check_group(group, is_read, &mut stored)
+                .map_err(|reason| format!("file {file}: {reason} in {group:?}"))?;
         }
     }
     stored.first_key_value().map_or(Ok(()), |(replica, (index, _))| {
         Err(format!("replica {replica} is leaked on Storage({index})"))
     })
+}
+
+/// A file has the copies that were requested, and more than the parities of its references.
+fn check_copy_count(file: &TestFile, record: &FileRecord) -> Result<(), String> {
+    let (counts, requested) = (file.copy_counts.lock(), record.get_striping().copy_count);
+    let has_enough_copies = record.list_live_shards().all(|(group, _)| {
+        let mut objects = record.list_referring_objects(group);
+        objects.all(|object| record.get_object_copy_count(object) > group.geometry.parity_count)
+    });
+    let reference_copy_count = record.striping.geometry.map_or(0, |geometry| geometry.parity_count + 1);
+    if (requested == counts.requested || counts.converted.contains(&requested))
+        && record.get_copy_count() == requested.max(reference_copy_count)
+        && has_enough_copies
+    {
+        Ok(())
+    } else {
+        Err(format!("file {} has a wrong copy count in {:?}", file.id, record.striping))
+    }
+}
+
+/// Removes the shards of `group` from `stored`. A group that is not read only waits to be freed.
+fn check_group(group: &GroupRecord, is_read: bool, stored: &mut StoredReplicas) -> Result<(), String> {
+    let shards = group.shards.iter().filter_map(|shard| stored.remove(&shard.location.replica));
+    let server_indexes: BTreeSet<_> = shards.map(|(server_index, _)| server_index).collect();
+    if is_read && server_indexes.len() < group.shards.len() {
+        Err("a shard is missing, or two are on one server".into())
+    } else if is_read && group.shards.iter().any(|shard| !shard.sources.is_empty()) {
+        Err("a shard still has a source".into())
+    } else {
+        Ok(())
+    }
 }
 
 /// Removes the replicas of `object` from `stored`.
@@ -91,8 +139,8 @@ fn check_object(object: &ObjectReport, copy_count: u8, stored: &mut StoredReplic
             return Err(format!("two replicas are on Storage({server_index})"));
         }
         server_indexes.push(server_index);
-        let data = disk.read_range(replica, 0..MAX_FILE_SIZE).map_err(describe_error)?.data;
-        let content = (state.committed, data);
+        let output = disk.read_range(replica, 0..MAX_FILE_SIZE).map_err(describe_error)?;
+        let content = (state.committed, output.data, output.references);
         let first_content = first_content.get_or_insert_with(|| content.clone());
         if *first_content != content {
             return Err(format!("replica {replica} has {content:?}, but the primary has {first_content:?}"));

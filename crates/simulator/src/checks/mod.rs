@@ -1,6 +1,8 @@
 //! The checkers. Each returns the first guarantee that it finds violated.
 
 mod convergence;
+mod fragments;
+mod inventory;
 mod linearizability;
 mod lone_copy;
 mod release;
@@ -10,6 +12,7 @@ mod status;
 mod tests;
 
 pub(crate) use convergence::check_convergence;
+pub(crate) use fragments::monitor_fragments;
 pub(crate) use release::check_damaged_release;
 pub(crate) use status::check_outage_status;
 

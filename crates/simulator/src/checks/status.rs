@@ -2,17 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use stripefs_client::{Client, Error, FileId, StripingReport};
 use stripefs_layout::{Layout, ServerId};
 use stripefs_protocol::metadata::{
-    ClusterStatus, ListUnreadableFiles, ObjectReport, ReplicaReport, ReplicaRole, ServerState, ServerStatus,
-    UnreadableCause,
+    ClusterStatus, GroupReport, ListUnreadableFiles, ObjectReport, ReplicaReport, ReplicaRole, ServerState,
+    ServerStatus, ShardReport, ShardState, UnreadableCause,
 };
 
 use crate::Violation;
+use crate::cluster::Cluster;
 use crate::platform::Host;
 use crate::workload::{READ_MASK, ROOT_USER, Workload};
 
@@ -22,16 +22,30 @@ const DETECTION_TIME: Duration = Duration::from_secs(2);
 const MAX_DUPLICATE_DELAY: Duration = Duration::from_secs(20);
 const COMPARISON_COUNT: usize = 3;
 
-/// Each file with its copy count, its objects and its layout.
-type Layouts = Vec<(FileId, u8, Vec<ObjectReport>, Layout)>;
+#[derive(PartialEq)]
+struct FileLayout {
+    file: FileId,
+    layout: Layout,
+    /// Each with its copy count.
+    objects: Vec<(ObjectReport, u8)>,
+    /// No restripe runs, so the frozen groups are not read, and are omitted.
+    groups: Vec<GroupReport>,
+}
+
+type Layouts = Vec<FileLayout>;
 
 /// What is true while the servers are stopped.
 struct Outage {
     stopped: BTreeSet<SocketAddr>,
     /// The file and the servers of each object whose replicas were all on stopped servers before they stopped.
     unavailable_objects: Vec<(FileId, Vec<ServerId>)>,
-    /// The files in which that is true of frozen objects only. Their restripe has finished, so no read needs them.
-    readable_files: BTreeSet<FileId>,
+    /// The files with a live reference that has too few fragments on running servers.
+    undecodable_files: Vec<FileId>,
+    /// The file and the stopped servers of each group with more stopped shards than parities. Its codewords may still
+    /// be decodable, which the metadata service cannot know.
+    affected_groups: Vec<(FileId, Vec<ServerId>)>,
+    /// The files that lack shards, or frozen objects. A finished restripe needs none of those.
+    incomplete_files: BTreeSet<FileId>,
 }
 
 fn convert_error(error: Error) -> Violation {
@@ -45,7 +59,8 @@ pub(crate) async fn check_outage_status(workload: &Workload, client: &Client) ->
     let indexes: BTreeSet<_> =
         (0..random.draw_number(1..=4)).map(|_| random.draw_number(0..cluster.storage_count)).collect();
     let stopped = indexes.iter().map(|&index| Host::Storage(index).get_address()).collect();
-    let outage = Outage::new(stopped, &fetch_layouts(workload, client).await.map_err(convert_error)?);
+    let outage =
+        Outage::new(cluster, stopped, &fetch_layouts(workload, client).await.map_err(convert_error)?);
     tracing::warn!(?indexes, "stopping storage servers to check the status");
     indexes.iter().for_each(|&index| cluster.crash_host(Host::Storage(index)));
     if random.draw_bool(0.5) {
@@ -64,18 +79,40 @@ pub(crate) async fn check_outage_status(workload: &Workload, client: &Client) ->
 async fn fetch_layouts(workload: &Workload, client: &Client) -> Result<Layouts, Error> {
     let mut layouts = Vec::new();
     for file in workload.list_linked_files() {
-        if let StripingReport::File { objects, layout, .. } = client.get_striping(file.id).await? {
-            layouts.push((file.id, file.copy_count.load(Relaxed), objects, layout));
+        if let StripingReport::File { objects, layout, mut groups, copy_count, .. } =
+            client.get_striping(file.id).await?
+        {
+            let record = &workload.cluster.list_file_records()[&file.id];
+            let add_copy_count = |report: ObjectReport| {
+                let object = record.find_object(report.object);
+                (report, object.map_or(copy_count, |object| record.get_object_copy_count(object)))
+            };
+            groups.retain(|group| !group.is_frozen);
+            layouts.push(FileLayout {
+                file: file.id,
+                layout,
+                objects: objects.into_iter().map(add_copy_count).collect(),
+                groups,
+            });
         }
     }
     Ok(layouts)
 }
 
 impl Outage {
-    fn new(stopped: BTreeSet<SocketAddr>, layouts: &Layouts) -> Self {
-        let (mut unavailable_objects, mut readable_files) = (Vec::new(), BTreeSet::new());
-        for (file, _, objects, layout) in layouts {
-            for ObjectReport { object, replicas, .. } in objects {
+    fn new(cluster: &Cluster, stopped: BTreeSet<SocketAddr>, layouts: &Layouts) -> Self {
+        let (mut unavailable_objects, mut affected_groups, mut incomplete_files) =
+            (Vec::new(), Vec::new(), BTreeSet::new());
+        for FileLayout { file, layout, objects, groups } in layouts {
+            for group in groups {
+                let shards = group.shards.iter().filter(|shard| stopped.contains(&shard.location.address));
+                let servers: Vec<_> = shards.map(|shard| shard.server).collect();
+                incomplete_files.extend(servers.first().map(|_| *file));
+                if servers.len() > group.geometry.parity_count.into() {
+                    affected_groups.push((*file, servers));
+                }
+            }
+            for (ObjectReport { object, replicas, .. }, _) in objects {
                 if !replicas.iter().all(|replica| stopped.contains(&replica.location.address)) {
                     continue;
                 }
@@ -83,18 +120,28 @@ impl Outage {
                     unavailable_objects
                         .push((*file, replicas.iter().map(|replica| replica.server).collect()));
                 } else {
-                    readable_files.insert(*file);
+                    incomplete_files.insert(*file);
                 }
             }
         }
-        unavailable_objects.iter().for_each(|(file, _)| _ = readable_files.remove(file));
-        Self { stopped, unavailable_objects, readable_files }
+        let is_running = |host: Host| !stopped.contains(&host.get_address());
+        let undecodable =
+            cluster.list_coded_files().into_iter().filter(|file| !file.is_decodable(is_running));
+        let undecodable_files = undecodable.map(|file| file.id).collect();
+        Self { stopped, unavailable_objects, undecodable_files, affected_groups, incomplete_files }
     }
 
-    /// Proves that the status is right to omit `readable_files`.
-    async fn read_files(&self, workload: &Workload, client: &Client) -> Result<(), Error> {
-        for file in workload.list_linked_files().iter().filter(|file| self.readable_files.contains(&file.id))
-        {
+    /// Proves that the status is right to omit the incomplete files other than `unavailable_files`.
+    async fn read_files(
+        &self,
+        workload: &Workload,
+        client: &Client,
+        unavailable_files: &[FileId],
+    ) -> Result<(), Error> {
+        let mut files = workload.list_linked_files();
+        files
+            .retain(|file| self.incomplete_files.contains(&file.id) && !unavailable_files.contains(&file.id));
+        for file in &files {
             let handle = client.open_file(&ROOT_USER, file.id, READ_MASK).await?;
             let size = workload.observe_size(file, handle.get_size()).await?;
             workload.read_cells(&handle, file, 0..size + 1).await?;
@@ -142,23 +189,36 @@ impl Outage {
         if data.are_counts_outdated {
             return Ok(());
         }
-        let files =
-            Vec::from_iter(BTreeSet::from_iter(self.unavailable_objects.iter().map(|(file, _)| *file)));
+        let required_files =
+            self.unavailable_objects.iter().map(|(file, _)| *file).chain(self.undecodable_files.clone());
+        let list_expected_files = |reported: &[FileId]| {
+            let permitted =
+                self.affected_groups.iter().map(|(file, _)| *file).filter(|file| reported.contains(file));
+            Vec::from_iter(BTreeSet::from_iter(required_files.clone().chain(permitted)))
+        };
+        let files = list_expected_files(&data.unavailable_files);
         if data.unavailable_file_count != files.len() as u64
             || data.unavailable_files != files
-            || listed_files != files
+            || listed_files != list_expected_files(&listed_files)
         {
             return report(format!("expected unavailable files {files:?}, listed {listed_files:?}"));
         }
         if data.suspension.is_none() {
-            self.read_files(workload, client).await.map_err(convert_error)?;
+            self.read_files(workload, client, &files).await.map_err(convert_error)?;
         }
         // A failover that was never activated can also make a server without data needed.
         let is_needed = |server: &ServerId| data.needed_servers.contains(server);
+        let has_needed_shard = |file: &FileId| {
+            self.affected_groups.iter().any(|(other, holders)| other == file && holders.iter().any(is_needed))
+        };
         if !self.unavailable_objects.iter().all(|(_, holders)| holders.iter().any(is_needed))
+            || !self.undecodable_files.iter().all(has_needed_shard)
             || status.servers.iter().any(|server| is_needed(&server.id) && (server.is_up || files.is_empty()))
         {
-            return report(format!("expected a needed server for each of {:?}", self.unavailable_objects));
+            return report(format!(
+                "expected a needed server for each of {:?} and {:?}",
+                self.unavailable_objects, self.undecodable_files
+            ));
         }
         let Some(degraded_count) = layouts.map(|layouts| self.count_degraded_objects(&layouts)) else {
             return Ok(());
@@ -177,11 +237,18 @@ impl Outage {
                 && matches!(replica.role, ReplicaRole::Primary | ReplicaRole::Backup)
                 && !self.stopped.contains(&replica.location.address)
         };
-        let objects = layouts.iter().flat_map(|(_, copy_count, objects, _)| {
-            objects.iter().filter(|object| {
-                object.replicas.iter().filter(is_running_copy).count() < usize::from(*copy_count)
-            })
+        let objects = layouts.iter().flat_map(|layout| &layout.objects).filter(|(object, copy_count)| {
+            object.replicas.iter().filter(is_running_copy).count() < usize::from(*copy_count)
         });
-        objects.count() as u64
+        let is_missing = |shard: &ShardReport| {
+            let mut locations = shard.sources.iter().map(|(source, _)| source).chain([&shard.location]);
+            shard.state > ShardState::Moving
+                || locations.any(|location| self.stopped.contains(&location.address))
+        };
+        let groups = layouts
+            .iter()
+            .flat_map(|layout| &layout.groups)
+            .filter(|group| group.shards.iter().any(is_missing));
+        (objects.count() + groups.count()) as u64
     }
 }

@@ -29,7 +29,7 @@ const COMMIT_LOGGING_DELAY: Duration = Duration::from_millis(100);
 /// A disk between two crashes of its server.
 pub(crate) struct Disk {
     pub store: Arc<MemoryStore>,
-    host: Host,
+    pub host: Host,
     observer: Arc<DiskObserver>,
     /// The contents of the entries in each queued change.
     queued_contents: Mutex<VecDeque<Vec<Content>>>,

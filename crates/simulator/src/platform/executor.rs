@@ -22,6 +22,8 @@ pub(crate) type Time = Duration;
 
 /// More polls than this without an advance of time are a busy loop.
 const MAX_POLLS_PER_INSTANT: u64 = 200_000;
+/// Ends a run whose tasks are busy for all of a long timeout.
+const MAX_POLLS_PER_RUN: u64 = 30_000_000;
 
 pub(crate) struct Executor {
     pub random: Random,
@@ -105,12 +107,16 @@ impl Executor {
 
     /// Runs tasks until `is_finished` returns true. Fails if they spin or all wait forever.
     pub fn run_until(&self, is_finished: impl Fn() -> bool) -> Result<(), &'static str> {
-        let mut poll_count = 0;
+        let (mut poll_count, mut total_poll_count) = (0, 0);
         while !is_finished() {
             if let Some(task) = self.take_runnable_task() {
                 poll_count += 1;
                 if poll_count > MAX_POLLS_PER_INSTANT {
                     return Err("tasks keep running while no time passes");
+                }
+                total_poll_count += 1;
+                if total_poll_count > MAX_POLLS_PER_RUN {
+                    return Err("the run exceeds its limit of task polls");
                 }
                 self.poll_task(task);
             } else {

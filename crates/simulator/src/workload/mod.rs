@@ -6,7 +6,7 @@ mod mount;
 pub(crate) mod namespace;
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -58,10 +58,18 @@ const MUTATION_WEIGHTS: [(CallKind, u32); 5] = [
     (CallKind::Extend, 1),
 ];
 
+/// The copy counts that a file may have been given.
+pub(crate) struct CopyCounts {
+    /// At its creation, or by the last change of the count alone.
+    pub requested: u8,
+    /// By conversions, each of which may abort.
+    pub converted: Vec<u8>,
+}
+
 pub(crate) struct TestFile {
     pub id: FileId,
     pub name: String,
-    pub copy_count: AtomicU8,
+    pub copy_counts: Mutex<CopyCounts>,
     pub events: Mutex<Vec<Event>>,
     /// What the kernels of mounts had cached.
     pub cache_observations: Mutex<Vec<Event>>,
@@ -154,22 +162,13 @@ impl Workload {
                 ComponentStriping { end, stripe_size: STRIPE_SIZE, stripe_count: draw_stripe_count() },
             );
         }
-        let copy_count = if self.cluster.storage_count > 4 && random.draw_bool(0.2) { 3 } else { 2 };
-        striping.copy_count = copy_count;
         let name = format!("file-{}", self.files.lock().len());
-        let creation = client.create_file(
-            &ROOT_USER,
-            FileId::ROOT,
-            name.as_bytes(),
-            0o666,
-            Some(striping),
-            AccessMode::Read,
-        );
-        let (handle, _) = creation.await?;
+        let (handle, copy_count) =
+            self.cluster.create_protected_file(client, &name, striping, AccessMode::Read).await?;
         let file = TestFile {
             id: handle.get_id(),
             name,
-            copy_count: copy_count.into(),
+            copy_counts: Mutex::new(CopyCounts { requested: copy_count, converted: Vec::new() }),
             events: Mutex::default(),
             cache_observations: Mutex::default(),
             is_unlinked: false.into(),
