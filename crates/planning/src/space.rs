@@ -3,9 +3,9 @@
 //! Heartbeats report what targets store. Reservations add what running copies are about to store and to release. The
 //! account counts bytes on targets, so it is independent of how an object's redundancy is formed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use stripefs_layout::{GIB, MIB, TargetId};
+use stripefs_layout::{DEFAULT_COPY_COUNT, GIB, MIB, TargetId};
 use stripefs_protocol::metadata::TargetUsage;
 
 /// A target with less space gets no new replicas.
@@ -132,6 +132,8 @@ pub struct PoolSpace {
     pub unreserved_bytes: u64,
     pub releasable_bytes: u64,
     limit_bytes: u64,
+    /// Too few failure domains have a target that takes a new replica.
+    lacks_room: bool,
     target_count: u64,
 }
 
@@ -139,8 +141,10 @@ impl PoolSpace {
     pub fn new<'a>(members: impl IntoIterator<Item = PoolMember<'a>>) -> Self {
         let add_bytes = |sum: &mut u64, bytes: u64| *sum = sum.saturating_add(bytes);
         let (mut pool, mut domains, mut demand_bytes) = (Self::default(), BTreeMap::<_, u64>::new(), 0);
+        let mut domains_with_room = BTreeSet::new();
         for PoolMember { domain, space, takes_data, needed_bytes } in members {
             let TargetSpace { usage, reservation } = space;
+            domains_with_room.extend(space.has_room(0).then_some(domain));
             // Unlike the capacity, this excludes the engine's reserve and other users of the file system.
             let usable_bytes = usage.stored_bytes.saturating_add(usage.available_bytes);
             add_bytes(domains.entry(domain).or_default(), usable_bytes);
@@ -157,6 +161,7 @@ impl PoolSpace {
                 pool.target_count += 1;
             }
         }
+        pool.lacks_room = domains_with_room.len() < domains.len().min(DEFAULT_COPY_COUNT.into());
         let mut sizes: Vec<_> = domains.into_values().collect();
         sizes.sort_by(|first, second| second.cmp(first));
         if sizes.len() >= MIN_HEADROOM_DOMAIN_COUNT {
@@ -180,7 +185,7 @@ impl PoolSpace {
 
     /// Returns what new files can use now.
     pub fn get_available_bytes(&self) -> u64 {
-        self.spare_bytes.min(self.unreserved_bytes)
+        if self.lacks_room { 0 } else { self.spare_bytes.min(self.unreserved_bytes) }
     }
 
     /// Returns what the primaries of one target may add until its next heartbeat, with every copy counted.
@@ -239,6 +244,19 @@ mod tests {
         let mut members = create_members(&[[100, 60], [100, 80], [100, 80], [100, 80]]);
         (members[0].takes_data, members[0].needed_bytes) = (false, 0);
         assert_eq!(get_headroom_and_spare(members), expected, "all replicas are rebuilt");
+    }
+
+    #[test]
+    fn nothing_is_offered_unless_two_domains_take_a_new_replica() {
+        let get_offered_bytes = |available_sizes: [u64; 4]| {
+            let mut members = create_members(&[[0, 0]; 4]);
+            for (member, available_bytes) in members.iter_mut().zip(available_sizes) {
+                member.space.usage.available_bytes = available_bytes;
+            }
+            PoolSpace::new(members).get_available_bytes()
+        };
+        assert_eq!(get_offered_bytes([MIB, MIB / 2, MIB / 2, MIB / 2]), 0);
+        assert_eq!(get_offered_bytes([MIB, MIB, MIB / 2, MIB / 2]), 2 * MIB);
     }
 
     #[test]
