@@ -25,6 +25,7 @@ use stripefs_storage::{PageLeaseDefect, StorageOptions, StorageServer};
 
 use crate::administration::archive::HEALTHY_TIER;
 use crate::coding::draw_coding_policy;
+use crate::history::STRIPE_SIZE;
 use crate::platform::{Disk, DiskObserver, Executor, Host, Network, Process, Random};
 use crate::report::Recorder;
 use crate::space::draw_ample_capacity;
@@ -96,6 +97,8 @@ impl Cluster {
             controller_options: ControllerOptions {
                 coding: draw_coding_policy(random),
                 sweep_interval: random.draw_duration(300.0..20_000.0),
+                repack_age: random.draw_duration(1000.0..600_000.0),
+                min_repack_bytes: random.draw_number(1..=8) * STRIPE_SIZE,
                 repair_grace_period: random.draw_duration(500.0..30_000.0),
                 seal_delay: random.draw_duration(50.0..5000.0),
                 target_slot_count: random.draw_number(1..=4),
@@ -220,6 +223,7 @@ impl Cluster {
                 .filter(|_| self.get_random().draw_bool(0.3)),
             idle_timeout: self.get_random().draw_duration(300.0..20_000.0),
             scrub_interval: self.get_random().draw_duration(3000.0..30_000.0),
+            free_delay: self.get_random().draw_duration(1.0..3000.0),
             defect: match self.defect {
                 Some(Defect::SkipFence) => Some(stripefs_storage::Defect::SkipFence),
                 Some(Defect::SkipReadConfirmation) => Some(stripefs_storage::Defect::SkipReadConfirmation),

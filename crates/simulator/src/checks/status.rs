@@ -28,7 +28,7 @@ struct FileLayout {
     layout: Layout,
     /// Each with its copy count.
     objects: Vec<(ObjectReport, u8)>,
-    /// No restripe runs, so the frozen groups are not read, and are omitted.
+    /// Only those that are read.
     groups: Vec<GroupReport>,
 }
 
@@ -87,7 +87,7 @@ async fn fetch_layouts(workload: &Workload, client: &Client) -> Result<Layouts, 
                 let object = record.find_object(report.object);
                 (report, object.map_or(copy_count, |object| record.get_object_copy_count(object)))
             };
-            groups.retain(|group| !group.is_frozen);
+            groups.retain(|group| !group.is_frozen || record.are_frozen_objects_read());
             layouts.push(FileLayout {
                 file: file.id,
                 layout,
