@@ -224,9 +224,18 @@ impl Cluster {
 
     /// Replaces the server at `index` by a new process on `disk`, as after a reboot.
     pub async fn restart_server(&mut self, index: usize, disk: Arc<MemoryStore>) {
+        self.restart_server_with(index, disk, |_, _| {}).await;
+    }
+
+    pub async fn restart_server_with(
+        &mut self,
+        index: usize,
+        disk: Arc<MemoryStore>,
+        configure: impl Fn(u8, &mut StorageOptions),
+    ) {
         self.server_links[index].set_interceptor(|_| Fault::Refuse);
         (self.disks[index], self.change_durations[index]) = start_disk(disk);
-        self.server_links[index] = self.start_server(index as u8 + 1, |_, _| {}).await;
+        self.server_links[index] = self.start_server(index as u8 + 1, configure).await;
     }
 
     fn create_link(&self, role: Role, host: u8) -> Arc<Link> {

@@ -24,6 +24,7 @@ mod restripe;
 mod scale;
 mod scrub;
 mod sessions;
+mod shard_syncs;
 mod slow_disks;
 mod space;
 mod status;
