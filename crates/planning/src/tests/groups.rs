@@ -15,9 +15,9 @@ use super::fixture::*;
 use crate::allocation::plan_write;
 use crate::groups::choose_geometry;
 
-const LARGE_WRITE: Range<u64> = 4 * MIB..5 * MIB;
+pub const LARGE_WRITE: Range<u64> = 4 * MIB..5 * MIB;
 
-fn create_fixture(server_count: u32, striping: Striping) -> Fixture {
+pub fn create_fixture(server_count: u32, striping: Striping) -> Fixture {
     let mut fixture = Fixture::new(server_count);
     fixture.cluster.coding.codes_by_default = true;
     fixture.create_file(striping);
@@ -30,7 +30,7 @@ fn build_write_command(fixture: &Fixture, range: Range<u64>, seed: u64) -> Comma
     Command::UpdateFile(UpdateFile { file: FILE, revision: record.revision, now: NOW, changes })
 }
 
-fn prepare_write(fixture: &mut Fixture, range: Range<u64>) {
+pub fn prepare_write(fixture: &mut Fixture, range: Range<u64>) {
     fixture.apply_command(&build_write_command(fixture, range, 1)).unwrap();
 }
 
@@ -42,8 +42,8 @@ fn list_sync_reasons(fixture: &Fixture) -> BTreeSet<Option<SyncReason>> {
     fixture.get_record().list_shards().map(|(_, shard)| shard.sync).collect()
 }
 
-fn finish_syncs(fixture: &mut Fixture) {
-    for (_, shard) in fixture.get_record().list_shards() {
+pub fn finish_syncs(fixture: &mut Fixture) {
+    for (_, shard) in fixture.get_record().list_shards().filter(|(_, shard)| shard.sync.is_some()) {
         let sync = FinishedSync { shard: shard.id, fence: shard.fence, stored_bytes: 0, durable_counter: 0 };
         fixture.update_file(FileChange::Shards(ShardChange::Finish(sync))).unwrap();
     }

@@ -8,4 +8,5 @@ mod groups;
 mod membership;
 mod migration;
 mod placement;
+mod shard_moves;
 mod slow_disks;

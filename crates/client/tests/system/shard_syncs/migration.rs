@@ -21,15 +21,12 @@ async fn a_migration_moves_every_shard_while_the_file_is_written() {
     let file = setup.create_file(0..6).await;
     assert_eq!(setup.count_shard_bytes(0..6), CODED_BYTES);
     let id = setup.start_migration(&file, create_placement(6..12), Some(BANDWIDTH_LIMIT)).await;
-    let phase = file.write_during(async {
-        sleep_seconds(5).await;
-        let report = setup.get_report(id).await;
-        assert_eq!(report.phase, MigrationPhase::Copying);
-        assert!((CODED_BYTES / 4..CODED_BYTES / 2).contains(&report.copied_bytes), "{report:?}");
-        assert!((CODED_BYTES / 2..CODED_BYTES * 5 / 4).contains(&report.total_bytes), "{report:?}");
-        setup.wait_for_migration(id).await
-    });
-    assert_eq!(phase.await, MigrationPhase::Finished);
+    sleep_seconds(5).await;
+    let report = setup.get_report(id).await;
+    assert_eq!(report.phase, MigrationPhase::Copying);
+    assert!((CODED_BYTES / 4..CODED_BYTES / 2).contains(&report.copied_bytes), "{report:?}");
+    assert!((CODED_BYTES / 2..CODED_BYTES * 5 / 4).contains(&report.total_bytes), "{report:?}");
+    assert_eq!(file.write_during(setup.wait_for_migration(id)).await, MigrationPhase::Finished);
     setup.wait_until_empty(&[0, 1, 2, 3, 4, 5]).await;
     let file = setup.seal_file(file).await;
     assert_eq!(setup.count_shard_bytes(6..12), CODED_BYTES);
@@ -126,22 +123,27 @@ async fn a_drain_is_blocked_until_the_only_free_domain_has_space() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_drain_below_the_domains_of_a_fixed_code_says_so_and_moves_no_shard() {
+async fn a_drain_whose_repack_does_not_fit_says_so_and_moves_no_shard() {
     let setup = Setup::start(6).await;
     let file = setup.create_file([]).await;
+    setup.cluster.disks.iter().for_each(|disk| disk.set_capacity(CODED_BYTES / 3));
+    sleep_seconds(1).await;
     setup.set_state([4, 5], ServerState::Draining).await;
     sleep_seconds(5).await;
     let blocker = setup.get_status().await.servers.remove(5).drain_blocker;
-    assert!(blocker.as_ref().is_some_and(|blocker| blocker.contains("4+1")), "{blocker:?}");
+    assert!(blocker.as_ref().is_some_and(|blocker| blocker.contains("fewer failure domains")), "{blocker:?}");
     assert_eq!(setup.count_shard_bytes(0..6), CODED_BYTES);
     file.assert_content().await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_drain_to_fewer_domains_than_shards_repacks_the_file() {
-    for (coding, remaining_count) in
-        [(Coding::Fixed(GEOMETRY), 5), (Coding::Automatic, 5), (Coding::Automatic, 3)]
-    {
+    for (coding, remaining_count) in [
+        (Coding::Fixed(GEOMETRY), 5),
+        (Coding::Fixed(GEOMETRY), 4),
+        (Coding::Automatic, 5),
+        (Coding::Automatic, 3),
+    ] {
         let setup = Setup::start(6).await;
         let file = setup.create_named_file("/file", coding, Placement::default()).await;
         setup.set_state(remaining_count..6, ServerState::Draining).await;
