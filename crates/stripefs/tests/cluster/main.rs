@@ -4,6 +4,7 @@ mod archive;
 mod archive_verification;
 mod bench;
 mod cli;
+mod coded;
 mod disk_faults;
 mod fixture;
 mod fsck;
