@@ -8,6 +8,7 @@
 //! | `system.stripefs.identity.N` | page `N` of a [`FileIdentity`] | |
 //! | `system.stripefs.striping.N` | page `N` of a [`StripingReport`] | an `Option<Striping>`, with `N` = 0 |
 //! | `system.stripefs.archive.N` | page `N` of an `Option<ArchiveState>` | starts a restore, with an `Option<u64>` as its bandwidth limit |
+//! | `system.stripefs.refusal.N` | page `N` of an `Option<String>`: why the user's last striping was refused | |
 //!
 //! Each value is a format version byte and then postcard data. A report can exceed the kernel's limit of
 //! 64 KiB, so it is read in pages that each carry the length and the checksum of the whole.
@@ -29,6 +30,7 @@ const FORMAT_VERSION: u8 = 2;
 const IDENTITY_PREFIX: &str = "system.stripefs.identity.";
 const STRIPING_PREFIX: &str = "system.stripefs.striping.";
 const ARCHIVE_PREFIX: &str = "system.stripefs.archive.";
+const REFUSAL_PREFIX: &str = "system.stripefs.refusal.";
 /// The kernel's `XATTR_SIZE_MAX`.
 const MAX_VALUE_SIZE: usize = 65_536;
 const PAGE_DATA_SIZE: usize = MAX_VALUE_SIZE - 64;
@@ -54,6 +56,8 @@ pub enum ControlError {
     Unstable(PathBuf),
     #[error(transparent)]
     Striping(#[from] StripingError),
+    #[error("the cluster refuses the striping: {0}")]
+    Refused(String),
     #[error("{path:?}: {error}")]
     Io { path: PathBuf, error: io::Error },
 }
@@ -72,7 +76,14 @@ pub fn get_striping(path: &Path) -> Result<StripingReport, ControlError> {
 /// restores the cluster's default.
 pub fn set_striping(path: &Path, striping: Option<&Striping>) -> Result<(), ControlError> {
     striping.map(Striping::validate).transpose()?;
-    write_value(path, STRIPING_PREFIX, &striping)
+    let result = write_value(path, STRIPING_PREFIX, &striping);
+    if matches!(&result, Err(ControlError::Io { error, .. }) if error.kind() == io::ErrorKind::InvalidInput)
+        && let Ok(Some(reason)) =
+            read_value(path, |page_index| read_attribute(path, &format!("{REFUSAL_PREFIX}{page_index}")))
+    {
+        return Err(ControlError::Refused(reason));
+    }
+    result
 }
 
 /// Returns `None` for a directory.
@@ -146,6 +157,7 @@ pub(crate) enum VirtualAttribute {
     Identity { page_index: usize },
     Striping { page_index: usize },
     Archive { page_index: usize },
+    Refusal { page_index: usize },
 }
 
 impl VirtualAttribute {
@@ -156,6 +168,7 @@ impl VirtualAttribute {
             .map(|page_index| Self::Identity { page_index })
             .or_else(|| parse_index(STRIPING_PREFIX).map(|page_index| Self::Striping { page_index }))
             .or_else(|| parse_index(ARCHIVE_PREFIX).map(|page_index| Self::Archive { page_index }))
+            .or_else(|| parse_index(REFUSAL_PREFIX).map(|page_index| Self::Refusal { page_index }))
     }
 }
 

@@ -1,6 +1,9 @@
 //! Stored extended attributes, and the virtual ones of [`crate::control`].
 
+use std::collections::VecDeque;
+
 use fuser::Errno;
+use parking_lot::Mutex;
 use stripefs_client::{AttributeChanges, Bytes, Error, ExtendedAttributeChange, FileError, FileId, User};
 
 use super::privileges::CAPABILITIES_ATTRIBUTE;
@@ -12,6 +15,23 @@ use crate::convert::to_errno;
 const SYSTEM_PREFIX: &[u8] = b"system.";
 /// SELinux labels a FUSE mount as a whole. After one refusal `ls -l` stops asking for each entry's label.
 const LABEL_ATTRIBUTE: &[u8] = b"security.selinux";
+const MAX_REFUSAL_COUNT: usize = 1024;
+
+/// Why the latest stripings were refused, by user ID and file. The reply to `setxattr` has only an errno.
+#[derive(Default)]
+pub(super) struct StripingRefusals(Mutex<VecDeque<((u32, FileId), String)>>);
+
+impl StripingRefusals {
+    fn record_reason(&self, user: &User, file: FileId, error: &Error) {
+        let mut refusals = self.0.lock();
+        refusals.push_front(((user.uid, file), error.to_string()));
+        refusals.truncate(MAX_REFUSAL_COUNT);
+    }
+
+    fn find_reason(&self, user: &User, file: FileId) -> Option<String> {
+        self.0.lock().iter().find(|(key, _)| *key == (user.uid, file)).map(|(_, reason)| reason.clone())
+    }
+}
 
 fn is_unsupported(name: &[u8]) -> bool {
     name.starts_with(SYSTEM_PREFIX) || name == LABEL_ATTRIBUTE
@@ -38,6 +58,9 @@ impl FileSystem {
                 Err(Error::File(FileError::IsDirectory)) => control::encode_page(&None::<()>, page_index),
                 result => control::encode_page(&Some(result.map_err(to_errno)?), page_index),
             },
+            Some(VirtualAttribute::Refusal { page_index }) => {
+                control::encode_page(&self.striping_refusals.find_reason(user, file), page_index)
+            }
             None if is_unsupported(name) => Err(Errno::EOPNOTSUPP),
             None => self.client.get_extended_attribute(user, file, name).await.map_err(to_errno),
         }
@@ -58,7 +81,8 @@ impl FileSystem {
     ) -> Result<()> {
         let result = match (VirtualAttribute::parse(name), change) {
             (Some(VirtualAttribute::Striping { page_index: 0 }), ExtendedAttributeChange::Set(value)) => {
-                self.client.set_striping(user, file, control::decode_striping(&value)?).await
+                let result = self.client.set_striping(user, file, control::decode_striping(&value)?).await;
+                result.inspect_err(|error| self.striping_refusals.record_reason(user, file, error))
             }
             // The kernel sends this for a user without `CAP_SETFCAP` only as part of a permitted change.
             (_, ExtendedAttributeChange::Remove) if name == CAPABILITIES_ATTRIBUTE && user.uid != 0 => {

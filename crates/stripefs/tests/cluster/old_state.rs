@@ -285,7 +285,10 @@ fn copy_count_above_the_failure_domain_count_is_refused() {
         let error = cluster.run_failing_command(&format!("setstripe -N 4 stripefs:/{name}"));
         assert_contains(&error, "4 copies need as many failure domains, and the file may use 3");
     }
-    assert_contains(&cluster.run_failing_command("setstripe -N 4 mnt/0/new"), "copy count");
+    assert_contains(
+        &cluster.run_failing_command("setstripe -N 4 mnt/0/new"),
+        "4 copies need as many failure domains",
+    );
     assert!(!cluster.get_path(0, "new").exists());
     cluster.run_command("setstripe -N 3 mnt/0/new");
 }

@@ -106,16 +106,6 @@ fn convert_control_error(error: ControlError) -> anyhow::Error {
     }
 }
 
-/// A mount reports only an errno, and the striping itself is validated before it gets there.
-fn set_mounted_striping(path: &Path, striping: Option<&Striping>) -> Result<()> {
-    control::set_striping(path, striping).map_err(|error| match error {
-        ControlError::Io { error, .. } if error.kind() == io::ErrorKind::InvalidInput => {
-            anyhow!(error).context("the cluster refuses the striping; check its pool, servers and copy count")
-        }
-        error => convert_control_error(error),
-    })
-}
-
 fn create_mounted_file(path: &Path, striping: &Striping) -> Result<bool> {
     if fs::exists(path)? {
         return Ok(false);
@@ -126,7 +116,9 @@ fn create_mounted_file(path: &Path, striping: &Striping) -> Result<bool> {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => return Ok(false),
         result => result?,
     };
-    set_mounted_striping(path, Some(striping)).inspect_err(|_| drop(fs::remove_file(path)))?;
+    control::set_striping(path, Some(striping))
+        .map_err(convert_control_error)
+        .inspect_err(|_| drop(fs::remove_file(path)))?;
     Ok(true)
 }
 
@@ -196,7 +188,7 @@ impl FileAccess {
         match location {
             Location::Mounted(path) => {
                 let striping = striping.cloned();
-                run_on_path(path, move |path| set_mounted_striping(path, striping.as_ref())).await?;
+                run_on_path(path, move |path| control::set_striping(path, striping.as_ref())).await?;
             }
             Location::InCluster(path) => {
                 let file = self.resolve_path(path).await?;
