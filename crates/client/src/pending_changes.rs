@@ -68,11 +68,6 @@ impl<'a> Attempts<'a> {
         retry.get_attempt_lifetime() + self.lifetime_extension
     }
 
-    /// Returns whether an earlier attempt has queued past its deadline.
-    pub(crate) fn is_overdue(&self) -> bool {
-        !self.lifetime_extension.is_zero()
-    }
-
     /// Must precede the sending of an attempt that is refused after the local time `expiry`.
     pub(crate) fn begin_attempt(&mut self, expiry: BootTime) -> Result<()> {
         // In this order, a concurrent close either refuses the attempt or waits for it.

@@ -226,8 +226,6 @@ pub struct Mutate {
     pub id: WriteId,
     /// This attempt gets no version after the deadline.
     pub deadline: ServerClock,
-    /// An earlier attempt has waited past its deadline, so this one passes the others in the primary's queue.
-    pub is_overdue: bool,
     /// An earlier attempt was refused with `WritablePagesHeld`, so this one is not.
     pub has_recalled_pages: bool,
     pub modification_time: Timestamp,

@@ -56,7 +56,6 @@ pub struct Conditions {
 pub struct MutationRequest {
     pub id: WriteId,
     pub deadline: ServerClock,
-    pub is_overdue: bool,
     /// The operation adds data beyond the target's growth budget, so it is refused unless it is a duplicate.
     pub exceeds_budget: bool,
     pub modification_time: Timestamp,

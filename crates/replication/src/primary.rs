@@ -146,13 +146,13 @@ impl Primary {
                 {
                     requests.defer_request(request, Blocker::NoSpace, tick_count);
                 } else {
-                    requests.queue_mutation(request);
+                    requests.unassigned.push_back(request);
                 }
             }
             RequestKind::Fill(Mutation::Fill { .. }) if self.find_space_problem(local).is_some() => {
                 requests.defer_request(request, Blocker::NoSpace, tick_count);
             }
-            RequestKind::Fill(_) => requests.queue_mutation(request),
+            RequestKind::Fill(_) => requests.unassigned.push_back(request),
             RequestKind::ReadData | RequestKind::ReadReferences
                 if local.durable.get_complete_epoch() != Some(self.epoch)
                     || self.is_backing_uncommitted(local) =>

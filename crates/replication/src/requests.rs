@@ -57,7 +57,7 @@ pub(crate) struct Requests<T> {
     pub refused_attempts: BTreeSet<AttemptId>,
     /// Waiting for the controller.
     pub deferred: Vec<Deferred<T>>,
-    /// Mutations waiting for capacity in the tail: the overdue ones and then the others, each in order of arrival.
+    /// Mutations waiting for capacity in the tail, in order of arrival.
     pub unassigned: VecDeque<Request<T>>,
     /// In order of sequence.
     pub uncommitted: VecDeque<Uncommitted<T>>,
@@ -91,16 +91,6 @@ impl<T> Requests<T> {
             && self.uncommitted.is_empty()
             && self.reads.is_empty()
             && self.configure_calls.is_empty()
-    }
-
-    pub fn queue_mutation(&mut self, request: Request<T>) {
-        let is_overdue = |request: &Request<T>| matches!(&request.kind, RequestKind::Mutate(mutation) if mutation.is_overdue);
-        let index = if is_overdue(&request) {
-            self.unassigned.partition_point(is_overdue)
-        } else {
-            self.unassigned.len()
-        };
-        self.unassigned.insert(index, request);
     }
 
     pub fn defer_request(&mut self, request: Request<T>, blocker: Blocker, tick_count: u32) {

@@ -254,7 +254,6 @@ impl Service for StorageServer {
                 access,
                 id,
                 deadline,
-                is_overdue,
                 has_recalled_pages,
                 modification_time,
                 operation,
@@ -268,7 +267,6 @@ impl Service for StorageServer {
                     RequestKind::Mutate(MutationRequest {
                         id,
                         deadline,
-                        is_overdue,
                         exceeds_budget: false,
                         modification_time,
                         operation,

@@ -196,7 +196,6 @@ impl OpenFile {
                 access: target.create_access(capability),
                 id,
                 deadline: sample.get_deadline(expiry),
-                is_overdue: attempts.is_overdue(),
                 has_recalled_pages,
                 modification_time: context.runtime.get_wall_time(),
                 operation,

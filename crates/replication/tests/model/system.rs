@@ -138,7 +138,6 @@ impl System {
                 registration: self.nodes[index].options.registration,
                 time: BootTime(u64::MAX),
             },
-            is_overdue: false,
             exceeds_budget: false,
             modification_time: Timestamp::default(),
             operation: Operation::Write { offset: 0, data: create_payload(value) },

@@ -167,7 +167,6 @@ impl DirectWriter {
             },
             id: WriteId { client: ClientId(1), number: self.write_count, watermark: self.write_count },
             deadline,
-            is_overdue: false,
             has_recalled_pages: false,
             modification_time: Timestamp::default(),
             operation: Operation::Write { offset, data: Payload::new(vec![0xee].into()) },
