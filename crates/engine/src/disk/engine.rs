@@ -22,6 +22,7 @@ use super::log::segment_file::FreePages;
 use super::log::segments::SegmentPool;
 use super::log::writer::LogWriter;
 use super::maintenance::Signal;
+use super::read_ahead::ReadAhead;
 use super::space::account::SpaceAccount;
 use super::space::reclamation::{ReadEpoch, Reclamation};
 use super::superblock::load_disk_id;
@@ -88,6 +89,7 @@ pub(super) struct Engine {
     pub space: Mutex<SpaceAccount>,
     pub reclamation: Mutex<Reclamation>,
     pub read_epoch: ReadEpoch,
+    pub read_ahead: Mutex<ReadAhead>,
     pub damage: DamageLog,
     pub overwrites: Mutex<OverwriteLog>,
     /// An application has read since the reclamation thread last cleared this.
@@ -146,6 +148,7 @@ impl Engine {
             read_epoch: ReadEpoch::default(),
             damage: DamageLog::default(),
             overwrites: Mutex::default(),
+            read_ahead: Mutex::default(),
             has_read: AtomicBool::new(false),
             checkpoint_signal: Signal::default(),
             reclamation_signal: Signal::default(),

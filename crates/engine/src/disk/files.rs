@@ -14,6 +14,9 @@ use super::OpenError;
 use super::direct_reader::DirectReader;
 use super::log::batch::BATCH_ALIGNMENT;
 
+/// The kernel cuts a longer prefetch at the size of the device's largest request.
+const MAX_ADVICE_BYTES: u64 = 256 << 10;
+
 pub(super) trait File: Send + Sync {
     /// Appends the `length` bytes at `offset` to `buffer`. A short file gives `UnexpectedEof`.
     fn read_into(&self, offset: u64, length: usize, buffer: &mut Vec<u8>) -> io::Result<()>;
@@ -210,8 +213,9 @@ impl File for fs::File {
 
     fn prefetch_range(&self, offset: u64, length: u64) {
         // The read that follows reports any error.
-        if let Some(length) = NonZeroU64::new(length) {
-            _ = rustix::fs::fadvise(self, offset, Some(length), Advice::WillNeed);
+        for start in (0..length).step_by(MAX_ADVICE_BYTES as usize) {
+            let size = NonZeroU64::new(MAX_ADVICE_BYTES.min(length - start));
+            _ = rustix::fs::fadvise(self, offset + start, size, Advice::WillNeed);
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use stripefs_layout::{ObjectId, ReplicaId};
 use stripefs_protocol::Payload;
@@ -10,7 +11,8 @@ use stripefs_protocol::coding::FragmentKey;
 use super::Engine;
 use super::index::replica::Replica;
 use super::index::shard::Shard;
-use super::log::blob::BlobReader;
+use super::log::blob::{Blob, BlobReader};
+use super::read_ahead::ReadPlan;
 use crate::assembly::assemble_payload;
 use crate::extent_map::Run;
 use crate::shard::{get_key_range, locate_fragment_range};
@@ -57,11 +59,7 @@ impl Engine {
             let runs: Vec<Run<_>> = self.run_critical_io(|| snapshot.iterate_runs()?.collect())?;
             let found_bytes: u64 = runs.iter().map(Run::get_data_length).sum();
             if map_id == location.0 && found_bytes == offsets.end - offsets.start {
-                let mut reader = BlobReader(self.create_segment_reader());
-                reader.prefetch_parts(runs.iter().filter_map(Run::get_data_part));
-                return assemble_payload(offsets, &runs, |run, blob, buffer| {
-                    reader.append_run(run, blob, buffer)
-                });
+                return self.read_runs(id, &location, offsets, &runs);
             }
             // The fragment was replaced or deleted between the two lookups.
             let previous = std::mem::replace(&mut location, self.find_fragment(id, key)?);
@@ -69,6 +67,46 @@ impl Engine {
                 return Err(StoreError::MissingFragment);
             }
         }
+    }
+
+    /// Reads `runs`, which are the part `offsets` of a fragment that [`Self::find_fragment`] has returned.
+    fn read_runs(
+        &self,
+        id: ReplicaId,
+        (map_id, fragment): &(u64, Range<u64>),
+        offsets: Range<u64>,
+        runs: &[Run<Blob>],
+    ) -> Result<Payload, StoreError> {
+        let (mut reader, blob) =
+            (BlobReader(self.create_segment_reader()), runs.first().and_then(Run::get_bytes));
+        let is_uncached = || {
+            blob.is_some_and(|blob| reader.0.probe_cache_miss(blob.position.segment, blob.position.offset))
+        };
+        // Held until the window is requested, so that no other read splits it.
+        let mut read_ahead = self.read_ahead.lock();
+        let plan = read_ahead.plan_read(
+            *map_id,
+            fragment.start,
+            offsets.end - offsets.start,
+            Instant::now(),
+            is_uncached,
+        );
+        if let (ReadPlan::Prefetch(window), Some(blob)) = (&plan, blob) {
+            let neighbours = self
+                .scan_runs(id, window.clone())
+                .map_while(Result::ok)
+                .filter(|run| window.contains(&run.origin));
+            reader.prefetch_neighbours(blob, neighbours.filter_map(|run| run.get_bytes().copied()).collect());
+        }
+        drop(read_ahead);
+        reader.0.is_buffered = matches!(plan, ReadPlan::Prefetch(_) | ReadPlan::Buffered);
+        reader.prefetch_parts(runs.iter().filter_map(Run::get_data_part));
+        let result =
+            assemble_payload(offsets, runs, |run, blob, buffer| reader.append_run(run, blob, buffer));
+        if plan == ReadPlan::Measured {
+            self.read_ahead.lock().finish_measured_read(Instant::now());
+        }
+        result
     }
 
     /// See [`crate::Store::list_fragments`].

@@ -10,6 +10,7 @@ mod index;
 mod label;
 mod log;
 mod maintenance;
+mod read_ahead;
 mod reads;
 mod space;
 mod superblock;

@@ -21,6 +21,8 @@ pub const BLOCK_BYTES: u64 = 4096;
 const CHECKSUM_BYTES: u64 = 4;
 /// Reading a gap of this size costs less than another request to the disk.
 const MAX_PREFETCH_GAP_BYTES: u64 = 16 << 10;
+/// A hard disk passes a gap of this size in less time than a seek takes.
+const MAX_NEIGHBOUR_GAP_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Blob {
@@ -139,6 +141,21 @@ impl BlobReader<'_> {
             let (segment, start) = (group[0].0, group[0].1.start);
             let end = group.iter().map(|(_, range)| range.end).fold(start, u64::max);
             self.0.prefetch_range(segment, start..end);
+        }
+    }
+
+    /// Starts to read, as one range, those of `blobs` that no seek separates from `blob`.
+    pub fn prefetch_neighbours(&mut self, blob: &Blob, mut blobs: Vec<Blob>) {
+        let get_end = |blob: &Blob| blob.position.offset + compute_blob_size(blob.length);
+        blobs.retain(|other| other.position.segment == blob.position.segment);
+        blobs.sort_unstable_by_key(|other| other.position.offset);
+        let mut groups =
+            blobs.chunk_by(|left, right| right.position.offset <= get_end(left) + MAX_NEIGHBOUR_GAP_BYTES);
+        if let Some(group) = groups.find(|group| group.contains(blob)) {
+            self.0.prefetch_range(
+                blob.position.segment,
+                group[0].position.offset..get_end(&group[group.len() - 1]),
+            );
         }
     }
 

@@ -20,6 +20,8 @@ pub struct SegmentReader<'a> {
     directory: &'a dyn Directory,
     damage: &'a DamageLog,
     segment: Option<(u64, Arc<dyn File>)>,
+    /// Large reads use the page cache too.
+    pub is_buffered: bool,
 }
 
 /// Returns whether `read` has appended to `buffer`. If it finds damage instead, `buffer` is unchanged.
@@ -40,7 +42,7 @@ fn try_read(
 
 impl<'a> SegmentReader<'a> {
     pub(in crate::disk) fn new(directory: &'a dyn Directory, damage: &'a DamageLog) -> Self {
-        Self { directory, damage, segment: None }
+        Self { directory, damage, segment: None, is_buffered: false }
     }
 
     /// Returns `None`, and records the damage, if the file does not open.
@@ -64,6 +66,12 @@ impl<'a> SegmentReader<'a> {
 
     pub fn can_open_segment(&mut self, segment: u64) -> bool {
         matches!(self.open_segment(segment), Ok(Some(_)))
+    }
+
+    /// See [`File::probe_cache_miss`].
+    pub fn probe_cache_miss(&mut self, segment: u64, offset: u64) -> bool {
+        !self.damage.has_unreadable_page(segment)
+            && matches!(self.open_segment(segment), Ok(Some(file)) if file.probe_cache_miss(offset))
     }
 
     /// Starts to read `offsets` into the page cache.
@@ -102,7 +110,9 @@ impl<'a> SegmentReader<'a> {
         let read_range = |offset, length, buffer: &mut Vec<u8>| {
             let is_large = length as u64 >= MIN_DIRECT_READ_BYTES;
             // Read-ahead and large folios would reach a bad sector from intact pages.
-            if self.damage.has_unreadable_page(segment) || (is_large && file.probe_cache_miss(probe_offset)) {
+            if self.damage.has_unreadable_page(segment)
+                || (is_large && !self.is_buffered && file.probe_cache_miss(probe_offset))
+            {
                 return read_uncached(offset, length, buffer);
             }
             if is_large {
