@@ -30,6 +30,10 @@ impl GrowthBudget {
         self.0.store(budget_bytes.unwrap_or(u64::MAX), Relaxed);
     }
 
+    pub fn is_exhausted(&self) -> bool {
+        self.0.load(Relaxed) == 0
+    }
+
     /// Charges the data of `operation`, and returns false if the budget was exhausted before.
     pub fn charge_operation(&self, operation: &Operation) -> bool {
         let length = match operation {

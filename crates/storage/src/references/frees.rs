@@ -19,6 +19,7 @@ use crate::driver::Driver;
 use crate::node::Node;
 use crate::target::Target;
 
+const SPACE_CHECKS_PER_ROUND: u32 = 8;
 const KEYS_PER_CALL: usize = 1024;
 const MAX_CONCURRENT_CALL_COUNT: usize = 64;
 /// A shard on a stalled disk must not delay the frees of the others.
@@ -30,7 +31,7 @@ type KeysByLocation = BTreeMap<ReplicaId, (ReplicaLocation, Vec<FragmentKey>)>;
 pub(crate) async fn run_frees(target: Arc<Target>) {
     let mut due = BTreeMap::new();
     loop {
-        target.node.runtime.sleep(target.node.options.free_delay).await;
+        wait_for_round(&target).await;
         let mut recent = BTreeMap::<ReplicaId, Codewords>::new();
         for (replica, codeword) in target.store.take_overwritten_codewords() {
             recent.entry(replica).or_default().insert(codeword.reference.codeword, codeword);
@@ -52,6 +53,16 @@ pub(crate) async fn run_frees(target: Arc<Target>) {
             }
         }
         send_frees(&target.node, keys).await;
+    }
+}
+
+/// Overwrites in a full pool take their space from the frees, so those do not wait for readers.
+async fn wait_for_round(target: &Target) {
+    for _ in 0..SPACE_CHECKS_PER_ROUND {
+        target.node.runtime.sleep(target.node.options.free_delay / SPACE_CHECKS_PER_ROUND).await;
+        if target.growth_budget.is_exhausted() || target.is_full() {
+            return;
+        }
     }
 }
 
