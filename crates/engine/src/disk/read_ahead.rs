@@ -20,7 +20,7 @@ const PREFETCH_DURATION: Duration = Duration::from_secs(1);
 const MAX_WINDOW_COUNT: usize = 512;
 /// A window takes about as long as this many further reads, which it must spare.
 const WINDOW_COST: f64 = 3.0;
-const MAX_DEBT: f64 = 128.0 * WINDOW_COST;
+const MAX_DEBT: f64 = 12.0 * WINDOW_COST;
 /// Permits an occasional window while they spare nothing, which then costs 10%.
 const DEBT_RELIEF_PER_READ: f64 = 0.1;
 
@@ -143,6 +143,6 @@ mod tests {
     #[test]
     fn windows_that_spare_no_read_become_rare() {
         let window_count = count_windows(30_000, WINDOW_BYTES, FRAGMENT_BYTES, Duration::from_millis(7));
-        assert!((1000..1200).contains(&window_count), "{window_count}");
+        assert!((950..1050).contains(&window_count), "{window_count}");
     }
 }
