@@ -47,6 +47,7 @@ pub enum FaultKind {
     PauseStorage,
     RollBackStorage,
     EmptyStorage,
+    EmptyTwoStorage,
     CorruptStorage,
     LoseStorage,
     KillLeader,
@@ -119,6 +120,7 @@ impl Injector<'_> {
             KillFollower | PauseFollower => followers,
             KillMount | PauseMount | PauseMountRepeatedly | ExpireMount | EvictMount | KillWorker
             | PauseWorker | ReplaceWorker => mounts,
+            EmptyTwoStorage => return Ok(servers.sample(&mut self.random, 2).copied().collect()),
             PauseAllStorage => return Ok(servers),
             RollingRestart | KillAllServers | CutAllPower => return Ok([replicas, servers].concat()),
             KillEverything => return Ok([replicas, servers, mounts].concat()),
@@ -187,7 +189,9 @@ impl Injector<'_> {
                 })?;
                 fs::remove_dir_all(copy)?;
             }
-            EmptyStorage => restart_nodes(&|| empty_targets(&directory))?,
+            EmptyStorage | EmptyTwoStorage => restart_nodes(&|| {
+                nodes.iter().try_for_each(|&node| empty_targets(&cluster.get_data_directory(node)))
+            })?,
             EmptyLeader => restart_nodes(&|| empty_directory(&directory))?,
             CorruptStorage => {
                 // A drained server has nothing to corrupt.
@@ -247,7 +251,10 @@ impl Injector<'_> {
             target: if let [node] = nodes { node.to_string() } else { String::new() },
             start,
             end: get_unix_time(),
-            is_outage: matches!(kind, PauseAllStorage | KillAllServers | KillEverything | CutAllPower),
+            is_outage: matches!(
+                kind,
+                EmptyTwoStorage | PauseAllStorage | KillAllServers | KillEverything | CutAllPower
+            ),
             paused_mounts: list_mounts(&[PauseMount, PauseMountRepeatedly, ExpireMount]),
             stopped_mounts: list_mounts(&[PauseMount, ExpireMount]),
             killed_mounts: list_mounts(&[KillMount, KillEverything]),

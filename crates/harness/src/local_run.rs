@@ -72,7 +72,8 @@ fn check_processes(cluster: &LocalCluster) -> Result<()> {
 impl RunArguments {
     /// The workload is another process, so that the nodes that this one forks inherit no file of a mount.
     fn start_workload(&self, cluster: &LocalCluster, history_path: &Path) -> Result<Child> {
-        let LoadOptions { seconds, seed, rate, saturating_threads, soft_mounts, skip } = &self.load;
+        let LoadOptions { seconds, seed, rate, saturating_threads, soft_mounts, parity_count, skip } =
+            &self.load;
         let mut command = Command::new(std::env::current_exe()?);
         command.args([
             "workload".into(),
@@ -81,6 +82,7 @@ impl RunArguments {
             format!("--rate={rate}"),
             format!("--saturating-threads={saturating_threads}"),
             format!("--soft-mounts={soft_mounts}"),
+            format!("--parity-count={parity_count}"),
         ]);
         command.args(skip.iter().map(|name| format!("--skip={name}")));
         command.arg("--cluster").arg(cluster.get_directory()).arg("--history").arg(history_path);
@@ -93,6 +95,7 @@ impl RunArguments {
     fn list_fault_kinds(&self) -> Vec<FaultKind> {
         let is_possible = |kind: &&FaultKind| match kind {
             FaultKind::LoseStorage => self.load.seconds >= 4 * REPAIR_GRACE_PERIOD.as_secs(),
+            FaultKind::EmptyTwoStorage => self.load.parity_count >= 2,
             _ => self.disk_images || !kind.needs_disk_images(),
         };
         let all_kinds = FaultKind::value_variants().iter().filter(is_possible);
@@ -165,6 +168,11 @@ impl RunArguments {
         if let Some(kind) = self.faults.iter().find(|kind| kind.needs_disk_images()) {
             ensure!(self.disk_images, "the fault {} needs --disk-images", kind.get_name());
         }
+        ensure!(
+            self.load.parity_count >= 2 || !self.faults.contains(&FaultKind::EmptyTwoStorage),
+            "the fault {} needs --parity-count 2",
+            FaultKind::EmptyTwoStorage.get_name()
+        );
         fs::create_dir(&self.directory).with_context(|| format!("cannot create {:?}", self.directory))?;
         let options = ClusterOptions {
             metadata_replica_count: self.metadata_replicas,

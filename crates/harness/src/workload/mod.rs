@@ -4,6 +4,7 @@
 
 mod archive;
 mod caller;
+mod coded;
 mod exchange;
 mod interfaces;
 mod kernel_cache;
@@ -24,10 +25,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use stripefs_layout::FileId;
+use stripefs_layout::{FileId, Striping};
 
 use self::caller::Caller;
 pub use self::caller::serve_requests;
+use self::coded::Protection;
 use self::worker::Worker;
 use crate::administrator::Administrator;
 use crate::cell::FileNumber;
@@ -74,6 +76,8 @@ const SCENARIOS: &[Scenario] = &[
     ("pages", kernel_cache::read_changed_pages),
     ("mapped", kernel_cache::store_to_shared_pages),
     ("append-flag", kernel_cache::append_with_flag),
+    ("coded-checkpoint", coded::write_coded_checkpoints),
+    ("convert", movement::convert_file),
 ];
 
 /// The options that `run` passes on to its workload.
@@ -85,7 +89,7 @@ pub struct LoadOptions {
     /// Selects the calls and the faults, but not their timing
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// Limits the bytes read and written, in MB/s; 0 is unlimited
+    /// Limits the bytes read and written to about this many MB/s; 0 is unlimited
     #[arg(long, value_name = "MB/S", default_value_t = 100)]
     pub rate: u32,
     /// Threads without a rate limit, which run for 30 s of every 90 s
@@ -94,6 +98,9 @@ pub struct LoadOptions {
     /// How many mounts have the option `soft`; they are the last ones
     #[arg(long, value_name = "COUNT", default_value_t = 1)]
     pub soft_mounts: usize,
+    /// How many lost disks every file must survive
+    #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=2))]
+    pub parity_count: u8,
     /// Scenarios to leave out
     #[arg(long, value_delimiter = ',', value_parser = Vec::from_iter(SCENARIOS.iter().map(|(name, _)| *name)))]
     pub skip: Vec<String>,
@@ -149,6 +156,7 @@ pub struct Workload {
     live_files: Mutex<BTreeMap<FileNumber, LiveFile>>,
     idle_callers: Mutex<Vec<Caller>>,
     administrator: Option<Administrator>,
+    protection: Protection,
 }
 
 impl Workload {
@@ -181,7 +189,14 @@ impl WorkloadArguments {
         }
         let directory = Path::new(ROOT_DIRECTORY_NAME).join(self.index.to_string());
         let path = self.mount_points[0].join(&directory);
-        fs::create_dir_all(self.mount_points[0].join(ROOT_DIRECTORY_NAME))?;
+        let administrator = self.cluster.as_deref().map(Administrator::connect).transpose()?;
+        let protection = Protection::fetch(administrator.as_ref(), self.load.parity_count)?;
+        let root = self.mount_points[0].join(ROOT_DIRECTORY_NAME);
+        fs::create_dir_all(&root)?;
+        let striping = protection.protect_striping(Striping::default());
+        if striping != Striping::default() {
+            stripefs_fuse::control::set_striping(&root, Some(&striping))?;
+        }
         fs::create_dir(&path)
             .with_context(|| format!("cannot create {path:?}; `settle` removes an earlier run's files"))?;
         let hard_mount_count = self.mount_points.len().saturating_sub(self.load.soft_mounts);
@@ -202,7 +217,8 @@ impl WorkloadArguments {
             last_number: 0.into(),
             live_files: Mutex::default(),
             idle_callers: Mutex::new(callers),
-            administrator: self.cluster.as_deref().map(Administrator::connect).transpose()?,
+            administrator,
+            protection,
         });
         for mount_index in hard_mount_count..workload.mounts.len() {
             workload.recorder.record_event(&Event::SoftMount(mount_index));

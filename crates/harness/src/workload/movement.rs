@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use stripefs_client::{Administration, Error};
-use stripefs_layout::{ComponentChange, FileId, MAX_FILE_SIZE, MIB, MigrationId, Placement, StripeCount};
+use stripefs_layout::{
+    ComponentChange, FileId, MAX_FILE_SIZE, MIB, MigrationId, Placement, StripeCount, StripingChange,
+};
 use stripefs_protocol::metadata::{
     ArchiveAction, CancelMigration, CancelRebalance, Discrepancy, GetMigrations, GetRebalance, GetStriping,
     MigrationPhase, PauseMigrations, PlanRebalance, ServerState, SetCopyCount, SetServerState,
@@ -107,6 +109,15 @@ pub fn restripe_file(worker: &mut Worker) {
     });
 }
 
+/// Gives a file another code, or whole copies.
+pub fn convert_file(worker: &mut Worker) {
+    let (coding, copy_count) = (worker.choose_coding(0.3), worker.workload.protection.get_copy_count());
+    run_migration(worker, "conversions", async |requests, file, bandwidth_limit| {
+        let change = StripingChange { components: None, coding: Some(coding), copy_count: Some(copy_count) };
+        requests.start_conversion(file.id, change, Placement::default(), bandwidth_limit).await
+    });
+}
+
 /// Archives and releases a file, which its next reader restores. Both abort if the file is written meanwhile.
 pub fn release_file(worker: &mut Worker) {
     run_migration(worker, "releases", async |requests, file, bandwidth_limit| {
@@ -172,7 +183,7 @@ pub fn rebalance_targets(worker: &mut Worker) {
     });
 }
 
-/// Gives a random file a third copy, compares its copies, and drops one again.
+/// Gives a random file one more copy, compares its copies, and drops one again.
 pub fn mirror_file(worker: &mut Worker) {
     run_round(worker, "mirrors", |worker, administrator| {
         let file = worker.workload.live_files.lock().values().map(|file| file.id).choose(&mut worker.random);
@@ -181,11 +192,15 @@ pub fn mirror_file(worker: &mut Worker) {
             let request = |id| SetCopyCount { id, file, old_copy_count, copy_count };
             administrator.block_on(administrator.requests.call_with_id(request))
         };
-        // If this fails because an earlier round left the third copy, it is dropped below.
-        let extension = set_copy_count(2, 3);
+        let copy_count = worker.workload.protection.get_copy_count();
+        // If this fails because an earlier round left the extra copy, it is dropped below.
+        let extension = set_copy_count(copy_count, copy_count + 1);
         thread::sleep(Duration::from_millis(worker.random.random_range(1..1000)));
         let comparison = compare_copies(worker, administrator, file);
-        set_copy_count(3, 2).and(extension).and(comparison).map(|()| "added, compared and dropped")
+        set_copy_count(copy_count + 1, copy_count)
+            .and(extension)
+            .and(comparison)
+            .map(|()| "added, compared and dropped")
     });
 }
 

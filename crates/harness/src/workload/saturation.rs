@@ -24,7 +24,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 pub fn saturate_cluster(worker: &mut Worker) {
     let (workload, start) = (worker.workload, Instant::now());
     let thread_count = workload.saturating_thread_count as u64;
-    let file = worker.create_striped_file("saturate", Striping::new(MIB, StripeCount::AtMost(32)));
+    let striping = workload.protection.protect_striping(Striping::new(MIB, StripeCount::AtMost(32)));
+    let file = worker.create_striped_file("saturate", striping);
     workload.saturated_file.store(file.number, Ordering::Relaxed);
     let start_time = workload.recorder.get_time();
     worker.run_threads(thread_count as usize, |worker, thread_index| {

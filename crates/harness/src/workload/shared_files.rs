@@ -52,40 +52,44 @@ pub fn write_checkpoint(worker: &mut Worker) {
     let file = worker.create_file("checkpoint");
     for _ in 0..2 {
         let record_size = [1008, 2880, 47_008, MIB, 3 * MIB + 16][worker.random.random_range(0..5)];
-        let record_count = (MAX_RANK_SIZE / record_size).min(MAX_RECORD_COUNT);
-        let list_offsets = |rank: usize| {
-            (0..record_count).map(move |index| (index * RANK_COUNT as u64 + rank as u64) * record_size)
-        };
-        let writer_count = AtomicUsize::new(RANK_COUNT);
-        worker.run_threads(RANK_COUNT + 1, |worker, rank| {
-            let mut offsets = list_offsets(rank).peekable();
-            worker.retry_task(|worker| {
-                let handle = worker.open_file(&file, rank, (rank < RANK_COUNT).then_some(0))?;
-                if rank == RANK_COUNT {
-                    while writer_count.load(Ordering::Relaxed) > 0 {
-                        read_at_end(worker, &handle)?;
-                    }
-                    return Ok(());
-                }
-                while let Some(&offset) = offsets.peek().filter(|_| worker.workload.is_running()) {
-                    worker.write_cells(&handle, Some(offset), record_size)?;
-                    offsets.next();
-                }
-                worker.call_on_handle(&handle, "fsync", File::sync_all)?;
-                writer_count.fetch_sub(1, Ordering::Relaxed);
-                Ok(())
-            });
-        });
-        worker.run_threads(RANK_COUNT, |worker, rank| {
-            worker.retry_task(|worker| {
-                let handle = worker.open_file(&file, rank + 1, None)?;
-                list_offsets(rank)
-                    .try_for_each(|offset| worker.read_cells(&handle, offset, record_size).map(drop))
-            });
-        });
+        write_checkpoint_pass(worker, &file, record_size);
         worker.report_progress("checkpoints");
     }
     worker.remove_file(&file);
+}
+
+pub fn write_checkpoint_pass(worker: &mut Worker, file: &TestFile, record_size: u64) {
+    let record_count = (MAX_RANK_SIZE / record_size).min(MAX_RECORD_COUNT);
+    let list_offsets = |rank: usize| {
+        (0..record_count).map(move |index| (index * RANK_COUNT as u64 + rank as u64) * record_size)
+    };
+    let writer_count = AtomicUsize::new(RANK_COUNT);
+    worker.run_threads(RANK_COUNT + 1, |worker, rank| {
+        let mut offsets = list_offsets(rank).peekable();
+        worker.retry_task(|worker| {
+            let handle = worker.open_file(file, rank, (rank < RANK_COUNT).then_some(0))?;
+            if rank == RANK_COUNT {
+                while writer_count.load(Ordering::Relaxed) > 0 {
+                    read_at_end(worker, &handle)?;
+                }
+                return Ok(());
+            }
+            while let Some(&offset) = offsets.peek().filter(|_| worker.workload.is_running()) {
+                worker.write_cells(&handle, Some(offset), record_size)?;
+                offsets.next();
+            }
+            worker.call_on_handle(&handle, "fsync", File::sync_all)?;
+            writer_count.fetch_sub(1, Ordering::Relaxed);
+            Ok(())
+        });
+    });
+    worker.run_threads(RANK_COUNT, |worker, rank| {
+        worker.retry_task(|worker| {
+            let handle = worker.open_file(file, rank + 1, None)?;
+            list_offsets(rank)
+                .try_for_each(|offset| worker.read_cells(&handle, offset, record_size).map(drop))
+        });
+    });
 }
 
 /// Three writers and two readers overlap in a small range around the end of a stripe unit.

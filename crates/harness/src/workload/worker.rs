@@ -285,12 +285,13 @@ impl<'a> Worker<'a> {
     }
 
     pub fn choose_striping(&mut self) -> Striping {
-        match self.random.random_range(0..4) {
+        let striping = match self.random.random_range(0..4) {
             3 => Striping::default(),
             index => {
                 Striping::new((64 * KIB) << (2 * index), StripeCount::AtMost(self.random.random_range(1..=4)))
             }
-        }
+        };
+        Striping { coding: self.choose_coding(0.3), ..self.workload.protection.protect_striping(striping) }
     }
 
     /// Creates a file, unless another workload has, and offers it for migration. The checker ignores its content.
