@@ -15,6 +15,7 @@ use stripefs_protocol::coding::{
     CodewordId, CodingGroup, FragmentKey, FragmentPlacement, PutFragment, Reference, ReferenceSlice,
     ShardRoute,
 };
+use stripefs_protocol::defect::CodingDefect;
 use stripefs_protocol::storage::StorageError;
 use stripefs_rpc::CallError;
 
@@ -159,6 +160,7 @@ impl ShardClient {
                     .shards
                     .iter()
                     .any(|route| route.shard == placement.shard && route.fence <= placement.stamp)
+                    && !CodingDefect::KeepFencedFragments.is_injected()
             });
         }
         let mut unused: Vec<_> = self.rank_shards(group).into_iter().rev().map(|(_, route)| route).collect();
@@ -183,6 +185,19 @@ impl ShardClient {
             }
             let stored_count = codeword.placements.iter().flatten().count();
             if stored_count == codeword.placements.len() {
+                return codeword.get_slice();
+            }
+            if CodingDefect::SendReferenceEarly.is_injected()
+                && stored_count >= codeword.geometry.data_count.into()
+            {
+                for (index, route) in running {
+                    let checksum = codeword.fragments[index].checksum;
+                    codeword.placements[index].get_or_insert(FragmentPlacement {
+                        shard: route.shard,
+                        stamp,
+                        checksum,
+                    });
+                }
                 return codeword.get_slice();
             }
             let now = self.runtime.get_boot_time();

@@ -2,6 +2,7 @@
 
 use stripefs_controller_state::record::{GroupRecord, ShardRecord, SyncReason};
 use stripefs_layout::TargetId;
+use stripefs_protocol::defect::CodingDefect;
 
 use crate::cluster::ClusterMap;
 
@@ -15,7 +16,9 @@ pub fn find_restart_reason(
         let target = cluster.get_target(target);
         group.may_have_lost_fragments(shard, &target.record, &target.lineage)
     };
-    if list_needed_targets(shard).any(may_have_lost_fragments) {
+    if CodingDefect::SkipRestartSync.is_injected() && shard.is_idle() {
+        None
+    } else if list_needed_targets(shard).any(may_have_lost_fragments) {
         Some(SyncReason::Check)
     } else {
         let has_registered = cluster.get_registration(shard.location.target) > shard.epoch;

@@ -13,6 +13,7 @@ mod capability;
 mod codec;
 pub mod coding;
 mod content;
+pub mod defect;
 pub mod history;
 pub mod metadata;
 pub mod object;

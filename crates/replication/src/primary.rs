@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use stripefs_layout::{BootTime, Epoch, Generation, MIB, Sequence, Timestamp, Version};
 use stripefs_protocol::coding::Content;
+use stripefs_protocol::defect::CodingDefect;
 use stripefs_protocol::history::{Data, Entry, Mutation, ObjectAttributes, WriteId, WriteStatus};
 use stripefs_protocol::metadata::Problem;
 use stripefs_protocol::object::ReplicaLocation;
@@ -122,6 +123,8 @@ impl Primary {
     ) {
         let skips_fence =
             request.kind == RequestKind::ReadReferences && local.has_defect(Defect::ListBeforeFence);
+        let skips_completion =
+            request.kind == RequestKind::ReadReferences && CodingDefect::ListWhileIncomplete.is_injected();
         if request.generation > self.head.generation && !skips_fence {
             return requests.defer_request(request, Blocker::NotReady, tick_count);
         }
@@ -154,7 +157,7 @@ impl Primary {
             }
             RequestKind::Fill(_) => requests.unassigned.push_back(request),
             RequestKind::ReadData | RequestKind::ReadReferences
-                if local.durable.get_complete_epoch() != Some(self.epoch)
+                if (local.durable.get_complete_epoch() != Some(self.epoch) && !skips_completion)
                     || self.is_backing_uncommitted(local) =>
             {
                 requests.defer_request(request, Blocker::NotReady, tick_count);
@@ -213,7 +216,8 @@ impl Primary {
             match request.kind {
                 // The fences of a later generation may have voided its fragments.
                 RequestKind::Fill(Mutation::Fill { data: Content::Reference(_), .. })
-                    if request.generation < self.head.generation =>
+                    if request.generation < self.head.generation
+                        && !CodingDefect::AcceptFencedFill.is_injected() =>
                 {
                     local.send_reply(
                         request.token,

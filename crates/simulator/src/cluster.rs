@@ -225,6 +225,7 @@ impl Cluster {
             scrub_interval: self.get_random().draw_duration(3000.0..30_000.0),
             free_delay: self.get_random().draw_duration(1.0..3000.0),
             defect: match self.defect {
+                Some(Defect::ListBeforeFence) => Some(stripefs_storage::Defect::ListBeforeFence),
                 Some(Defect::SkipFence) => Some(stripefs_storage::Defect::SkipFence),
                 Some(Defect::SkipReadConfirmation) => Some(stripefs_storage::Defect::SkipReadConfirmation),
                 Some(Defect::AcknowledgeBeforeFlush) => {

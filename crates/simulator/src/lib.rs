@@ -18,6 +18,7 @@ mod administration;
 mod checks;
 mod cluster;
 mod coding;
+mod defect;
 mod election;
 mod faults;
 mod history;
@@ -32,39 +33,14 @@ use std::ops::{ControlFlow, Range};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
+pub use defect::Defect;
 pub use faults::Fault;
 use parking_lot::Mutex;
 pub use report::{Report, Violation};
+use stripefs_protocol::defect::INJECTED_DEFECT;
 
 use crate::platform::{Executor, create_trace_subscriber};
 use crate::report::Recorder;
-
-/// A safety rule to remove from the production code, which a checker must then notice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Defect {
-    SkipFence,
-    SkipReadConfirmation,
-    AcknowledgeBeforeFlush,
-    SkipSwapEpochCheck,
-    SkipLeaseRecallWait,
-    SkipLeaseGracePeriod,
-    SkipEvictionWait,
-    SkipMetadataCheck,
-    SkipCloneCheck,
-    TrustRestartedDisk,
-    /// A cancelled caller waits for the lifetime of a first attempt, instead of the real expiry.
-    FixedCancellationWait,
-    ReplaceLastCompleteMember,
-    UseDrainedTargets,
-    KeepPoolFull,
-    SkipChunkVerification,
-    SkipOutageSurvey,
-    SkipServerDiscovery,
-    SkipLeaderPageRecallWait,
-    SkipPageRecallWait,
-    SkipSubscriptionHandover,
-    SkipChangeLog,
-}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
@@ -79,6 +55,7 @@ pub struct Options {
 
 /// Runs one seed on the current thread.
 pub fn run_seed(seed: u64, options: Options) -> Report {
+    INJECTED_DEFECT.set(options.defect.and_then(Defect::get_coding_defect));
     let (executor, recorder) = (Executor::new(seed), Arc::new(Recorder::default()));
     let _subscriber =
         options.prints_trace.then(|| tracing::subscriber::set_default(create_trace_subscriber(&executor)));

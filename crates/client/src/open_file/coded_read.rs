@@ -6,6 +6,7 @@ use bytes::Bytes;
 use stripefs_coding::{ReadError, SliceError};
 use stripefs_layout::ObjectId;
 use stripefs_protocol::coding::CodewordId;
+use stripefs_protocol::defect::CodingDefect;
 use stripefs_protocol::storage::{ReadResponse, StorageError};
 
 use super::OpenFile;
@@ -47,8 +48,11 @@ impl OpenFile {
         }
         failures.missing.push(codeword);
         match failures.missing.iter().filter(|missing| **missing == codeword).count() {
+            1 if CodingDefect::ReadMissingAsHole.is_injected() => {
+                return Ok(Some(vec![0; response.get_length() as usize].into()));
+            }
             // It was probably overwritten and freed, which must not need the metadata service.
-            1 => {}
+            1 if !CodingDefect::FailReadAtOnce.is_injected() => {}
             // Its shards may have moved.
             2 => drop(self.fetch_view(None).await?),
             _ if current.get_generation() != view.get_generation() => {}

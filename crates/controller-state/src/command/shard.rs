@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::StoreError;
 use stripefs_layout::{Epoch, Generation, Geometry, ShardId, TargetId};
+use stripefs_protocol::defect::CodingDefect;
 
 use super::file::place_replica;
 use crate::error::{UpdateError, check_condition};
@@ -148,7 +149,12 @@ pub(crate) fn begin_sync<'a>(
             }
         }
     }
-    let (fence, epoch) = (update.raise_generation(), update.counters.last_epoch);
+    let fence = if CodingDefect::KeepGeneration.is_injected() {
+        update.record.generation
+    } else {
+        update.raise_generation()
+    };
+    let epoch = update.counters.last_epoch;
     let shard = get_shard(update, id)?;
     (shard.fence, shard.epoch, shard.sync) = (fence, epoch, shard.sync.max(Some(reason)));
     Ok(shard)

@@ -1,5 +1,6 @@
 //! Ends the moves of a migration's shards, with its swap or its abort.
 
+use stripefs_protocol::defect::CodingDefect;
 use stripefs_protocol::metadata::ServerState;
 
 use crate::command::shard::{begin_sync, load_unchanged_target};
@@ -33,6 +34,9 @@ pub(super) fn return_shards(update: &mut FileUpdate) -> Result<(), UpdateError> 
         if !target.is_lost && server.state == ServerState::Active {
             shard.set_location(origin);
             shard.movement = Some(Movement::Back);
+            if CodingDefect::AbortWithoutReturn.is_injected() {
+                shard.sources.clear();
+            }
         }
     }
     Ok(())

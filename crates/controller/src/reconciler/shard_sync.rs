@@ -13,6 +13,7 @@ use stripefs_planning::shard_repairs::ShardFailure;
 use stripefs_planning::shards::compute_margin;
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::coding::{ShardIdentity, SyncShard, SyncStatus};
+use stripefs_protocol::defect::CodingDefect;
 use stripefs_protocol::metadata::ServerState;
 use stripefs_protocol::storage::{CopyPriority, StorageError};
 use stripefs_rpc::{CallError, Lane};
@@ -64,6 +65,8 @@ pub struct ShardState {
 impl ShardTracker {
     fn covers_all_objects(&self, record: &FileRecord, group: &GroupRecord) -> bool {
         record.list_referring_objects(group).all(|object| self.synced_objects.contains(&object.id))
+            || (CodingDefect::FinishPartialSync.is_injected() && !self.synced_objects.is_empty())
+            || (CodingDefect::SkipFrozenObjects.is_injected() && group.is_frozen)
     }
 
     /// Returns why the shard needs another sync or location, if it does.
@@ -120,7 +123,11 @@ impl ShardState {
             let tracker = self.trackers.entry(shard.id).or_default();
             if tracker.id != id {
                 let copied_bytes = if tracker.id.location == id.location { tracker.copied_bytes } else { 0 };
-                *tracker = ShardTracker { id, copied_bytes, ..ShardTracker::default() };
+                let previous =
+                    std::mem::replace(tracker, ShardTracker { id, copied_bytes, ..ShardTracker::default() });
+                if CodingDefect::KeepSyncProgress.is_injected() {
+                    tracker.synced_objects = previous.synced_objects;
+                }
             }
             tracker.has_lost_ranges &= shard.sync.is_some();
         }
@@ -182,8 +189,9 @@ impl Reconciler {
             let committed = self.objects[&object.id].configure.get_committed_generation();
             !tracker.synced_objects.contains(&object.id)
                 && object.is_activated
-                && object.get_primary().is_complete
-                && committed.max(record.confirmed_generation) >= record.generation
+                && (object.get_primary().is_complete || CodingDefect::ListWhileIncomplete.is_injected())
+                && (committed.max(record.confirmed_generation) >= record.generation
+                    || CodingDefect::ListBeforeFence.is_injected())
         });
         objects.map(|object| object.id).collect()
     }

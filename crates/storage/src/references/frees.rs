@@ -10,6 +10,7 @@ use futures::{StreamExt, stream};
 use stripefs_engine::{OverwrittenCodeword, Store, StoreError};
 use stripefs_layout::{ObjectId, ReplicaId};
 use stripefs_protocol::coding::{CodewordId, CodingGroup, FragmentKey, FreeFragments, Reference};
+use stripefs_protocol::defect::CodingDefect;
 use stripefs_protocol::metadata::Problem;
 use stripefs_protocol::object::ReplicaLocation;
 use stripefs_rpc::Lane;
@@ -88,7 +89,9 @@ fn select_dead_codewords(
 ) -> Result<Vec<Arc<Reference>>, StoreError> {
     let (covered, mut dead) = (store.get_replica_info(replica)?.covered, Vec::new());
     for codeword in codewords.into_values().filter(|codeword| covered.contains(codeword.sequence)) {
-        if !has_live_bytes(store, replica, codeword.reference.codeword, codeword.range)? {
+        if !has_live_bytes(store, replica, codeword.reference.codeword, codeword.range)?
+            || CodingDefect::FreeLiveCodeword.is_injected()
+        {
             dead.push(codeword.reference);
         }
     }

@@ -11,6 +11,7 @@ use stripefs_coding::ReadError;
 use stripefs_engine::ShardChange;
 use stripefs_layout::{Generation, ObjectId, merge_ranges};
 use stripefs_protocol::coding::{FragmentKey, ListReferences, Reference, ReferencePage, SyncShard};
+use stripefs_protocol::defect::CodingDefect;
 use stripefs_protocol::history::Data;
 use stripefs_protocol::storage::ObjectAccess;
 use stripefs_rpc::Lane;
@@ -132,15 +133,17 @@ impl ObjectScan {
     async fn delete_garbage(&mut self, target: &Arc<Target>, sync: &ShardSync) -> Result<(), Outcome> {
         let (replica, object, referenced) = (sync.replica, self.object, std::mem::take(&mut self.referenced));
         // A reference to a fragment at or above the fence may still be on its way.
-        let is_garbage =
-            |key: &FragmentKey| key.stamp < sync.fence && !referenced.contains(&FxBuildHasher.hash_one(key));
+        let is_garbage = |key: &FragmentKey| {
+            (key.stamp < sync.fence || CodingDefect::SweepAboveFence.is_injected())
+                && !referenced.contains(&FxBuildHasher.hash_one(key))
+        };
         let mut after = None;
         loop {
             let page = target
                 .read_store(move |store| store.list_fragments(replica, Some(object), after, KEYS_PER_PAGE));
             let page = page.await.map_err(|error| Outcome::Failed(target.convert_error(error)))?;
             let keys: Vec<_> = page.iter().map(|fragment| fragment.key).filter(is_garbage).collect();
-            if !keys.is_empty() {
+            if !keys.is_empty() && !CodingDefect::SkipSweep.is_injected() {
                 target
                     .apply_shard_change(replica, ShardChange::Delete(keys))
                     .await

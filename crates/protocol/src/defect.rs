@@ -1,0 +1,53 @@
+//! Removes one rule of coded files on purpose, so that the simulator can show that its checkers notice.
+//!
+//! Several nodes keep some of these rules together. The simulator runs all nodes on one thread, so the defect
+//! belongs to the thread. Without the feature `fault-injection`, none can be set and each test is a constant.
+
+#[cfg(feature = "fault-injection")]
+thread_local! {
+    pub static INJECTED_DEFECT: std::cell::Cell<Option<CodingDefect>> = const { std::cell::Cell::new(None) };
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CodingDefect {
+    /// A reference is sent once k of its fragments are durable.
+    SendReferenceEarly,
+    /// A shard gets a new location or fence within the current generation.
+    KeepGeneration,
+    /// A retry does not send the fragments again that are below their shard's fence.
+    KeepFencedFragments,
+    /// A primary takes a coded fill from an earlier generation.
+    AcceptFencedFill,
+    /// References are listed before the object has committed the fence's generation.
+    ListBeforeFence,
+    ListWhileIncomplete,
+    /// A sync also deletes the unreferenced fragments at or above its fence.
+    SweepAboveFence,
+    /// A sync deletes nothing.
+    SkipSweep,
+    /// A sync ends with its first object.
+    FinishPartialSync,
+    /// A sync ends without the frozen objects.
+    SkipFrozenObjects,
+    /// An object that was synced under an earlier fence or location counts as synced.
+    KeepSyncProgress,
+    /// A new registration of a shard's server starts no sync.
+    SkipRestartSync,
+    /// An abort drops the destination without moving its fragments back.
+    AbortWithoutReturn,
+    /// An overwrite of any part of a codeword frees it.
+    FreeLiveCodeword,
+    ReadMissingAsHole,
+    /// A read that lacks fragments fails without asking for newer references.
+    FailReadAtOnce,
+}
+
+impl CodingDefect {
+    #[inline]
+    pub fn is_injected(self) -> bool {
+        #[cfg(feature = "fault-injection")]
+        return INJECTED_DEFECT.get() == Some(self);
+        #[cfg(not(feature = "fault-injection"))]
+        false
+    }
+}
