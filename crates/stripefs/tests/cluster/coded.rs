@@ -224,7 +224,7 @@ fn checkpoint_continues_while_each_server_is_killed_and_survives_a_kill_of_all()
 #[test]
 fn two_parities_survive_two_destroyed_servers_and_two_more_after_the_repair() {
     let cluster = TestCluster::start(8, 2);
-    let expected = cluster.create_striped_file("file", DOUBLE_PARITY, FILE_SIZE);
+    let mut expected = cluster.create_striped_file("file", DOUBLE_PARITY, FILE_SIZE);
     let servers = cluster.wait_for_sweep("file");
     assert_eq!(cluster.get_refusal("ok-to-stop", &servers[..2]), "");
     assert_contains(&cluster.get_refusal("ok-to-stop", &servers[..3]), "/file");
@@ -232,6 +232,8 @@ fn two_parities_survive_two_destroyed_servers_and_two_more_after_the_repair() {
     cluster.assert_stored_content("file", &expected);
     assert_eq!(cluster.list_health_codes(), ["SERVER_DOWN", "DATA_DEGRADED"]);
     assert_contains(&cluster.get_refusal("ok-to-stop", &servers[2..3]), "/file");
+    expected[..8 * MIB].copy_from_slice(&generate_data(2, 8 * MIB));
+    cluster.open_file(0, "file").write_all_at(&expected[..8 * MIB], 0).unwrap();
 
     cluster.run_command(&format!("server remove {},{}", servers[0], servers[1]));
     cluster.assert_consistency("file");

@@ -9,6 +9,7 @@ mod fixture;
 mod example;
 
 mod append_flag;
+mod coded;
 mod coherence;
 mod extension;
 mod followers;
