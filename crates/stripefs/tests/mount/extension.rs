@@ -30,6 +30,14 @@ fn create_inflated_file(directory: &SharedDirectory, name: &str) -> File {
     file
 }
 
+/// The size stays inflated while both descriptors are open.
+fn create_empty_inflated_file(directory: &SharedDirectory, name: &str) -> [File; 2] {
+    let path = directory.get_path(0, name);
+    let files = [open_file(&path), thread::scope(|scope| scope.spawn(|| open_file(&path)).join().unwrap())];
+    wait_until("the size is inflated", || is_inflated(&files[0]));
+    files
+}
+
 #[test]
 fn extending_writes_reach_the_mount_in_parallel() {
     const WRITER_COUNT: usize = 64;
@@ -228,7 +236,7 @@ fn sendfile_returns_only_written_bytes_while_threads_extend_the_last_pages() {
     assert_eq!(get_cached_size(&file), 64 * MIB as u64 + 3);
 
     for round in 0..15 {
-        let file = open_file(&directory.get_path(0, &round.to_string()));
+        let [file, _second_file] = create_empty_inflated_file(&directory, &round.to_string());
         let mut copy = Vec::new();
         let mut size = 0;
         // `sendfile` can follow the writers, so they stop before its length does.
@@ -247,10 +255,7 @@ fn sendfile_returns_only_written_bytes_while_threads_extend_the_last_pages() {
 fn last_page_keeps_the_writes_that_commit_while_the_inflation_ends() {
     let directory = SharedDirectory::create();
     let run_round = |name: String| {
-        let file = open_file(&directory.get_path(0, &name));
-        let _second_writer =
-            thread::scope(|scope| scope.spawn(|| open_file(&directory.get_path(0, &name))).join().unwrap());
-        wait_until("the size is inflated", || is_inflated(&file));
+        let [file, _second_file] = create_empty_inflated_file(&directory, &name);
         let next_offset = AtomicU64::new(0);
         let write_record =
             || file.write_all_at(&[1; 50], next_offset.fetch_add(100, Ordering::SeqCst)).unwrap();
