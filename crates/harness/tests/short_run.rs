@@ -16,6 +16,8 @@ fn guarantees_hold_under_random_faults() {
     assert!(output.status.success(), "{report}\n{}", String::from_utf8_lossy(&output.stderr));
     for expected in [
         "checkpoints: ",
+        "large checkpoints with ",
+        "conversions ",
         "migrations finished: ",
         "releases ",
         "-storage ",

@@ -1,6 +1,7 @@
 //! Erasure-coded files: the choice of their codes, and checkpoints of large records.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Result, ensure};
 use rand::RngExt;
@@ -94,10 +95,14 @@ pub fn write_coded_checkpoints(worker: &mut Worker) {
         let file = worker.create_striped_file("coded-checkpoint", striping);
         for _ in 0..2 {
             let record_size = RECORD_SIZES[worker.random.random_range(0..RECORD_SIZES.len())];
-            let was_draining = is_draining(worker);
+            let (was_draining, drain_count) =
+                (is_draining(worker), worker.workload.drain_count.load(Relaxed));
+            worker.workload.coded_pass_count.fetch_add(1, Relaxed);
             write_checkpoint_pass(worker, &file, record_size);
             let code = find_geometry(worker, &file).map_or("no code".into(), |geometry| geometry.to_string());
-            let suffix = if was_draining || is_draining(worker) { " beside a drain" } else { "" };
+            let has_drain_begun = worker.workload.drain_count.load(Relaxed) > drain_count;
+            let suffix =
+                if was_draining || has_drain_begun || is_draining(worker) { " beside a drain" } else { "" };
             worker.report_progress(&format!("large checkpoints with {code}{suffix}"));
         }
         kept_files.push(file);

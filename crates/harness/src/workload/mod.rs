@@ -152,6 +152,9 @@ pub struct Workload {
     saturating_thread_count: usize,
     /// The number of the last file of the scenario `saturate`.
     saturated_file: AtomicU32,
+    /// How many passes of the scenario `coded-checkpoint`, and how many drains, this workload has begun.
+    coded_pass_count: AtomicU32,
+    drain_count: AtomicU32,
     last_number: AtomicU32,
     live_files: Mutex<BTreeMap<FileNumber, LiveFile>>,
     idle_callers: Mutex<Vec<Caller>>,
@@ -214,6 +217,8 @@ impl WorkloadArguments {
             thread_rate: (self.load.rate > 0).then(|| f64::from(self.load.rate) * 1e6 / IO_THREAD_COUNT),
             saturating_thread_count: self.load.saturating_threads,
             saturated_file: 0.into(),
+            coded_pass_count: 0.into(),
+            drain_count: 0.into(),
             last_number: 0.into(),
             live_files: Mutex::default(),
             idle_callers: Mutex::new(callers),

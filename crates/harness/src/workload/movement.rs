@@ -1,5 +1,6 @@
 //! Scenarios that move the other scenarios' files, as an administrator does. Each function is one round.
 
+use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -126,7 +127,7 @@ pub fn release_file(worker: &mut Worker) {
     });
 }
 
-/// Drains a random server, and returns it to service when it is empty or the drain times out.
+/// Drains a random server as a coded checkpoint begins, and returns it to service when it is empty or the drain times out.
 pub fn drain_server(worker: &mut Worker) {
     run_round(worker, "drains", |worker, administrator| {
         let servers = administrator
@@ -143,7 +144,11 @@ pub fn drain_server(worker: &mut Worker) {
                 result => return result,
             }
         };
+        let get_pass_count = || worker.workload.coded_pass_count.load(Ordering::Relaxed);
+        let pass_count = get_pass_count();
+        worker.workload.wait_until(DRAIN_INTERVAL / 2, || get_pass_count() > pass_count);
         set_state(ServerState::Draining)?;
+        worker.workload.drain_count.fetch_add(1, Ordering::Relaxed);
         let is_drained = worker.workload.wait_until(DRAIN_TIMEOUT, || {
             administrator.get_status().is_ok_and(|status| {
                 let mut targets =
@@ -152,7 +157,7 @@ pub fn drain_server(worker: &mut Worker) {
             })
         });
         set_state(ServerState::Active)?;
-        worker.workload.wait_until(DRAIN_INTERVAL, || false);
+        worker.workload.wait_until(DRAIN_INTERVAL / 2, || false);
         Ok(if is_drained { "finished" } else { "cancelled" })
     });
 }
