@@ -7,8 +7,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 
 use serde_json::{Value, json};
-use stripefs::local::NodeName;
+use stripefs::local::{ClusterOptions, NodeName, ServerOptions};
 
+use crate::disk_faults::corrupt_pattern;
 use crate::fixture::{CommandRunner, TestCluster, assert_contains, list_all_nodes, wait_until};
 use crate::workload::{MIB, StopGuard, assert_content, generate_data, list_items};
 
@@ -370,5 +371,37 @@ fn released_file_frees_its_shards_and_is_restored_with_its_code() {
     cluster.wait_for_storage_ratio(1.5);
     cluster.assert_consistency("file");
     cluster.kill_servers(&cluster.wait_for_sweep("file")[..1]);
+    cluster.assert_stored_content("file", &expected);
+}
+
+#[test]
+fn mirror_verify_reports_and_repairs_a_corrupt_fragment() {
+    let cluster = TestCluster::start(4, 2);
+    let expected = cluster.create_striped_file("file", SINGLE_PARITY, FILE_SIZE);
+    cluster.wait_for_sweep("file");
+    let pattern = &expected[10 * MIB + 1000..][..32];
+    assert_eq!((0..4).map(|server| corrupt_pattern(&cluster, server, pattern)).max(), Some(1));
+    let error = cluster.run_failing_command("mirror verify stripefs:/file");
+    assert_contains(&error, "is missing or corrupt");
+    assert_contains(&cluster.run_command("mirror verify stripefs:/file"), "verified the parity of");
+    wait_until("fsck finds no damage", || cluster.build_command("fsck").output().unwrap().status.success());
+    cluster.assert_stored_content("file", &expected);
+}
+
+#[test]
+fn overwrites_of_several_times_the_capacity_reuse_the_space_of_freed_fragments() {
+    const CAPACITY_BYTES: usize = 64 * MIB;
+    let server = ServerOptions { capacity_bytes: Some(CAPACITY_BYTES as u64), ..ServerOptions::default() };
+    let cluster = TestCluster::start_with_options(&ClusterOptions {
+        server_count: 4,
+        mount_count: 2,
+        server,
+        ..ClusterOptions::default()
+    });
+    cluster.create_striped_file("file", SINGLE_PARITY, FILE_SIZE);
+    let pass_count = 2 * 4 * CAPACITY_BYTES / FILE_SIZE;
+    let expected =
+        cluster.run_during_checkpoints("file", |wait_for_pass| (0..pass_count).for_each(|_| wait_for_pass()));
+    cluster.wait_for_storage_ratio(1.5);
     cluster.assert_stored_content("file", &expected);
 }

@@ -10,7 +10,7 @@ use crate::fixture::{CommandRunner, TestCluster, assert_contains, wait_until};
 use crate::workload::{KIB, MIB, assert_content, generate_data};
 
 /// Inverts the first byte of every occurrence of `pattern` on a server's first target. Returns their count.
-fn corrupt_pattern(cluster: &TestCluster, server_index: usize, pattern: &[u8]) -> usize {
+pub fn corrupt_pattern(cluster: &TestCluster, server_index: usize, pattern: &[u8]) -> usize {
     let target = cluster.get_data_directory(NodeName::for_storage(server_index)).join("0");
     let mut occurrence_count = 0;
     for path in fs::read_dir(target).unwrap().map(|entry| entry.unwrap().path()) {
