@@ -82,6 +82,13 @@ pub fn choose_geometry(
     replaces_groups: bool,
 ) -> Option<Geometry> {
     match coding {
+        Coding::Fixed(geometry) if replaces_groups => {
+            // The user's parity count stays, and the group does without its spare.
+            let max_count =
+                cluster.get_spread(placement).domain_count.saturating_sub(geometry.parity_count.into());
+            let data_count = max_count.max(MIN_DATA_COUNT.into()).min(geometry.data_count.into());
+            Some(Geometry { data_count: data_count as u8, ..geometry })
+        }
         Coding::Fixed(geometry) => Some(geometry),
         Coding::Disabled => None,
         Coding::Automatic => {

@@ -233,20 +233,23 @@ fn verify_fixture(archive: &Path) -> TestCluster {
     cluster
 }
 
-/// Converts two files of a fixture to a code and back, while they are open and written.
+/// Converts two files of a fixture to a code and back, while they are open.
 fn convert_files(cluster: &TestCluster) {
     cluster.add_servers(1, &ServerOptions::default()).unwrap();
     for name in ["checkpointed/overwritten", "logged/striped"] {
-        let file = File::options().read(true).write(true).open(cluster.get_path(0, name)).unwrap();
+        let file = File::open(cluster.get_path(0, name)).unwrap();
         let mut content = fs::read(cluster.get_directory().join("expected").join(name)).unwrap();
         let min_shard_bytes = content.len().min(MIB) as u64 * 3 / 2;
         for (flags, is_coded) in [("--data-count 2 --parity-count 1 -S 1M", true), ("-N 2", false)] {
             // A file of up to 4 MiB stays inline.
             content.resize(content.len() + 4 * MIB, 0);
-            file.write_all_at(b"end", content.len() as u64).unwrap();
+            let writer = File::options().write(true).open(cluster.get_path(0, name)).unwrap();
+            writer.write_all_at(b"end", content.len() as u64).unwrap();
             content.extend(b"end");
             cluster.run_command(&format!("migrate {flags} stripefs:/{name}"));
             assert_content(&file, &content);
+            // Only the sweep after the seal measures the shards.
+            drop(writer);
             wait_until("the shards hold the old data only if the file is coded", || {
                 let layout = cluster.query_json(&format!("getstripe stripefs:/{name}"));
                 let groups = layout["groups"].as_array().into_iter().flatten();

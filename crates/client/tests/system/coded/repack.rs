@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use stripefs_client::*;
-use stripefs_layout::Coding;
+use stripefs_layout::{Coding, ServerId};
 use stripefs_metadata::MetadataOptions;
+use stripefs_protocol::metadata::{ServerState, SetServerState};
 use stripefs_protocol::storage::{Mutate, Operation, StorageRequest};
 use tokio::time::timeout;
 
@@ -154,4 +155,19 @@ async fn a_repack_that_completes_an_append_recalls_the_cached_size() {
     }
     sizes.dedup();
     assert_eq!(sizes, [SIZE + UNIT, SIZE + UNIT + 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_narrows_a_chosen_code_until_the_pool_has_grown_again() {
+    let (mut setup, content) = CodedFile::start_written(create_coding(4, 1), configure_repacks).await;
+    setup.close_for_writing().await;
+    for (state, expected_bytes) in
+        [(ServerState::Draining, SIZE * 3 / 2), (ServerState::Active, PACKED_BYTES)]
+    {
+        let request = SetServerState { servers: (0..5).map(ServerId).collect(), state };
+        setup.client.get_administration().call(request).await.unwrap();
+        sleep_seconds(2 * REPACK_AGE_SECONDS).await;
+        assert_eq!((setup.count_coded_bytes().await, setup.count_stored_bytes()), (SIZE, expected_bytes));
+        setup.assert_content(&content).await;
+    }
 }
