@@ -51,14 +51,7 @@ pub struct ShardAccess<'a> {
 impl ShardAccess<'_> {
     fn get_lane(&self, key: u64) -> Lane {
         match self.priority {
-            None | Some(CopyPriority::Blocking) => Lane::Data(
-                key % {
-                    static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-                        std::env::var("X_LANES").ok().and_then(|text| text.parse().ok()).unwrap_or(1000)
-                    });
-                    *VALUE
-                },
-            ),
+            None | Some(CopyPriority::Blocking) => Lane::Data(key),
             Some(_) => Lane::Background,
         }
     }

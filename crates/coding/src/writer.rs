@@ -143,16 +143,6 @@ impl ShardClient {
         // Equally loaded shards take turns, so that each gets data and parity alike.
         let rotation = (self.runtime.get_random() as usize).checked_rem(shards.len()).unwrap_or(0);
         shards.rotate_left(rotation);
-        if 1 == {
-            static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-                std::env::var("X_NO_CHOICE").ok().and_then(|text| text.parse().ok()).unwrap_or(0)
-            });
-            *VALUE
-        } {
-            for (rank, _) in &mut shards {
-                (rank.queued_bytes, rank.is_late) = (0, false);
-            }
-        }
         shards.sort_by_key(|(rank, _)| *rank);
         shards
     }
@@ -218,14 +208,6 @@ impl ShardClient {
             let size = codeword.fragments[0].data.len() as u64;
             // Without a spare, a hedge writes the whole codeword again.
             let size = if unused.is_empty() { size * codeword.fragments.len() as u64 } else { size };
-            if 1 == {
-                static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-                    std::env::var("X_NO_HEDGE").ok().and_then(|text| text.parse().ok()).unwrap_or(0)
-                });
-                *VALUE
-            } {
-                codeword.typical_latency = None;
-            }
             let hedge =
                 codeword.typical_latency.map(|typical| self.wait_for_hedge(typical, now - hedge_time, size));
             tokio::select! {

@@ -32,16 +32,7 @@ pub struct CodingPolicy {
 
 impl Default for CodingPolicy {
     fn default() -> Self {
-        Self {
-            codes_by_default: true,
-            min_fragment_length: (KIB * {
-                static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-                    std::env::var("X_FRAGMENT").ok().and_then(|text| text.parse().ok()).unwrap_or(128)
-                });
-                *VALUE
-            }) as u32,
-            inline_length: 4 * MIB,
-        }
+        Self { codes_by_default: true, min_fragment_length: 128 * KIB as u32, inline_length: 4 * MIB }
     }
 }
 

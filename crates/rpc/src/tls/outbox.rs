@@ -142,14 +142,7 @@ impl Outbox {
     /// Writes the queued packets or has the task write them. It never waits for the peer.
     pub fn start_writing(self: &Arc<Self>) {
         if !add_to_batch(self) {
-            self.write_directly(
-                (1024 * {
-                    static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-                        std::env::var("X_DIRECT_SEND").ok().and_then(|text| text.parse().ok()).unwrap_or(128)
-                    });
-                    *VALUE
-                }) as usize,
-            );
+            self.write_directly(MAX_DIRECT_SIZE);
         }
     }
 

@@ -128,7 +128,7 @@ impl BlobReader<'_> {
     /// reading ahead, into the data of the other replicas that share the segment.
     pub fn prefetch_parts(&mut self, parts: impl Iterator<Item = (Blob, Range<u64>)>) {
         let mut ranges: Vec<_> = parts
-            .filter(|(_, bytes)| bytes.end - bytes.start < *MIN_DIRECT_READ_BYTES)
+            .filter(|(_, bytes)| bytes.end - bytes.start < MIN_DIRECT_READ_BYTES)
             .flat_map(|(blob, bytes)| {
                 blob.locate_blocks(&find_covering_blocks(&bytes)).map(|range| (blob.position.segment, range))
             })

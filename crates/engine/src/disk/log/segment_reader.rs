@@ -13,14 +13,7 @@ use crate::disk::files::{Directory, File};
 /// The unit in which the kernel, and most disks, fail to read.
 pub const PAGE_BYTES: u64 = 4096;
 /// From this size on, one request keeps the disk busy by itself, and the page cache only slows it.
-pub static MIN_DIRECT_READ_BYTES: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-    1024 * {
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var("X_DIRECT_READ").ok().and_then(|text| text.parse().ok()).unwrap_or(256)
-        });
-        *VALUE
-    }
-});
+pub const MIN_DIRECT_READ_BYTES: u64 = 256 << 10;
 
 /// Keeps the last segment open.
 pub struct SegmentReader<'a> {
@@ -115,7 +108,7 @@ impl<'a> SegmentReader<'a> {
             }
         };
         let read_range = |offset, length, buffer: &mut Vec<u8>| {
-            let is_large = length as u64 >= *MIN_DIRECT_READ_BYTES;
+            let is_large = length as u64 >= MIN_DIRECT_READ_BYTES;
             // Read-ahead and large folios would reach a bad sector from intact pages.
             if self.damage.has_unreadable_page(segment)
                 || (is_large && !self.is_buffered && file.probe_cache_miss(probe_offset))
