@@ -18,16 +18,32 @@ pub(crate) struct Retry {
     last_time: BootTime,
     unreachable_duration: Duration,
     failure_count: u32,
+    /// The last refusal for lack of space, and the wait until then. It survives a reset,
+    /// because a new generation makes no room.
+    no_space_wait: Option<(BootTime, Duration)>,
 }
 
 impl Retry {
     pub(crate) fn new(policy: WaitPolicy, now: BootTime) -> Self {
-        Self { policy, last_time: now, unreachable_duration: Duration::ZERO, failure_count: 0 }
+        Self {
+            policy,
+            last_time: now,
+            unreachable_duration: Duration::ZERO,
+            failure_count: 0,
+            no_space_wait: None,
+        }
     }
 
     /// Starts the count again, after evidence that the peer is reachable.
     pub(crate) fn reset(&mut self, now: BootTime) {
-        *self = Self::new(self.policy, now);
+        *self = Self { no_space_wait: self.no_space_wait, ..Self::new(self.policy, now) };
+    }
+
+    /// Returns the time since the first refusal for lack of space, without the pauses of this process.
+    pub(crate) fn record_no_space(&mut self, now: BootTime) -> Duration {
+        let (last_time, duration) = self.no_space_wait.get_or_insert((now, Duration::ZERO));
+        *duration += (now - std::mem::replace(last_time, now)).min(SILENCE_TIMEOUT);
+        *duration
     }
 
     /// Counts the time since the previous failure, and returns whether the timeout has passed.
@@ -94,6 +110,15 @@ mod tests {
             assert!(get_time(milliseconds) + retry.get_attempt_lifetime() < get_time(5500));
         }
         assert!(retry.record_failure(get_time(5000)));
+    }
+
+    #[test]
+    fn a_reset_does_not_restart_the_wait_for_space() {
+        let mut retry = Retry::new(WaitPolicy::Forever, get_time(0));
+        assert_eq!(retry.record_no_space(get_time(1000)), Duration::ZERO);
+        retry.reset(get_time(2000));
+        assert_eq!(retry.record_no_space(get_time(2000)), Duration::from_secs(1));
+        assert_eq!(retry.record_no_space(get_time(60_000)), Duration::from_secs(1) + SILENCE_TIMEOUT);
     }
 
     #[test]

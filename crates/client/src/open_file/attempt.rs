@@ -199,7 +199,7 @@ impl OpenFile {
                     None
                 }
                 StorageError::NoSpace
-                    if retry.get_unreachable_duration() < NO_SPACE_TIMEOUT
+                    if retry.record_no_space(now) < NO_SPACE_TIMEOUT
                         && !self
                             .fetch_view(None)
                             .await?
