@@ -135,3 +135,24 @@ One store of 3 GiB at 85%, with uniform overwrites of 1 MiB and 128 MiB of cache
 Over five passes on a buffered store of 2 GiB, the rates were 273, 141, 158, 206 and 185, with 5.0 to 5.9 bytes of I/O per byte and a constant
 145 MiB of memory. Compaction reads and writes in turn on one thread, so the disk is only 61% busy. A store of 16 GiB at 85%
 opened in 100 ms and 5 MiB after its process had exited without a checkpoint.
+
+## Servers that lack CPU time
+
+Coded writes moved the limit on 12 storage machines of 2 cores to their CPUs. The log's thread took 24% of them, mostly to allocate, zero and
+write back the page cache. The rule above never applied: flushes there take under a millisecond and cover far less than 2 MiB, and the targets
+had 8 GiB. Single runs of 512 writers of 1 MiB, in MiB/s:
+
+| Change, each by itself | Rate |
+|---|--:|
+| None | 1,553 |
+| One data connection to each server, instead of four | 1,503 |
+| A send window of 100 ms instead of 500 | 1,486 |
+| Direct writes | 1,840 |
+| Direct writes and one connection | 1,975 |
+
+A segment is now direct also if large writes shared the flushes of the previous one, which one writer never causes. The space account
+counts the buffered bytes, so small targets need no exception.
+
+**Wrong guess.** The first series stayed at 1,090 to 1,220 on either file system. One client machine's link carried 140 to 195 MiB/s with any
+thread count or congestion control, and no more under the minimal program. Each machine writes an equal share, so the job waited for it.
+We replaced the two slowest client machines.

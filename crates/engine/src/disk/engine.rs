@@ -11,6 +11,7 @@ use stripefs_layout::{ReplicaId, Sequence};
 
 use super::damage::DamageLog;
 use super::files::{Directory, File};
+use super::huge_page::HUGE_PAGE_BYTES;
 use super::index::Index;
 use super::index::cache::ReplicaCache;
 use super::index::ledger::{IndexChanges, Ledger};
@@ -18,7 +19,7 @@ use super::label::LabelFile;
 use super::log::batch::WATERMARK_NAME;
 use super::log::pipeline::Pipeline;
 use super::log::recovery::{remove_unused_segments, replay_log};
-use super::log::segment_file::FreePages;
+use super::log::segment_file::BufferPool;
 use super::log::segments::SegmentPool;
 use super::log::writer::LogWriter;
 use super::maintenance::Signal;
@@ -47,8 +48,8 @@ pub(super) struct Limits {
     pub segment_bytes: u64,
     /// The number of log segments that stay in the page cache after they were written.
     pub cached_segment_count: u64,
-    /// A log segment bypasses the page cache if the mean flush of the previous one covered this much.
-    pub saturated_flush_bytes: u64,
+    /// A log segment bypasses the page cache if the mean flush of the previous one covered this much. With `None`, none does.
+    pub saturated_flush_bytes: Option<u64>,
 }
 
 impl Limits {
@@ -71,7 +72,7 @@ pub(super) struct Engine {
     pub limits: Limits,
     pub pipeline: Pipeline,
     pub pool: SegmentPool,
-    pub free_pages: FreePages,
+    pub write_buffers: Arc<BufferPool>,
     pub is_preallocation_requested: AtomicBool,
     pub watermark: Arc<dyn File>,
     pub durable_counter: AtomicU64,
@@ -113,8 +114,9 @@ impl Engine {
         (space.stored_bytes, space.replica_count) = (checkpoint.stored_bytes, checkpoint.replica_count);
         space.garbage_bytes = checkpoint.garbage_bytes + checkpoint.deleted_bytes;
 
-        // The file system does not count data that awaits a direct write, so the reserve must cover it.
-        let allows_direct_writes = segment_bytes == MAX_SEGMENT_BYTES && options.write_cache_bytes.is_none();
+        // Each segment takes at least one huge page.
+        let allows_direct_writes =
+            segment_bytes >= HUGE_PAGE_BYTES as u64 && options.write_cache_bytes.is_none();
         let nonce = rand::random();
         let mut engine = Self {
             disk,
@@ -126,11 +128,11 @@ impl Engine {
                     .unwrap_or(DEFAULT_WRITE_CACHE_BYTES)
                     .div_ceil(segment_bytes),
 
-                saturated_flush_bytes: if allows_direct_writes { SATURATED_FLUSH_BYTES } else { u64::MAX },
+                saturated_flush_bytes: allows_direct_writes.then_some(SATURATED_FLUSH_BYTES),
             },
             pipeline: Pipeline::new(LogWriter::new(nonce, checkpoint.counter)),
             pool: SegmentPool::new(directory.clone(), checkpoint.position.segment),
-            free_pages: FreePages::default(),
+            write_buffers: Arc::default(),
             is_preallocation_requested: AtomicBool::new(false),
             watermark: directory.create_file(WATERMARK_NAME)?,
             durable_counter: AtomicU64::new(0),

@@ -78,7 +78,9 @@ impl WatermarkFlusher {
 
 impl Engine {
     pub fn refresh_file_system_usage(&self) -> io::Result<()> {
-        let usage = self.directory.get_usage()?;
+        let buffered_bytes = self.write_buffers.buffered_bytes.load(Ordering::Relaxed);
+        let mut usage = self.directory.get_usage()?;
+        usage.free_bytes = usage.free_bytes.saturating_sub(buffered_bytes);
         self.space.lock().update_file_system(usage);
         Ok(())
     }
@@ -112,7 +114,7 @@ impl Engine {
         self.pipeline.log_commits();
         let is_idle = self.pipeline.is_idle_for(IDLE_DELAY);
         if is_idle {
-            self.free_pages.lock().clear();
+            self.write_buffers.free_pages.lock().clear();
         }
         let interval = if is_idle { IDLE_CHECKPOINT_INTERVAL } else { BUSY_CHECKPOINT_INTERVAL };
         let ledger = self.ledger.lock();

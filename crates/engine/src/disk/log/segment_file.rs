@@ -13,8 +13,14 @@ use parking_lot::Mutex;
 use crate::disk::files::File;
 use crate::disk::huge_page::{HUGE_PAGE_BYTES, HugePage};
 
-/// The pages that hold no unflushed data.
-pub type FreePages = Arc<Mutex<Vec<HugePage>>>;
+/// What the write buffers of one target share.
+#[derive(Default)]
+pub struct BufferPool {
+    /// The pages that hold no unflushed data.
+    pub free_pages: Mutex<Vec<HugePage>>,
+    /// Appended, but not yet counted by the file system.
+    pub buffered_bytes: AtomicU64,
+}
 
 /// The `length` bytes that end at `end_offset` of the file, and wait for the next flush.
 #[derive(Default)]
@@ -27,7 +33,7 @@ struct UnwrittenData {
 /// Collects appends as the page cache would, so that the write stage never waits for the disk.
 struct WriteBuffer {
     unwritten: Mutex<UnwrittenData>,
-    free_pages: FreePages,
+    pool: Arc<BufferPool>,
 }
 
 impl WriteBuffer {
@@ -40,7 +46,7 @@ impl WriteBuffer {
             while !bytes.is_empty() {
                 let (page_index, start) = (data.length / HUGE_PAGE_BYTES, data.length % HUGE_PAGE_BYTES);
                 if page_index == data.pages.len() {
-                    let free_page = self.free_pages.lock().pop();
+                    let free_page = self.pool.free_pages.lock().pop();
                     data.pages.push(free_page.map_or_else(HugePage::map_memory, Ok)?);
                 }
                 let part;
@@ -48,6 +54,7 @@ impl WriteBuffer {
                 data.pages[page_index][start..start + part.len()].copy_from_slice(part);
                 data.length += part.len();
                 data.end_offset += part.len() as u64;
+                self.pool.buffered_bytes.fetch_add(part.len() as u64, Ordering::Relaxed);
             }
         }
         Ok(())
@@ -64,7 +71,8 @@ impl WriteBuffer {
         if length > 0 {
             file.write_slices(end_offset - length as u64, &mut slices)?;
         }
-        self.free_pages.lock().extend(pages);
+        self.pool.buffered_bytes.fetch_sub(length as u64, Ordering::Relaxed);
+        self.pool.free_pages.lock().extend(pages);
         Ok(())
     }
 }
@@ -81,8 +89,8 @@ impl SegmentFile {
         Self { file, buffer: None, flush_count: AtomicU64::new(0) }
     }
 
-    pub fn from_direct_file(file: Arc<dyn File>, free_pages: FreePages) -> Self {
-        let buffer = WriteBuffer { unwritten: Mutex::default(), free_pages };
+    pub fn from_direct_file(file: Arc<dyn File>, pool: Arc<BufferPool>) -> Self {
+        let buffer = WriteBuffer { unwritten: Mutex::default(), pool };
         Self { buffer: Some(buffer), ..Self::from_cached_file(file) }
     }
 

@@ -15,6 +15,8 @@ use crate::disk::Engine;
 
 /// A slower log leaves the write stage idle for most of the time.
 const MIN_PREALLOCATED_BYTES_PER_SECOND: f64 = 200e6;
+/// From this size, the page cache's allocations cost more CPU time than the rest of the request.
+const MIN_LARGE_BLOB_BYTES: usize = 64 << 10;
 
 static PADDING: [u8; BATCH_ALIGNMENT as usize] = [0; BATCH_ALIGNMENT as usize];
 
@@ -25,13 +27,20 @@ pub struct HeadSegment {
     /// The length of the file when it was opened.
     pub recycled_length: u64,
     open_time: Instant,
+    large_blob_count: u64,
 }
 
 impl HeadSegment {
     pub fn new(segment: u64, file: SegmentFile) -> io::Result<Self> {
         let recycled_length = file.get_length()?;
         let end = LogPosition { segment, offset: 0 };
-        Ok(Self { file: Arc::new(file), end, recycled_length, open_time: Instant::now() })
+        Ok(Self {
+            file: Arc::new(file),
+            end,
+            recycled_length,
+            open_time: Instant::now(),
+            large_blob_count: 0,
+        })
     }
 
     /// Returns the offset from which nothing more is appended. The unused rest of a recycled file would be garbage.
@@ -41,7 +50,11 @@ impl HeadSegment {
 
     /// Returns whether writes have queued up behind the flushes of this segment.
     fn is_saturated(&self, engine: &Engine) -> bool {
-        self.end.offset / self.file.get_flush_count().max(1) >= engine.limits.saturated_flush_bytes
+        let Some(saturated_flush_bytes) = engine.limits.saturated_flush_bytes else { return false };
+        let flush_count = self.file.get_flush_count();
+        // A server that lacks CPU time has short flushes, since its backlog is in the sockets. The last flush may be pending.
+        self.large_blob_count > flush_count + 1
+            || self.end.offset / flush_count.max(1) >= saturated_flush_bytes
     }
 
     /// Returns whether the write stage, and not the disk, is about to limit the rate.
@@ -125,7 +138,7 @@ impl LogWriter {
                     _ => None,
                 };
                 let file = match direct_file {
-                    Some(file) => SegmentFile::from_direct_file(file, engine.free_pages.clone()),
+                    Some(file) => SegmentFile::from_direct_file(file, engine.write_buffers.clone()),
                     None => SegmentFile::from_cached_file(file),
                 };
                 HeadSegment::new(segment, file)?
@@ -166,6 +179,8 @@ impl LogWriter {
             slices.extend([IoSlice::new(table), IoSlice::new(&data.bytes)]);
         }
         head.append_slices(engine, slices)?;
+        head.large_blob_count +=
+            contents.iter().filter(|data| data.bytes.len() >= MIN_LARGE_BLOB_BYTES).count() as u64;
         Ok(WrittenBatch { batch, file: head.file.clone(), is_file_new })
     }
 }

@@ -26,10 +26,36 @@ fn segments_bypass_the_page_cache_only_while_flushes_are_large() {
 }
 
 #[test]
+fn large_writes_bypass_the_page_cache_only_if_they_share_flushes() {
+    const RECORD_BYTES: u64 = 128 << 10;
+    for (concurrency, expects_direct_files) in [(1, false), (8, true)] {
+        let disk = Arc::<SimulatedDisk>::default();
+        let options = DiskOptions { capacity_bytes: Some(512 << 20), write_cache_bytes: None };
+        let store =
+            DiskStore::start_log(Engine::recover_state(disk.open_directory(), &options).unwrap()).unwrap();
+        create_replica(&store, REPLICA);
+        for sequences in Vec::from_iter(1..=64).chunks(concurrency) {
+            let gate = disk.flush_gate.write();
+            let submit_write = |&sequence| {
+                let (data, (completion, receiver)) =
+                    (create_payload(sequence, RECORD_BYTES as usize), create_completion());
+                let mutation = Mutation::Write { offset: sequence * RECORD_BYTES, data: data.into() };
+                store.submit_change(REPLICA, create_append(sequence, mutation), completion);
+                receiver
+            };
+            let receivers: Vec<_> = sequences.iter().map(submit_write).collect();
+            drop(gate);
+            receivers.iter().for_each(|receiver| receiver.recv().unwrap().unwrap());
+        }
+        assert_eq!(disk.lock_state().direct_file_count > 0, expects_direct_files);
+    }
+}
+
+#[test]
 fn a_small_target_or_a_configured_cache_gets_no_direct_writes() {
     let allows_direct_writes = |options| {
         let directory = Arc::<SimulatedDisk>::default().open_directory();
-        Engine::recover_state(directory, &options).unwrap().limits.saturated_flush_bytes < u64::MAX
+        Engine::recover_state(directory, &options).unwrap().limits.saturated_flush_bytes.is_some()
     };
     assert!(allows_direct_writes(DiskOptions::default()));
     assert!(!allows_direct_writes(SMALL_CAPACITY));
@@ -44,7 +70,7 @@ fn unaligned_writes_that_span_several_huge_pages_survive_a_restart() {
     let options = DiskOptions { capacity_bytes: Some(2 << 30), write_cache_bytes: None };
     let system_directory = Arc::new(SystemDirectory::lock_path(directory.path()).unwrap());
     let mut engine = Engine::recover_state(system_directory, &options).unwrap();
-    engine.limits.saturated_flush_bytes = 0;
+    engine.limits.saturated_flush_bytes = Some(0);
     let store = DiskStore::start_log(engine).unwrap();
     create_replica(&store, REPLICA);
     for sequence in 1..=12 {

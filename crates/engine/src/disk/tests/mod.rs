@@ -41,7 +41,7 @@ const SATURATED_FLUSH_BYTES: u64 = 12 << 10;
 /// Opens a store that writes checkpoints and reclaims space only when the test says so.
 fn open_without_maintenance(disk: &Arc<SimulatedDisk>) -> Result<DiskStore, OpenError> {
     let mut engine = Engine::recover_state(disk.open_directory(), &SMALL_CAPACITY)?;
-    engine.limits.saturated_flush_bytes = SATURATED_FLUSH_BYTES;
+    engine.limits.saturated_flush_bytes = Some(SATURATED_FLUSH_BYTES);
     Ok(DiskStore::start_log(engine)?)
 }
 
