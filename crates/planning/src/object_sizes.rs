@@ -7,7 +7,6 @@ use stripefs_controller_state::record::{
     FileRecord, GroupRecord, ObjectRecord, ShardRecord, compute_coded_size,
 };
 use stripefs_layout::ObjectId;
-use stripefs_protocol::storage::ObjectStatus;
 
 /// What replicas have reported. A file's record has only totals, which are from its last seal.
 #[derive(Clone, Debug, Default)]
@@ -18,18 +17,28 @@ pub struct ObjectSizes {
     coded_bytes: BTreeMap<ObjectId, u64>,
 }
 
+#[derive(Clone, Copy)]
+struct DataSizes {
+    inline_bytes: u64,
+    coded_bytes: u64,
+}
+
 impl ObjectSizes {
-    /// `status` must be from a complete primary.
-    pub fn record_status(&mut self, object: ObjectId, status: &ObjectStatus) {
-        self.measured_bytes.insert(object, status.stored_bytes.saturating_sub(status.coded_bytes));
-        self.coded_bytes.insert(object, status.coded_bytes);
+    /// The values must be from a complete primary. `stored_bytes` includes `coded_bytes`.
+    pub fn record_measurement(&mut self, object: ObjectId, stored_bytes: u64, coded_bytes: u64) {
+        self.measured_bytes.insert(object, stored_bytes.saturating_sub(coded_bytes));
+        self.coded_bytes.insert(object, coded_bytes);
+    }
+
+    pub fn forget_freed_objects(&mut self, record: &FileRecord) {
+        for measurements in [&mut self.measured_bytes, &mut self.coded_bytes] {
+            measurements.retain(|&id, _| record.find_object(id).is_some());
+        }
     }
 
     /// Includes what a running fill has yet to store.
     pub fn get_required_bytes(&self, record: &FileRecord, object: &ObjectRecord) -> u64 {
-        let inline_bytes = record.stored_bytes.saturating_sub(record.striping.coded_bytes);
-        let is_filled_inline = record.list_groups(false).next().is_none();
-        estimate_bytes(record, object, &self.measured_bytes, inline_bytes, is_filled_inline)
+        self.estimate_sizes(record, object).inline_bytes
     }
 
     /// Includes what a running fill has yet to store. Only a sync measures a shard, so one that was written since gets
@@ -38,32 +47,54 @@ impl ObjectSizes {
         if group.is_swept(shard) {
             return shard.stored_bytes;
         }
-        let objects = record.list_referring_objects(group);
-        let data_bytes = objects.map(|object| {
-            estimate_bytes(record, object, &self.coded_bytes, record.striping.coded_bytes, true)
-        });
-        let coded_size = compute_coded_size(group.geometry, data_bytes.fold(0, u64::saturating_add));
-        let shard_count: usize = record.list_groups(group.is_frozen).map(|group| group.shards.len()).sum();
-        shard.stored_bytes.max(coded_size / shard_count.max(1) as u64)
+        shard
+            .stored_bytes
+            .max(compute_shard_share(record, group, |object| self.estimate_sizes(record, object).coded_bytes))
+    }
+
+    /// Returns what a running fill has yet to store on each shard of `group`.
+    pub fn get_unfilled_shard_bytes(&self, record: &FileRecord, group: &GroupRecord) -> u64 {
+        if group.is_frozen || record.get_fill().is_none() {
+            return 0;
+        }
+        compute_shard_share(record, group, |object| {
+            let filled_bytes = self.coded_bytes.get(&object.id).copied().unwrap_or(0);
+            self.estimate_sizes(record, object).coded_bytes - filled_bytes
+        })
+    }
+
+    fn estimate_sizes(&self, record: &FileRecord, object: &ObjectRecord) -> DataSizes {
+        let estimate_share = |bytes, size| scale_bytes(bytes, object.stripe.estimate_owned_bytes(size), size);
+        let [inline_bytes, coded_bytes] =
+            [&self.measured_bytes, &self.coded_bytes].map(|sizes| sizes.get(&object.id).copied());
+        let Some(backing) = record.backing.as_ref().filter(|_| object.freeze.is_none()) else {
+            let sealed_inline_bytes = record.stored_bytes.saturating_sub(record.striping.coded_bytes);
+            return DataSizes {
+                inline_bytes: inline_bytes
+                    .unwrap_or_else(|| estimate_share(sealed_inline_bytes, record.size)),
+                coded_bytes: coded_bytes
+                    .unwrap_or_else(|| estimate_share(record.striping.coded_bytes, record.size)),
+            };
+        };
+        let (inline_bytes, coded_bytes) = (inline_bytes.unwrap_or(0), coded_bytes.unwrap_or(0));
+        let unfilled_bytes = estimate_share(record.get_backed_bytes(), backing.length)
+            .saturating_sub(inline_bytes.saturating_add(coded_bytes));
+        // Short extents stay inline, which only the fill's progress shows.
+        if record.list_groups(false).next().is_none() || inline_bytes > coded_bytes {
+            DataSizes { inline_bytes: inline_bytes + unfilled_bytes, coded_bytes }
+        } else {
+            DataSizes { inline_bytes, coded_bytes: coded_bytes + unfilled_bytes }
+        }
     }
 }
 
-/// Returns the object's bytes of one kind, inline or coded, of which the file had `sealed_bytes` at its last seal.
-fn estimate_bytes(
+/// Returns one shard's part of the fragments for each object's `get_data_bytes`.
+fn compute_shard_share(
     record: &FileRecord,
-    object: &ObjectRecord,
-    measurements: &BTreeMap<ObjectId, u64>,
-    sealed_bytes: u64,
-    includes_fill: bool,
+    group: &GroupRecord,
+    get_data_bytes: impl Fn(&ObjectRecord) -> u64,
 ) -> u64 {
-    let estimate_share =
-        |stored_bytes, size| scale_bytes(stored_bytes, object.stripe.estimate_owned_bytes(size), size);
-    let measured_bytes = measurements.get(&object.id).copied();
-    match record.backing.as_ref().filter(|_| object.freeze.is_none()) {
-        Some(backing) if includes_fill => {
-            estimate_share(record.get_backed_bytes(), backing.length).max(measured_bytes.unwrap_or(0))
-        }
-        Some(_) => measured_bytes.unwrap_or(0),
-        None => measured_bytes.unwrap_or_else(|| estimate_share(sealed_bytes, record.size)),
-    }
+    let data_bytes = record.list_referring_objects(group).map(get_data_bytes).fold(0, u64::saturating_add);
+    let shard_count: usize = record.list_groups(group.is_frozen).map(|group| group.shards.len()).sum();
+    compute_coded_size(group.geometry, data_bytes) / shard_count.max(1) as u64
 }

@@ -60,6 +60,8 @@ pub struct FillStatus {
     /// The object has committed that it needs the backing no longer.
     pub is_finished: bool,
     pub stored_bytes: u64,
+    /// The part of `stored_bytes` that references hold.
+    pub coded_bytes: u64,
 }
 
 /// Lists the ranges of a frozen object that hold data and belong to `stripe`, in ascending order.

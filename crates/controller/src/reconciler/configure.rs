@@ -144,7 +144,11 @@ impl Reconciler {
                     state.is_primary_complete = status.complete_replicas.contains(&primary.id)
                         || (object.is_activated && primary.is_complete);
                     if state.is_primary_complete {
-                        self.space.sizes.record_status(object.id, &status);
+                        self.space.sizes.record_measurement(
+                            object.id,
+                            status.stored_bytes,
+                            status.coded_bytes,
+                        );
                     }
                     state.is_provisional = object.write_set.is_read_only();
                     state.status = Some((generation, status));

@@ -219,7 +219,7 @@ impl Reconciler {
     ) {
         let file = self.file;
         if let Ok(status) = &result {
-            self.space.sizes.measured_bytes.insert(object.id, status.stored_bytes);
+            self.space.sizes.record_measurement(object.id, status.stored_bytes, status.coded_bytes);
         }
         let tracker = self.get_tracker(object);
         tracker.fill.is_in_flight = false;

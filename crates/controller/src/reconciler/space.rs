@@ -146,6 +146,17 @@ impl Reconciler {
                 }
             }
         }
+        for group in record.striping.groups.iter().filter(|_| record.has_backing_work()) {
+            let unfilled_bytes = self.space.sizes.get_unfilled_shard_bytes(record, group);
+            for shard in &group.shards {
+                if group.is_frozen {
+                    let stored_bytes = self.space.sizes.get_shard_bytes(record, group, shard);
+                    reservations.add_releasable_bytes(shard.location.target, stored_bytes);
+                } else if shard.sources.is_empty() {
+                    reservations.add_unwritten_bytes(shard.location.target, unfilled_bytes);
+                }
+            }
+        }
         for (group, shard) in record.list_live_shards().filter(|(_, shard)| !shard.sources.is_empty()) {
             reservations.add_unwritten_bytes(
                 shard.location.target,
@@ -229,7 +240,7 @@ impl Reconciler {
     /// since they were planned. The caller must not hold the lock of the cluster map.
     pub(super) fn update_reservations(&mut self, record: &FileRecord, changes: &mut Vec<FileChange>) -> bool {
         let (controller, is_proposing) = (self.controller.clone(), self.is_proposing);
-        self.space.sizes.measured_bytes.retain(|&id, _| record.find_object(id).is_some());
+        self.space.sizes.forget_freed_objects(record);
         self.space.proposal.take_if(|(revision, _)| !is_proposing || *revision != record.revision);
         let mut reservations = self.compute_reservations(record);
         self.space.is_restore_reserved &= record.get_restore().is_some();

@@ -46,7 +46,11 @@ pub(crate) async fn run_fill(target: Arc<Target>, call: FillObject) -> Result<Fi
         access_backing(&target, replica, |object| object.continue_fill(&call, range)).await?;
         info = get_info().await?;
     }
-    Ok(FillStatus { is_finished: info.attributes.backed_range.is_empty(), stored_bytes: info.owned_bytes })
+    Ok(FillStatus {
+        is_finished: info.attributes.backed_range.is_empty(),
+        stored_bytes: info.owned_bytes,
+        coded_bytes: info.coded_bytes,
+    })
 }
 
 impl BackedObject {

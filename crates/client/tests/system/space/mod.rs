@@ -1,5 +1,7 @@
 //! Clusters that fill up.
 
+mod coded;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -53,15 +55,19 @@ async fn assert_records(file: &File, size: u64) {
 }
 
 impl Setup {
-    async fn start(capacities_mib: [u64; 4]) -> Self {
-        let cluster = Cluster::start().await;
+    /// From six servers on, each stripe unit is a codeword.
+    async fn start<const N: usize>(capacities_mib: [u64; N]) -> Self {
+        let mut options = stripefs_metadata::MetadataOptions::default();
+        options.controller.coding.min_fragment_length = UNIT as u32 / 8;
+        options.controller.coding.inline_length = 0;
+        let cluster = Cluster::start_sized(N as u8, options, |_, _| {}).await;
         let (client, _) = cluster.start_client(WaitPolicy::Timeout);
         let setup = Self { cluster, client };
         setup.set_capacities(capacities_mib).await;
         setup
     }
 
-    async fn set_capacities(&self, capacities_mib: [u64; 4]) {
+    async fn set_capacities<const N: usize>(&self, capacities_mib: [u64; N]) {
         self.cluster.disks.iter().zip(capacities_mib).for_each(|(disk, mib)| disk.set_capacity(mib * MIB));
         sleep_seconds(1).await;
     }
