@@ -86,6 +86,9 @@ pub(crate) struct OpenFile {
     pub(crate) lease_changed: Notify,
     publications: Mutex<Publications>,
     batch_finished: Notify,
+    /// The last write was refused for lack of space. The next stays inline, because a refused reference leaves its
+    /// fragments in the pool's headroom until a sweep.
+    is_out_of_space: std::sync::atomic::AtomicBool,
 }
 
 impl OpenFile {
@@ -110,6 +113,7 @@ impl OpenFile {
             lease_changed: Notify::new(),
             publications: Mutex::default(),
             batch_finished: Notify::new(),
+            is_out_of_space: Default::default(),
         })
     }
 

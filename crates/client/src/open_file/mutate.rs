@@ -1,6 +1,7 @@
 //! Applies one mutation to one object exactly once.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use stripefs_flow::SendCredit;
@@ -142,6 +143,7 @@ impl OpenFile {
         }
         let (overwritten_range, mut has_recalled_pages) = (mutation.operation.get_overwritten_range(), false);
         let (mut coded_write, mut was_sent) = (CodedWrite::default(), false);
+        let is_out_of_space = self.is_out_of_space.load(Relaxed);
         loop {
             let view = match mutation.capability {
                 Some(_) => self.get_view(),
@@ -162,7 +164,10 @@ impl OpenFile {
             };
             // A reference is valid only in the generation whose fences its fragments were compared with.
             let mut reference = None;
-            if capability == view.capability && coded_write.is_possible(&view, object, &mutation.operation) {
+            if !is_out_of_space
+                && capability == view.capability
+                && coded_write.is_possible(&view, object, &mutation.operation)
+            {
                 reference =
                     Box::pin(self.encode_write(&view, (object, &mutation.operation), &mut coded_write)).await;
                 if self.get_view().differs_for(&view, object) {
@@ -211,6 +216,9 @@ impl OpenFile {
             credit.filter(|_| result.is_ok()).into_iter().for_each(SendCredit::complete_request);
             let error = match result {
                 Ok(response) => {
+                    if is_out_of_space {
+                        self.is_out_of_space.store(false, Relaxed);
+                    }
                     target.server.clock.record_sample(response.clock, context.runtime.get_boot_time());
                     let (range, size) = Footprint::new(&mutation.operation).get_effect(response.offset);
                     let size = ReachedSize::new(is_generation_known.then_some(capability.generation), size);
@@ -251,7 +259,11 @@ impl OpenFile {
                     retry.reset(now);
                     context.runtime.sleep(retry.get_backoff()).await;
                 }
-                error => Box::pin(self.prepare_retry(&mut retry, &view, object, error)).await?,
+                error => {
+                    let lacks_space = matches!(error, CallError::Service(StorageError::NoSpace));
+                    let result = Box::pin(self.prepare_retry(&mut retry, &view, object, error)).await;
+                    result.inspect_err(|_| self.is_out_of_space.store(lacks_space, Relaxed))?;
+                }
             }
         }
     }

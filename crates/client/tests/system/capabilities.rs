@@ -74,7 +74,7 @@ async fn storage_server_checks_the_capability_and_the_role() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_reference_is_refused_in_a_file_without_shards() {
+async fn a_reference_without_parity_is_refused() {
     let cluster = Cluster::start().await;
     let (client, link) = cluster.start_client(WaitPolicy::Timeout);
     let (file, (sender, writes)) = (open_striped(&client, 1).await, std::sync::mpsc::channel());
@@ -88,7 +88,7 @@ async fn a_reference_is_refused_in_a_file_without_shards() {
     link.clear_interceptor();
     let place_fragment =
         |shard| FragmentPlacement { shard: ShardId(shard), stamp: Generation(1), checksum: 0 };
-    let fragments = (0..3).map(place_fragment).collect();
+    let fragments = (0..2).map(place_fragment).collect();
     let reference =
         Arc::new(Reference { codeword: CodewordId([1; 16]), data_count: 2, length: 10, fragments });
     let mut write = writes.try_iter().last().unwrap();

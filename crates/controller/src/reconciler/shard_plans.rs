@@ -1,6 +1,7 @@
 //! Plans the commands that begin and end the syncs of a file's shards.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use stripefs_controller_state::command::file::FileChange;
 use stripefs_controller_state::command::shard::ShardChange;
@@ -11,6 +12,8 @@ use stripefs_planning::shard_repairs::plan_shard_repairs;
 use super::configure::BATCH_DELAY;
 use super::shard_sync::ShardTracker;
 use super::{Reconciler, Step};
+/// In a full pool, the fragments of refused writes take the headroom.
+const FULL_POOL_SWEEP_INTERVAL: Duration = Duration::from_secs(30);
 
 impl Reconciler {
     /// `step.changes` must have only observations.
@@ -61,8 +64,20 @@ impl Reconciler {
             self.shards.next_sweep_time = None;
             return false;
         }
-        let next_time = step.now + step.controller.options.sweep_interval;
-        let time = self.shards.next_sweep_time.get_or_insert(next_time);
+        let mut interval = step.controller.options.sweep_interval;
+        if step
+            .record
+            .list_shards()
+            .take(1)
+            .any(|(_, shard)| step.cluster.is_pool_full(shard.location.target))
+        {
+            interval = interval.min(FULL_POOL_SWEEP_INTERVAL);
+        }
+        let next_time = step.now + interval;
+        let time = self
+            .shards
+            .next_sweep_time
+            .insert(self.shards.next_sweep_time.map_or(next_time, |time| time.min(next_time)));
         let is_due = step.is_due(*time);
         if is_due {
             *time = next_time;

@@ -30,9 +30,8 @@ async fn large_files_get_the_space_that_is_offered() {
             Setup::start([8, 8, 8, 32, 32, 32]).await.fill_pool(file_count, stripe_count).await,
             Setup::start([8, 8, 32, 32, 32, 32, 32, 32]).await.fill_pool(file_count, stripe_count).await,
         ];
-        eprintln!("{percentages:?}");
         assert!(
-            percentages.iter().all(|percent| (90..130).contains(percent)),
+            percentages.iter().all(|percent| (90..110).contains(percent)),
             "{file_count} files: {percentages:?}"
         );
     }
@@ -44,7 +43,7 @@ async fn a_full_pool_takes_overwrites_and_refused_writes_leave_its_headroom_free
     let file = setup.create_file("file", 8, &[]).await;
     let size = write_until_full(&file).await;
     write_records(&file, size).await.unwrap();
-    sleep_seconds(30).await;
+    sleep_seconds(90).await;
     let expected_bytes = size * 5 / 4;
     assert!(setup.count_stored_bytes() < expected_bytes + 2 * MIB, "{:?}", setup.list_stored_bytes());
     for _ in 0..400 {
@@ -65,7 +64,7 @@ async fn a_full_pool_takes_overwrites_and_refused_writes_leave_its_headroom_free
 
 #[tokio::test(start_paused = true)]
 async fn the_headroom_holds_the_rebuilt_shards_of_a_lost_server() {
-    for (file_count, stripe_count) in [(1, 8), (8, 1)] {
+    for (file_count, stripe_count) in [(3, 8), (12, 1)] {
         let setup = Setup::start([32; 8]).await;
         let size = setup.get_available_bytes().await * 86 / 100 / file_count / RECORD_BYTES * RECORD_BYTES;
         let mut files = Vec::new();
@@ -91,11 +90,15 @@ async fn the_headroom_holds_the_rebuilt_shards_of_a_lost_server() {
 #[tokio::test(start_paused = true)]
 async fn a_restripe_leaves_the_offered_space_unchanged_and_a_restore_reserves_its_own() {
     let setup = Setup::start([32; 8]).await;
-    let (file, size) = (setup.create_file("file", 8, &[]).await, 32 * MIB);
+    let (file, size) = (setup.create_file("file", 8, &[]).await, 22 * MIB);
     let empty_bytes = setup.get_available_bytes().await;
     let assert_used_bytes = async |expected_bytes: u64| {
         let used_bytes = empty_bytes - setup.get_available_bytes().await;
-        assert!(used_bytes.abs_diff(expected_bytes) < 4 * MIB, "{used_bytes}, expected {expected_bytes}");
+        assert!(
+            used_bytes.abs_diff(expected_bytes) < 2 * MIB,
+            "{used_bytes}, expected {expected_bytes}: {:?}",
+            setup.list_stored_bytes()
+        );
     };
     write_records(&file, size).await.unwrap();
     file.close().await.unwrap();
@@ -114,7 +117,10 @@ async fn a_restripe_leaves_the_offered_space_unchanged_and_a_restore_reserves_it
     }
     sleep_seconds(30).await;
     assert_eq!(setup.count_stored_bytes(), 0);
-    //RESTORE
+    setup.client.start_restore(id, Some(MIB)).await.unwrap();
+    sleep_seconds(5).await;
+    assert!(setup.count_stored_bytes() < size);
+    assert_used_bytes(size).await;
 }
 
 #[tokio::test(start_paused = true)]
