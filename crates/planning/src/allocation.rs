@@ -101,7 +101,7 @@ fn plan_write_sets(
     min_copies: u8,
     seed: u64,
 ) -> Result<Vec<Vec<TargetId>>, MetadataError> {
-    let placement = record.get_placement();
+    let (placement, min_copies) = (record.get_placement(), record.get_min_copy_count(min_copies));
     let plan = |includes_draining, includes_slow| {
         let candidates = Candidates::new(cluster, &placement, object_bytes.unwrap_or(0), includes_draining)
             .include_slow_targets(includes_slow)

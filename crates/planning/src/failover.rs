@@ -122,7 +122,7 @@ impl FailoverPlanner<'_> {
                 && !cluster.is_available(replica.target)
                 && cluster.is_complete(object, replica)
         });
-        let min_copies = usize::from(self.min_copies);
+        let min_copies = usize::from(self.get_min_copy_count(object));
         let mut draft = self
             .create_draft(object, failures, false)
             .filter(|draft| draft.count_copies() >= min_copies)
@@ -141,6 +141,15 @@ impl FailoverPlanner<'_> {
             || !plan.promoted.is_empty()
             || object.list_destinations().any(|destination| plan.abandoned.contains(&destination.id));
         (has_changed || failures.needs_epoch || is_epoch_stale(cluster, object)).then_some(plan)
+    }
+
+    /// A frozen object takes no data, and may have fewer copies than the file's new code needs.
+    fn get_min_copy_count(&self, object: &ObjectRecord) -> u8 {
+        if object.freeze.is_some() {
+            self.min_copies
+        } else {
+            self.record.get_min_copy_count(self.min_copies)
+        }
     }
 
     /// Returns `None` if no member of the current write set is usable.
@@ -162,7 +171,7 @@ impl FailoverPlanner<'_> {
             return None;
         }
         self.fill_write_set(&mut draft, self.record.get_object_copy_count(object), false);
-        self.fill_write_set(&mut draft, self.min_copies, true);
+        self.fill_write_set(&mut draft, self.get_min_copy_count(object), true);
         self.replace_unfit_member(&mut draft);
         self.restore_standbys(&mut draft);
         Some(draft)

@@ -236,6 +236,13 @@ impl FileRecord {
             .map_or(requested, |geometry| requested.max(geometry.parity_count.saturating_add(1)))
     }
 
+    /// Returns the smallest write set that takes the file's writes, given the cluster's `min_copies`. An acknowledged
+    /// write must survive as many failures as the code, unless the cluster accepts writes on one disk.
+    pub fn get_min_copy_count(&self, min_copies: u8) -> u8 {
+        let geometry = self.striping.geometry.filter(|_| min_copies > 1);
+        geometry.map_or(min_copies, |geometry| min_copies.max(geometry.parity_count.saturating_add(1)))
+    }
+
     pub fn get_object_copy_count(&self, object: &ObjectRecord) -> u8 {
         object.freeze.and(self.striping.frozen_copy_count).unwrap_or_else(|| self.get_copy_count())
     }

@@ -150,7 +150,8 @@ impl Reconciler {
 }
 
 fn plan_write(step: &Step, ranges: &[Range<u64>], seed: u64) -> Result<Vec<FileChange>, MetadataError> {
-    let (record, min_copies) = (step.record, step.controller.options.min_copies);
+    let (record, min_copies) =
+        (step.record, step.record.get_min_copy_count(step.controller.options.min_copies));
     // A sealed file is cheaper to read, and a write to that object would wait anyway.
     let is_sealed = record.seal_state == SealState::Sealed;
     if let Some(object) = record.objects.iter().find(|object| is_sealed && object.write_set.is_read_only()) {

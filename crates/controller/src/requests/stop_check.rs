@@ -50,7 +50,7 @@ impl Controller {
                     if check.next.replace((*target, file)) != Some((*target, file))
                         && let Some(record) = FILES.get_row(view, &file)?
                     {
-                        let min_copies = controller.options.min_copies;
+                        let min_copies = record.get_min_copy_count(controller.options.min_copies);
                         let blocker = find_stop_blocker(&cluster, &record, &stopped, &damage, min_copies);
                         check.blockers.extend(blocker.map(|blocker| (file, blocker)));
                     }

@@ -161,3 +161,17 @@ fn a_seal_and_a_truncate_each_sweep_the_shards_and_a_deletion_retires_them() {
     fixture.run_transaction(|transaction| delete_file(transaction, FILE, NOW)).unwrap();
     assert_eq!((fixture.list_retired_replicas().len(), fixture.get_counters().object_count), (2 + 6, 0));
 }
+
+#[test]
+fn a_file_with_two_parities_takes_no_writes_on_two_copies() {
+    let coding = Coding::Fixed(Geometry { data_count: 2, parity_count: 2 });
+    let mut fixture = create_fixture(4, Striping { coding, copy_count: 3, ..Striping::default() });
+    prepare_write(&mut fixture, 0..1);
+    fixture.activate_objects();
+    let survivors = fixture.list_member_targets()[..2].to_vec();
+    fixture.fail_over(&Vec::from_iter((0..4).map(TargetId).filter(|target| !survivors.contains(target))));
+    assert_eq!(fixture.list_member_targets(), survivors);
+    assert!(fixture.get_object().write_set.is_read_only());
+    let allocation = plan_write(&fixture.cluster, &fixture.get_record(), &[LARGE_WRITE], 2, 1);
+    assert!(matches!(allocation, Err(MetadataError::Unavailable(_))), "{allocation:?}");
+}
