@@ -146,6 +146,11 @@ impl Target {
         self.get_unreserved_bytes() == 0
     }
 
+    /// Returns whether less than one in `divisor` bytes of the capacity is free.
+    pub fn has_less_space_than(&self, divisor: u64) -> bool {
+        self.get_unreserved_bytes() <= self.store.get_usage().capacity_bytes / divisor
+    }
+
     pub fn get_conditions(&self) -> Conditions {
         Conditions { now: self.node.runtime.get_boot_time(), is_full: self.is_full() }
     }

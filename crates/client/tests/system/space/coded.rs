@@ -82,8 +82,16 @@ async fn the_headroom_holds_the_rebuilt_shards_of_a_lost_server() {
         );
         for file in &files {
             assert_records(file, size).await;
-            write_records(file, size).await.unwrap();
+            assert_eq!(
+                write_records(file, size).await,
+                Ok(()),
+                "{file_count} files: {:?}",
+                setup.list_stored_bytes()
+            );
         }
+        sleep_seconds(10).await;
+        let stored_percent = setup.list_stored_bytes()[1..].iter().sum::<u64>() * 100 / (size * file_count);
+        assert!(stored_percent <= 130, "{file_count} files store {stored_percent}% of their size");
     }
 }
 
