@@ -242,6 +242,8 @@ fn is_out_of_space(step: &Step, object: &ObjectRecord, tracker: &ObjectTracker) 
     let is_final = |entry: &Entry| {
         let Some(member) = object.list_copies().find(|copy| copy.id == entry.replica) else { return false };
         match entry.kind {
+            // The fragments that its overwrites have replaced are about to be freed.
+            FailureKind::Full if step.record.list_groups(false).next().is_some() => false,
             FailureKind::Full => {
                 cluster.get_space(member.target).get_copy_limit() == 0
                     && !cluster.expects_release(member.target)
