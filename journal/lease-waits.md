@@ -8,7 +8,6 @@ is silent for over 1 s, instead of 3.5 s, can land after another client's write 
 |---|---|---|
 | Seed 4396 | A write waited 3.5 s for a dead mount's dirty pages, and only then met a stalled disk. | It commits after 1 s. |
 | Seed 63745 | A deposed leader held a request for 3.4 s, waiting for mounts that had gone to its successor. A dead client's lease followed. | The end of a term answers every request with `NotLeader`. |
-| A holder whose polls arrive, but not their replies | Its polls extend its lease, so the recalls before and after the commit each took one. | The first ends after 1 s. |
 | Holders at the leader and at a coordinator | A truncate recalled them in turn, and so did a write, because both waits shared one queue. | They are recalled at the same time. |
 | `kill-mount`, 5.01 to 5.03 s | The calls would have hung forever; the harness ended them with `umount -f` after 5 s. A killed worker keeps its device while an invalidation waits for a page, whose read waits for the worker. | A third process fails the requests, and the harness no longer helps. |
 

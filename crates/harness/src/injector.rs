@@ -13,6 +13,7 @@ use clap::ValueEnum;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
+use stripefs::configuration::{Bandwidth, Configuration};
 use stripefs::local::{LocalCluster, NodeKind, NodeName};
 use stripefs_protocol::metadata::{EvictSession, ListClients};
 
@@ -34,6 +35,10 @@ const SLOW_DISK_CYCLE: [Duration; 2] = [Duration::from_millis(400), Duration::fr
 /// The times in which a mount is paused and in which it runs. It keeps its read leases, so after each pause the
 /// calls that began meanwhile race with the recalls.
 const MOUNT_PAUSE_CYCLE: [Duration; 2] = [Duration::from_millis(60), Duration::from_millis(30)];
+/// The same for a server that gets a tenth of its CPU time, which also delays its answers.
+const STARVATION_CYCLE: [Duration; 2] = [Duration::from_millis(180), Duration::from_millis(20)];
+/// In MiB/s.
+const THROTTLED_BANDWIDTH: &str = "10";
 /// Less than the reserve of a target, which must then take no more data but stay healthy.
 const FULL_DISK_FREE_BYTES: u64 = 100 << 20;
 /// The default of the metadata service.
@@ -45,6 +50,8 @@ const SEGMENT_NAME_PREFIX: &str = "segment";
 pub enum FaultKind {
     KillStorage,
     PauseStorage,
+    StarveStorage,
+    ThrottleStorage,
     RollBackStorage,
     EmptyStorage,
     EmptyTwoStorage,
@@ -52,6 +59,7 @@ pub enum FaultKind {
     LoseStorage,
     KillLeader,
     PauseLeader,
+    StarveLeader,
     RollBackLeader,
     EmptyLeader,
     KillFollower,
@@ -111,12 +119,11 @@ impl Injector<'_> {
         };
         let (leaders, followers): (Vec<_>, Vec<_>) = replicas.iter().copied().partition(is_leader);
         let candidates = match kind {
-            KillStorage | PauseStorage | RollBackStorage | EmptyStorage | CorruptStorage | LoseStorage
-            | FillStorageDisk | ExhaustStorageDisk | SlowStorageDisk | StallStorageDisk | FailStorageDisk
-            | CutStoragePower => servers,
-            KillLeader | PauseLeader | RollBackLeader | EmptyLeader | StallLeaderDisk | FailLeaderDisk => {
-                leaders
-            }
+            KillStorage | PauseStorage | StarveStorage | ThrottleStorage | RollBackStorage | EmptyStorage
+            | CorruptStorage | LoseStorage | FillStorageDisk | ExhaustStorageDisk | SlowStorageDisk
+            | StallStorageDisk | FailStorageDisk | CutStoragePower => servers,
+            KillLeader | PauseLeader | StarveLeader | RollBackLeader | EmptyLeader | StallLeaderDisk
+            | FailLeaderDisk => leaders,
             KillFollower | PauseFollower => followers,
             KillMount | PauseMount | PauseMountRepeatedly | ExpireMount | EvictMount | KillWorker
             | PauseWorker | ReplaceWorker => mounts,
@@ -142,7 +149,8 @@ impl Injector<'_> {
         use FaultKind::*;
         let (cluster, disks, node) = (self.cluster, self.disks, nodes[0]);
         let duration = match kind {
-            PauseAllStorage | FillStorageDisk | SlowStorageDisk | PauseMountRepeatedly => LONG_FAULT_DURATION,
+            PauseAllStorage | FillStorageDisk | SlowStorageDisk | PauseMountRepeatedly | StarveStorage
+            | StarveLeader | ThrottleStorage => LONG_FAULT_DURATION,
             ExpireMount => SESSION_FAULT_DURATION,
             _ => Duration::from_secs_f64(FAULT_SECONDS[self.random.random_range(0..FAULT_SECONDS.len())]),
         };
@@ -165,8 +173,17 @@ impl Injector<'_> {
                 thread::sleep(duration);
                 nodes.iter().try_for_each(|&node| cluster.resume_node(node))?;
             }
-            PauseMountRepeatedly => {
-                let [paused_duration, running_duration] = MOUNT_PAUSE_CYCLE;
+            ThrottleStorage => {
+                let original_limit = self.restart_with_bandwidth_limit(
+                    node,
+                    Some(THROTTLED_BANDWIDTH.parse().map_err(anyhow::Error::msg)?),
+                )?;
+                thread::sleep(duration);
+                self.restart_with_bandwidth_limit(node, original_limit)?;
+            }
+            PauseMountRepeatedly | StarveStorage | StarveLeader => {
+                let [paused_duration, running_duration] =
+                    if kind == PauseMountRepeatedly { MOUNT_PAUSE_CYCLE } else { STARVATION_CYCLE };
                 let deadline = Instant::now() + duration;
                 while Instant::now() < deadline {
                     cluster.pause_node(node)?;
@@ -262,6 +279,20 @@ impl Injector<'_> {
         })?;
         eprintln!("{line}");
         Ok(writeln!(self.output, "{line}")?)
+    }
+
+    /// Returns the previous limit.
+    fn restart_with_bandwidth_limit(
+        &self,
+        node: NodeName,
+        limit: Option<Bandwidth>,
+    ) -> Result<Option<Bandwidth>> {
+        let directory = self.cluster.get_node_directory(node);
+        let mut configuration = Configuration::read(&directory)?;
+        let previous_limit = std::mem::replace(&mut configuration.server.bandwidth_limit, limit);
+        configuration.save(&directory)?;
+        self.cluster.stop_nodes(&[node])?;
+        self.cluster.start_node(node).map(|()| previous_limit)
     }
 
     /// Follows the procedure in docs/operations.md.

@@ -67,11 +67,17 @@ pub(crate) struct Cluster {
     pub final_counters: Mutex<Vec<FinalCounter>>,
     processes: Mutex<FxHashMap<Host, Arc<Process>>>,
     pub defect: Option<Defect>,
+    pub is_overloaded: bool,
 }
 
 impl Cluster {
     /// Starts the servers of a cluster with a random shape and random timeouts.
-    pub fn start(executor: &Arc<Executor>, recorder: &Arc<Recorder>, defect: Option<Defect>) -> Arc<Self> {
+    pub fn start(
+        executor: &Arc<Executor>,
+        recorder: &Arc<Recorder>,
+        defect: Option<Defect>,
+        is_overloaded: bool,
+    ) -> Arc<Self> {
         let random = &executor.random;
         let metadata_count = *random.choose_item(&[3, 3, 5]);
         let storage_count = random.choose_weighted(&STORAGE_COUNT_WEIGHTS);
@@ -134,6 +140,7 @@ impl Cluster {
             final_counters: Mutex::default(),
             processes: Mutex::default(),
             defect,
+            is_overloaded,
         });
         (0..metadata_count).for_each(|index| cluster.start_metadata(index));
         let disk_counts: &[_] = if storage_count >= 8 && random.draw_bool(0.5) { &[2] } else { &[1, 1, 2] };
@@ -220,7 +227,7 @@ impl Cluster {
         disks.iter().for_each(|disk| process.spawn_task(disk.clone().flush_continuously(process.clone())));
         let options = StorageOptions {
             bandwidth_limit: NonZeroU64::new(self.get_random().draw_number(1..=16) * MIB)
-                .filter(|_| self.get_random().draw_bool(0.3)),
+                .filter(|_| !self.is_overloaded && self.get_random().draw_bool(0.3)),
             idle_timeout: self.get_random().draw_duration(300.0..20_000.0),
             scrub_interval: self.get_random().draw_duration(3000.0..30_000.0),
             free_delay: self.get_random().draw_duration(1.0..3000.0),

@@ -20,6 +20,7 @@ use crate::administration::archive::HEALTHY_TIER;
 use crate::administration::remove_replaced_servers;
 use crate::cluster::{Cluster, StorageMachine};
 use crate::history::CELL_SIZE;
+use crate::overload::{LINK_RATE, OVERLOAD_FAULT_WEIGHTS};
 use crate::platform::{Disk, Host, PacketFaults, SlowUplink, Time};
 use crate::workload::Workload;
 
@@ -62,6 +63,10 @@ pub enum Fault {
     RolledBackMetadata,
     /// A client's requests take seconds to arrive, so its attempts need extended deadlines.
     SlowLink,
+    /// Everything that a storage server or the metadata leader sends takes 200 ms longer.
+    DelayedServer,
+    /// A storage server's link has 20 Mbit/s.
+    ThrottledServer,
 }
 
 /// Each of these is a single failure, which must cause no error and no stall over 5 s.
@@ -116,6 +121,7 @@ impl Fault {
                 self,
                 Self::StalledDisk
                     | Self::SlowDisk
+                    | Self::ThrottledServer
                     | Self::FailedFlush
                     | Self::FullDisk
                     | Self::LostHeartbeats
@@ -140,6 +146,7 @@ impl<'a> FaultInjector<'a> {
         let extra_weights = if is_single_fault { &[] } else { &MULTIPLE_FAULT_WEIGHTS[..] };
         let weights = match only_fault {
             Some(fault) => vec![(fault, 1)],
+            None if cluster.is_overloaded => OVERLOAD_FAULT_WEIGHTS.into(),
             None => cluster.get_random().choose_subset(&[&SINGLE_FAULT_WEIGHTS, extra_weights].concat()),
         };
         Self { workload, cluster, administrator, is_single_fault, weights, reserved_hosts: Mutex::default() }
@@ -206,6 +213,7 @@ impl<'a> FaultInjector<'a> {
             [(storage, 12), (leader, 3), (metadata, 1), (client, if spares_client { 0 } else { 3 })];
         match fault {
             Fault::SlowLink => client,
+            Fault::DelayedServer => *random.choose_item(&[storage, leader]),
             _ if fault.needs_storage_server() => storage,
             _ => random.choose_weighted(&weights),
         }
@@ -286,6 +294,16 @@ impl<'a> FaultInjector<'a> {
                     .set_slow_uplink(host, SlowUplink { delay, includes_control: random.draw_bool(0.2) });
                 cluster.executor.sleep(delay * random.draw_number(1..=8)).await;
                 cluster.network.set_slow_uplink(host, SlowUplink::default());
+            }
+            Fault::DelayedServer => {
+                cluster.network.set_send_delay(host, Duration::from_millis(200));
+                cluster.sleep_randomly(3000.0..15_000.0).await;
+                cluster.network.set_send_delay(host, Duration::ZERO);
+            }
+            Fault::ThrottledServer => {
+                cluster.network.set_link_rate(host, Some(LINK_RATE / 10));
+                cluster.sleep_randomly(3000.0..15_000.0).await;
+                cluster.network.set_link_rate(host, cluster.is_overloaded.then_some(LINK_RATE));
             }
             Fault::RolledBackMetadata => self.roll_back_metadata().await,
             Fault::LeaderChange => {

@@ -23,6 +23,7 @@ mod election;
 mod faults;
 mod history;
 mod old_state;
+mod overload;
 mod platform;
 mod report;
 mod scenario;
@@ -51,6 +52,8 @@ pub struct Options {
     pub fault: Option<Fault>,
     /// Fills the cluster in every seed, instead of in some.
     pub fills_cluster: bool,
+    /// Saturates the links, and makes one server at a time slow or dead.
+    pub is_overloaded: bool,
 }
 
 /// Runs one seed on the current thread.

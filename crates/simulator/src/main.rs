@@ -33,6 +33,9 @@ struct Arguments {
     /// Fills the cluster in every seed, instead of in some
     #[arg(long)]
     fill: bool,
+    /// Saturates the links, and makes one server at a time slow or dead
+    #[arg(long, conflicts_with = "fault")]
+    overload: bool,
 }
 
 fn parse_range(text: &str) -> Result<Range<u64>, String> {
@@ -50,6 +53,7 @@ fn main() -> ExitCode {
         defect: arguments.defect,
         fault: arguments.fault,
         fills_cluster: arguments.fill,
+        is_overloaded: arguments.overload,
     };
     let (start, seed_count) = (Instant::now(), seeds.end - seeds.start);
     let (mut failure_count, mut simulated_time, mut slowest_call) =

@@ -15,6 +15,7 @@ use crate::checks::{
 };
 use crate::cluster::Cluster;
 use crate::faults::FaultInjector;
+use crate::overload::{LINK_RATE, saturate_links};
 use crate::platform::{Executor, Host};
 use crate::report::Recorder;
 use crate::space::{FillRound, limit_capacities};
@@ -33,7 +34,7 @@ const OBSERVATIONS_PER_CHECK: usize = 48;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) fn start_scenario(executor: &Arc<Executor>, recorder: &Arc<Recorder>, options: Options) {
-    let cluster = Cluster::start(executor, recorder, options.defect);
+    let cluster = Cluster::start(executor, recorder, options.defect, options.is_overloaded);
     let client = cluster.start_client(Host::Administrator, WaitPolicy::Forever);
     let process = cluster.get_process(Host::Administrator);
     cluster.elect_leader();
@@ -119,7 +120,8 @@ impl Scenario {
 
     async fn run_faults(&self, administrator: &mut Administrator<'_>) -> Result<(), Violation> {
         let (cluster, workload, random) = (&self.cluster, &self.workload, self.cluster.get_random());
-        let is_single_fault = random.draw_bool(0.3) && self.options.fault.is_none();
+        let is_single_fault =
+            cluster.is_overloaded || (random.draw_bool(0.3) && self.options.fault.is_none());
         tracing::warn!(is_single_fault, "a round starts");
         workload.is_single_fault.store(is_single_fault, Relaxed);
         workload.is_stopping.store(false, Relaxed);
@@ -155,7 +157,13 @@ impl Scenario {
             result.map_err(|error| Violation::UnexpectedError(format!("an eviction: {error:?}")))
         };
         let limits = async {
-            if !is_single_fault && (random.draw_bool(0.15) || self.options.fills_cluster) {
+            if cluster.is_overloaded {
+                (0..cluster.storage_count)
+                    .for_each(|index| cluster.network.set_link_rate(Host::Storage(index), Some(LINK_RATE)));
+                let result = saturate_links(workload, &self.client).await;
+                result
+                    .map_err(|error| Violation::UnexpectedError(format!("a saturating call: {error:?}")))?;
+            } else if !is_single_fault && (random.draw_bool(0.15) || self.options.fills_cluster) {
                 limit_capacities(workload).await;
             }
             Ok(())

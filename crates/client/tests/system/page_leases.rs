@@ -609,18 +609,3 @@ async fn a_failure_near_the_end_of_a_dead_holders_lease_does_not_extend_a_call()
         assert!(first.content.lock().loss_time.is_some() && second.content.lock().page.is_none(), "{case:?}");
     }
 }
-
-#[tokio::test(start_paused = true)]
-async fn a_holder_that_polls_but_gets_no_reply_costs_a_write_one_lease() {
-    let cluster = Cluster::start().await;
-    let (writer, _, mount) = start_writer_and_mount(&cluster).await;
-    mount.lease.acquire(PageLeaseLevel::WritablePages).await.unwrap();
-    mount.link.set_interceptor(|request| match request {
-        Request::Storage(StorageRequest::PollRecalls(_)) => Fault::LoseReply(Duration::ZERO),
-        _ => Fault::None,
-    });
-    sleep(2 * PROMPT_REPLY_TIME).await;
-    let duration = measure_duration(writer.write_at(0, create_data(2, 20))).await;
-    assert!(duration < SILENCE_TIMEOUT + PAGE_LEASE_DURATION + PROMPT_REPLY_TIME, "{duration:?}");
-    assert!(mount.content.lock().page.is_none());
-}

@@ -2,6 +2,7 @@
 
 mod disk;
 mod executor;
+mod link;
 mod network;
 mod observer;
 mod random;

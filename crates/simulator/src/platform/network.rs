@@ -15,6 +15,7 @@ use stripefs_protocol::timing::{POLL_QUIET_DURATION, SILENCE_TIMEOUT};
 use stripefs_rpc::{Lane, Peer, Responder, Role, RpcError, Service, Transport};
 use tokio::sync::mpsc;
 
+use super::link::{Direction, HostLink};
 use super::trace::{describe_message, describe_reply, describe_request};
 use super::{Executor, Process, Time};
 
@@ -88,6 +89,7 @@ struct NetworkState {
     faults: PacketFaults,
     /// Each client whose link was ever slow, with its current delay.
     slow_uplinks: FxHashMap<Host, SlowUplink>,
+    links: FxHashMap<Host, HostLink>,
 }
 
 /// Delays a client's requests, while their connections show signs of life.
@@ -142,6 +144,28 @@ impl Network {
         self.state.lock().slow_uplinks.insert(host, uplink);
     }
 
+    pub fn set_link_rate(&self, host: Host, rate: Option<u64>) {
+        self.state.lock().links.entry(host).or_default().rate = rate;
+    }
+
+    pub fn set_send_delay(&self, host: Host, delay: Duration) {
+        self.state.lock().links.entry(host).or_default().send_delay = delay;
+    }
+
+    /// Returns how long `frame` spends on the links of both hosts.
+    fn queue_on_links(
+        &self,
+        (source, destination, lane): (Host, Host, Lane),
+        frame: Option<&Frame>,
+    ) -> Duration {
+        let size =
+            frame.filter(|_| lane != Lane::Control).map_or(0, |frame| frame.get_size() - frame.header.len());
+        let (now, links) = (self.executor.get_time(), &mut self.state.lock().links);
+        let [sent, received] = [(source, Direction::Send), (destination, Direction::Receive)]
+            .map(|(host, direction)| links.entry(host).or_default().queue_frame(direction, size as u64, now));
+        sent.max(received) + links[&source].send_delay
+    }
+
     pub fn has_been_slow(&self, host: Host) -> bool {
         self.state.lock().slow_uplinks.contains_key(&host)
     }
@@ -181,6 +205,7 @@ impl Network {
     fn transmit_frame(
         self: &Arc<Self>,
         route: (Host, Host, Lane),
+        link_delay: Duration,
         on_arrival: impl FnOnce(bool) + Clone + Send + 'static,
     ) {
         let (random, now) = (&self.executor.random, self.executor.get_time());
@@ -188,7 +213,7 @@ impl Network {
         let mut state = self.state.lock();
         let faults = state.faults;
         let last_arrival = state.last_arrivals.entry(route).or_default();
-        let arrival = now + random.draw_duration(0.05..self.max_latency_milliseconds);
+        let arrival = now + link_delay + random.draw_duration(0.05..self.max_latency_milliseconds);
         *last_arrival = arrival.max(*last_arrival + Duration::from_micros(1));
         let mut latency = *last_arrival - now + uplink_delay;
         drop(state);
@@ -254,7 +279,8 @@ struct ReturnPath {
 impl ReturnPath {
     fn send_result(&self, result: Result<Frame, RpcError>) {
         let events = self.events.clone();
-        self.network.transmit_frame(self.route, move |has_arrived| {
+        let link_delay = self.network.queue_on_links(self.route, result.as_ref().ok());
+        self.network.transmit_frame(self.route, link_delay, move |has_arrived| {
             let _ = events.send(if has_arrived { CallEvent::Finished(result) } else { CallEvent::Lost });
         });
     }
@@ -318,14 +344,15 @@ impl Transport for Endpoint {
         let (events, receiver) = mpsc::unbounded_channel();
         let path = ReturnPath { network: self.network.clone(), route: (server, caller, lane), events };
         let reply = Box::pin(wait_for_reply(path.clone(), self.process.clone(), receiver, timeout));
-        if !self.network.get_uplink_delay(route).is_zero()
+        let link_delay = self.network.queue_on_links(route, Some(&request));
+        if !(link_delay + self.network.get_uplink_delay(route)).is_zero()
             && let Some(listener) = self.network.find_listener(server)
         {
             let _ = path.events.send(CallEvent::Accepted(listener.process));
         }
         // A refused connect promises that no other copy of the request has arrived or is in flight.
         let (peer, has_copy_arrived) = (self.peer.clone(), Arc::new(AtomicBool::new(false)));
-        self.network.transmit_frame(route, move |has_arrived| {
+        self.network.transmit_frame(route, link_delay, move |has_arrived| {
             let is_only_copy =
                 !has_copy_arrived.swap(true, Relaxed) && Arc::strong_count(&has_copy_arrived) == 1;
             match path.network.find_listener(server) {
@@ -359,14 +386,18 @@ impl Transport for Endpoint {
         let route @ (_, server, _) = self.get_route(address, lane);
         self.network.executor.update_digest(&message.header);
         let (network, peer) = (self.network.clone(), self.peer.clone());
-        self.network.transmit_frame(route, move |has_arrived| {
-            if let Some(listener) = network.find_listener(server).filter(|_| has_arrived) {
-                let _ = listener.inbox.send(Box::new(move |service| {
-                    tracing::trace!("message from {}: {}", peer.name, describe_message(&message));
-                    service.handle_message(&peer, message);
-                }));
-            }
-        });
+        self.network.transmit_frame(
+            route,
+            self.network.queue_on_links(route, Some(&message)),
+            move |has_arrived| {
+                if let Some(listener) = network.find_listener(server).filter(|_| has_arrived) {
+                    let _ = listener.inbox.send(Box::new(move |service| {
+                        tracing::trace!("message from {}: {}", peer.name, describe_message(&message));
+                        service.handle_message(&peer, message);
+                    }));
+                }
+            },
+        );
     }
 }
 

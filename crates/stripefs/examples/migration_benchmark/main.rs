@@ -58,7 +58,12 @@ async fn run_scenario(Arguments { directory, scenario }: Arguments) -> Result<se
 
 fn main() -> Result<ExitCode> {
     // Nodes and commands run this executable through a link, so they can never be from an older build.
-    if std::env::args_os().next().is_some_and(|name| Path::new(&name).ends_with(bench::PROGRAM_NAME)) {
+    // The names of a mount's child processes have a suffix.
+    let program = std::env::args_os().next().unwrap_or_default();
+    if Path::new(&program)
+        .file_name()
+        .is_some_and(|name| name.to_string_lossy().starts_with(bench::PROGRAM_NAME))
+    {
         stripefs::commands::run_program();
     }
     println!("{}", run_scenario(Arguments::parse())?);
