@@ -64,7 +64,11 @@ pub fn apply_change(update: &mut FileUpdate, change: ShardChange) -> Result<(), 
             let shards = update.record.list_groups(false).flat_map(|group| &group.shards);
             let shards = shards.filter(|shard| shard.is_idle() && shard.fence < fence);
             for id in Vec::from_iter(shards.map(|shard| shard.id)) {
-                begin_sync(update, id, SyncReason::Sweep)?.fence = fence;
+                let shard = begin_sync(update, id, SyncReason::Sweep)?;
+                // A sync restores only fragments below its fence, and a rollback may have lost current ones.
+                if !shard.is_degraded() {
+                    shard.fence = fence;
+                }
             }
             update.raise_generation();
         }

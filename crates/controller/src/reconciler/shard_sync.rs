@@ -45,8 +45,8 @@ pub struct ShardTracker {
     /// A fragment was reported as damaged, perhaps after the sync had passed it.
     has_damage_report: bool,
     has_lost_ranges: bool,
-    /// The lost ranges may be on a source whose disk can return.
-    awaits_source: bool,
+    /// The group's disks that can return with fragments of the lost ranges.
+    awaited_disk_count: usize,
     /// By all syncs of this location.
     pub copied_bytes: u64,
 }
@@ -80,13 +80,15 @@ impl ShardTracker {
             !step.cluster.is_reachable(target)
                 && step.cluster.get_server(target).record.state != ServerState::Removed
         };
-        let awaits_source =
-            self.has_lost_ranges && shard.sources.iter().any(|source| can_return(source.target));
-        let has_source_returned = std::mem::replace(&mut self.awaits_source, awaits_source) && !awaits_source;
+        let locations =
+            group.shards.iter().filter(|_| self.has_lost_ranges).flat_map(ShardRecord::list_locations);
+        let awaited_count = locations.filter(|location| can_return(location.target)).count();
+        let has_disk_returned =
+            std::mem::replace(&mut self.awaited_disk_count, awaited_count) > awaited_count;
         // Repeated reports must not keep a rebuild from reaching the damage.
         let is_rebuilding = shard.is_degraded() && !self.covers_all_objects(step.record, group);
         self.has_damage_report &= !self.has_lost_ranges;
-        if has_source_returned || (self.has_damage_report && !is_rebuilding) {
+        if has_disk_returned || (self.has_damage_report && !is_rebuilding) {
             self.failure = Some(ShardFailure::Incomplete);
         }
         self.failure
@@ -99,7 +101,8 @@ impl ShardTracker {
         group: &GroupRecord,
         shard: &ShardRecord,
     ) -> Option<FinishedSync> {
-        let status = self.status.as_ref().filter(|_| self.failure.is_none() && !self.awaits_source)?;
+        let status =
+            self.status.as_ref().filter(|_| self.failure.is_none() && self.awaited_disk_count == 0)?;
         let SyncStatus { stored_bytes, durable_counter, .. } = *status;
         (shard.sync? == SyncReason::Creation || self.covers_all_objects(record, group))
             .then_some(FinishedSync { shard: shard.id, fence: shard.fence, stored_bytes, durable_counter })

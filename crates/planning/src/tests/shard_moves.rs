@@ -66,12 +66,16 @@ fn a_swap_needs_a_sync_under_the_current_registration_of_each_destination() {
 }
 
 #[test]
-fn a_sweep_after_a_rollback_counts_the_shard_as_degraded() {
-    let mut fixture = create_coded_file();
-    fixture.register_server(build_registration(0, 2, 1000)).unwrap();
-    fixture.register_server(build_registration(0, 3, 0)).unwrap();
-    fixture.update_file(FileChange::BeginSeal).unwrap();
-    for (_, shard) in fixture.get_record().list_shards() {
-        assert_eq!(shard.is_degraded(), shard.location.target == TargetId(0));
+fn a_sweep_after_a_rollback_checks_all_fragments_of_that_shard() {
+    for change in [FileChange::BeginSeal, FileChange::Shards(ShardChange::Sweep)] {
+        let mut fixture = create_coded_file();
+        fixture.update_file(FileChange::Shards(ShardChange::Sweep)).unwrap();
+        fixture.register_server(build_registration(0, 2, 1000)).unwrap();
+        fixture.register_server(build_registration(0, 3, 0)).unwrap();
+        fixture.update_file(change).unwrap();
+        let record = fixture.get_record();
+        let degraded = record.list_shards().filter(|(_, shard)| shard.is_degraded());
+        let degraded: Vec<_> = degraded.map(|(_, shard)| (shard.location.target, shard.fence)).collect();
+        assert_eq!(degraded, [(TargetId(0), record.generation)]);
     }
 }

@@ -160,15 +160,14 @@ async fn a_repair_that_lacks_fragments_keeps_the_failed_disks_and_ends_when_one_
     for index in failed {
         setup.cluster.disks[index].set_health(DiskHealth::Failed);
     }
-    for index in failed {
-        setup.cluster.restart_server(index, MemoryStore::new(100 + index as u128)).await;
-    }
+    setup.cluster.restart_server(0, MemoryStore::new(100)).await;
+    setup.destroy_servers(&failed[1..]).await;
     sleep_seconds(60).await;
     assert_eq!(setup.get_status().await.data.damaged_files, [file.file.get_id()]);
     setup.cluster.restart_server(0, disk).await;
     setup.wait_until_redundant().await;
     wait_until("no file is damaged", async || setup.get_status().await.data.damaged_files.is_empty()).await;
-    setup.assert_redundancy(&file, 0..8).await;
+    setup.assert_redundancy(&file, (0..8).filter(|&index| index != failed[1])).await;
 }
 
 #[tokio::test(start_paused = true)]
