@@ -2,8 +2,9 @@
 
 use std::cell::RefCell;
 
-/// The most that one system call reads or writes. It fits the level 2 cache.
-pub(super) const BUFFER_SIZE: usize = 256 << 10;
+/// The most that one system call reads or writes. It fits the level 2 cache, and holds a fragment of 256 KiB with its
+/// headers and tags.
+pub(super) const BUFFER_SIZE: usize = 272 << 10;
 /// A thread that forwards data uses one buffer for each direction.
 const MAX_SPARE_COUNT: usize = 2;
 
