@@ -46,8 +46,8 @@ impl Controller {
         let load_record = || self.read_state(|view, _| FILES.get_row(view, &file));
         for _ in 0..MAX_ATTEMPT_COUNT {
             let Some(record) = load_record()? else { return Ok(None) };
-            let Some(object) = find_live_object(&record, id) else { return Ok(None) };
-            if record.striping.groups.is_empty() {
+            let Some(object) = record.find_object(id) else { return Ok(None) };
+            if record.striping.groups.is_empty() || find_live_object(&record, id).is_none() {
                 return Ok(Some((record, CodewordCheck::default())));
             }
             if !object.get_primary().is_complete {
