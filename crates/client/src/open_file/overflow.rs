@@ -12,6 +12,7 @@ use stripefs_rpc::Lane;
 
 use super::OpenFile;
 use super::mutate::{Mutation, Outcome};
+use super::publish::ReachedSize;
 use super::size::Snapshot;
 use super::view::LayoutView;
 use super::write::slice_payload;
@@ -119,6 +120,11 @@ impl OpenFile {
             let snapshot = self.query_snapshot().await?;
             uncopied = self.list_uncopied_ranges(&snapshot, overflow).await?;
             view = snapshot.view.clone();
+            // A swap that has completed the overflow recalls no page lease, and a truncate may not have done so yet.
+            if uncopied.as_ref().is_some_and(|ranges| *ranges != [overflow.get_range()]) {
+                let size = ReachedSize::new(Some(view.get_generation()), snapshot.size);
+                self.publish_foreign_change(overflow.get_range(), size);
+            }
         }
     }
 

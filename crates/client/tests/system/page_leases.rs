@@ -463,6 +463,31 @@ async fn a_holder_without_a_session_hears_of_a_write_after_a_restripe() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_append_publishes_the_overflow_that_a_restripe_has_completed() {
+    let cluster = Cluster::start().await;
+    let (appender, link, mount) = start_writer_and_mount(&cluster).await;
+    let (administrator, _) = cluster.start_client(WaitPolicy::Timeout);
+    // The mount could otherwise learn the size from its own requests.
+    mount.link.set_interceptor(|request| match request {
+        Request::Storage(StorageRequest::Subscribe(_)) => Fault::DelayReply(3 * PROMPT_REPLY_TIME),
+        _ => Fault::None,
+    });
+    link.set_interceptor(|request| match request {
+        Request::Storage(StorageRequest::Mutate(Mutate {
+            operation: Operation::CopyOverflow { .. },
+            ..
+        })) => Fault::Delay(PROMPT_REPLY_TIME),
+        _ => Fault::None,
+    });
+    let restripe = async {
+        sleep(PROMPT_REPLY_TIME / 5).await;
+        start_restripe(&administrator, &appender).await;
+    };
+    assert_eq!(tokio::join!(appender.append_data(create_data(2, UNIT)), restripe).0, Ok(10));
+    assert_eq!(mount.get_size(), UNIT + 10);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_punch_past_the_end_recalls_the_pages_that_a_running_truncate_has_removed() {
     let cluster = Cluster::start().await;
     let (truncater, link, mount) = start_writer_and_mount(&cluster).await;
