@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 
 use stripefs_engine::{FragmentWriter, ShardChange, StoreError};
 use stripefs_flow::{Credit, Flow};
-use stripefs_layout::{MAX_STRIPE_SIZE, ReplicaId};
+use stripefs_layout::{GIB, MAX_STRIPE_SIZE, ReplicaId};
 use stripefs_protocol::coding::{FreeFragments, PutFragment, ReadFragment, ShardLoad};
 use stripefs_protocol::history::Data;
 use stripefs_protocol::storage::{CopyPriority, StorageError};
@@ -79,9 +79,16 @@ pub(crate) fn put_fragment(target: &Arc<Target>, peer: &Peer, call: PutFragment,
     });
 }
 
+/// Returns the space that applications' fragments leave free. A fragment can go to another shard, but a reference
+/// needs its object's targets.
+fn get_reference_margin(target: &Target) -> u64 {
+    (target.store.get_usage().capacity_bytes / 32).min(GIB)
+}
+
 fn store_fragment(target: &Arc<Target>, call: PutFragment, credit: Credit, responder: Responder) {
     let PutFragment { location, capability, priority, key, data } = call;
-    if target.is_full() {
+    let margin_bytes = if priority.is_none() { get_reference_margin(target) } else { 0 };
+    if target.get_unreserved_bytes() <= margin_bytes {
         return respond_with_error(responder, StorageError::NoSpace);
     }
     let writer =

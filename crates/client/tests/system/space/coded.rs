@@ -64,7 +64,7 @@ async fn a_full_pool_takes_overwrites_and_refused_writes_leave_its_headroom_free
 
 #[tokio::test(start_paused = true)]
 async fn the_headroom_holds_the_rebuilt_shards_of_a_lost_server() {
-    for (file_count, stripe_count) in [(3, 8), (4, 8)] {
+    for (file_count, stripe_count) in [(3, 8), (4, 8), (12, 1)] {
         let setup = Setup::start([32; 8]).await;
         let size = setup.get_available_bytes().await * 86 / 100 / file_count / RECORD_BYTES * RECORD_BYTES;
         let mut files = Vec::new();
