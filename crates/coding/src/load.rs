@@ -5,7 +5,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use stripefs_flow::Backoff;
 use stripefs_layout::{BootTime, TargetId};
-use stripefs_protocol::coding::{ShardLoad, ShardRoute};
+use stripefs_protocol::coding::{CodingGroup, ShardLoad, ShardRoute};
 
 use crate::ShardClient;
 
@@ -15,6 +15,8 @@ const REPORT_LIFETIME: Duration = Duration::from_millis(500);
 const MAX_LATE_COUNT: u32 = 3;
 /// A target that had no space gets no fragments for this long.
 const FULL_DURATION: Duration = Duration::from_millis(500);
+/// Within this time, a full target has freed the fragments of the codewords that were overwritten.
+pub(crate) const FREE_TIMEOUT: Duration = Duration::from_millis(1500);
 const AVOIDANCE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(8));
 /// Hedges add at most one byte in this many.
 const BYTES_PER_HEDGED_BYTE: u64 = 20;
@@ -35,12 +37,15 @@ struct TargetLoad {
     /// The avoidance is for lateness, so the target still takes the fragments that no other can.
     is_only_late: bool,
     full_end: BootTime,
+    /// The first refusal for lack of space since the last stored fragment.
+    full_start: Option<BootTime>,
 }
 
 #[derive(Default)]
 pub(crate) struct LoadTable {
     targets: FxHashMap<TargetId, TargetLoad>,
     hedge_credit_bytes: u64,
+    last_full_end: BootTime,
     pub read_latency: Duration,
 }
 
@@ -77,7 +82,21 @@ impl LoadTable {
     }
 
     pub fn record_no_space(&mut self, target: TargetId, now: BootTime) {
-        self.targets.entry(target).or_default().full_end = now + FULL_DURATION;
+        self.last_full_end = now + FULL_DURATION;
+        let load = self.targets.entry(target).or_default();
+        load.full_end = self.last_full_end;
+        load.full_start.get_or_insert(now);
+    }
+
+    /// Returns whether a group lacks room for a whole codeword, and frees may be about to change that.
+    pub fn awaits_frees(&self, groups: &[CodingGroup], now: BootTime) -> bool {
+        let awaits_frees = |group: &CodingGroup| {
+            let loads = group.shards.iter().filter_map(|route| self.targets.get(&route.location.target));
+            let mut full = loads.filter(|load| now < load.full_end);
+            group.shards.len() - full.clone().count() < group.geometry.get_fragment_count()
+                && full.any(|load| load.full_start.is_some_and(|start| now - start < FREE_TIMEOUT))
+        };
+        now < self.last_full_end && groups.iter().filter(|group| !group.is_frozen).any(awaits_frees)
     }
 
     /// Avoids `target`, for twice as long if it has failed again right after its previous avoidance.
@@ -98,6 +117,7 @@ impl LoadTable {
 
     pub fn record_report(&mut self, target: TargetId, report: ShardLoad, now: BootTime) {
         let load = self.targets.entry(target).or_default();
+        load.full_start = None;
         (load.foreign_bytes, load.report_time) =
             (report.queued_bytes.saturating_sub(load.pending_bytes), now);
     }

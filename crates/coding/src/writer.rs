@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use stripefs_flow::{Class, Flow};
-use stripefs_layout::{Generation, Geometry, ObjectId, ShardId};
+use stripefs_layout::{BootTime, Generation, Geometry, ObjectId, ShardId};
 use stripefs_protocol::Payload;
 use stripefs_protocol::coding::{
     CodewordId, CodingGroup, FragmentKey, FragmentPlacement, PutFragment, Reference, ReferenceSlice,
@@ -20,13 +20,14 @@ use stripefs_protocol::storage::StorageError;
 use stripefs_rpc::CallError;
 
 use crate::codec::encode_fragments;
-use crate::load::{PendingTransfer, Rank};
+use crate::load::{FREE_TIMEOUT, PendingTransfer, Rank};
 use crate::{ShardAccess, ShardClient};
 
 /// A write that fails in this many groups stays inline.
 const MAX_TRIED_GROUP_COUNT: usize = 2;
 /// With one data fragment, a code would store as much as whole copies do.
 const MIN_DATA_COUNT: usize = 2;
+const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// One piece of a write, encoded for one object. It keeps its fragments, because a fence can void those that
 /// are stored.
@@ -88,6 +89,10 @@ impl ShardClient {
     ) -> Option<ReferenceSlice> {
         let mut tried_groups = Vec::new();
         codeword.take_if(|codeword| codeword.object != access.object);
+        let deadline = self.runtime.get_boot_time() + FREE_TIMEOUT;
+        if codeword.is_none() {
+            self.wait_for_frees(access.groups, deadline).await;
+        }
         while tried_groups.len() < MAX_TRIED_GROUP_COUNT {
             let current = match codeword {
                 Some(current) => current,
@@ -100,8 +105,25 @@ impl ShardClient {
                 return Some(slice);
             }
             tried_groups.extend(codeword.take().map(|failed| failed.first_shard));
+            if self.wait_for_frees(access.groups, deadline).await {
+                tried_groups.clear();
+            }
         }
         None
+    }
+
+    /// Returns whether it has waited. A narrower code or whole copies would take more space for good, and so fill the
+    /// pool further.
+    async fn wait_for_frees(&self, groups: &[CodingGroup], deadline: BootTime) -> bool {
+        let mut has_waited = false;
+        loop {
+            let now = self.runtime.get_boot_time();
+            if now >= deadline || !self.loads.lock().awaits_frees(groups, now) {
+                return has_waited;
+            }
+            self.runtime.sleep(SPACE_POLL_INTERVAL).await;
+            has_waited = true;
+        }
     }
 
     /// Encodes `data` for the less loaded of two random groups that have usable shards. A group with too few for
