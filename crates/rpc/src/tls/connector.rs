@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, select_all};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use rustls::ClientConfig;
@@ -28,6 +28,8 @@ use super::{TICK_INTERVAL, count_ticks, create_ticker, sleep_in_ticks};
 use crate::{Credential, Lane, Role, RpcError, Transport};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(10);
+/// The kernel repeats a lost SYN only after `SILENCE_TIMEOUT`, so further sockets try meanwhile.
+const CONNECT_DELAYS: [Duration; 2] = [Duration::from_millis(300), Duration::from_millis(600)];
 /// Calls fail after each `SILENCE_TIMEOUT` of a handshake, but the handshake continues for this many.
 /// Otherwise a server with a backlog of handshakes would only ever complete abandoned ones.
 const HANDSHAKE_TIMEOUT_COUNT: usize = 4;
@@ -214,7 +216,7 @@ impl Shared {
     async fn connect(&self, channel: &Channel, progress: &Arc<Progress>) -> io::Result<TlsStream> {
         let mut stream = tokio::select! {
             biased;
-            stream = TcpStream::connect(channel.address) => stream?,
+            stream = connect_socket(channel.address) => stream?,
             () = sleep_in_ticks(SILENCE_TIMEOUT) => return Err(create_silence_error()),
         };
         if self.is_server {
@@ -354,6 +356,23 @@ impl Channel {
                 return Ok(());
             }
         }
+    }
+}
+
+async fn connect_socket(address: SocketAddr) -> io::Result<TcpStream> {
+    let connect_after = async |delay| {
+        tokio::time::sleep(delay).await;
+        let _socket_guard = SocketGuard::new();
+        match TcpStream::connect(address).await {
+            Ok(stream) => stream,
+            // The first socket reports errors. This one may only have lacked a descriptor.
+            Err(_) => std::future::pending().await,
+        }
+    };
+    tokio::select! {
+        biased;
+        result = TcpStream::connect(address) => result,
+        (stream, ..) = select_all(CONNECT_DELAYS.map(|delay| Box::pin(connect_after(delay)))) => Ok(stream),
     }
 }
 

@@ -209,3 +209,22 @@ async fn a_mutated_or_fragmented_handshake_fails_without_a_panic() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_dropped_syn_does_not_fail_the_call() {
+    let credential = Authority::generate().unwrap().issue_credential(Role::Server, "node").unwrap();
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let listener = socket.listen(0).unwrap();
+    let address = listener.local_addr().unwrap();
+    // The kernel drops each SYN while this connection fills the listener's queue.
+    let _queued = TcpStream::connect(address).await.unwrap();
+    let reply = TlsTransport::new(&credential).call_frame(address, Lane::Control, Frame::default());
+    tokio::time::sleep(TICK_INTERVAL).await;
+    listener.accept().await.unwrap();
+    tokio::select! {
+        biased;
+        result = reply => panic!("the call ended without a connection: {result:?}"),
+        result = listener.accept() => drop(result.unwrap()),
+    }
+}
