@@ -272,7 +272,6 @@ impl Cluster {
         (open_striped(&client, 3).await, link)
     }
 
-    #[allow(dead_code, reason = "only the fuzzer uses it")]
     pub fn replace_services(&self, replace: impl Fn(Arc<dyn Service>) -> Option<Arc<dyn Service>>) {
         let services = std::mem::take(&mut *self.services.lock());
         let services =

@@ -15,6 +15,7 @@ mod fixture;
 mod flow_control;
 mod fragmented_restore;
 mod fragments;
+mod frequent_truncates;
 mod hot_files;
 mod no_spare_domain;
 mod old_state;

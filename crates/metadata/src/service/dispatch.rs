@@ -304,12 +304,17 @@ impl Leader {
         let file = request.file;
         let truncating_client = request.changes.size.map(|_| request.id.client);
         let changes_objects = request.changes.size.is_some() || request.changes.modification_time.is_some();
+        if changes_objects {
+            self.barrier_pauses.wait_for_pause(&self.runtime, file).await;
+        }
         let committed: Attributes = self.commit_change(Change::SetAttributes(request)).await?;
         if !changes_objects || committed.kind != FileKind::Regular {
             return Ok(committed);
         }
         self.controller.notify_file_changed(file);
+        let start_time = self.runtime.get_boot_time();
         self.controller.wait_until_in_effect(file).await?;
+        self.barrier_pauses.record_barrier(file, start_time, self.runtime.get_boot_time());
         if let Some(client) = truncating_client {
             self.recall_truncated_file(file, client).await?;
         }

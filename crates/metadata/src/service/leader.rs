@@ -17,6 +17,7 @@ use stripefs_protocol::metadata::{Create, MetadataError, NewFile, SetStriping};
 use stripefs_runtime::Runtime;
 
 use super::Replica;
+use super::barrier_pauses::BarrierPauses;
 use super::deadlines::Deadlines;
 use super::leases::{Conflicts, Leases};
 use super::point_reads::PointReads;
@@ -39,6 +40,7 @@ pub(super) struct Leader {
     pub controller: Arc<Controller>,
     sessions: Arc<SharedSessions>,
     pub lock_waiters: Mutex<LockWaiters>,
+    pub barrier_pauses: BarrierPauses,
     pub leases: Arc<Leases>,
     pub deadlines: Deadlines,
     pub removed_files: Mutex<RemovedFiles>,
@@ -136,6 +138,7 @@ impl Leader {
             controller,
             sessions,
             lock_waiters: Mutex::default(),
+            barrier_pauses: BarrierPauses::default(),
             point_reads: PointReads::default(),
             reports: Mutex::default(),
             leases,

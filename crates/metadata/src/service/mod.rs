@@ -2,6 +2,7 @@
 
 mod administration;
 mod admission;
+mod barrier_pauses;
 mod deadlines;
 mod dispatch;
 mod file_locks;

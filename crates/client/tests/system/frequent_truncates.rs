@@ -1,0 +1,81 @@
+//! Each truncate starts a generation, and so makes the calls in flight start again.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use stripefs_client::*;
+use stripefs_protocol::Frame;
+use stripefs_rpc::{Peer, Responder, Service};
+use tokio::time::Instant;
+
+use crate::fixture::*;
+
+const DELAY: Duration = Duration::from_millis(200);
+
+struct DelayedService(Arc<dyn Service>);
+
+impl Service for DelayedService {
+    fn handle_call(self: Arc<Self>, peer: &Peer, request: Frame, responder: Responder) {
+        let (service, peer) = (self.0.clone(), peer.clone());
+        tokio::spawn(async move {
+            tokio::time::sleep(DELAY).await;
+            service.handle_call(&peer, request, responder);
+        });
+    }
+
+    fn handle_message(self: Arc<Self>, peer: &Peer, message: Frame) {
+        let (service, peer) = (self.0.clone(), peer.clone());
+        tokio::spawn(async move {
+            tokio::time::sleep(DELAY).await;
+            service.handle_message(&peer, message);
+        });
+    }
+}
+
+/// Repeats `call` for 40 s, and returns its longest duration.
+async fn measure_slowest_call(call: impl AsyncFn()) -> Duration {
+    let (end, mut slowest) = (Instant::now() + Duration::from_secs(40), Duration::ZERO);
+    while Instant::now() < end {
+        let start = Instant::now();
+        call().await;
+        slowest = slowest.max(start.elapsed());
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    slowest
+}
+
+#[tokio::test(start_paused = true)]
+async fn truncates_starve_no_call_that_needs_a_slow_server() {
+    for (slow_count, truncater_count) in [(1, 1), (1, 3), (2, 1), (2, 3)] {
+        let cluster = Cluster::start().await;
+        let (client, _) = cluster.start_client(WaitPolicy::Forever);
+        let file = open_striped(&client, 4).await;
+        file.write_at(0, create_data(1, 4 * UNIT - 9)).await.unwrap();
+        let index = Cell::new(0);
+        cluster.replace_services(|service| {
+            let is_slow = index.replace(index.get() + 1) < slow_count;
+            Some(if is_slow { Arc::new(DelayedService(service)) } else { service })
+        });
+        let run_truncater = async |index: u32| {
+            let file = cluster.open_file().await.0;
+            tokio::time::sleep(index * DELAY / 3).await;
+            measure_slowest_call(async || file.set_size(4 * UNIT - 9).await.unwrap()).await
+        };
+        let read_range = async |offset, length, expected_length| {
+            assert_eq!(file.read_at(offset, length).await.unwrap(), create_data(1, expected_length));
+        };
+        let (truncates, read, last_read, write) = tokio::join!(
+            join_all((0..truncater_count).map(run_truncater)),
+            measure_slowest_call(|| read_range(0, 3 * UNIT as usize, 3 * UNIT)),
+            measure_slowest_call(|| read_range(4 * UNIT - 10, 100, 1)),
+            measure_slowest_call(async || file.write_at(0, create_data(1, 4 * UNIT - 9)).await.unwrap()),
+        );
+        let durations = [&[read, last_read, write][..], &truncates].concat();
+        assert!(
+            durations.iter().all(|duration| duration.as_secs() < 3),
+            "{slow_count} slow servers, {truncater_count} truncaters: {durations:?}"
+        );
+    }
+}
