@@ -97,6 +97,13 @@ groups:
         annotations:
           summary: A disk has stopped completing writes.
           action: Check the disk and the server's kernel log.
+      - alert: StripefsServerSlow
+        expr: max by (job, code) (stripefs_health_check_failing{code="SERVER_SLOW"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A server's disk, link or CPU is far slower than those of its peers.
+          action: "`stripefs status` names the server and the cause. Repair or drain it."
       - alert: StripefsTargetNearlyFull
         expr: max by (job, code) (stripefs_health_check_failing{code="TARGET_NEARLY_FULL"}) == 1
         for: 5m

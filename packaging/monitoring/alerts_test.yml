@@ -27,7 +27,9 @@ tests:
       - {series: 'stripefs_health_check_failing{job="a", instance="m0", code="TARGET_FAILED"}', values: 0x9 1x1 stale}
       - {series: 'stripefs_health_check_failing{job="a", instance="m1", code="TARGET_FAILED"}', values: _x12 1x37 0x9}
       - {series: 'stripefs_health_check_failing{job="a", instance="m0", code="TARGET_STALLED"}', values: 0x9 1x1 stale}
+      - {series: 'stripefs_health_check_failing{job="a", instance="m0", code="SERVER_SLOW"}', values: 0x9 1x1 stale}
       - {series: 'stripefs_health_check_failing{job="a", instance="m1", code="TARGET_STALLED"}', values: _x12 1x37 0x9}
+      - {series: 'stripefs_health_check_failing{job="a", instance="m1", code="SERVER_SLOW"}', values: _x12 1x37 0x9}
       - {series: 'stripefs_health_check_failing{job="a", instance="m0", code="TARGET_NEARLY_FULL"}', values: 0x9 1x1 stale}
       - {series: 'stripefs_health_check_failing{job="a", instance="m1", code="TARGET_NEARLY_FULL"}', values: _x12 1x37 0x9}
       - {series: 'stripefs_health_check_failing{job="a", instance="m0", code="DRAIN_BLOCKED"}', values: 0x9 1x1 stale}
@@ -51,6 +53,7 @@ tests:
           - {labels: '{alertname="StripefsMetadataUnverified"}', value: 1}
           - {labels: '{alertname="StripefsTargetFailed"}', value: 1}
           - {labels: '{alertname="StripefsTargetStalled"}', value: 1}
+          - {labels: '{alertname="StripefsServerSlow"}', value: 1}
       - expr: count by (alertname) (ALERTS{alertstate="firing", job="a"})
         eval_time: 40m
         exp_samples:
@@ -66,6 +69,7 @@ tests:
           - {labels: '{alertname="StripefsServerDown"}', value: 1}
           - {labels: '{alertname="StripefsTargetFailed"}', value: 1}
           - {labels: '{alertname="StripefsTargetStalled"}', value: 1}
+          - {labels: '{alertname="StripefsServerSlow"}', value: 1}
           - {labels: '{alertname="StripefsTargetNearlyFull"}', value: 1}
           - {labels: '{alertname="StripefsDrainBlocked"}', value: 1}
           - {labels: '{alertname="StripefsDataDegraded"}', value: 1}

@@ -171,6 +171,7 @@ mod tests {
     /// Returns whether the changed status lacks redundancy, and whether it has a leak.
     fn check_status(change: impl FnOnce(&mut ClusterStatus)) -> (bool, bool) {
         let target = TargetStatus {
+            slow_cause: None,
             id: TargetId(0),
             health: DiskHealth::Healthy,
             has_damage: false,

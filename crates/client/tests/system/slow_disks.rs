@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use stripefs_client::*;
-use stripefs_protocol::metadata::DiskHealth;
 use tokio::time::Instant;
 
 use crate::fixture::*;
@@ -39,7 +38,7 @@ async fn run_writers(file: &File, seconds: u64, pause: Duration) -> Vec<Duration
 
 async fn list_avoided_servers(client: &Client) -> Vec<usize> {
     let servers = client.get_administration().get_status().await.unwrap().servers;
-    (0..servers.len()).filter(|&index| servers[index].targets[0].health != DiskHealth::Healthy).collect()
+    (0..servers.len()).filter(|&index| servers[index].targets[0].slow_cause.is_some()).collect()
 }
 
 #[tokio::test(start_paused = true)]

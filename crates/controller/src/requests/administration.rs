@@ -55,15 +55,12 @@ impl Controller {
             for (&id, target) in &cluster.targets {
                 let referenced_replica_count = TargetCounts::load(view, id)?.referenced_replica_count;
                 if !target.record.is_lost || referenced_replica_count > 0 {
-                    let health = match target.health {
-                        _ if target.record.is_lost => DiskHealth::Failed,
-                        DiskHealth::Healthy if target.speed.is_slow => DiskHealth::Stalled,
-                        health => health,
-                    };
+                    let health = if target.record.is_lost { DiskHealth::Failed } else { target.health };
                     let has_damage = health != DiskHealth::Failed && target.damage == DamageState::Damaged;
                     let status = TargetStatus {
                         id,
                         health,
+                        slow_cause: target.speed.find_slow_cause().filter(|_| cluster.is_reachable(id)),
                         has_damage,
                         usage: target.usage,
                         referenced_replica_count,

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stripefs_layout::{MIB, TargetId};
-use stripefs_protocol::metadata::DiskSpeed;
+use stripefs_protocol::metadata::{DiskSpeed, SlowCause};
 
 use crate::cluster::ClusterMap;
 
@@ -38,6 +38,10 @@ pub struct SpeedState {
 }
 
 impl SpeedState {
+    pub fn find_slow_cause(&self) -> Option<SlowCause> {
+        self.is_slow.then(|| [SlowCause::DiskWrites, SlowCause::DiskReads, SlowCause::Server][self.cause.0])
+    }
+
     /// Returns whether `is_slow` has changed. `cause` is set while the disk is suspect.
     fn update_quarantine(&mut self, tick: u64, cause: Option<(usize, u64)>, is_rare: bool) -> bool {
         let was_slow = self.is_slow;
@@ -129,10 +133,9 @@ impl ClusterMap {
                 has_changed = true;
                 let (server, (index, pool_rate)) =
                     (&self.servers[&target.record.server].record.name, state.cause);
-                if state.is_slow {
-                    let (cause, rate) =
-                        (["disk writes", "disk reads", "link or CPU"][index], state.speeds[index].rate);
-                    tracing::warn!(target = %id, ?server, cause, rate, pool_rate, "a target is slow; avoiding it");
+                if let Some(cause) = state.find_slow_cause() {
+                    let rate = state.speeds[index].rate;
+                    tracing::warn!(target = %id, ?server, %cause, rate, pool_rate, "a target is slow; avoiding it");
                 } else {
                     tracing::info!(target = %id, ?server, "using a target again that was slow");
                 }

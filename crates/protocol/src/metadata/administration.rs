@@ -81,10 +81,23 @@ pub enum ServerState {
     Removed,
 }
 
+/// What is far slower for a target than for the others of its pool.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum SlowCause {
+    #[error("disk writes")]
+    DiskWrites,
+    #[error("disk reads")]
+    DiskReads,
+    #[error("link or CPU")]
+    Server,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TargetStatus {
     pub id: TargetId,
     pub health: DiskHealth,
+    /// Set while the target is avoided as slow.
+    pub slow_cause: Option<SlowCause>,
     /// Some replica has unreadable or corrupt bytes that are not repaired yet.
     pub has_damage: bool,
     pub usage: TargetUsage,

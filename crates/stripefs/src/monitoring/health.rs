@@ -8,7 +8,7 @@ use stripefs_protocol::metadata::{
     ClusterStatus, DiskHealth, MetadataReplicaStatus, ServerState, ServerStatus, Suspension, TargetStatus,
 };
 
-use super::servers::is_server_needed;
+use super::servers::{describe_slowness, is_server_needed};
 use crate::output::{escape_text, join_items};
 
 pub const TOO_FEW_FAILURE_DOMAINS: &str = "TOO_FEW_FAILURE_DOMAINS";
@@ -217,6 +217,15 @@ pub fn evaluate_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
         summarize_subjects(find_targets(|target| target.health == DiskHealth::Stalled)),
         "check the disk and the server's kernel log",
     );
+    let describe_slow_server = |server: &ServerStatus| {
+        Some(format!("{} ({})", escape_text(&server.name), describe_slowness(server)?))
+    };
+    add_check(
+        Severity::Warning,
+        "SERVER_SLOW",
+        summarize_subjects(list_needed_servers().filter_map(describe_slow_server)),
+        "the cluster avoids it meanwhile; check that part, or drain the server",
+    );
     add_check(
         Severity::Warning,
         "TARGET_NEARLY_FULL",
@@ -265,7 +274,7 @@ pub fn evaluate_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
 #[cfg(test)]
 pub mod tests {
     use stripefs_layout::{ServerId, TargetId};
-    use stripefs_protocol::metadata::{DataStatus, TargetUsage};
+    use stripefs_protocol::metadata::{DataStatus, SlowCause, TargetUsage};
 
     use super::*;
 
@@ -281,6 +290,7 @@ pub mod tests {
             targets: vec![TargetStatus {
                 id: TargetId(index),
                 health: DiskHealth::Healthy,
+                slow_cause: None,
                 has_damage: false,
                 usage: TargetUsage { capacity_bytes: 1000, available_bytes: 500, ..Default::default() },
                 referenced_replica_count: 0,
@@ -321,6 +331,16 @@ pub mod tests {
             ["TARGET_NEARLY_FULL"]
         );
         assert_eq!(list_codes(|status| status.data.nearly_full_pools.push(None)), ["TARGET_NEARLY_FULL"]);
+    }
+
+    #[test]
+    fn slow_servers_are_named_with_their_causes() {
+        let mut status = create_status(3);
+        status.servers[0].targets[0].slow_cause = Some(SlowCause::Server);
+        status.servers[2].targets[0].slow_cause = Some(SlowCause::DiskReads);
+        let checks =
+            Vec::from_iter(list_health_checks(&status).into_iter().map(|check| (check.code, check.summary)));
+        assert_eq!(checks, [("SERVER_SLOW", "s0 (link or CPU), s2 (disk reads of target 2)".into())]);
     }
 
     #[test]

@@ -1,7 +1,11 @@
 //! The state and the space of storage servers, as commands, metrics and the status page report them.
 
+use std::collections::BTreeSet;
+
 use serde::Serialize;
-use stripefs_protocol::metadata::{DiskHealth, ServerState, ServerStatus, TargetStatus};
+use stripefs_protocol::metadata::{DiskHealth, ServerState, ServerStatus, SlowCause, TargetStatus};
+
+use crate::output::join_items;
 
 pub fn sum_targets(server: &ServerStatus, get_value: fn(&TargetStatus) -> u64) -> u64 {
     server.targets.iter().map(get_value).sum()
@@ -66,4 +70,13 @@ pub fn list_targets<'a>(
 ) -> impl Iterator<Item = (&'a ServerStatus, &'a TargetStatus)> {
     let servers = servers.into_iter().filter(|server| server.state != ServerState::Removed);
     servers.flat_map(|server| server.targets.iter().map(move |target| (server, target)))
+}
+
+/// Returns what is slow about `server`, if any of its targets is avoided.
+pub fn describe_slowness(server: &ServerStatus) -> Option<String> {
+    let causes = server.targets.iter().filter_map(|target| match target.slow_cause? {
+        cause @ SlowCause::Server => Some(cause.to_string()),
+        cause => Some(format!("{cause} of target {}", target.id)),
+    });
+    Some(join_items(BTreeSet::from_iter(causes), ", ")).filter(|causes| !causes.is_empty())
 }

@@ -9,7 +9,7 @@ use stripefs_layout::ServerId;
 use stripefs_protocol::metadata::{DiskHealth, ServerStatus, TargetStatus};
 
 use crate::host_list::expand_name;
-use crate::monitoring::servers::{Space, count_replicas, get_state_name};
+use crate::monitoring::servers::{Space, count_replicas, describe_slowness, get_state_name};
 use crate::output::{escape_text, format_table};
 use crate::size::format_size;
 
@@ -83,6 +83,7 @@ pub fn convert_to_json(server: &ServerStatus) -> Value {
                 DiskHealth::Stalled => "stalled",
                 DiskHealth::Failed => "failed",
             },
+            "slow_cause": target.slow_cause.map(|cause| cause.to_string()),
             "capacity_bytes": target.usage.capacity_bytes,
             "available_bytes": target.usage.available_bytes,
             "stored_bytes": target.usage.stored_bytes,
@@ -107,12 +108,13 @@ pub fn convert_to_json(server: &ServerStatus) -> Value {
 pub fn format_servers<'a>(servers: impl IntoIterator<Item = &'a ServerStatus>) -> String {
     let format_row = |server: &ServerStatus| {
         let space = Space::sum_servers([server]);
+        let slowness = describe_slowness(server).map(|causes| format!(", slow {causes}")).unwrap_or_default();
         [
             server.id.to_string(),
             escape_text(&server.name),
             server.address.to_string(),
             server.pool.as_ref().map_or_else(|| "-".into(), escape_text),
-            format!("{}, {}", if server.is_up { "up" } else { "down" }, get_state_name(server)),
+            format!("{}, {}{slowness}", if server.is_up { "up" } else { "down" }, get_state_name(server)),
             count_replicas(server).to_string(),
             format_size(space.stored_bytes),
             format_size(space.available_bytes),

@@ -113,7 +113,10 @@ fn format_server_table(mut servers: Vec<&ServerStatus>, line_count: usize) -> Ve
     let total_count = servers.len();
     if total_count >= line_count {
         servers.sort_by_cached_key(|server| {
-            let is_healthy = server.targets.iter().all(|target| target.health == DiskHealth::Healthy);
+            let is_healthy = server
+                .targets
+                .iter()
+                .all(|target| target.health == DiskHealth::Healthy && target.slow_cause.is_none());
             let used_percent = Space::sum_servers([*server]).get_used_percent();
             let is_drained = get_state_name(server) == "drained";
             (is_drained, server.is_up, is_healthy, server.state == ServerState::Active, Reverse(used_percent))

@@ -24,7 +24,7 @@ use crate::commands::common::named_file::NamedFile;
 use crate::commands::placement::migration::convert_to_json;
 use crate::monitoring::health::{describe_metadata_outage, is_nearly_full};
 use crate::monitoring::http::{Response, build_error_response, build_response, serve_http};
-use crate::monitoring::servers::{Space, get_state_name};
+use crate::monitoring::servers::{Space, describe_slowness, get_state_name};
 use crate::output::{escape_text, print_diagnostic, print_line};
 use crate::signals::StopSignals;
 
@@ -61,6 +61,7 @@ fn convert_server(server: &ServerStatus, node: Option<&&NodeStatus>) -> Value {
     let mut problems = Vec::from_iter(
         server.drain_blocker.as_ref().map(|reason| format!("drain blocked: {}", escape_text(reason))),
     );
+    problems.extend(describe_slowness(server).map(|causes| format!("slow: {causes}")));
     problems.extend(server.targets.iter().filter_map(|target| {
         let problem = match target.health {
             DiskHealth::Failed => "has failed",
