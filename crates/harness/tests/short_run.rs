@@ -8,7 +8,6 @@ fn guarantees_hold_under_random_faults() {
     let output = Command::new(env!("CARGO_BIN_EXE_stripefs-harness"))
         .args(["run", "--seconds=20", "--rate=10", "--servers=4", "--metadata-replicas=3", "--mounts=2"])
         .arg("--faults=kill-storage,pause-storage,kill-leader")
-        .arg("--skip=pages,mapped,append-flag")
         .arg(directory.path().join("cluster"))
         .output()
         .unwrap();
