@@ -91,6 +91,9 @@ impl Scenario {
                 .await??;
             self.wait_for_migrations(&mut administrator).await?;
         }
+        if random.draw_bool(0.3) {
+            self.check_repack(&mut administrator).await?;
+        }
         self.check_idle_migration(&mut administrator).await?;
         self.check_idle_release(&mut administrator).await?;
         if random.draw_bool(0.5) {
@@ -98,13 +101,13 @@ impl Scenario {
             self.cluster
                 .require_progress("the release of a damaged copy", MIGRATION_TIMEOUT, check)
                 .await??;
-            self.require_success("reads and writes", self.access_files()).await?;
+            self.require_success("reads and writes", self.workload.access_files(&self.client)).await?;
         }
         if random.draw_bool(0.3) {
             self.wait_for_convergence().await?;
             let check = check_outage_status(&self.workload, &self.client);
             self.cluster.require_progress("the status of an outage", PROGRESS_TIMEOUT, check).await??;
-            self.require_success("reads and writes", self.access_files()).await?;
+            self.require_success("reads and writes", self.workload.access_files(&self.client)).await?;
         }
         self.check_histories()?;
         for file in self.workload.list_linked_files() {
@@ -182,22 +185,31 @@ impl Scenario {
         self.cluster.require_progress("the clients' calls", PROGRESS_TIMEOUT, workers).await?;
         (0..self.cluster.client_count).for_each(|index| self.cluster.crash_host(Host::Client(index)));
         self.wait_for_migrations(administrator).await?;
-        self.require_success("reads and writes", self.access_files()).await?;
+        self.require_success("reads and writes", self.workload.access_files(&self.client)).await?;
         self.wait_for_convergence().await
     }
 
-    /// Reads every file completely, and writes to it.
-    async fn access_files(&self) -> Result<(), Error> {
-        for file in self.workload.list_linked_files() {
-            let handle = self.client.open_file(&ROOT_USER, file.id, READ_WRITE_MASK).await?;
-            let size = self.workload.observe_size(&file, handle.get_size()).await?;
-            self.workload.read_cells(&handle, &file, 0..size + 1).await?;
-            self.workload
-                .run_call(Host::Administrator, &self.client, &handle, &file, CallKind::Write)
-                .await?;
-            handle.close().await?;
+    /// Checks that a repack frees the overwritten parts of codewords.
+    async fn check_repack(&self, administrator: &mut Administrator<'_>) -> Result<(), Violation> {
+        let file = self.workload.choose_file().id;
+        let list_objects = || {
+            Vec::from_iter(
+                self.cluster.list_file_records()[&file].list_current_objects().map(|object| object.id),
+            )
+        };
+        let old_objects = list_objects();
+        self.require_success("a repack to be queued", administrator.start_repack(file)).await?;
+        self.wait_for_migrations(administrator).await?;
+        // A drain can leave too few failure domains for the file's code.
+        if list_objects() == old_objects {
+            return Ok(());
         }
-        Ok(())
+        self.wait_for_convergence().await?;
+        let Some(coded) = self.cluster.list_coded_files().into_iter().find(|coded| coded.id == file) else {
+            return Ok(());
+        };
+        self.cluster.recorder.count_event("space", format_args!("Repack"));
+        coded.check_packing().map_err(Violation::Divergence)
     }
 
     /// Checks that a migration changes nothing that `stat` or `read` reports.
@@ -224,7 +236,7 @@ impl Scenario {
         if before != after {
             return Err(Violation::AttributesChanged(format!("from {before:?} to {after:?}")));
         }
-        self.require_success("reads and writes", self.access_files()).await
+        self.require_success("reads and writes", self.workload.access_files(&self.client)).await
     }
 
     /// Checks that archive, release and restore change nothing that `stat` or `read` reports.
@@ -246,7 +258,7 @@ impl Scenario {
         if clamp(&before) != clamp(&after) {
             return Err(Violation::AttributesChanged(format!("from {before:?} to {after:?} by a release")));
         }
-        self.require_success("reads and writes", self.access_files()).await
+        self.require_success("reads and writes", self.workload.access_files(&self.client)).await
     }
 
     async fn wait_for_migrations(&self, administrator: &mut Administrator<'_>) -> Result<(), Violation> {

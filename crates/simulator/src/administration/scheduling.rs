@@ -1,11 +1,15 @@
 //! The administrator's commands that pause migrations, rebalance, and change and compare copies.
 
-use stripefs_client::{Error, StripingReport};
+use std::sync::atomic::Ordering::Relaxed;
+
+use stripefs_client::{Error, FileId, StripingReport};
 use stripefs_protocol::metadata::{
     CancelRebalance, Discrepancy, MetadataError, PauseMigrations, PlanRebalance, SetCopyCount,
     StartRebalance, VerifyReplica,
 };
+use stripefs_protocol::verification::{CodewordDefect, VerificationDepth, VerifyCodewords};
 
+use crate::Violation;
 use crate::administration::Administrator;
 
 #[derive(Clone, Copy, Debug)]
@@ -16,6 +20,7 @@ enum Command {
     RebalanceAndCancel,
     ChangeCopyCount,
     VerifyCopies,
+    VerifyFragments,
 }
 
 impl Administrator<'_> {
@@ -29,6 +34,7 @@ impl Administrator<'_> {
             RebalanceAndCancel,
             ChangeCopyCount,
             VerifyCopies,
+            VerifyFragments,
         ]);
         tracing::info!("command {command:?}");
         cluster.recorder.count_event("command", command);
@@ -70,6 +76,7 @@ impl Administrator<'_> {
                 }
             }
             ChangeCopyCount => {}
+            VerifyFragments => self.verify_codewords(file.id).await?,
             VerifyCopies => {
                 let StripingReport::File { objects, .. } = self.client.get_striping(file.id).await? else {
                     return Ok(());
@@ -93,6 +100,31 @@ impl Administrator<'_> {
                         }
                     }
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// Requires that `fsck` and `mirror verify` report no false finding beside overwrites, frees and moves.
+    async fn verify_codewords(&self, file: FileId) -> Result<(), Error> {
+        let (cluster, administration) = (&self.workload.cluster, self.client.get_administration());
+        let StripingReport::File { objects, .. } = self.client.get_striping(file).await? else {
+            return Ok(());
+        };
+        let depth =
+            *cluster.get_random().choose_item(&[VerificationDepth::Existence, VerificationDepth::Content]);
+        for object in objects {
+            let request = VerifyCodewords { file, object: object.object, offset: 0, depth };
+            let Some(check) = administration.call(request).await? else { continue };
+            cluster.recorder.count_event("verified codewords", check.checked_bytes > 0);
+            let is_false = |defect: &CodewordDefect| match defect {
+                CodewordDefect::MissingFragment(_) => cluster.lost_disk_count.load(Relaxed) == 0,
+                CodewordDefect::WrongParity | CodewordDefect::Undecodable => true,
+                CodewordDefect::UnreachableShard(_) | CodewordDefect::Unavailable => false,
+            };
+            if let Some((range, defect)) = check.defects.iter().find(|(_, defect)| is_false(defect)) {
+                let finding = format!("a verification of bytes {range:?} of file {file} finds that {defect}");
+                cluster.recorder.report_violation(Violation::WrongStatus(finding));
             }
         }
         Ok(())

@@ -90,6 +90,18 @@ impl CodedFile {
         Ok(())
     }
 
+    /// Fails if the live codewords code over 10% more than their live bytes.
+    pub fn check_packing(&self) -> Result<(), String> {
+        let coded_bytes: u64 = self.references.values().map(|reference| u64::from(reference.length)).sum();
+        if coded_bytes > self.live_bytes + self.live_bytes / 10 {
+            return Err(format!(
+                "file {} codes {coded_bytes} bytes for {} live ones",
+                self.id, self.live_bytes
+            ));
+        }
+        Ok(())
+    }
+
     /// Fails if a shard holds a fragment that no live reference places on it.
     pub fn check_garbage(&self) -> Result<(), String> {
         if self.has_unsettled_object {
@@ -222,6 +234,13 @@ mod tests {
         let file = create_file(FRAGMENTS, [0, 1, 2, 3]);
         file.shards[&ShardId(2)][0].disk.store.corrupt_range(ReplicaId(1), 0..1);
         assert!(file.check_fragment_data().unwrap_err().contains("checksum"));
+    }
+
+    #[test]
+    fn a_partly_overwritten_codeword_is_not_packed() {
+        let check_packing =
+            |live_bytes| CodedFile { live_bytes, ..create_file(FRAGMENTS, [0, 1, 2, 3]) }.check_packing();
+        assert!(check_packing(2).is_ok() && check_packing(1).is_err());
     }
 
     #[test]

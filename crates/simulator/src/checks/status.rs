@@ -7,8 +7,8 @@ use std::time::Duration;
 use stripefs_client::{Client, Error, FileId, StripingReport};
 use stripefs_layout::{Layout, ServerId};
 use stripefs_protocol::metadata::{
-    ClusterStatus, GroupReport, ListUnreadableFiles, ObjectReport, ReplicaReport, ReplicaRole, ServerState,
-    ServerStatus, ShardReport, ShardState, UnreadableCause,
+    CheckServerStop, ClusterStatus, GroupReport, ListUnreadableFiles, ObjectReport, ReplicaReport,
+    ReplicaRole, ServerState, ServerStatus, ShardReport, ShardState, UnreadableCause,
 };
 
 use crate::Violation;
@@ -20,6 +20,7 @@ use crate::workload::{READ_MASK, ROOT_USER, Workload};
 const DETECTION_TIME: Duration = Duration::from_secs(2);
 /// The network can deliver a duplicate of a heartbeat this long after a fault, and so revive a stopped server.
 const MAX_DUPLICATE_DELAY: Duration = Duration::from_secs(20);
+const ACCESS_TIMEOUT: Duration = Duration::from_secs(60);
 const COMPARISON_COUNT: usize = 3;
 
 #[derive(PartialEq)]
@@ -61,7 +62,8 @@ pub(crate) async fn check_outage_status(workload: &Workload, client: &Client) ->
     let stopped = indexes.iter().map(|&index| Host::Storage(index).get_address()).collect();
     let outage =
         Outage::new(cluster, stopped, &fetch_layouts(workload, client).await.map_err(convert_error)?);
-    tracing::warn!(?indexes, "stopping storage servers to check the status");
+    let is_ok_to_stop = outage.is_ok_to_stop(client).await.map_err(convert_error)?;
+    tracing::warn!(?indexes, is_ok_to_stop, "stopping storage servers to check the status");
     indexes.iter().for_each(|&index| cluster.crash_host(Host::Storage(index)));
     if random.draw_bool(0.5) {
         cluster.depose_leader();
@@ -71,6 +73,14 @@ pub(crate) async fn check_outage_status(workload: &Workload, client: &Client) ->
     for _ in 0..COMPARISON_COUNT {
         outage.compare_status(workload, client).await?;
         cluster.sleep_randomly(10.0..5000.0).await;
+    }
+    if is_ok_to_stop {
+        cluster.recorder.count_event("stopped with permission", indexes.len());
+        let access = workload.access_files(client);
+        cluster
+            .require_progress("reads and writes after ok-to-stop", ACCESS_TIMEOUT, access)
+            .await?
+            .map_err(convert_error)?;
     }
     indexes.iter().for_each(|&index| cluster.start_storage(index));
     Ok(())
@@ -129,6 +139,22 @@ impl Outage {
             cluster.list_coded_files().into_iter().filter(|file| !file.is_decodable(is_running));
         let undecodable_files = undecodable.map(|file| file.id).collect();
         Self { stopped, unavailable_objects, undecodable_files, affected_groups, incomplete_files }
+    }
+
+    async fn is_ok_to_stop(&self, client: &Client) -> Result<bool, Error> {
+        let administration = client.get_administration();
+        let mut servers = administration.get_status().await?.servers;
+        servers
+            .retain(|server| server.state != ServerState::Removed && self.stopped.contains(&server.address));
+        let mut request =
+            CheckServerStop { servers: servers.iter().map(|server| server.id).collect(), after: None };
+        loop {
+            let check = administration.call(request.clone()).await?;
+            if !check.blockers.is_empty() || check.next.is_none() {
+                return Ok(check.blockers.is_empty());
+            }
+            request.after = check.next;
+        }
     }
 
     /// Proves that the status is right to omit the incomplete files other than `unavailable_files`.

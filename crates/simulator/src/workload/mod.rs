@@ -182,6 +182,18 @@ impl Workload {
         handle.close().await
     }
 
+    /// Reads every file completely, and writes to it.
+    pub async fn access_files(&self, client: &Client) -> Result<(), Error> {
+        for file in self.list_linked_files() {
+            let handle = client.open_file(&ROOT_USER, file.id, READ_WRITE_MASK).await?;
+            let size = self.observe_size(&file, handle.get_size()).await?;
+            self.read_cells(&handle, &file, 0..size + 1).await?;
+            self.run_call(Host::Administrator, client, &handle, &file, CallKind::Write).await?;
+            handle.close().await?;
+        }
+        Ok(())
+    }
+
     /// Starts a client process whose workers run until `is_stopping`. It then closes its session.
     pub fn start_client(self: &Arc<Self>, index: usize) {
         let random = self.cluster.get_random();
