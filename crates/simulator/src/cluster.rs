@@ -29,7 +29,7 @@ use crate::history::STRIPE_SIZE;
 use crate::platform::{Disk, DiskObserver, Executor, Host, Network, Process, Random};
 use crate::report::Recorder;
 use crate::space::draw_ample_capacity;
-use crate::{Defect, Violation};
+use crate::{Defect, Options, Violation};
 
 /// Two domains remain when one of four servers drains and another fails. Six get a code by default, and eight with
 /// two disks each get two parities.
@@ -72,15 +72,13 @@ pub(crate) struct Cluster {
 
 impl Cluster {
     /// Starts the servers of a cluster with a random shape and random timeouts.
-    pub fn start(
-        executor: &Arc<Executor>,
-        recorder: &Arc<Recorder>,
-        defect: Option<Defect>,
-        is_overloaded: bool,
-    ) -> Arc<Self> {
+    pub fn start(executor: &Arc<Executor>, recorder: &Arc<Recorder>, options: Options) -> Arc<Self> {
+        let Options { defect, is_overloaded, .. } = options;
+        let sweep_milliseconds = if options.sweeps_frequently { 20.0..300.0 } else { 300.0..20_000.0 };
         let random = &executor.random;
         let metadata_count = *random.choose_item(&[3, 3, 5]);
         let storage_count = random.choose_weighted(&STORAGE_COUNT_WEIGHTS);
+        let max_lost_disk_count = if storage_count > 5 && random.draw_bool(0.35) { 2 } else { 1 };
         let tier = MemoryTier::new(executor.start_process("tier").get_runtime());
         tier.set_faults(HEALTHY_TIER);
         let cluster = Arc::new(Self {
@@ -91,18 +89,20 @@ impl Cluster {
                 Arc::new(MetadataStateMachine),
                 &list_metadata_addresses(metadata_count),
             ),
-            observer: Arc::default(),
+            observer: Arc::new(DiskObserver::new(max_lost_disk_count)),
             tier,
             metadata_count,
             storage_count,
-            max_lost_disk_count: if storage_count > 5 && random.draw_bool(0.35) { 2 } else { 1 },
+            max_lost_disk_count,
             lost_disk_count: 0.into(),
             is_metadata_old: false.into(),
             client_count: random.draw_number(2..=4),
             machines: Mutex::default(),
             controller_options: ControllerOptions {
+                // Files with whole copies would otherwise take writes on the two disks that are lost.
+                min_copies: max_lost_disk_count + 1,
                 coding: draw_coding_policy(random),
-                sweep_interval: random.draw_duration(300.0..20_000.0),
+                sweep_interval: random.draw_duration(sweep_milliseconds),
                 repack_age: random.draw_duration(1000.0..600_000.0),
                 min_repack_bytes: random.draw_number(1..=8) * STRIPE_SIZE,
                 repair_grace_period: random.draw_duration(500.0..30_000.0),

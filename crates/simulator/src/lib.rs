@@ -48,6 +48,8 @@ pub struct Options {
     /// Prints every call, message and fault to standard output.
     pub prints_trace: bool,
     pub defect: Option<Defect>,
+    /// Sweeps coded files many times a second, so that fences overtake the writes and fills in flight.
+    pub sweeps_frequently: bool,
     /// Injects only this kind of fault, several at a time.
     pub fault: Option<Fault>,
     /// Fills the cluster in every seed, instead of in some.

@@ -27,6 +27,9 @@ struct Arguments {
     /// Removes a safety rule, to test the checkers
     #[arg(long)]
     defect: Option<Defect>,
+    /// Sweeps coded files many times a second, so that fences overtake the writes in flight
+    #[arg(long)]
+    frequent_sweeps: bool,
     /// Injects only this kind of fault, several at a time
     #[arg(long)]
     fault: Option<Fault>,
@@ -51,6 +54,7 @@ fn main() -> ExitCode {
     let options = Options {
         prints_trace: arguments.trace,
         defect: arguments.defect,
+        sweeps_frequently: arguments.frequent_sweeps,
         fault: arguments.fault,
         fills_cluster: arguments.fill,
         is_overloaded: arguments.overload,

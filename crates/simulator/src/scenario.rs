@@ -34,7 +34,7 @@ const OBSERVATIONS_PER_CHECK: usize = 48;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) fn start_scenario(executor: &Arc<Executor>, recorder: &Arc<Recorder>, options: Options) {
-    let cluster = Cluster::start(executor, recorder, options.defect, options.is_overloaded);
+    let cluster = Cluster::start(executor, recorder, options);
     let client = cluster.start_client(Host::Administrator, WaitPolicy::Forever);
     let process = cluster.get_process(Host::Administrator);
     cluster.elect_leader();
@@ -123,8 +123,8 @@ impl Scenario {
 
     async fn run_faults(&self, administrator: &mut Administrator<'_>) -> Result<(), Violation> {
         let (cluster, workload, random) = (&self.cluster, &self.workload, self.cluster.get_random());
-        let is_single_fault =
-            cluster.is_overloaded || (random.draw_bool(0.3) && self.options.fault.is_none());
+        let is_single_fault = cluster.is_overloaded
+            || (random.draw_bool(0.3) && self.options.fault.is_none() && !self.options.sweeps_frequently);
         tracing::warn!(is_single_fault, "a round starts");
         workload.is_single_fault.store(is_single_fault, Relaxed);
         workload.is_stopping.store(false, Relaxed);

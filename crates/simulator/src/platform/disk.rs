@@ -33,8 +33,8 @@ pub(crate) struct Disk {
     observer: Arc<DiskObserver>,
     /// The contents of the entries in each queued change.
     queued_contents: Mutex<VecDeque<Vec<Content>>>,
-    /// The replica and the size of the write set in each activation since the last flush began.
-    queued_activations: Mutex<Vec<(ReplicaId, usize)>>,
+    /// The replica and the write set in each activation since the last flush began.
+    queued_activations: Mutex<Vec<(ReplicaId, Vec<ReplicaId>)>>,
     change_queued: Notify,
     is_stalled: Mutex<bool>,
     /// What each change adds to the duration of a flush.
@@ -96,8 +96,8 @@ impl Disk {
                 continue;
             }
             let start = executor.get_time();
-            for (replica, member_count) in self.queued_activations.lock().drain(..) {
-                self.observer.record_activation(replica, member_count, start);
+            for (replica, members) in self.queued_activations.lock().drain(..) {
+                self.observer.record_activation(replica, members, start);
             }
             executor.sleep(executor.random.draw_duration(0.1..max_latency_milliseconds)).await;
             while *self.is_stalled.lock() {
@@ -143,7 +143,8 @@ impl Store for Disk {
             });
         }
         if let Change::Apply(Record::Activate(activation)) = &change {
-            self.queued_activations.lock().push((replica, activation.write_set.len()));
+            let members = activation.write_set.iter().map(|member| member.location.replica);
+            self.queued_activations.lock().push((replica, members.collect()));
         }
         self.queued_contents.lock().push_back(list_contents(&change));
         self.store.submit_change(replica, change, completion);

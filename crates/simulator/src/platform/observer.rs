@@ -69,29 +69,36 @@ impl DurableData {
 pub(crate) struct DiskObserver {
     durable: Mutex<DurableData>,
     reconfiguration_waiters: Mutex<Vec<oneshot::Sender<Host>>>,
-    /// Since when each replica has been the only member of its write set.
-    lone_replicas: Mutex<FxHashMap<ReplicaId, Time>>,
+    /// The members of write sets that the lost disks can destroy: since when, and the members of the last one.
+    lone_replicas: Mutex<FxHashMap<ReplicaId, (Time, Vec<ReplicaId>)>>,
+    max_lost_disk_count: u8,
     destroyed_lone_copies: Mutex<Vec<(FileId, Range<Time>)>>,
 }
 
 impl DiskObserver {
+    pub fn new(max_lost_disk_count: u8) -> Self {
+        Self { max_lost_disk_count, ..Self::default() }
+    }
+
     /// Returns the periods in which `file` was served by a lone copy whose disk was destroyed at the period's end.
     pub fn list_destroyed_lone_copies(&self, file: FileId) -> Vec<Range<Time>> {
         let copies = self.destroyed_lone_copies.lock();
         copies.iter().filter(|(id, _)| *id == file).map(|(_, period)| period.clone()).collect()
     }
 
-    pub(super) fn record_activation(&self, replica: ReplicaId, member_count: usize, now: Time) {
+    pub(super) fn record_activation(&self, replica: ReplicaId, members: Vec<ReplicaId>, now: Time) {
         let mut lone_replicas = self.lone_replicas.lock();
-        if member_count == 1 {
-            lone_replicas.entry(replica).or_insert(now);
+        if members.len() <= self.max_lost_disk_count.into() {
+            lone_replicas.entry(replica).or_insert((now, Vec::new())).1 = members;
         } else {
             lone_replicas.remove(&replica);
         }
     }
 
     pub(super) fn record_destruction(&self, file: FileId, replica: ReplicaId, now: Time) {
-        if let Some(start) = self.lone_replicas.lock().remove(&replica) {
+        let mut lone_replicas = self.lone_replicas.lock();
+        lone_replicas.values_mut().for_each(|(_, members)| members.retain(|member| *member != replica));
+        if let Some((start, _)) = lone_replicas.remove(&replica).filter(|(_, members)| members.is_empty()) {
             self.destroyed_lone_copies.lock().push((file, start..now));
         }
     }
