@@ -182,6 +182,11 @@ pub trait Store: Send + Sync + 'static {
     /// Replaces the label durably, without raising the durable counter. Writes to the disk.
     fn write_label(&self, label: DiskLabel) -> Result<(), StoreError>;
 
+    /// Returns how many separate ranges of the disk `read_range` and `read_fragment` have read since the last call.
+    fn take_seek_count(&self) -> u64 {
+        0
+    }
+
     fn get_label(&self) -> DiskLabel;
     fn get_identity(&self) -> DiskIdentity;
     fn get_usage(&self) -> TargetUsage;

@@ -4,11 +4,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stripefs_layout::{BootTime, KIB};
+use stripefs_layout::{BootTime, KIB, MIB};
 use stripefs_protocol::metadata::DiskSpeed;
 
 /// What a request costs in addition to its file data.
 const REQUEST_OVERHEAD_BYTES: u64 = 16 * KIB;
+/// What a hard disk transfers in the time of one seek: 8 ms at 250 MiB/s.
+const SEEK_BYTES: u64 = 2 * MIB;
 /// The weight of earlier ticks in the rate. Their half-life is three ticks.
 const DECAY_PER_TICK: f64 = 0.8;
 /// A disk is backlogged once a request was overdue at this many ticks.
@@ -30,11 +32,13 @@ struct State {
     /// Since the last tick.
     busy_duration: Duration,
     finished_bytes: u64,
+    seek_count: u64,
     /// Since the start.
     served_bytes: u64,
     /// Sums over all ticks, with exponential decay.
     decayed_seconds: f64,
     decayed_bytes: f64,
+    decayed_seek_count: f64,
     overdue_tick_count: u32,
     timely_tick_count: u32,
 }
@@ -78,15 +82,21 @@ impl DiskMeter {
         }
     }
 
+    pub fn record_seeks(&self, seek_count: u64) {
+        self.state.lock().seek_count += seek_count;
+    }
+
     pub fn handle_tick(&self, now: BootTime) {
         let state = &mut *self.state.lock();
         state.advance_time(now);
         let (duration, size) =
             (std::mem::take(&mut state.busy_duration), std::mem::take(&mut state.finished_bytes));
+        let seek_count = std::mem::take(&mut state.seek_count);
         // An idle disk keeps its rate, because calls that wait for a slow disk leave the others idle.
         if !duration.is_zero() {
             state.decayed_seconds = state.decayed_seconds * DECAY_PER_TICK + duration.as_secs_f64();
             state.decayed_bytes = state.decayed_bytes * DECAY_PER_TICK + size as f64;
+            state.decayed_seek_count = state.decayed_seek_count * DECAY_PER_TICK + seek_count as f64;
         }
         let oldest_start = state.start_times.front().copied().flatten();
         let is_overdue = oldest_start.is_some_and(|start_time| now - start_time >= self.delay_threshold);
@@ -104,9 +114,13 @@ impl DiskMeter {
 
     pub fn get_speed(&self) -> DiskSpeed {
         let state = self.state.lock();
+        let is_backlogged = state.overdue_tick_count >= BACKLOG_TICK_COUNT;
+        // Seeks can explain a backlog. Flash and the page cache need none, so they must not raise the pool's median.
+        let seek_bytes = if is_backlogged { state.decayed_seek_count * SEEK_BYTES as f64 } else { 0.0 };
+        let size = state.decayed_bytes + seek_bytes;
         DiskSpeed {
-            rate: (state.decayed_seconds > 0.0).then(|| (state.decayed_bytes / state.decayed_seconds) as u64),
-            is_backlogged: state.overdue_tick_count >= BACKLOG_TICK_COUNT,
+            rate: (state.decayed_seconds > 0.0).then(|| (size / state.decayed_seconds) as u64),
+            is_backlogged,
         }
     }
 }
@@ -144,6 +158,24 @@ mod tests {
         meter.finish_request(overdue_number, 0, get_time(1150));
         (12..=16).for_each(|tick| meter.handle_tick(get_time(100 * tick)));
         assert!(!meter.get_speed().is_backlogged);
+    }
+
+    #[test]
+    fn seeks_count_toward_the_rate_only_during_a_backlog() {
+        let meter = DiskMeter::new(READ_DELAY_THRESHOLD);
+        meter.start_request(get_time(0));
+        for time in (100..=2000).step_by(100) {
+            meter.record_seeks(10);
+            meter.finish_request(
+                meter.start_request(get_time(time)),
+                MIB - REQUEST_OVERHEAD_BYTES,
+                get_time(time),
+            );
+            meter.handle_tick(get_time(time));
+            let DiskSpeed { rate, is_backlogged } = meter.get_speed();
+            assert!(rate.unwrap().abs_diff(if is_backlogged { 210 * MIB } else { 10 * MIB }) < KIB);
+        }
+        assert!(meter.get_speed().is_backlogged);
     }
 
     #[test]

@@ -399,6 +399,7 @@ impl Target {
             }
             let now = runtime.get_boot_time();
             self.write_meter.handle_tick(now);
+            self.read_meter.record_seeks(self.store.take_seek_count());
             self.read_meter.handle_tick(now);
             self.repairs.expire_reservations(now);
             self.syncs.discard_abandoned_syncs(now);

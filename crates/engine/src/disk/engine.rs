@@ -95,6 +95,7 @@ pub(super) struct Engine {
     pub overwrites: Mutex<OverwriteLog>,
     /// An application has read since the reclamation thread last cleared this.
     pub has_read: AtomicBool,
+    pub seek_count: AtomicU64,
     pub checkpoint_signal: Signal,
     pub reclamation_signal: Signal,
     failure: OnceLock<Arc<io::Error>>,
@@ -152,6 +153,7 @@ impl Engine {
             overwrites: Mutex::default(),
             read_ahead: Mutex::default(),
             has_read: AtomicBool::new(false),
+            seek_count: AtomicU64::new(0),
             checkpoint_signal: Signal::default(),
             reclamation_signal: Signal::default(),
             failure: OnceLock::new(),

@@ -49,6 +49,7 @@ impl Engine {
         range: Range<u32>,
     ) -> Result<Payload, StoreError> {
         self.has_read.store(true, Ordering::Relaxed);
+        self.seek_count.fetch_add(1, Ordering::Relaxed);
         let _pin = self.read_epoch.pin_segments();
         let mut location = self.find_fragment(id, key)?;
         loop {

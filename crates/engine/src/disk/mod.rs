@@ -230,7 +230,15 @@ impl Store for DiskStore {
         let runs: Vec<_> = engine.run_critical_io(|| snapshot.iterate_runs()?.collect())?;
         let mut reader = self.create_blob_reader();
         reader.prefetch_parts(runs.iter().filter_map(Run::get_data_part));
-        assemble_read(range, state, &runs, |run, blob, buffer| reader.append_run(run, blob, buffer))
+        let mut previous_blob = None;
+        assemble_read(range, state, &runs, |run, blob, buffer| {
+            reader.append_run(run, blob, buffer)?;
+            // Counted at once, because the concurrent reads of a fragmented file all end together.
+            if previous_blob.replace(*blob).is_none_or(|previous| !blob.is_adjacent_to(&previous)) {
+                engine.seek_count.fetch_add(1, Ordering::Relaxed);
+            }
+            Ok(())
+        })
     }
 
     fn read_extents(
@@ -312,6 +320,10 @@ impl Store for DiskStore {
 
     fn write_label(&self, label: DiskLabel) -> Result<(), StoreError> {
         self.engine.run_critical_io(|| self.engine.label.write_label(label))
+    }
+
+    fn take_seek_count(&self) -> u64 {
+        self.engine.seek_count.swap(0, Ordering::Relaxed)
     }
 
     fn get_label(&self) -> DiskLabel {

@@ -92,6 +92,15 @@ impl BlobData {
 }
 
 impl Blob {
+    /// Returns whether a disk reads both blobs without a seek.
+    pub fn is_adjacent_to(&self, other: &Self) -> bool {
+        let get_limit =
+            |blob: &Self| blob.position.offset + compute_blob_size(blob.length) + MAX_PREFETCH_GAP_BYTES;
+        self.position.segment == other.position.segment
+            && self.position.offset <= get_limit(other)
+            && other.position.offset <= get_limit(self)
+    }
+
     pub fn new(nonce: u64, position: LogPosition, length: u64) -> Self {
         Self { position, length, tag: compute_tag(nonce, position) }
     }

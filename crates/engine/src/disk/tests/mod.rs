@@ -9,6 +9,7 @@ mod failures;
 mod formats;
 mod index_pages;
 mod model;
+mod seeks;
 mod shards;
 mod simulated_disk;
 mod space;
