@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use futures::future::try_join_all;
-use stripefs_client::{Client, Error, FileId, WaitPolicy};
+use stripefs_client::{Client, Error, FileId, Striping, WaitPolicy};
 use stripefs_protocol::metadata::{ArchiveAction, Attributes, ServerState};
 
 use crate::administration::Administrator;
@@ -66,6 +66,11 @@ impl Scenario {
         self.require_success("the cluster to start", async {
             while administrator.list_servers(ServerState::Active).await?.len() < self.cluster.storage_count {
                 self.cluster.executor.sleep(POLL_INTERVAL).await;
+            }
+            if self.cluster.max_lost_disk_count > 1 {
+                let striping =
+                    Striping { copy_count: self.cluster.max_lost_disk_count + 1, ..Striping::default() };
+                self.client.set_striping(&ROOT_USER, FileId::ROOT, Some(striping)).await?;
             }
             for _ in 0..random.draw_number(1..=3) {
                 self.workload.create_file(&self.client).await?;

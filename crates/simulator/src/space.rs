@@ -91,6 +91,7 @@ impl Filler {
         let striping =
             Striping::new(STRIPE_SIZE, StripeCount::AtMost(cluster.get_random().draw_number(1..=4)));
         let handle = if has_default_code {
+            let striping = Striping { copy_count: cluster.max_lost_disk_count + 1, ..striping };
             client
                 .create_file(&ROOT_USER, FileId::ROOT, name.as_bytes(), 0o666, Some(striping), mode)
                 .await?
@@ -173,7 +174,7 @@ impl FillRound<'_, '_> {
             }
         }
         cluster.executor.sleep(REPORT_DELAY).await;
-        let offered_bytes = client.get_capacity().await.map_err(convert_error)?.available_bytes;
+        let offered_bytes = self.fetch_offered_bytes().await?;
 
         let (has_ended, restarts_server) = (AtomicBool::new(false), random.draw_bool(0.3));
         let writes = async {
@@ -255,16 +256,22 @@ impl FillRound<'_, '_> {
         Ok(())
     }
 
+    /// The cluster offers its space at the default code. A third copy takes less than three times as much.
+    async fn fetch_offered_bytes(&self) -> Result<u64, Violation> {
+        let capacity = self.administrator.client.get_capacity().await.map_err(convert_error)?;
+        Ok(capacity.available_bytes / if self.cluster.max_lost_disk_count > 1 { 3 } else { 1 })
+    }
+
     /// Raises each disk's capacity in small steps, until the cluster offers `required_bytes`.
     async fn expand_disks(&self, required_bytes: u64) -> Result<(), Violation> {
-        let (cluster, client) = (self.cluster, self.administrator.client);
+        let cluster = self.cluster;
         cluster.recorder.count_event("space", format_args!("Expansion"));
         for _ in 0..MAX_EXPANSION_BYTES / EXPANSION_STEP_BYTES {
             for disk in cluster.machines.lock().iter().flat_map(|machine| &machine.disks) {
                 disk.store.set_capacity(disk.get_usage().capacity_bytes + EXPANSION_STEP_BYTES);
             }
             cluster.executor.sleep(REPORT_DELAY).await;
-            if client.get_capacity().await.map_err(convert_error)?.available_bytes >= required_bytes {
+            if self.fetch_offered_bytes().await? >= required_bytes {
                 return Ok(());
             }
         }
@@ -286,7 +293,6 @@ impl FillRound<'_, '_> {
         while has_replicas(cluster, &files) {
             cluster.executor.sleep(POLL_INTERVAL).await;
         }
-        // The offered bytes are those of the default code.
         let filler = Filler::create(client, cluster, next_index, true).await.map_err(convert_error)?;
         for record_index in 0..RECORD_COUNT_AFTER_DELETION {
             if record_index == offered_bytes / RECORD_BYTES {
