@@ -245,3 +245,23 @@ async fn a_codeword_that_is_freed_during_its_verification_is_no_defect() {
     };
     assert_eq!(tokio::join!(test.verify_codewords(), overwrite).0, (UNIT, [].into()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn verifications_and_syncs_continue_after_a_full_page_of_references() {
+    const HOLE_COUNT: u64 = 2100;
+    let test = CodedFile::start(6, 1).await;
+    let mut expected = test.write_units(1, 6).await.to_vec();
+    let references = test.list_references().await;
+    let last_unit = references.iter().rposition(|(_, object, _)| *object == references[0].1).unwrap();
+    let fragment = test.find_fragment(last_unit, 0).await;
+    for offset in (0..HOLE_COUNT).map(|index| 2 * index) {
+        test.file.punch_hole(offset..offset + 1).await.unwrap();
+        expected[offset as usize] = 0;
+    }
+    test.inject_damage(&fragment, Damage::Deleted);
+    let finding = (InconsistencyKind::Incomplete, ReplicaOwner::Shard(Some(fragment.0.shard)));
+    assert_eq!(test.check_targets(true).await, [finding]);
+    sleep_seconds(5).await;
+    assert_eq!(test.verify_codewords().await, (6 * UNIT - HOLE_COUNT, [].into()));
+    test.assert_content(&expected).await;
+}
