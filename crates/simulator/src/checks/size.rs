@@ -64,10 +64,13 @@ pub(super) fn check_sizes(events: &[Event]) -> Result<(), String> {
         if lower > 0 && list_size_causes(events, observer, lower).next().is_none() {
             return Err(format!("no mutation explains a size of {lower} cells in {observer:?}"));
         }
+        let truncates = list_truncates_below(events, upper.saturating_add(1));
+        let last_truncate_end =
+            truncates.filter(|event| event.start < observer.end).map(|event| event.end).max();
         for earlier in successes().filter(|earlier| upper < usize::MAX && earlier.end < observer.start) {
             let size =
                 get_produced_size(&earlier.operation).unwrap_or(get_observed_bounds(&earlier.operation).0);
-            if size > upper && !may_be_truncated_below(events, upper + 1, earlier.start..observer.end) {
+            if size > upper && last_truncate_end <= Some(earlier.start) {
                 return Err(format!("the size shrank without a truncate from {earlier:?} to {observer:?}"));
             }
         }
