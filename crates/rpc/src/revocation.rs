@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use parking_lot::RwLock;
 use stripefs_protocol::Frame;
@@ -45,6 +46,10 @@ impl Service for RevocationFilter {
         } else {
             self.service.clone().handle_call(peer, request, responder);
         }
+    }
+
+    fn record_transit_delay(&self, peer: &Peer, delay: Duration) {
+        self.service.record_transit_delay(peer, delay);
     }
 
     fn handle_message(self: Arc<Self>, peer: &Peer, message: Frame) {

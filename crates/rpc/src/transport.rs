@@ -4,6 +4,7 @@ use std::future::Future;
 use std::hash::BuildHasher;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use rustc_hash::FxBuildHasher;
@@ -117,10 +118,13 @@ impl Responder {
     }
 }
 
-/// Receives frames. Both methods run on the connection's reader, in order, and must not block.
+/// Receives frames. Its methods run on the connection's reader, in order, and must not block.
 pub trait Service: Send + Sync + 'static {
     fn handle_call(self: Arc<Self>, peer: &Peer, request: Frame, responder: Responder);
     fn handle_message(self: Arc<Self>, peer: &Peer, message: Frame);
+
+    /// Gets samples of how long the file data of `peer` has waited in sockets and on links.
+    fn record_transit_delay(&self, _peer: &Peer, _delay: Duration) {}
 }
 
 /// Replies to each call with its request, for tests of a transport or of a wrapping service.

@@ -119,6 +119,7 @@ pub(crate) async fn send_heartbeats(
             true => DelayCause::Leader,
             false => DelayCause::ThisServer,
         };
-        meter.record_heartbeat(progress, is_late.then_some(cause));
+        let congestion = node.senders.lock().take_congestion(progress.time).then_some(DelayCause::ThisServer);
+        meter.record_heartbeat(progress, is_late.then_some(cause).or(congestion));
     }
 }

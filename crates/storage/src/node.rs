@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use stripefs_coding::ShardClient;
 use stripefs_flow::{CreditPool, Flow};
 use stripefs_layout::{BootTime, Epoch};
@@ -17,6 +18,7 @@ use crate::archive::ArchiveCache;
 use crate::backing::FetchWindow;
 use crate::controller_link::ProblemQueue;
 use crate::io_class::{Direction, Link, count_attached_bytes};
+use crate::node_meter::SenderTable;
 use crate::page_leases::Coordinators;
 use crate::registration::SeenMetadata;
 
@@ -24,6 +26,7 @@ pub(crate) struct Node {
     pub runtime: Runtime,
     pub transport: Arc<dyn Transport>,
     pub link: Link,
+    pub senders: Mutex<SenderTable>,
     pub shard_client: ShardClient,
     pub options: StorageOptions,
     pub registration: Epoch,

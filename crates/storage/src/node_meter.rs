@@ -1,9 +1,11 @@
 //! Measures how fast the whole server is, so that a slow link or CPU can be compared like a slow disk.
 //!
-//! Requests that wait for either have not reached a disk's queue, but they delay the heartbeats too.
+//! Requests that wait for either have not reached a disk's queue, but they delay the heartbeats too. A link that
+//! drops packets in place of queueing them delays only the file data.
 
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use stripefs_layout::{BootTime, MIB};
 use stripefs_protocol::metadata::DiskSpeed as Speed;
 
@@ -12,6 +14,42 @@ const INITIAL_RATE: u64 = 16 * MIB;
 /// An election or a retransmission delays fewer consecutive heartbeats.
 const BACKLOG_HEARTBEAT_COUNT: u32 = 3;
 const BACKLOG_DURATION: Duration = Duration::from_millis(900);
+/// TCP shares a lossy link unevenly, so most senders need only show the short delay, and one the long delay.
+const SHORT_TRANSIT_DELAY: Duration = Duration::from_millis(50);
+const LONG_TRANSIT_DELAY: Duration = Duration::from_millis(300);
+/// A sender on a congested link completes few packets.
+const SENDER_MEMORY: Duration = Duration::from_secs(1);
+
+/// The machines that have recently sent file data to this server.
+#[derive(Default)]
+pub(crate) struct SenderTable {
+    /// By host key, the time of the last sample and of the last late one.
+    senders: FxHashMap<u64, (BootTime, Option<BootTime>)>,
+    long_delay_time: Option<BootTime>,
+    /// Since the last call of `take_congestion`, so that one pause of this process counts once.
+    has_late_sample: bool,
+}
+
+impl SenderTable {
+    pub fn record_delay(&mut self, host_key: u64, delay: Duration, now: BootTime) {
+        let (sender, is_late) = (self.senders.entry(host_key).or_default(), delay >= SHORT_TRANSIT_DELAY);
+        *sender = (now, is_late.then_some(now).or(sender.1));
+        self.long_delay_time = (delay >= LONG_TRANSIT_DELAY).then_some(now).or(self.long_delay_time);
+        self.has_late_sample |= is_late;
+    }
+
+    /// Returns whether this server's link has delayed file data since the last call. A single late sender may be slow
+    /// itself.
+    pub fn take_congestion(&mut self, now: BootTime) -> bool {
+        let is_recent = |time: BootTime| now - time <= SENDER_MEMORY;
+        self.senders.retain(|_, (time, _)| is_recent(*time));
+        let late_count = self.senders.values().filter(|(_, time)| time.is_some_and(is_recent)).count();
+        std::mem::take(&mut self.has_late_sample)
+            && self.long_delay_time.is_some_and(is_recent)
+            && late_count >= 2
+            && 4 * late_count >= 3 * self.senders.len()
+    }
+}
 
 /// Whose link or CPU has delayed a heartbeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,6 +116,22 @@ mod tests {
     use stripefs_protocol::timing::HEARTBEAT_INTERVAL;
 
     use super::*;
+
+    #[test]
+    fn a_link_is_congested_only_while_most_of_several_senders_are_late() {
+        for (late_count, sender_count, expected) in
+            [(1, 1, false), (2, 2, true), (2, 3, false), (6, 8, true), (5, 8, false)]
+        {
+            let (mut table, now) = (SenderTable::default(), BootTime::default() + 2 * SENDER_MEMORY);
+            table.record_delay(100, Duration::ZERO, BootTime::default());
+            for key in 0..sender_count {
+                table.record_delay(key, SHORT_TRANSIT_DELAY * u32::from(key < late_count), now);
+            }
+            assert!(!table.take_congestion(now));
+            table.record_delay(0, LONG_TRANSIT_DELAY, now);
+            assert_eq!([table.take_congestion(now), table.take_congestion(now)], [expected, false]);
+        }
+    }
 
     #[test]
     fn the_rate_is_the_peak_until_consecutive_heartbeats_are_late() {

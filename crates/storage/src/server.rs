@@ -1,6 +1,7 @@
 //! Starts a storage server, and dispatches what it receives.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use stripefs_coding::ShardClient;
 use stripefs_engine::Store;
@@ -90,6 +91,7 @@ impl StorageServer {
             options,
             registration: registration.epoch,
             seen_metadata,
+            senders: Default::default(),
             problems,
             archive: archive::ArchiveCache::default(),
             tier_window: FetchWindow::new(runtime.clone()),
@@ -456,6 +458,10 @@ impl Service for StorageServer {
                 });
             }
         }
+    }
+
+    fn record_transit_delay(&self, peer: &Peer, delay: Duration) {
+        self.node.senders.lock().record_delay(peer.get_host_key(), delay, self.node.runtime.get_boot_time());
     }
 
     fn handle_message(self: Arc<Self>, peer: &Peer, message: Frame) {

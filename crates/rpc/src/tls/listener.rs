@@ -25,6 +25,7 @@ use super::handshake::accept_tls;
 use super::outbox::Outbox;
 use super::send_batch::{batch_sends, finish_packet};
 use super::socket::{Progress, SocketPair, TlsStream, split_socket};
+use super::transit::{TransitMeter, get_milliseconds};
 use super::wire::{self, Kind, MAX_FRAME_SIZE, Packet};
 use super::{TICK_INTERVAL, count_ticks, create_ticker, sleep_in_ticks};
 use crate::credential::parse_identity;
@@ -213,18 +214,28 @@ impl Connection {
         peer: &Peer,
         Shared { service, memory, .. }: &Shared,
     ) -> io::Result<Infallible> {
+        let mut transit = TransitMeter::default();
         loop {
+            let start_time = get_milliseconds();
             self.outbox.backlog.wait_until_within(MAX_HELD_SIZE).await;
+            transit.record_pause(start_time, get_milliseconds());
             let prefix = wire::read_prefix(&mut reader, wire::get_request_limit(peer.role)).await?;
+            let (send_time, prefix_time) = (prefix.send_time, get_milliseconds());
+            transit.record_prefix(send_time, prefix_time);
             // The calls that hold the memory wait for messages, so those must not wait for it.
             let credit = if prefix.kind == Kind::Call && prefix.attached_size as u64 > MAX_SMALL_BYTES {
-                Some(self.reserve_memory(memory, peer, prefix.attached_size).await)
+                let credit = self.reserve_memory(memory, peer, prefix.attached_size).await;
+                transit.record_pause(prefix_time, get_milliseconds());
+                Some(credit)
             } else {
                 None
             };
             let Packet { kind, id, frame } = prefix.read_frame(&mut reader).await?;
             self.packet_count.fetch_add(1, Ordering::Relaxed);
             let has_data = !frame.attachments.is_empty();
+            if has_data && let Some(delay) = transit.take_delay(send_time, get_milliseconds()) {
+                service.record_transit_delay(peer, delay);
+            }
             match kind {
                 Kind::Call | Kind::Poll => {
                     let size = frame.get_size() + CALL_OVERHEAD;

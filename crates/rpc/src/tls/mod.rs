@@ -15,6 +15,7 @@ mod send_batch;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod transit;
 mod usage;
 mod wire;
 

@@ -95,7 +95,7 @@ async fn send_raw_call(
         TlsConnector::from(client.client_config).connect(SERVER_NAME.try_into().unwrap(), socket).await?;
     stream.read_u32().await?;
     let version = wire::encode_version_range(versions.0, versions.1);
-    let sizes = [header_size as u32, 1, attachment_size as u32].map(u32::to_be_bytes).concat();
+    let sizes = [header_size as u32, 1, 0, attachment_size as u32].map(u32::to_be_bytes).concat();
     stream.write_all(&[&version.to_be_bytes()[..], &[0; 9], &sizes].concat()).await?;
     wire::read_packet(&mut stream, MAX_FRAME_SIZE).await
 }
@@ -226,5 +226,36 @@ async fn a_dropped_syn_does_not_fail_the_call() {
         biased;
         result = reply => panic!("the call ended without a connection: {result:?}"),
         result = listener.accept() => drop(result.unwrap()),
+    }
+}
+
+#[tokio::test]
+async fn a_service_gets_the_transit_delay_of_file_data_only() {
+    #[derive(Default)]
+    struct Recorder(parking_lot::Mutex<Vec<Role>>);
+
+    impl crate::Service for Recorder {
+        fn handle_call(self: Arc<Self>, _: &crate::Peer, request: Frame, responder: crate::Responder) {
+            responder.respond_with_frame(request);
+        }
+
+        fn handle_message(self: Arc<Self>, _: &crate::Peer, _: Frame) {}
+
+        fn record_transit_delay(&self, peer: &crate::Peer, _: std::time::Duration) {
+            self.0.lock().push(peer.role);
+        }
+    }
+
+    let credential = Authority::generate().unwrap().issue_credential(Role::Server, "node").unwrap();
+    let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), &credential).unwrap();
+    let (address, recorder, transport) =
+        (listener.get_address(), Arc::new(Recorder::default()), TlsTransport::new(&credential));
+    tokio::spawn(listener.serve(recorder.clone()));
+    for (attachments, expected) in [(vec![], vec![]), (vec!["data".into()], vec![Role::Server])] {
+        transport
+            .call_frame(address, Lane::Control, Frame { attachments, ..Frame::default() })
+            .await
+            .unwrap();
+        assert_eq!(*recorder.0.lock(), expected);
     }
 }

@@ -3,8 +3,8 @@
 //! The accepting side sends the oldest and the newest wire version that it supports, as two `u16`, and the
 //! connecting side answers with its own. Both use the newest common one, so that a later release can serve this one.
 //!
-//! Each packet is `kind: u8, id: u64, header_size: u32, attachment_count: u32`, one `u32` size per attachment,
-//! the header, and the attachments.
+//! Each packet is `kind: u8, id: u64, header_size: u32, attachment_count: u32, send_time: u32`, one `u32` size per
+//! attachment, the header, and the attachments.
 
 use std::io;
 
@@ -12,6 +12,7 @@ use bytes::{Buf, BufMut, Bytes};
 use stripefs_protocol::{Frame, WIRE_VERSION};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+use super::transit::get_milliseconds;
 use super::usage::Counter;
 use crate::Role;
 
@@ -21,7 +22,7 @@ pub const MAX_FRAME_SIZE: usize = 160 << 20;
 /// The limit for what [`Role::Client`] sends.
 pub const MAX_CLIENT_FRAME_SIZE: usize = 65 << 20;
 const MAX_ATTACHMENT_COUNT: usize = 1 << 20;
-const PREFIX_SIZE: usize = 17;
+const PREFIX_SIZE: usize = 21;
 /// Holds most packets without file data.
 const INITIAL_COPY_CAPACITY: usize = 512;
 /// Smaller parts of a frame are copied together, so that they share a TLS record.
@@ -120,6 +121,7 @@ pub(super) struct Prefix {
     header_size: usize,
     size_table: Bytes,
     pub attached_size: usize,
+    pub send_time: u32,
 }
 
 fn list_sizes(size_table: &[u8]) -> impl ExactSizeIterator<Item = usize> {
@@ -144,7 +146,7 @@ pub(super) async fn read_prefix(
     let size_table = read_bytes(stream, attachment_count * size_of::<u32>()).await?;
     let attached_size = list_sizes(&size_table).sum();
     check_limit("frame size", header_size + attached_size, size_limit)?;
-    Ok(Prefix { kind, id, header_size, size_table, attached_size })
+    Ok(Prefix { kind, id, header_size, size_table, attached_size, send_time: prefix.get_u32() })
 }
 
 impl Prefix {
@@ -176,12 +178,14 @@ pub(super) async fn write_packets(
     packets: impl IntoIterator<Item = Packet>,
 ) -> io::Result<()> {
     let mut copied = Vec::with_capacity(INITIAL_COPY_CAPACITY);
+    let send_time = get_milliseconds() as u32;
     for Packet { kind, id, frame } in packets {
         Counter::SentMessages.add_count(1);
         copied.put_u8(kind as u8);
         copied.put_u64(id);
         copied.put_u32(frame.header.len() as u32);
         copied.put_u32(frame.attachments.len() as u32);
+        copied.put_u32(send_time);
         for attachment in &frame.attachments {
             copied.put_u32(attachment.len() as u32);
         }
