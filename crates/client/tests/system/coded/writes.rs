@@ -197,3 +197,22 @@ async fn fragments_that_a_sync_has_deleted_before_their_reference_are_sent_again
     test.assert_content(&create_pattern(2, UNIT)).await;
     assert_eq!(test.count_coded_bytes().await, UNIT);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_code_needs_a_failure_domain_for_each_fragment_but_none_for_the_spare() {
+    let test = CodedFile::start(5, 1).await;
+    let data = test.write_units(1, 2).await;
+    assert_eq!(test.list_shards().await.len(), 5);
+    test.assert_content(&data).await;
+
+    let coding = stripefs_layout::Coding::Fixed(stripefs_layout::Geometry { data_count: 5, parity_count: 1 });
+    let options = OpenOptions {
+        striping: Some(Striping { coding, ..Striping::default() }),
+        ..OpenOptions::for_creating(0o644)
+    };
+    let error = test.client.open_path(ROOT, "/wide", &options).await.err().unwrap();
+    assert!(
+        error.to_string().contains("code 5+1 needs 6 failure domains, and the file may use 5"),
+        "{error}"
+    );
+}
