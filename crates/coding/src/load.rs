@@ -21,7 +21,7 @@ const AVOIDANCE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Dura
 /// Hedges add at most one byte in this many.
 const BYTES_PER_HEDGED_BYTE: u64 = 20;
 const MAX_HEDGE_CREDIT_BYTES: u64 = 64 << 20;
-/// The weight of the history in the mean latency of reads.
+/// The weight of the history in the mean latencies.
 const LATENCY_HISTORY_WEIGHT: u32 = 15;
 
 #[derive(Default)]
@@ -47,6 +47,7 @@ pub(crate) struct LoadTable {
     hedge_credit_bytes: u64,
     last_full_end: BootTime,
     pub read_latency: Duration,
+    write_latency: Duration,
 }
 
 /// Lower is better.
@@ -128,6 +129,14 @@ impl LoadTable {
         } else {
             (self.read_latency * LATENCY_HISTORY_WEIGHT + latency) / (LATENCY_HISTORY_WEIGHT + 1)
         };
+    }
+
+    /// Records the time in which a majority of a codeword's fragments was stored, and returns the time to compare the
+    /// others with. That is at least the mean: if this node's own link is the limit, its connections differ by chance.
+    pub fn record_write_latency(&mut self, latency: Duration) -> Duration {
+        self.write_latency =
+            (self.write_latency * LATENCY_HISTORY_WEIGHT + latency) / (LATENCY_HISTORY_WEIGHT + 1);
+        self.write_latency.max(latency)
     }
 
     pub fn take_hedge_credit(&mut self, size: u64) -> bool {

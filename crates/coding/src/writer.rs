@@ -8,7 +8,6 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
-use stripefs_flow::{Class, Flow};
 use stripefs_layout::{BootTime, Generation, Geometry, ObjectId, ShardId};
 use stripefs_protocol::Payload;
 use stripefs_protocol::coding::{
@@ -225,7 +224,9 @@ impl ShardClient {
             let now = self.runtime.get_boot_time();
             // Only the others' speed tells a slow shard from a saturated cluster.
             if 2 * stored_count > codeword.placements.len() {
-                codeword.typical_latency.get_or_insert(now - start_time);
+                codeword
+                    .typical_latency
+                    .get_or_insert_with(|| self.loads.lock().record_write_latency(now - start_time));
             }
             let size = codeword.fragments[0].data.len() as u64;
             // Without a spare, a hedge writes the whole codeword again.
@@ -233,32 +234,32 @@ impl ShardClient {
             let hedge =
                 codeword.typical_latency.map(|typical| self.wait_for_hedge(typical, now - hedge_time, size));
             tokio::select! {
-                            biased;
-                            Some((index, shard, is_stored)) = calls.next() => {
-                                running.retain(|(_, route)| route.shard != shard);
-                                if codeword.placements[index].is_some() {
-                                    continue;
-                                } else if is_stored {
-                                    let checksum = codeword.fragments[index].checksum;
-                                    codeword.placements[index] = Some(FragmentPlacement { shard, stamp, checksum });
-                                } else if running.iter().all(|(other, _)| *other != index) {
-                                    unsent.push(index);
-                                }
-                            }
-                            Some(()) = OptionFuture::from(hedge) => {
-                                let position = running.iter().position(|(index, _)| codeword.placements[*index].is_none())?;
-                                let (index, route) = running.remove(position);
-                                hedge_time = self.runtime.get_boot_time();
-                                self.loads.lock().record_lateness(route.location.target, hedge_time);
-            self.credits.record_hedge(size);
-                                running.push((index, route));
-                                unsent.push(index);
-                            }
-                        }
+                biased;
+                Some((index, shard, is_stored)) = calls.next() => {
+                    running.retain(|(_, route)| route.shard != shard);
+                    if codeword.placements[index].is_some() {
+                        continue;
+                    } else if is_stored {
+                        let checksum = codeword.fragments[index].checksum;
+                        codeword.placements[index] = Some(FragmentPlacement { shard, stamp, checksum });
+                    } else if running.iter().all(|(other, _)| *other != index) {
+                        unsent.push(index);
+                    }
+                }
+                Some(()) = OptionFuture::from(hedge) => {
+                    let position = running.iter().position(|(index, _)| codeword.placements[*index].is_none())?;
+                    let (index, route) = running.remove(position);
+                    hedge_time = self.runtime.get_boot_time();
+                    self.loads.lock().record_lateness(route.location.target, hedge_time);
+                    self.credits.record_hedge(size);
+                    running.push((index, route));
+                    unsent.push(index);
+                }
+            }
         }
     }
 
-    /// The fragment counts as load at once, and is sent when it has credit. The result is whether the fragment is durable.
+    /// Sends the fragment before it returns. The result is whether the fragment is durable.
     fn put_fragment(
         &self,
         access: ShardAccess,
@@ -270,16 +271,9 @@ impl ShardClient {
         let transfer = PendingTransfer::new(self, location.target, size);
         let call =
             PutFragment { location, capability: access.capability, priority: access.priority, key, data };
-        let lane = access.get_lane(self.runtime.get_random());
-        let file = access.capability.map_or(access.object.0, |capability| capability.file.0);
-        let flow = Flow::new(access.priority.map_or(Class::Application, Class::from), file);
+        let reply = self.transport.call(location.address, access.get_lane(self.runtime.get_random()), call);
         async move {
-            let credit = self.credits.acquire_credit(location.address, flow, size).await;
-            let result = self
-                .transport
-                .call(location.address, lane, call)
-                .await
-                .inspect(|_| credit.complete_request());
+            let result = reply.await;
             drop(transfer);
             let (mut loads, now) = (self.loads.lock(), self.runtime.get_boot_time());
             match result {

@@ -98,6 +98,11 @@ impl SendCredits {
         SendCredit { credits: [credit, self.total.acquire_credit(flow, size).await], _request: request }
     }
 
+    /// Admits a whole coded write. It needs no server's credit, because it then chooses the least loaded ones.
+    pub async fn acquire_codeword_credit(&self, flow: Flow, size: u64) -> Credit {
+        self.total.acquire_credit(flow, size).await
+    }
+
     /// Counts file data that is sent a second time.
     pub fn record_resend(&self, size: u64) {
         self.resent_bytes.fetch_add(size, Ordering::Relaxed);

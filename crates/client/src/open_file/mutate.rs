@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use stripefs_flow::SendCredit;
+use stripefs_flow::{Class, Credit, Flow, SendCredit};
 use stripefs_layout::{BootTime, Generation, ObjectId, Version};
 use stripefs_protocol::Capability;
 use stripefs_protocol::history::WriteId;
@@ -142,6 +142,7 @@ impl OpenFile {
             self.get_writable_view(0..0).await?;
         }
         let (overwritten_range, mut has_recalled_pages) = (mutation.operation.get_overwritten_range(), false);
+        let (mut codeword_credit, mut is_admitted) = (None, false);
         let (mut coded_write, mut was_sent) = (CodedWrite::default(), false);
         let is_out_of_space = self.is_out_of_space.load(Relaxed);
         loop {
@@ -168,8 +169,20 @@ impl OpenFile {
                 && capability == view.capability
                 && coded_write.is_possible(&view, object, &mutation.operation)
             {
+                let size = get_inline_size(&mutation.operation);
+                if !std::mem::replace(&mut is_admitted, true) {
+                    let flow = Flow::new(Class::Application, self.id.0);
+                    codeword_credit = Some(context.shards.credits.acquire_codeword_credit(flow, size).await);
+                    // The layout may have changed during the wait.
+                    continue;
+                }
                 reference =
                     Box::pin(self.encode_write(&view, (object, &mutation.operation), &mut coded_write)).await;
+                codeword_credit
+                    .take()
+                    .filter(|_| reference.is_some())
+                    .into_iter()
+                    .for_each(Credit::complete_request);
                 if self.get_view().differs_for(&view, object) {
                     continue;
                 }

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use super::Time;
+use rustc_hash::FxHashMap;
+use stripefs_rpc::Lane;
+
+use super::{Host, Time};
 
 /// A frame without file data has a connection of its own, so it waits only for the buffer of a busy link.
 const MAX_BUFFER_BYTES: u64 = 256 << 10;
@@ -18,18 +21,31 @@ pub(super) struct HostLink {
     /// In bytes per second.
     pub rate: Option<u64>,
     pub send_delay: Duration,
-    /// When each direction has carried all file data so far.
-    idle_times: [Time; 2],
+    /// For each direction, when it has carried all file data so far, and that of each busy connection.
+    idle_times: [(Time, FxHashMap<(Host, Host, Lane), Time>); 2],
 }
 
 impl HostLink {
-    /// Returns how long a frame with `size` bytes of file data takes.
-    pub fn queue_frame(&mut self, direction: Direction, size: u64, now: Time) -> Duration {
+    /// Returns how long a frame with `size` bytes of file data takes. Busy connections share the link equally.
+    pub fn queue_frame(
+        &mut self,
+        direction: Direction,
+        route: (Host, Host, Lane),
+        size: u64,
+        now: Time,
+    ) -> Duration {
         let Some(rate) = self.rate else { return Duration::ZERO };
         let get_transfer_time = |size: u64| Duration::from_secs_f64(size as f64 / rate as f64);
-        let idle_time = &mut self.idle_times[direction as usize];
+        let (idle_time, connections) = &mut self.idle_times[direction as usize];
         *idle_time = now.max(*idle_time) + get_transfer_time(size);
-        let delay = *idle_time - now;
-        if size > 0 { delay } else { delay.min(get_transfer_time(MAX_BUFFER_BYTES)) }
+        if size == 0 {
+            return (*idle_time - now).min(get_transfer_time(MAX_BUFFER_BYTES));
+        }
+        connections.retain(|_, time| now < *time);
+        let start_time = connections.remove(&route).unwrap_or(now);
+        let end_time =
+            (start_time + get_transfer_time(size * (connections.len() as u64 + 1))).min(*idle_time);
+        connections.insert(route, end_time);
+        end_time - now
     }
 }

@@ -155,14 +155,16 @@ impl Network {
     /// Returns how long `frame` spends on the links of both hosts.
     fn queue_on_links(
         &self,
-        (source, destination, lane): (Host, Host, Lane),
+        route @ (source, destination, lane): (Host, Host, Lane),
         frame: Option<&Frame>,
     ) -> Duration {
         let size =
             frame.filter(|_| lane != Lane::Control).map_or(0, |frame| frame.get_size() - frame.header.len());
         let (now, links) = (self.executor.get_time(), &mut self.state.lock().links);
-        let [sent, received] = [(source, Direction::Send), (destination, Direction::Receive)]
-            .map(|(host, direction)| links.entry(host).or_default().queue_frame(direction, size as u64, now));
+        let [sent, received] =
+            [(source, Direction::Send), (destination, Direction::Receive)].map(|(host, direction)| {
+                links.entry(host).or_default().queue_frame(direction, route, size as u64, now)
+            });
         sent.max(received) + links[&source].send_delay
     }
 
