@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::num::NonZeroU64;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, select_all};
@@ -30,6 +31,9 @@ use crate::{Credential, Lane, Role, RpcError, Transport};
 const RECONNECT_DELAY: Duration = Duration::from_millis(10);
 /// The kernel repeats a lost SYN only after `SILENCE_TIMEOUT`, so further sockets try meanwhile.
 const CONNECT_DELAYS: [Duration; 2] = [Duration::from_millis(300), Duration::from_millis(600)];
+/// On a congested link, one of many connections can lose four retransmissions in a row. Failing its calls would send their
+/// data again, and blame a healthy peer.
+const CONGESTION_TIMEOUT: Duration = Duration::from_millis(3500);
 /// Calls fail after each `SILENCE_TIMEOUT` of a handshake, but the handshake continues for this many.
 /// Otherwise a server with a backlog of handshakes would only ever complete abandoned ones.
 const HANDSHAKE_TIMEOUT_COUNT: usize = 4;
@@ -73,6 +77,7 @@ struct Channel {
     /// Packets enter and are discarded under the lock of `state`.
     outbox: Arc<Outbox>,
     became_busy: Notify,
+    received_packet_count: AtomicU64,
 }
 
 #[derive(Default)]
@@ -136,8 +141,26 @@ impl TlsTransport {
             Lane::Data(key) => Lane::Data(mix_bits(key) % self.0.options.data_connection_count),
             other => other,
         };
+        self.use_channel(address, lane, |channel| channel.queue_frame(kind, flow_key, frame, reply))
+    }
+
+    /// Asks for a keepalive on the control connection, and returns the number of packets that have arrived on it.
+    fn ping_peer(&self, address: SocketAddr) -> u64 {
+        let channel = self.use_channel(address, Lane::Control, |channel| {
+            channel.queue_frame(Kind::Ping, 0, Frame::default(), None)
+        });
+        channel.outbox.start_writing();
+        channel.received_packet_count.load(Ordering::Relaxed)
+    }
+
+    fn use_channel(
+        &self,
+        address: SocketAddr,
+        lane: Lane,
+        queue_packet: impl FnOnce(&Channel),
+    ) -> Arc<Channel> {
         if let Some(channel) = self.0.channels.read().get(&(address, lane)) {
-            channel.queue_frame(kind, flow_key, frame, reply);
+            queue_packet(channel);
             return channel.clone();
         }
         let mut channels = self.0.channels.write();
@@ -147,11 +170,12 @@ impl TlsTransport {
                 state: Mutex::default(),
                 outbox: Arc::default(),
                 became_busy: Notify::new(),
+                received_packet_count: AtomicU64::new(0),
             });
             self.0.runtime.spawn(self.0.clone().run_channel(channel.clone(), lane));
             channel
         });
-        channel.queue_frame(kind, flow_key, frame, reply);
+        queue_packet(channel);
         channel.clone()
     }
 }
@@ -196,8 +220,13 @@ impl Shared {
     async fn run_channel(self: Arc<Self>, channel: Arc<Channel>, lane: Lane) {
         loop {
             let (progress, _socket_guard) = (Arc::new(Progress::default()), SocketGuard::new());
+            let ping_peer = || {
+                if lane == Lane::Control { 0 } else { TlsTransport(self.clone()).ping_peer(channel.address) }
+            };
             let result = match Box::pin(self.connect(&channel, &progress)).await {
-                Ok(stream) => channel.run_connection(stream, &progress, self.options.idle_timeout).await,
+                Ok(stream) => {
+                    channel.run_connection(stream, &progress, self.options.idle_timeout, ping_peer).await
+                }
                 Err(error) => Err(convert_connect_error(channel.address, &error)),
             };
             if let Err(error) = result {
@@ -227,7 +256,7 @@ impl Shared {
             tokio::select! {
                 biased;
                 stream = &mut handshake => return stream,
-                _ = wait_for_silence(progress, || true) => {}
+                _ = wait_for_silence(progress, || true, || 0) => {}
             }
             channel.fail_calls(&convert_connect_error(channel.address, &create_silence_error()));
         }
@@ -284,11 +313,12 @@ impl Channel {
         (reader, writer): TlsStream,
         progress: &Progress,
         idle_timeout: Duration,
+        ping_peer: impl Fn() -> u64,
     ) -> Result<(), RpcError> {
         let result = tokio::select! {
             Err(error) = self.receive_replies(reader) => Err(error),
             Err(error) = self.outbox.run_writer(writer) => Err(error),
-            result = self.monitor_peer(progress, idle_timeout) => result,
+            result = self.monitor_peer(progress, idle_timeout, ping_peer) => result,
         };
         result.map_err(|error| {
             let reason = match error.kind() {
@@ -303,6 +333,7 @@ impl Channel {
         let address = self.address;
         loop {
             let Packet { kind, id, frame } = wire::read_packet(&mut reader, MAX_FRAME_SIZE).await?;
+            self.received_packet_count.fetch_add(1, Ordering::Relaxed);
             let result = match kind {
                 Kind::Reply => Ok(frame),
                 Kind::Abandoned => Err(RpcError::ConnectionLost {
@@ -331,9 +362,14 @@ impl Channel {
     }
 
     /// Runs a timer only while the connection is busy, so idle connections cost no CPU time.
-    async fn monitor_peer(&self, progress: &Progress, idle_timeout: Duration) -> io::Result<()> {
+    async fn monitor_peer(
+        &self,
+        progress: &Progress,
+        idle_timeout: Duration,
+        ping_peer: impl Fn() -> u64,
+    ) -> io::Result<()> {
         loop {
-            if wait_for_silence(progress, || self.state.lock().is_busy()).await {
+            if wait_for_silence(progress, || self.state.lock().is_busy(), &ping_peer).await {
                 return Err(create_silence_error());
             }
             let has_polls = !self.state.lock().polls.is_empty();
@@ -377,16 +413,34 @@ async fn connect_socket(address: SocketAddr) -> io::Result<TcpStream> {
 }
 
 /// Returns `true` once nothing has arrived for `SILENCE_TIMEOUT`, or `false` once nothing is expected.
-async fn wait_for_silence(progress: &Progress, is_busy: impl Fn() -> bool) -> bool {
+///
+/// `ping_peer` returns the number of packets from the peer on another connection. While that rises, the timeout is
+/// `CONGESTION_TIMEOUT`.
+async fn wait_for_silence(
+    progress: &Progress,
+    is_busy: impl Fn() -> bool,
+    ping_peer: impl Fn() -> u64,
+) -> bool {
     let mut ticker = create_ticker(TICK_INTERVAL);
-    let mut silent_tick_count = 0;
+    let (mut silent_tick_count, mut timeout_ticks, mut packet_count) =
+        (0, count_ticks(SILENCE_TIMEOUT), None);
     progress.received.take();
     while is_busy() {
-        if silent_tick_count == count_ticks(SILENCE_TIMEOUT) {
+        if silent_tick_count >= count_ticks(SILENCE_TIMEOUT / 2) {
+            let new_count = ping_peer();
+            if packet_count.replace(new_count).is_some_and(|count| count < new_count) {
+                timeout_ticks =
+                    (silent_tick_count + count_ticks(SILENCE_TIMEOUT)).min(count_ticks(CONGESTION_TIMEOUT));
+            }
+        }
+        if silent_tick_count >= timeout_ticks {
             return true;
         }
         ticker.tick().await;
-        silent_tick_count = if progress.received.take() { 0 } else { silent_tick_count + 1 };
+        silent_tick_count += 1;
+        if progress.received.take() {
+            (silent_tick_count, timeout_ticks, packet_count) = (0, count_ticks(SILENCE_TIMEOUT), None);
+        }
     }
     false
 }

@@ -36,6 +36,17 @@ async fn a_saturated_link_does_not_fail_the_call() {
 }
 
 #[tokio::test]
+async fn a_stalled_data_connection_to_a_live_peer_fails_later() {
+    let server = Server::start();
+    let proxy = Proxy::start(server.address).await;
+    proxy.set_state(LinkState::Congested);
+    let (frame, start_time) = (create_frame(0, &[512 << 10]), Instant::now());
+    let result = server.create_transport().call_frame(proxy.address, Lane::Data(0), frame).await;
+    assert!(matches!(result, Err(RpcError::ConnectionLost { .. })));
+    assert!(start_time.elapsed() > SILENCE_TIMEOUT * 3);
+}
+
+#[tokio::test]
 async fn a_silent_peer_fails_calls_and_handshakes_until_it_returns() {
     let mut server = Server::start();
     let (proxy, transport) = (Proxy::start(server.address).await, server.create_transport());

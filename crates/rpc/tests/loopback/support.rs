@@ -95,6 +95,8 @@ pub enum LinkState {
     /// 16 KiB every 50 ms.
     Slow,
     Stalled,
+    /// Stalls each connection at its next full buffer.
+    Congested,
 }
 
 /// A TCP proxy that imitates a saturated link or a paused server.
@@ -139,6 +141,9 @@ async fn forward_bytes(
 ) -> anyhow::Result<()> {
     let mut buffer = vec![0; 16 << 10];
     while let length @ 1.. = source.read(&mut buffer).await? {
+        if length == buffer.len() {
+            state.wait_for(|state| *state != LinkState::Congested).await?;
+        }
         if *state.wait_for(|state| *state != LinkState::Stalled).await? == LinkState::Slow {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
