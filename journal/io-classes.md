@@ -1,5 +1,7 @@
 # I/O classes
 
+[flow-control.md](flow-control.md) has replaced these throttles.
+
 Copies must yield to applications, yet a drain must end under writers that never stop. Figures are from
 `migration_benchmark` on a 32-core machine under other load (load average 90 to 200), one run each unless they are a range.
 Runs that a link limit bounds repeat well. Application rates on the shared disk do not. The variants were temporary

@@ -1,4 +1,4 @@
-//! The credits of a target's disk. `journal/flow-control.md` compares other windows.
+//! The credits of a target's disk.
 
 use std::time::Duration;
 
