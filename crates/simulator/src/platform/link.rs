@@ -10,6 +10,8 @@ use super::{Host, Time};
 /// A frame without file data has a connection of its own, so it waits only for the buffer of a busy link.
 const MAX_BUFFER_BYTES: u64 = 256 << 10;
 
+type Route = (Host, Host, Lane);
+
 #[derive(Clone, Copy)]
 pub(super) enum Direction {
     Send,
@@ -22,18 +24,12 @@ pub(super) struct HostLink {
     pub rate: Option<u64>,
     pub send_delay: Duration,
     /// For each direction, when it has carried all file data so far, and that of each busy connection.
-    idle_times: [(Time, FxHashMap<(Host, Host, Lane), Time>); 2],
+    idle_times: [(Time, FxHashMap<Route, Time>); 2],
 }
 
 impl HostLink {
     /// Returns how long a frame with `size` bytes of file data takes. Busy connections share the link equally.
-    pub fn queue_frame(
-        &mut self,
-        direction: Direction,
-        route: (Host, Host, Lane),
-        size: u64,
-        now: Time,
-    ) -> Duration {
+    pub fn queue_frame(&mut self, direction: Direction, route: Route, size: u64, now: Time) -> Duration {
         let Some(rate) = self.rate else { return Duration::ZERO };
         let get_transfer_time = |size: u64| Duration::from_secs_f64(size as f64 / rate as f64);
         let (idle_time, connections) = &mut self.idle_times[direction as usize];
