@@ -24,3 +24,21 @@ Only the chosen designs were built. The others were rejected on paper.
 - A sweep or a move took a new epoch, which hid an earlier rollback of the disk from `status`. The command now turns that into a check.
 - Each report of a corrupt fragment restarted the sync, so a reader could have kept a rebuild from ending.
 - Shards chose their destinations in order, so one that could stay in its rack took the only free rack from one that could not.
+
+Found later, by reading the code:
+
+- A periodic sweep that met a rollback kept its older fence, and so skipped the lost fragments of the current generation.
+- A rebuild that lacked fragments waited only for its own failed disk, and not for those of the other shards.
+
+The simulator found a fill that never ended: each generation made it encode its piece again, and sweeps came faster than its
+transfers. It now keeps the fragments that no fence has voided, as a client does.
+
+## Model
+
+We ran the design's exhaustive model again with these rules: writes are redirected before any copy, the swap checks the fence, and a sweep
+fences the previous generation and skips moving shards. It has one parity, one source, and neither readers nor fills.
+
+| Runs | Result |
+|---|---|
+| 13 distinct configurations | 9 pass, with 38 million states. The other 4 did not end in 200 s. |
+| 28 removed rules | 26 fail. One no longer exists, because no shard is closed. The swap's fence check gave no result in 60 s. |

@@ -65,3 +65,19 @@ and a limited disk passes a burst. The disk returns after a growing delay instea
 
 **Metadata disks needed no change.** A follower at 10 operations a second and then the leader at 20, for 12 and 20 s, left the slowest call at
 0.43 s: the other replicas form the quorum. We did not test a disk that stays slow for minutes, through several checkpoints.
+
+## Seeks
+
+Healthy hard disks were avoided while 16 readers read 1 MiB ranges of a file of 47 KB records: such a disk serves 5 MiB/s, and its idle
+pool had written 130. The runs used one stripe on six modelled disks (8 ms a seek, 200 MB/s), in a development build on a busy machine.
+
+| Read rate of a backlogged disk | Runs with an avoided disk | Slowest read |
+|---|--:|--:|
+| Without seeks | 3 of 3 | 7.0 to 8.0 s |
+| 1 MiB for each seek, counted when its request ends | 3 of 5 | 5.4 to 9.0 s |
+| 1 MiB, counted after each extent | 2 of 5 | 5.1 to 7.4 s |
+| 2 MiB, counted after each extent (chosen) | 0 of 6 | 5.3 to 6.1 s |
+
+With 1 MiB the disk reported 28 to 33 MB/s at its quarantine, just under the threshold. We suppose that the count lags because the disk serves
+a request's extents out of order. The slowest read still passes 5 s, because the disk is saturated. Only a backlogged disk counts seeks:
+otherwise reads from flash or the page cache would raise the pool's median. Writes that wait behind such reads get no credit.

@@ -45,14 +45,15 @@ impl BackedObject {
         data: Payload,
         priority: CopyPriority,
     ) -> Result<(), StorageError> {
+        // At most one mutation may ever refer to a codeword. Only attempts that were refused are repeated here.
+        let mut codeword = None;
         loop {
             let routes = self.get_routes();
             if routes.groups.iter().all(|group| get_data_count(group, data.data.len()).is_none()) {
                 break;
             }
-            // Each attempt has a new codeword, because at most one mutation may ever refer to one.
             let (access, shards) = (routes.access_shards(self.id, priority), &self.target.node.shard_client);
-            let result = match shards.store_data(access, routes.generation, &data.data, &mut None).await {
+            let result = match shards.store_data(access, routes.generation, &data.data, &mut codeword).await {
                 Some(slice) => {
                     let mutation = Mutation::Fill { offset, data: Content::Reference(slice) };
                     self.commit_fill(mutation, routes.generation).await.map(|()| true)

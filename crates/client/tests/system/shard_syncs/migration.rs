@@ -4,6 +4,7 @@ use stripefs_consensus::LeaderChange;
 use stripefs_protocol::metadata::{
     CancelMigration, PauseMigrations, PlanRebalance, StartRebalance, WaitReason,
 };
+use stripefs_protocol::storage::StorageRequest;
 
 use super::*;
 
@@ -222,4 +223,25 @@ async fn a_cancelled_drain_returns_its_shards() {
     setup.set_state([0], ServerState::Active).await;
     file.write_during(setup.wait_until_empty(&[6])).await;
     setup.assert_redundancy(&file, 0..6).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repack_ends_although_each_fragment_takes_longer_than_a_generation() {
+    let setup = Setup::start(11).await;
+    let file = setup.create_named_file("/file", Coding::Automatic, create_placement(0..6)).await;
+    for link in &setup.cluster.server_links {
+        link.set_interceptor(|request| match request {
+            Request::Storage(StorageRequest::PutFragment(_)) => Fault::Delay(Duration::from_millis(500)),
+            _ => Fault::None,
+        });
+    }
+    let id = setup.start_migration(&file, create_placement(6..11), None).await;
+    wait_until("the migration ends", async || {
+        file.file.set_size(UNIT_COUNT * UNIT).await.unwrap();
+        sleep(Duration::from_millis(200)).await;
+        setup.get_report(id).await.phase == MigrationPhase::Finished
+    })
+    .await;
+    assert!(setup.count_shard_bytes(6..11) >= CODED_BYTES);
+    file.assert_content().await;
 }
