@@ -59,6 +59,8 @@ pub(crate) struct Cluster {
     pub lost_disk_count: AtomicU8,
     pub is_metadata_old: AtomicBool,
     pub machines: Mutex<Vec<StorageMachine>>,
+    /// The host and the disks of each running clone, by the index of its original.
+    pub clones: Mutex<FxHashMap<usize, (Host, StorageMachine)>>,
     pub controller_options: ControllerOptions,
     /// The storage servers that have registered since they started.
     pub serving_hosts: Mutex<BTreeSet<Host>>,
@@ -97,6 +99,7 @@ impl Cluster {
             lost_disk_count: 0.into(),
             is_metadata_old: false.into(),
             client_count: random.draw_number(2..=4),
+            clones: Mutex::default(),
             machines: Mutex::default(),
             controller_options: ControllerOptions {
                 // Files with whole copies would otherwise take writes on the two disks that are lost.

@@ -60,9 +60,11 @@ impl FaultInjector<'_> {
             cluster.crash_host(original);
         }
         cluster.refusable_hosts.lock().extend([original, clone]);
+        cluster.clones.lock().insert(index, (clone, machine.clone()));
         cluster.start_machine(clone, machine);
         self.sleep_for_fault().await;
         cluster.get_process(clone).crash();
+        cluster.clones.lock().remove(&index);
         let was_admitted = cluster.serving_hosts.lock().remove(&clone);
         cluster
             .recorder

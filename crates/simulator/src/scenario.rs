@@ -217,6 +217,17 @@ impl Scenario {
         coded.check_packing().map_err(Violation::Divergence)
     }
 
+    /// Waits for the end of an automatic repack, because the stored bytes omit what was written during its fill.
+    async fn fetch_idle_attributes(&self, file: FileId) -> Result<Attributes, Violation> {
+        let attributes = async {
+            while self.cluster.list_file_records()[&file].are_frozen_objects_read() {
+                self.cluster.executor.sleep(POLL_INTERVAL).await;
+            }
+            self.client.get_attributes(file).await
+        };
+        self.require_success("a stat", attributes).await
+    }
+
     /// Checks that a migration changes nothing that `stat` or `read` reports.
     async fn check_idle_migration(&self, administrator: &mut Administrator<'_>) -> Result<(), Violation> {
         let file = self.workload.choose_file();
@@ -230,7 +241,7 @@ impl Scenario {
         })
         .await?;
         let file = file.id;
-        let before = self.require_success("a stat", self.client.get_attributes(file)).await?;
+        let before = self.fetch_idle_attributes(file).await?;
         if self.cluster.get_random().draw_bool(0.5) {
             self.require_success("a migration to be queued", administrator.start_migration(file)).await?;
         } else {
@@ -247,7 +258,7 @@ impl Scenario {
     /// Checks that archive, release and restore change nothing that `stat` or `read` reports.
     async fn check_idle_release(&self, administrator: &mut Administrator<'_>) -> Result<(), Violation> {
         let file = self.workload.choose_file().id;
-        let before = self.require_success("a stat", self.client.get_attributes(file)).await?;
+        let before = self.fetch_idle_attributes(file).await?;
         for action in [ArchiveAction::Archive, ArchiveAction::Release] {
             self.require_success("a job to be queued", administrator.queue_archive_action(file, action))
                 .await?;

@@ -21,6 +21,11 @@ fn the_fixed_seeds_keep_every_guarantee() {
         "fault SlowLink",
         "mutation Cancelled",
         "lock Lost",
+        "coded write 4+1",
+        "coded write 2+2",
+        "command Convert",
+        "degraded codeword after lost disks: 2",
+        "space Repack",
         "expected error in Write",
     ] {
         assert!(event_kinds.contains(kind), "no seed had the event {kind:?}");
@@ -180,4 +185,62 @@ fn a_missing_clone_check_evicts_a_running_server() {
 #[test]
 fn relying_on_a_restarted_disk_alone_gives_a_wrong_answer() {
     assert_defect_is_found(Defect::TrustRestartedDisk, Some(Fault::UnnoticedRollback), is_wrong_answer);
+}
+
+fn is_lost_fragment(violation: &Violation) -> bool {
+    match violation {
+        Violation::UnexpectedError(error) => error.contains("DataLost"),
+        other => matches!(other, Violation::LostFragments(_)),
+    }
+}
+
+#[test]
+fn a_reference_that_precedes_its_fragments_is_found_when_the_write_returns() {
+    assert_defect_is_found(Defect::SendReferenceEarly, None, |violation| {
+        matches!(violation, Violation::NotDurable(_))
+    });
+}
+
+#[test]
+fn a_fence_that_writers_do_not_obey_loses_fragments() {
+    assert_defect_is_found(Defect::KeepGeneration, None, is_lost_fragment);
+    assert_defect_is_found(Defect::KeepFencedFragments, None, is_lost_fragment);
+}
+
+#[test]
+fn a_listing_from_an_incomplete_primary_loses_fragments() {
+    assert_defect_is_found(Defect::ListWhileIncomplete, Some(Fault::Crash), is_lost_fragment);
+}
+
+#[test]
+fn a_sweep_or_a_free_that_deletes_too_much_loses_fragments() {
+    assert_defect_is_found(Defect::SweepAboveFence, None, is_lost_fragment);
+    assert_defect_is_found(Defect::FreeLiveCodeword, None, is_lost_fragment);
+}
+
+#[test]
+fn a_location_that_is_dropped_without_a_whole_sync_loses_fragments() {
+    for defect in [
+        Defect::FinishPartialSync,
+        Defect::KeepSyncProgress,
+        Defect::SkipFrozenObjects,
+        Defect::AbortWithoutReturn,
+    ] {
+        assert_defect_is_found(defect, None, is_lost_fragment);
+    }
+}
+
+#[test]
+fn a_read_that_believes_a_missing_fragment_gives_zeros_or_an_error() {
+    assert_defect_is_found(Defect::ReadMissingAsHole, None, is_wrong_answer);
+    assert_defect_is_found(Defect::FailReadAtOnce, None, is_lost_fragment);
+}
+
+#[test]
+fn a_sweep_that_deletes_nothing_leaves_garbage() {
+    assert_defect_is_found(
+        Defect::SkipSweep,
+        None,
+        |violation| matches!(violation, Violation::Divergence(reason) if reason.contains("garbage")),
+    );
 }

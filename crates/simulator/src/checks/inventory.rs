@@ -39,7 +39,12 @@ impl Cluster {
             DiskHealth::Failed => Disk::new(disk.store.take_snapshot(), disk.host, self.observer.clone()),
             _ => disk.clone(),
         };
-        self.machines.lock().iter().flat_map(|machine| &machine.disks).map(make_readable).collect()
+        let (machines, clones) = (self.machines.lock(), self.clones.lock());
+        let serving_machines = machines.iter().enumerate().map(|(index, machine)| match clones.get(&index) {
+            Some((host, clone)) if self.serving_hosts.lock().contains(host) => clone,
+            _ => machine,
+        });
+        serving_machines.flat_map(|machine| &machine.disks).map(make_readable).collect()
     }
 
     pub fn list_file_records(&self) -> BTreeMap<FileId, FileRecord> {
