@@ -41,9 +41,16 @@ pub struct Codeword {
     placements: Vec<Option<FragmentPlacement>>,
     /// The time in which a majority of the fragments was first stored.
     typical_latency: Option<Duration>,
+    /// The last stamp that a shard has refused as below its fence.
+    fenced_stamp: Option<Generation>,
 }
 
 impl Codeword {
+    /// Returns whether the layout has a generation after `stamp`, which would refuse an inline write too.
+    pub fn is_fenced(&self, stamp: Generation) -> bool {
+        self.fenced_stamp == Some(stamp)
+    }
+
     /// Returns `None` unless every fragment is durable.
     fn get_slice(&self) -> Option<ReferenceSlice> {
         let fragments = self.placements.iter().copied().collect::<Option<_>>()?;
@@ -103,6 +110,10 @@ impl ShardClient {
             {
                 return Some(slice);
             }
+            // A client continues with the stored fragments once it has that layout.
+            if current.is_fenced(stamp) && access.capability.is_some() {
+                return None;
+            }
             tried_groups.extend(codeword.take().map(|failed| failed.first_shard));
             if self.wait_for_frees(access.groups, deadline).await {
                 tried_groups.clear();
@@ -153,6 +164,7 @@ impl ShardClient {
             placements: vec![None; fragments.len()],
             fragments,
             typical_latency: None,
+            fenced_stamp: None,
         })
     }
 
@@ -235,11 +247,14 @@ impl ShardClient {
                 codeword.typical_latency.map(|typical| self.wait_for_hedge(typical, now - hedge_time, size));
             tokio::select! {
                 biased;
-                Some((index, shard, is_stored)) = calls.next() => {
+                Some((index, shard, result)) = calls.next() => {
                     running.retain(|(_, route)| route.shard != shard);
+                    if let Err(CallError::Service(StorageError::FragmentFenced { .. })) = result {
+                        codeword.fenced_stamp = Some(stamp);
+                    }
                     if codeword.placements[index].is_some() {
                         continue;
-                    } else if is_stored {
+                    } else if result.is_ok() {
                         let checksum = codeword.fragments[index].checksum;
                         codeword.placements[index] = Some(FragmentPlacement { shard, stamp, checksum });
                     } else if running.iter().all(|(other, _)| *other != index) {
@@ -259,14 +274,14 @@ impl ShardClient {
         }
     }
 
-    /// Sends the fragment before it returns. The result is whether the fragment is durable.
+    /// Sends the fragment before it returns. The result is ready once the fragment is durable.
     fn put_fragment(
         &self,
         access: ShardAccess,
         route: &ShardRoute,
         key: FragmentKey,
         data: Payload,
-    ) -> impl Future<Output = bool> + use<'_> {
+    ) -> impl Future<Output = Result<(), CallError<StorageError>>> + use<'_> {
         let (location, size) = (route.location, data.data.len() as u64);
         let transfer = PendingTransfer::new(self, location.target, size);
         let call =
@@ -288,7 +303,7 @@ impl ShardClient {
                 Err(CallError::Service(StorageError::NoSpace)) => loads.record_no_space(location.target, now),
                 Err(_) => loads.record_failure(location.target, now),
             }
-            result.is_ok()
+            result.map(drop)
         }
     }
 }

@@ -283,7 +283,7 @@ impl OpenFile {
         })
     }
 
-    async fn wait_for_view(&self, is_expected: impl Fn(&LayoutView) -> bool) {
+    pub(super) async fn wait_for_view(&self, is_expected: impl Fn(&LayoutView) -> bool) {
         loop {
             let mut change = pin!(self.view_changed.notified());
             change.as_mut().enable();

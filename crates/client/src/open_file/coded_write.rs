@@ -67,7 +67,7 @@ impl OpenFile {
     }
 
     /// Returns the operation that replaces `operation` in one attempt with the capability of `view`, or `None` if
-    /// that attempt carries the bytes.
+    /// that attempt carries the bytes or `view` is outdated.
     pub(super) async fn encode_write(
         self: &Arc<Self>,
         view: &LayoutView,
@@ -83,6 +83,15 @@ impl OpenFile {
         let Some(slice) =
             self.context.shards.store_data(access, generation, &data.data, &mut write.codeword).await
         else {
+            if write.codeword.as_ref().is_some_and(|codeword| codeword.is_fenced(generation)) {
+                if self.get_generation() == generation {
+                    self.request_refresh(None);
+                }
+                let refresh = self.wait_for_view(|view| view.get_generation() > generation);
+                if self.context.runtime.run_with_timeout(SILENCE_TIMEOUT, refresh).await.is_ok() {
+                    return None;
+                }
+            }
             (write.failed_generation, write.failure_count) = (Some(generation), write.failure_count + 1);
             self.refresh_if_older(SILENCE_TIMEOUT / 2);
             return None;
