@@ -66,6 +66,9 @@ Attempt lifetimes still double, for a link that cannot carry one write in 4 s. T
 
 ## Open
 
-`stripefs-simulator --overload --seeds 0..40` has 11 seeds with a saturating write of 5.1 to 8.5 s, and no wrong result. Eight are beside a
-throttled server, which the controller avoided in only one. In three traces, drains and sweeps raised a fence about once a second, and each
-voided most fragments in flight.
+`stripefs-simulator --overload --seeds 0..40` has 8 seeds with a call over 5 s, the slowest write taking 8.1 s, and no wrong result.
+A ninth fails because `ok-to-stop` permits a stop after which a new leader cannot verify its state.
+
+There were 11 such stalls while fenced fragments led to an inline write, which was then refused too. Most of those were beside a throttled
+server, which the controller avoided in only one. In several traces, drains and sweeps raised a fence about once a second, and each voided
+much of the data in flight. A repeated attempt of a coded write takes no credit.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stripefs_client::*;
-use stripefs_engine::Store;
+use stripefs_engine::{Change, ShardChange, Store};
 use stripefs_protocol::storage::{Mutate, Operation, StorageRequest};
 use tokio::time::{Instant, sleep};
 
@@ -215,4 +215,28 @@ async fn a_code_needs_a_failure_domain_for_each_fragment_but_none_for_the_spare(
         error.to_string().contains("code 5+1 needs 6 failure domains, and the file may use 5"),
         "{error}"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn fenced_fragments_lead_to_the_new_layout_and_not_to_an_inline_write() {
+    let coded = CodedFile::start(6, 1).await;
+    coded.write_units(1, 3).await;
+    let (other, _) = coded.cluster.open_file().await;
+    let (routes, generation) = (coded.list_shards().await, coded.file.get_generation());
+    coded.link.set_interceptor(|request| match request {
+        Request::Metadata(_) => Fault::Delay(Duration::from_millis(500)),
+        Request::Storage(StorageRequest::Mutate(Mutate { operation: Operation::Write { .. }, .. })) => {
+            panic!("the data was sent inline")
+        }
+        Request::Storage(_) => Fault::None,
+    });
+    other.set_size(UNIT).await.unwrap();
+    for route in routes {
+        let fence = Change::Shard(ShardChange::RaiseFence(generation.get_next()));
+        coded.get_disk(&route).submit_change(route.location.replica, fence, Box::new(Result::unwrap));
+    }
+    assert_eq!(coded.file.get_generation(), generation);
+    let data = create_pattern(2, UNIT);
+    coded.file.write_at(0, data.clone()).await.unwrap();
+    assert!(other.read_at(0, data.len()).await.unwrap() == data);
 }
