@@ -63,6 +63,8 @@ pub enum Fault {
     RolledBackMetadata,
     /// A client's requests take seconds to arrive, so its attempts need extended deadlines.
     SlowLink,
+    /// One storage server gets the leader's messages late, so its objects lag behind the shards. Only `--fault` selects it.
+    DelayedConfiguration,
     /// Everything that a storage server or the metadata leader sends takes 200 ms longer.
     DelayedServer,
     /// A storage server's link has 20 Mbit/s.
@@ -125,6 +127,7 @@ impl Fault {
                     | Self::FailedFlush
                     | Self::FullDisk
                     | Self::LostHeartbeats
+                    | Self::DelayedConfiguration
             )
     }
 }
@@ -289,9 +292,10 @@ impl<'a> FaultInjector<'a> {
             }
             Fault::SlowLink => {
                 let delay = random.draw_duration(2000.0..15_000.0);
-                cluster
-                    .network
-                    .set_slow_uplink(host, SlowUplink { delay, includes_control: random.draw_bool(0.2) });
+                cluster.network.set_slow_uplink(
+                    host,
+                    SlowUplink { delay, includes_control: random.draw_bool(0.2), only_destination: None },
+                );
                 cluster.executor.sleep(delay * random.draw_number(1..=8)).await;
                 cluster.network.set_slow_uplink(host, SlowUplink::default());
             }
@@ -304,6 +308,17 @@ impl<'a> FaultInjector<'a> {
                 cluster.network.set_link_rate(host, Some(LINK_RATE / 10));
                 cluster.sleep_randomly(3000.0..15_000.0).await;
                 cluster.network.set_link_rate(host, cluster.is_overloaded.then_some(LINK_RATE));
+            }
+            Fault::DelayedConfiguration => {
+                let leader = Host::Metadata(cluster.consensus.get_leader_index().unwrap_or_default());
+                let uplink = SlowUplink {
+                    delay: random.draw_duration(200.0..700.0),
+                    includes_control: true,
+                    only_destination: Some(host),
+                };
+                cluster.network.set_slow_uplink(leader, uplink);
+                self.sleep_for_fault().await;
+                cluster.network.set_slow_uplink(leader, SlowUplink::default());
             }
             Fault::RolledBackMetadata => self.roll_back_metadata().await,
             Fault::LeaderChange => {

@@ -244,3 +244,20 @@ fn a_sweep_that_deletes_nothing_leaves_garbage() {
         |violation| matches!(violation, Violation::Divergence(reason) if reason.contains("garbage")),
     );
 }
+
+#[test]
+fn a_fill_or_a_listing_that_ignores_the_fence_loses_fragments() {
+    for (defect, fault) in
+        [(Defect::AcceptFencedFill, Fault::SlowDisk), (Defect::ListBeforeFence, Fault::DelayedConfiguration)]
+    {
+        let options = Options { fault: Some(fault), sweeps_frequently: true, ..Options::default() };
+        search_for_defect(defect, options, is_lost_fragment);
+    }
+}
+
+#[test]
+fn a_restart_without_a_sync_hides_lost_fragments_from_the_status() {
+    assert_defect_is_found(Defect::SkipRestartSync, Some(Fault::RolledBackDisk), |violation| {
+        matches!(violation, Violation::WrongStatus(_))
+    });
+}

@@ -14,6 +14,7 @@ use stripefs_controller_state::record::tables::{
 use stripefs_layout::{BootTime, Epoch, TargetId};
 use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::shards::list_needed_targets;
+use stripefs_protocol::defect::CodingDefect;
 use stripefs_protocol::metadata::MetadataError;
 use stripefs_protocol::storage::{DeleteReplicas, ListReplicas};
 use stripefs_rpc::Lane;
@@ -159,7 +160,9 @@ async fn check_rollback(controller: &Arc<Controller>, target: TargetId) -> Resul
         let is_affected = objects
             .any(|object| object.is_member(replica) && object.get_epoch() < rollback_epoch)
             || shards.any(|(_, shard)| {
-                shard.epoch < rollback_epoch && list_needed_targets(shard).any(|needed| needed == target)
+                shard.epoch < rollback_epoch
+                    && list_needed_targets(shard).any(|needed| needed == target)
+                    && !CodingDefect::SkipRestartSync.is_injected()
             });
         Ok(is_affected.then_some(file))
     };

@@ -92,12 +92,14 @@ struct NetworkState {
     links: FxHashMap<Host, HostLink>,
 }
 
-/// Delays a client's requests, while their connections show signs of life.
+/// Delays a host's requests, while their connections show signs of life.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct SlowUplink {
     pub delay: Duration,
     /// Otherwise only the data connections are slow.
     pub includes_control: bool,
+    /// `None` delays the requests to all hosts.
+    pub only_destination: Option<Host>,
 }
 
 pub(crate) struct Network {
@@ -177,8 +179,9 @@ impl Network {
         self.state.lock().slow_uplinks.values().any(|uplink| !uplink.delay.is_zero())
     }
 
-    fn get_uplink_delay(&self, (source, _, lane): (Host, Host, Lane)) -> Duration {
+    fn get_uplink_delay(&self, (source, destination, lane): (Host, Host, Lane)) -> Duration {
         let uplink = self.state.lock().slow_uplinks.get(&source).copied();
+        let uplink = uplink.filter(|uplink| uplink.only_destination.is_none_or(|host| host == destination));
         let uplink = uplink.filter(|uplink| uplink.includes_control || matches!(lane, Lane::Data(_)));
         uplink.unwrap_or_default().delay
     }

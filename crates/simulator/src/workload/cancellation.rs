@@ -76,7 +76,7 @@ struct SlowLink<'a>(&'a Workload, Host);
 
 impl<'a> SlowLink<'a> {
     fn start(workload: &'a Workload, host: Host, delay: Duration) -> Self {
-        workload.cluster.network.set_slow_uplink(host, SlowUplink { delay, includes_control: false });
+        workload.cluster.network.set_slow_uplink(host, SlowUplink { delay, ..SlowUplink::default() });
         Self(workload, host)
     }
 }
