@@ -29,3 +29,27 @@ The random records take one second, of which the first 12 windows of each disk a
 
 **Not built: sorting the queued reads.** It does nothing for one reader, and still seeks over the parity and over fragments whose readers are
 late. A sync does request its fragments in the order of the source's log, so each window serves 16 of them.
+
+## Flash disks that were taken for hard disks
+
+The table above is from a build that decided by the mean of 8 reads. On a busy virtual disk, one stall then started 30 s of read-ahead,
+which halved the rate. Now 32 of 48 reads must be slow, and cold fragments from 120 KiB are read directly. **The hard-disk model was not
+run again.** By calculation the longer sample takes it 0.7 s in every 30 s.
+
+64 readers of a cold 2 GiB file, 8 servers on one disk, nine runs in three alternating clusters, release builds. The data was not
+verified, and other jobs kept the load average at 56 to 119 on 32 cores.
+
+| | MiB/s | Servers' CPU s per GiB | Mounts' |
+|---|--:|--:|--:|
+| 5b332e5 | 2,498 (2,289-2,847) | 1.6 | 1.2 |
+| 4+1 before | 1,277 (1,103-1,358) | 3.4 | 2.1 |
+| 4+1 after | 2,082 (1,891-2,287) | 2.9 | 1.9 |
+
+| Attempt | MiB/s |
+|---|--:|
+| Direct reads alone | 1,268-1,284 |
+| With them, 4 slow reads of 8 | 1,134-2,384 |
+| With them, no read-ahead at all | 1,921-2,649 |
+
+What remains in the profiles is the cost of four requests per MiB, mostly context switches, and the copy that joins the fragments, which
+is 10% of a mount's time.

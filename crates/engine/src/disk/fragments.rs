@@ -20,6 +20,8 @@ use crate::{StoreError, StoredFragment};
 
 /// A listing copies at most this many keys of each layer under the shard's lock at a time.
 const WINDOW_KEY_COUNT: usize = 256;
+/// Fragments are read many at a time, so shorter ones than inline extents keep the disk busy.
+const MIN_DIRECT_FRAGMENT_BYTES: u64 = 120 << 10;
 
 impl Engine {
     /// `inspect` must not read the disk.
@@ -101,6 +103,9 @@ impl Engine {
         }
         drop(read_ahead);
         reader.0.is_buffered = matches!(plan, ReadPlan::Prefetch(_) | ReadPlan::Buffered);
+        if !reader.0.is_buffered {
+            reader.0.min_direct_bytes = MIN_DIRECT_FRAGMENT_BYTES;
+        }
         reader.prefetch_parts(runs.iter().filter_map(Run::get_data_part));
         let result =
             assemble_payload(offsets, runs, |run, blob, buffer| reader.append_run(run, blob, buffer));

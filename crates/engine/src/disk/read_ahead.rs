@@ -11,9 +11,11 @@ use std::time::{Duration, Instant};
 const WINDOW_BYTES: u64 = 4 << 20;
 /// A smaller read is probably a random one.
 const MIN_READ_BYTES: u64 = 64 << 10;
-/// Virtual disks claim to be rotational, so the disk's busy time per read decides.
+/// Virtual disks claim to be rotational, so a disk is bound by seeks if it is busy this long for two reads in three.
+/// One stall of the disk or the CPU would raise a mean.
 const MIN_SEEK_DURATION: Duration = Duration::from_millis(3);
-const READS_PER_SAMPLE: u32 = 8;
+/// A busy flash disk has slow periods of a few reads.
+const READS_PER_SAMPLE: u32 = 48;
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(30);
 /// The pages of a younger window may still be on their way.
 const PREFETCH_DURATION: Duration = Duration::from_secs(1);
@@ -38,9 +40,9 @@ pub(super) enum ReadPlan {
 
 #[derive(Default)]
 pub(super) struct ReadAhead {
-    /// The number of running measured reads, and since when `busy_time` lacks their time.
+    /// The number of running measured reads, and the later of the first one's start and the last completion.
     running: Option<(u32, Instant)>,
-    busy_time: Duration,
+    slow_count: u32,
     finished_count: u32,
     seek_bound_until: Option<Instant>,
     /// The extent map ID and the index of each recent window, with the time of its prefetch. The newest is first.
@@ -89,13 +91,13 @@ impl ReadAhead {
     pub fn finish_measured_read(&mut self, now: Instant) {
         let Some((count, start_time)) = self.running else { return };
         self.running = (count > 1).then(|| (count - 1, now));
-        self.busy_time += now.saturating_duration_since(start_time);
+        self.slow_count += u32::from(now.saturating_duration_since(start_time) >= MIN_SEEK_DURATION);
         self.finished_count += 1;
         if self.finished_count == READS_PER_SAMPLE {
-            if self.busy_time >= MIN_SEEK_DURATION * READS_PER_SAMPLE {
+            if 3 * self.slow_count >= 2 * READS_PER_SAMPLE {
                 self.seek_bound_until = Some(now + SAMPLE_LIFETIME);
             }
-            (self.busy_time, self.finished_count) = (Duration::ZERO, 0);
+            (self.slow_count, self.finished_count) = (0, 0);
         }
     }
 }
@@ -123,7 +125,8 @@ mod tests {
     #[test]
     fn only_large_reads_from_a_disk_with_seeks_prefetch_each_window_once() {
         let [flash, hard_disk] = [1, 7].map(Duration::from_millis);
-        assert_eq!(count_windows(16_000, FRAGMENT_BYTES, FRAGMENT_BYTES, hard_disk), 1000);
+        // The sample reads the first three of the 1,000 windows.
+        assert_eq!(count_windows(16_000, FRAGMENT_BYTES, FRAGMENT_BYTES, hard_disk), 997);
         assert_eq!(count_windows(16_000, FRAGMENT_BYTES, FRAGMENT_BYTES, flash), 0);
         assert_eq!(count_windows(16_000, FRAGMENT_BYTES, 4096, hard_disk), 0);
     }
@@ -144,5 +147,16 @@ mod tests {
     fn windows_that_spare_no_read_become_rare() {
         let window_count = count_windows(30_000, WINDOW_BYTES, FRAGMENT_BYTES, Duration::from_millis(7));
         assert!((950..1050).contains(&window_count), "{window_count}");
+    }
+
+    #[test]
+    fn one_stall_does_not_make_a_fast_disk_read_ahead() {
+        let (mut read_ahead, mut now) = (ReadAhead::default(), Instant::now());
+        for index in 0..4 * u64::from(READS_PER_SAMPLE) {
+            let plan = read_ahead.plan_read(1, index * MIN_READ_BYTES, MIN_READ_BYTES, now, || true);
+            assert_eq!(plan, ReadPlan::Measured);
+            now += Duration::from_millis(if index == 3 { 100 } else { 1 });
+            read_ahead.finish_measured_read(now);
+        }
     }
 }

@@ -11,7 +11,7 @@ use stripefs_protocol::{Payload, compute_checksum};
 
 use super::batch::compute_tag;
 use super::checksums::append_block_checksum;
-use super::segment_reader::{MIN_DIRECT_READ_BYTES, SegmentReader};
+use super::segment_reader::SegmentReader;
 use super::segments::LogPosition;
 use crate::StoreError;
 use crate::extent_map::Run;
@@ -137,7 +137,7 @@ impl BlobReader<'_> {
     /// reading ahead, into the data of the other replicas that share the segment.
     pub fn prefetch_parts(&mut self, parts: impl Iterator<Item = (Blob, Range<u64>)>) {
         let mut ranges: Vec<_> = parts
-            .filter(|(_, bytes)| bytes.end - bytes.start < MIN_DIRECT_READ_BYTES)
+            .filter(|(_, bytes)| bytes.end - bytes.start < self.0.min_direct_bytes)
             .flat_map(|(blob, bytes)| {
                 blob.locate_blocks(&find_covering_blocks(&bytes)).map(|range| (blob.position.segment, range))
             })

@@ -13,13 +13,15 @@ use crate::disk::files::{Directory, File};
 /// The unit in which the kernel, and most disks, fail to read.
 pub const PAGE_BYTES: u64 = 4096;
 /// From this size on, one request keeps the disk busy by itself, and the page cache only slows it.
-pub const MIN_DIRECT_READ_BYTES: u64 = 256 << 10;
+const MIN_DIRECT_READ_BYTES: u64 = 256 << 10;
 
 /// Keeps the last segment open.
 pub struct SegmentReader<'a> {
     directory: &'a dyn Directory,
     damage: &'a DamageLog,
     segment: Option<(u64, Arc<dyn File>)>,
+    /// Shorter reads always use the page cache.
+    pub min_direct_bytes: u64,
     /// Large reads use the page cache too.
     pub is_buffered: bool,
 }
@@ -42,7 +44,7 @@ fn try_read(
 
 impl<'a> SegmentReader<'a> {
     pub(in crate::disk) fn new(directory: &'a dyn Directory, damage: &'a DamageLog) -> Self {
-        Self { directory, damage, segment: None, is_buffered: false }
+        Self { directory, damage, segment: None, min_direct_bytes: MIN_DIRECT_READ_BYTES, is_buffered: false }
     }
 
     /// Returns `None`, and records the damage, if the file does not open.
@@ -108,7 +110,7 @@ impl<'a> SegmentReader<'a> {
             }
         };
         let read_range = |offset, length, buffer: &mut Vec<u8>| {
-            let is_large = length as u64 >= MIN_DIRECT_READ_BYTES;
+            let is_large = length as u64 >= self.min_direct_bytes;
             // Read-ahead and large folios would reach a bad sector from intact pages.
             if self.damage.has_unreadable_page(segment)
                 || (is_large && !self.is_buffered && file.probe_cache_miss(probe_offset))
