@@ -8,13 +8,13 @@ the packed size, the open file peaks at 6.8 times that size. Sealed and repacked
 
 ## Decisions
 
-The alternatives were compared by reasoning; only the chosen ones were built.
+The alternatives were compared by reasoning, unless stated.
 
 | Question | Chosen | Instead of |
 |---|---|---|
 | When to look for garbage | After each sweep, in the reconciler | Only at the seal, in the state machine: a file that stays open for weeks would grow without bound. |
 | How to find old files | A scan of all file records, four times per repack age | An index by seal time: it would lack the files of version 1, and those whose pool has grown. |
-| A fill whose generation is refused | Encode again | Keep the codeword: a prompt free assumes that one mutation refers to it. |
+| A fill whose generation is refused | Send only the fenced fragments again | Encode again, which was built first: frequent generations starved a slow fill (seed 10282). |
 | A fill without usable shards | Wait 15 s, then store inline | Inline at once: shards are created after the swap, so the first chunks would race with that. |
 | Stripe units too small for a codeword | They stay inline | One codeword across several units: that needs several mutations per codeword. |
 
