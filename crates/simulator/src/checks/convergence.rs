@@ -139,7 +139,17 @@ fn check_object(object: &ObjectReport, copy_count: u8, stored: &mut StoredReplic
             return Err(format!("two replicas are on Storage({server_index})"));
         }
         server_indexes.push(server_index);
-        let output = disk.read_range(replica, 0..MAX_FILE_SIZE).map_err(describe_error)?;
+        let mut output = disk.read_range(replica, 0..MAX_FILE_SIZE).map_err(describe_error)?;
+        // A copy can split an extent, which changes no byte's reference.
+        output.references.dedup_by(|(offset, slice), (previous_offset, previous)| {
+            let is_continuation = slice.reference == previous.reference
+                && slice.range.start == previous.range.end
+                && *offset == *previous_offset + previous.range.len() as u64;
+            if is_continuation {
+                previous.range.end = slice.range.end;
+            }
+            is_continuation
+        });
         let content = (state.committed, output.data, output.references);
         let first_content = first_content.get_or_insert_with(|| content.clone());
         if *first_content != content {
