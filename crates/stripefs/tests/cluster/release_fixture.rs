@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 use stripefs::local::{ClusterOptions, NodeKind, NodeName, ServerOptions};
 
 use crate::fixture::{CommandRunner, TestCluster, expect_success, list_all_nodes, wait_until};
-use crate::workload::{KIB, MIB, assert_content};
+use crate::workload::{KIB, MIB, assert_content, list_items};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 const SERVER_COUNT: usize = 3;
@@ -28,6 +28,7 @@ const DISKS: [&str; 5] = [
     "nodes/storage-2/data",
     "nodes/archive",
 ];
+const CODED_NAMES: [&str; 3] = ["overwritten", "archived", "filling"];
 /// Exceeds the changes after which a metadata replica writes a checkpoint.
 const CHECKPOINTED_CHANGE_SIZE: usize = 56 * MIB;
 
@@ -134,6 +135,35 @@ impl Writer<'_> {
         run("archive", "archived");
         run("archive", "released");
         run("release", "released");
+        self.write_coded_files(&get_name("coded"));
+    }
+
+    /// `filling` is left in a paused restripe, so it has frozen groups too.
+    fn write_coded_files(&self, directory: &str) {
+        let (cluster, get_name) = (self.cluster, |name| format!("{directory}/{name}"));
+        let run = |command: &str, name| cluster.run_command(&format!("{command} mnt/0/{directory}/{name}"));
+        self.change_path(directory, |path| fs::create_dir(path));
+        run("setstripe -c 2 -S 512K --data-count 2 --parity-count 1", "");
+        for name in CODED_NAMES.into_iter().chain(["released"]) {
+            self.write_range(&get_name(name), 0, 100);
+            self.write_range(&get_name(name), 4 * MIB, MIB);
+        }
+        // These replace one codeword, and a part of the other.
+        self.write_range(&get_name("overwritten"), 4 * MIB + 512 * KIB, 512 * KIB);
+        self.write_range(&get_name("overwritten"), 4 * MIB + 1000, 5 * KIB);
+        run("archive", "archived");
+        run("archive", "released");
+        run("release", "released");
+        run("migrate --detach -W 64K -S 256K", "filling");
+        let find_fill = || {
+            let migrations = cluster.query_json("migration list");
+            let mut migrations = list_items(&migrations);
+            migrations
+                .find(|item| item["phase"] == "filling" && item["wait_reason"].is_null())
+                .map(|item| item["id"].clone())
+        };
+        wait_until("the fill runs", || find_fill().is_some());
+        cluster.run_command(&format!("migration pause {}", find_fill().unwrap()));
     }
 }
 
@@ -222,9 +252,20 @@ fn verify_fixture(archive: &Path) -> TestCluster {
     assert_eq!(Vec::from_iter(actual.keys()), Vec::from_iter(expected.keys()));
     expected.iter().for_each(|(name, description)| assert_eq!(&actual[name], description, "{name}"));
     assert_eq!(actual["logged/released"]["residency"], "released");
+    // Format version 1 has no coded files.
+    for directory in expected.keys().filter(|name| name.ends_with("/coded")) {
+        for name in CODED_NAMES {
+            let layout = cluster.query_json(&format!("getstripe stripefs:/{directory}/{name}"));
+            let expected_count = if name == "filling" { 2 } else { 1 };
+            assert_eq!(list_items(&layout["groups"]).count(), expected_count, "{directory}/{name}");
+        }
+    }
     for name in expected.iter().filter(|(_, entry)| !entry["residency"].is_null()).map(|(name, _)| name) {
         let content = fs::read(directory.join("expected").join(name)).unwrap();
         assert_content(&File::open(cluster.get_path(0, name)).unwrap(), &content);
+    }
+    for migration in list_items(&cluster.query_json("migration list")) {
+        cluster.run_command(&format!("migration resume {}", migration["id"]));
     }
     cluster.run_command("migration wait");
     cluster.run_command("wait");
