@@ -44,6 +44,8 @@ pub enum Fault {
     FailedFlush,
     FullDisk,
     EmptyDisk,
+    /// Two machines lose all their disks at once.
+    TwoEmptyServers,
     RolledBackDisk,
     CorruptData,
     /// A machine is lost, removed and replaced by an empty one.
@@ -91,7 +93,8 @@ const SINGLE_FAULT_WEIGHTS: [(Fault, u32); 17] = [
     (Fault::RemovedServer, 2),
     (Fault::ClonedServer, 3),
 ];
-const MULTIPLE_FAULT_WEIGHTS: [(Fault, u32); 8] = [
+const MULTIPLE_FAULT_WEIGHTS: [(Fault, u32); 9] = [
+    (Fault::TwoEmptyServers, 20),
     (Fault::Partition, 15),
     (Fault::StaleRoute, 15),
     (Fault::LossyNetwork, 10),
@@ -105,20 +108,21 @@ const MULTIPLE_FAULT_WEIGHTS: [(Fault, u32); 8] = [
 const RECOVERY_MARGIN: Duration = Duration::from_secs(3);
 
 impl Fault {
-    fn destroys_data(self) -> bool {
-        matches!(
-            self,
+    fn count_lost_servers(self) -> u8 {
+        match self {
+            Self::TwoEmptyServers => 2,
             Self::EmptyDisk
-                | Self::RolledBackDisk
-                | Self::CorruptData
-                | Self::RemovedServer
-                | Self::ClonedServer
-                | Self::UnnoticedRollback
-        )
+            | Self::RolledBackDisk
+            | Self::CorruptData
+            | Self::RemovedServer
+            | Self::ClonedServer
+            | Self::UnnoticedRollback => 1,
+            _ => 0,
+        }
     }
 
     fn needs_storage_server(self) -> bool {
-        self.destroys_data()
+        self.count_lost_servers() > 0
             || matches!(
                 self,
                 Self::StalledDisk
@@ -147,11 +151,14 @@ impl<'a> FaultInjector<'a> {
     pub fn new(workload: &'a Arc<Workload>, administrator: &'a Client, only_fault: Option<Fault>) -> Self {
         let (cluster, is_single_fault) = (&workload.cluster, workload.is_single_fault.load(Relaxed));
         let extra_weights = if is_single_fault { &[] } else { &MULTIPLE_FAULT_WEIGHTS[..] };
-        let weights = match only_fault {
+        let mut weights = match only_fault {
             Some(fault) => vec![(fault, 1)],
             None if cluster.is_overloaded => OVERLOAD_FAULT_WEIGHTS.into(),
             None => cluster.get_random().choose_subset(&[&SINGLE_FAULT_WEIGHTS, extra_weights].concat()),
         };
+        if weights.len() > 1 {
+            weights.retain(|(fault, _)| fault.count_lost_servers() <= cluster.max_lost_disk_count);
+        }
         Self { workload, cluster, administrator, is_single_fault, weights, reserved_hosts: Mutex::default() }
     }
 
@@ -171,15 +178,16 @@ impl<'a> FaultInjector<'a> {
                 | Fault::StaleRoute
                 | Fault::LossyNetwork
                 | Fault::FailingTier => Vec::new(),
+                Fault::TwoEmptyServers => self.list_neighbours(host).map(Host::Storage).into(),
                 _ => vec![host],
             };
             if hosts.iter().any(|host| self.reserved_hosts.lock().contains(host))
-                || (fault.destroys_data()
-                    && cluster.lost_disk_count.load(Relaxed) == cluster.max_lost_disk_count)
+                || cluster.lost_disk_count.load(Relaxed) + fault.count_lost_servers()
+                    > cluster.max_lost_disk_count
             {
                 continue;
             }
-            cluster.lost_disk_count.fetch_add(fault.destroys_data().into(), Relaxed);
+            cluster.lost_disk_count.fetch_add(fault.count_lost_servers(), Relaxed);
             self.reserved_hosts.lock().extend(&hosts);
             tracing::warn!("fault {fault:?} starts on {host:?}");
             cluster.recorder.count_event("fault", fault);
@@ -191,6 +199,12 @@ impl<'a> FaultInjector<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Returns the index of the storage server `host`, and that of the next one.
+    fn list_neighbours(&self, host: Host) -> [usize; 2] {
+        let Host::Storage(index) = host else { unreachable!("{host:?} is not a storage server") };
+        [index, (index + 1) % self.cluster.storage_count]
     }
 
     async fn choose_host(&self, fault: Fault) -> Host {
@@ -319,6 +333,18 @@ impl<'a> FaultInjector<'a> {
                 cluster.network.set_slow_uplink(leader, uplink);
                 self.sleep_for_fault().await;
                 cluster.network.set_slow_uplink(leader, SlowUplink::default());
+            }
+            Fault::TwoEmptyServers => {
+                let indexes = self.list_neighbours(host);
+                let replace_disks = async {
+                    for index in indexes {
+                        cluster.machines.lock()[index].disks.fill_with(|| cluster.create_disk(index));
+                    }
+                    self.sleep_for_fault().await;
+                };
+                let disks = indexes.map(|index| cluster.machines.lock()[index].disks.clone()).concat();
+                disks.iter().for_each(|disk| disk.record_destruction(cluster.executor.get_time()));
+                self.crash_hosts(&indexes.map(Host::Storage), replace_disks).await;
             }
             Fault::RolledBackMetadata => self.roll_back_metadata().await,
             Fault::LeaderChange => {
