@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use stripefs_coding::{ReadError, ShardAccess};
+use stripefs_engine::{Store, StoreError};
 use stripefs_flow::Flow;
-use stripefs_layout::{MIB, ObjectId};
+use stripefs_layout::{MIB, ObjectId, ReplicaId};
 use stripefs_protocol::coding::{FragmentKey, LocateFragments, Reference, ReferenceSlice, ShardRoute};
-use stripefs_protocol::history::Data;
+use stripefs_protocol::history::{Data, Entry};
 use stripefs_protocol::storage::{CopyPriority, StorageError};
 use stripefs_protocol::verification::{
     CodewordCheck, CodewordDefect, RestoreFragment, VerificationDepth, VerifyReferences,
@@ -56,19 +57,37 @@ pub(crate) async fn verify_references(
     check_existence(node, &call, &mut codewords).await;
     let slices = page.slices.iter().filter(|(offset, _)| next_offset.is_none_or(|end| *offset < end));
     let checked_bytes = slices.map(|(_, slice)| slice.get_length()).sum();
-    let defects = target.read_store(move |store| {
-        let mut defects = Vec::new();
-        for Codeword { range, reference, defects: found } in codewords {
-            // It may have been overwritten and freed since the listing.
-            let span = range.start..range.start + u64::from(reference.length);
-            if !found.is_empty() && has_live_bytes(store, replica, reference.codeword, span)? {
-                defects.extend(found.into_iter().map(|defect| (range.clone(), defect)));
-            }
-        }
-        Ok(defects)
-    });
+    let defects = target.read_store(move |store| list_live_defects(store, replica, codewords));
     let defects = defects.await.map_err(|error| target.convert_error(error))?;
     Ok(CodewordCheck { next_offset, checked_bytes, defects })
+}
+
+/// Omits the codewords that may have been overwritten and freed: since the listing, or by an entry of the tail,
+/// which an earlier primary may have committed.
+fn list_live_defects(
+    store: &dyn Store,
+    replica: ReplicaId,
+    mut codewords: Vec<Codeword>,
+) -> Result<Vec<(Range<u64>, CodewordDefect)>, StoreError> {
+    codewords.retain(|codeword| !codeword.defects.is_empty());
+    if codewords.is_empty() {
+        return Ok(Vec::new());
+    }
+    let (tail, mut defects) = (store.load_replica(replica)?.tail, Vec::new());
+    let overwrites: Vec<_> = tail
+        .iter()
+        .filter_map(Entry::get_extent)
+        .filter(|extent| !extent.is_fill)
+        .map(|extent| extent.range)
+        .collect();
+    for Codeword { range, reference, defects: found } in codewords {
+        let span = range.start..range.start + u64::from(reference.length);
+        let is_overwritten = overwrites.iter().any(|other| other.start < span.end && span.start < other.end);
+        if !is_overwritten && has_live_bytes(store, replica, reference.codeword, span)? {
+            defects.extend(found.into_iter().map(|defect| (range.clone(), defect)));
+        }
+    }
+    Ok(defects)
 }
 
 async fn check_existence(node: &Node, call: &VerifyReferences, codewords: &mut [Codeword]) {
@@ -179,4 +198,44 @@ async fn restore_fragment(
         .call(location.address, Lane::Background, RestoreFragment { location, key, data })
         .await
         .ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use stripefs_engine::{Change, MemoryStore};
+    use stripefs_layout::{Epoch, Sequence, Version};
+    use stripefs_protocol::coding::Content;
+    use stripefs_protocol::history::Mutation;
+    use stripefs_replication::Record;
+
+    use super::*;
+
+    /// Commits an undecodable codeword of 100 bytes, and leaves a punch of `punched` in the tail.
+    fn count_defects(punched: Range<u64>) -> usize {
+        let (store, replica) = (MemoryStore::new(1), ReplicaId(1));
+        let reference = Arc::new(Reference {
+            codeword: Default::default(),
+            data_count: 2,
+            length: 100,
+            fragments: Vec::new(),
+        });
+        let data = Content::Reference(ReferenceSlice { reference: reference.clone(), range: 0..100 });
+        store.submit_change(replica, Change::Create(Default::default()), Box::new(Result::unwrap));
+        for (sequence, mutation) in
+            [(1, Mutation::Write { offset: 0, data }), (2, Mutation::Punch { range: punched })]
+        {
+            let version = Version { epoch: Epoch::default(), sequence: Sequence(sequence) };
+            let entry = Entry { version, write_id: None, modification_time: None, mutation };
+            store.submit_change(replica, Change::Apply(Record::Append(entry)), Box::new(Result::unwrap));
+        }
+        store.flush_changes(usize::MAX);
+        store.commit_entries(replica, Sequence(1));
+        let codeword = Codeword { range: 0..100, reference, defects: [CodewordDefect::Undecodable].into() };
+        list_live_defects(&*store, replica, vec![codeword]).unwrap().len()
+    }
+
+    #[test]
+    fn a_codeword_that_the_tail_overwrites_may_have_been_freed() {
+        assert_eq!([0..100, 100..200].map(count_defects), [0, 1]);
+    }
 }
