@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use stripefs_client::{Client, Error, FileId, StripingReport};
-use stripefs_layout::{Layout, ServerId};
+use stripefs_layout::{Layout, ObjectId, ServerId};
 use stripefs_protocol::metadata::{
     CheckServerStop, ClusterStatus, GroupReport, ListUnreadableFiles, ObjectReport, ReplicaReport,
     ReplicaRole, ServerState, ServerStatus, ShardReport, ShardState, UnreadableCause,
@@ -37,6 +37,8 @@ type Layouts = Vec<FileLayout>;
 
 /// What is true while the servers are stopped.
 struct Outage {
+    /// Each file's objects before the outage. A file whose repack was running then is omitted.
+    objects: BTreeSet<ObjectId>,
     stopped: BTreeSet<SocketAddr>,
     /// The file and the servers of each object whose replicas were all on stopped servers before they stopped.
     unavailable_objects: Vec<(FileId, Vec<ServerId>)>,
@@ -60,7 +62,7 @@ pub(crate) async fn check_outage_status(workload: &Workload, client: &Client) ->
     let indexes: BTreeSet<_> =
         (0..random.draw_number(1..=4)).map(|_| random.draw_number(0..cluster.storage_count)).collect();
     let stopped = indexes.iter().map(|&index| Host::Storage(index).get_address()).collect();
-    let outage =
+    let mut outage =
         Outage::new(cluster, stopped, &fetch_layouts(workload, client).await.map_err(convert_error)?);
     let is_ok_to_stop = outage.is_ok_to_stop(client).await.map_err(convert_error)?;
     tracing::warn!(?indexes, is_ok_to_stop, "stopping storage servers to check the status");
@@ -138,7 +140,25 @@ impl Outage {
         let undecodable =
             cluster.list_coded_files().into_iter().filter(|file| !file.is_decodable(is_running));
         let undecodable_files = undecodable.map(|file| file.id).collect();
-        Self { stopped, unavailable_objects, undecodable_files, affected_groups, incomplete_files }
+        let records = cluster.list_file_records();
+        let idle_layouts = layouts.iter().filter(|layout| !records[&layout.file].are_frozen_objects_read());
+        let objects = idle_layouts
+            .flat_map(|layout| &layout.layout.components)
+            .flat_map(|component| component.objects.clone())
+            .collect();
+        Self { objects, stopped, unavailable_objects, undecodable_files, affected_groups, incomplete_files }
+    }
+
+    /// Nothing is known about the objects of an automatic repack, so its file must be listed or else be readable.
+    fn forget_repacked_files(&mut self, cluster: &Cluster) {
+        for (file, record) in cluster.list_file_records() {
+            if record.list_current_objects().any(|object| !self.objects.contains(&object.id)) {
+                self.unavailable_objects.retain(|(other, _)| *other != file);
+                self.undecodable_files.retain(|other| *other != file);
+                self.affected_groups.push((file, Vec::new()));
+                self.incomplete_files.insert(file);
+            }
+        }
     }
 
     async fn is_ok_to_stop(&self, client: &Client) -> Result<bool, Error> {
@@ -181,7 +201,7 @@ impl Outage {
         servers.find(|server| server.is_up == self.stopped.contains(&server.address))
     }
 
-    async fn compare_status(&self, workload: &Workload, client: &Client) -> Result<(), Violation> {
+    async fn compare_status(&mut self, workload: &Workload, client: &Client) -> Result<(), Violation> {
         let administration = client.get_administration();
         let request = ListUnreadableFiles { cause: UnreadableCause::Unavailable, after: None };
         let queries = async {
@@ -202,6 +222,7 @@ impl Outage {
             Ok((status, listed_files, layouts))
         };
         let (status, listed_files, layouts) = queries.await.map_err(convert_error)?;
+        self.forget_repacked_files(&workload.cluster);
         let data = &status.data;
         let report = |expected: String| {
             Err(Violation::WrongStatus(format!(
