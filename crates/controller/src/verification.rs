@@ -12,7 +12,8 @@ use parking_lot::Mutex;
 use stripefs_controller_state::command::Command;
 use stripefs_controller_state::command::timeline::Witness;
 use stripefs_controller_state::record::tables::{ROLLBACK_REASON, TIMELINES};
-use stripefs_planning::cluster::TICK_INTERVAL;
+use stripefs_layout::ServerId;
+use stripefs_planning::cluster::{ClusterMap, Server, TICK_INTERVAL};
 use stripefs_protocol::metadata::{
     MetadataError, MetadataEvidence, MetadataPosition, ServerState, Suspension,
 };
@@ -54,15 +55,23 @@ pub(crate) async fn run_timeline(controller: Arc<Controller>) {
     }
 }
 
+/// Half of the servers suffice, and so do all outside of one failure domain, whose loss is a single failure.
+pub(crate) fn are_witnesses_sufficient(
+    cluster: &ClusterMap,
+    is_witness: impl Fn(ServerId, &Server) -> bool,
+) -> bool {
+    let mut servers = cluster.servers.iter().map(|(&id, server)| (&server.record, is_witness(id, server)));
+    let active = servers.clone().filter(|(server, _)| server.state == ServerState::Active);
+    let silent = active.clone().filter(|(_, is_witness)| !is_witness);
+    let silent_domains: BTreeSet<_> = silent.clone().map(|(server, _)| &server.failure_domain).collect();
+    2 * silent.count() <= active.count()
+        || (silent_domains.len() == 1 && servers.any(|(_, is_witness)| is_witness))
+}
+
 impl Controller {
-    /// Half of the servers suffice, and so do all outside of one failure domain, whose loss is a single failure.
     fn has_enough_witnesses(&self) -> bool {
         let (cluster, agreeing) = (self.cluster.read(), self.verification.agreeing_servers.lock());
-        let records = cluster.servers.values().map(|server| &server.record);
-        let active = records.filter(|server| server.state == ServerState::Active);
-        let silent = active.clone().filter(|server| !agreeing.contains(&server.name));
-        let silent_domains: BTreeSet<_> = silent.clone().map(|server| &server.failure_domain).collect();
-        2 * silent.count() <= active.count() || (silent_domains.len() == 1 && !agreeing.is_empty())
+        are_witnesses_sufficient(&cluster, |_, server| agreeing.contains(&server.record.name))
     }
 
     async fn advance_timeline(&self, timeline: u64) -> Result<(), MetadataError> {

@@ -6,7 +6,8 @@ use std::time::Duration;
 use stripefs_client::*;
 use stripefs_consensus::{LeaderChange, MemoryView};
 use stripefs_engine::{MemoryStore, Store};
-use stripefs_protocol::metadata::{DiskHealth, Suspension};
+use stripefs_layout::ServerId;
+use stripefs_protocol::metadata::{CheckServerStop, DiskHealth, StopBlocker, Suspension};
 use tokio::time::{sleep, timeout};
 
 use crate::fixture::*;
@@ -179,4 +180,20 @@ async fn old_metadata_reuses_no_id_of_silent_servers_and_deletes_nothing_on_them
     assert!(is_rollback_detected(&client).await);
     sleep_seconds(60).await;
     assert_eq!(silent_servers.map(|index| cluster.disks[index].get_usage().replica_count), [1, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_is_refused_if_a_new_leader_could_not_verify_its_state() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let list_blockers = async |server_count| {
+        let request = CheckServerStop { servers: (0..server_count).map(ServerId).collect(), after: None };
+        client.get_administration().call(request).await.unwrap().blockers
+    };
+    let expected = [(FileId::ROOT, StopBlocker::TooFewWitnesses)];
+    assert_eq!(list_blockers(2).await, []);
+    assert_eq!(list_blockers(3).await, expected);
+    drop(disconnect_server(&cluster, 3));
+    sleep_seconds(3).await;
+    assert_eq!(list_blockers(2).await, expected);
 }

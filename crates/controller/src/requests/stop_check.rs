@@ -7,7 +7,7 @@ use stripefs_controller_state::record::tables::{FILES, TARGET_REPLICAS};
 use stripefs_controller_state::record::{
     FileRecord, GroupRecord, ObjectRecord, Replica, ShardLocation, ShardRecord,
 };
-use stripefs_layout::{Placement, ReplicaId, TargetId};
+use stripefs_layout::{FileId, Placement, ReplicaId, TargetId};
 use stripefs_planning::availability::{get_shard_state, is_offline, list_live_groups};
 use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::failover::list_unfenced_write_sets;
@@ -18,6 +18,7 @@ use stripefs_protocol::metadata::{CheckServerStop, MetadataError, ShardState, St
 
 use super::consistency::KnownDamage;
 use crate::Controller;
+use crate::verification::are_witnesses_sufficient;
 
 const STOP_CHECK_PAGE_SIZE: usize = 4096;
 
@@ -58,6 +59,13 @@ impl Controller {
                 if check.next.is_some() {
                     break;
                 }
+            }
+            if check.next.is_none()
+                && !are_witnesses_sufficient(&cluster, |id, server| {
+                    server.is_up && !request.servers.contains(&id)
+                })
+            {
+                check.blockers.push((FileId::ROOT, StopBlocker::TooFewWitnesses));
             }
             Ok(check)
         })

@@ -149,6 +149,9 @@ pub enum StopBlocker {
     NoSpace,
     #[error("too few of its shards are complete on other available servers")]
     TooFewShards,
+    /// Reported for the root directory.
+    #[error("too few storage servers would remain for a new metadata leader to verify its state")]
+    TooFewWitnesses,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
