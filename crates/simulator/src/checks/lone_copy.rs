@@ -2,7 +2,8 @@
 //!
 //! The other copy may disagree with it about the mutations that were never acknowledged. So the calls up to the loss
 //! must be consistent, and so must all calls but the reads that the lone copy may have answered. Both histories have
-//! every mutation that was acknowledged before the loss.
+//! every mutation that was acknowledged before the loss. Either copy may have answered a read that spans the loss, so it
+//! must be consistent with one of the two.
 
 use std::ops::Range;
 
@@ -30,4 +31,9 @@ pub(super) fn omit_observations(events: &[Event], period: Range<Time>) -> Vec<Ev
     let is_omitted =
         |event: &Event| is_observation(event) && event.end >= period.start && event.start <= period.end;
     events.iter().filter(|event| !is_omitted(event)).cloned().collect()
+}
+
+/// Returns the observations that are in neither history, because they were running at `time`.
+pub(super) fn list_spanning_observations(events: &[Event], time: Time) -> impl Iterator<Item = &Event> {
+    events.iter().filter(move |event| is_observation(event) && (event.start..event.end).contains(&time))
 }

@@ -34,8 +34,15 @@ pub(crate) fn check_history(
         let (ended, later): (Vec<_>, Vec<_>) =
             lone_periods.iter().cloned().partition(|period| period.end == loss_time);
         let start = ended.iter().map(|period| period.start).fold(loss_time, Time::min);
-        check_history(file, &lone_copy::cut_history(events, loss_time), &[])?;
-        return check_history(file, &lone_copy::omit_observations(events, start..loss_time), &later);
+        let before_loss = lone_copy::cut_history(events, loss_time);
+        let surviving = lone_copy::omit_observations(events, start..loss_time);
+        check_history(file, &before_loss, &[])?;
+        check_history(file, &surviving, &later)?;
+        return lone_copy::list_spanning_observations(events, loss_time).try_for_each(|observation| {
+            let add_observation = |history: &[Event]| [history, std::slice::from_ref(observation)].concat();
+            check_history(file, &add_observation(&before_loss), &[])
+                .or_else(|_| check_history(file, &add_observation(&surviving), &later))
+        });
     }
     size::check_sizes(events).map_err(|reason| Violation::WrongSize(format!("file {file}: {reason}")))?;
     linearizability::check_units(events)
