@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use stripefs_controller_state::command::shard::GroupPlan;
 use stripefs_controller_state::record::{FileRecord, compute_coded_size};
-use stripefs_layout::{Coding, Geometry, KIB, MIB, Placement, TargetId};
+use stripefs_layout::{Coding, Geometry, KIB, MIB, Placement, Striping, TargetId};
 use stripefs_protocol::coding::GroupThreshold;
 
 use crate::cluster::{ClusterMap, Spread};
@@ -96,6 +96,31 @@ pub fn choose_geometry(
             let narrowed = narrow_geometry(NARROW_GEOMETRY, spread.domain_count).filter(|_| replaces_groups);
             cluster.coding.choose_default_geometry(spread).or(narrowed)
         }
+    }
+}
+
+/// Returns the code of the objects with `striping` that replace those of `record`. A default code keeps its parity
+/// count in a pool that has shrunk, because nothing would restore that count when the pool grows again.
+pub fn choose_replacement_geometry(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    striping: &Striping,
+) -> Option<Geometry> {
+    let (coding, placement) = (striping.get_coding(), &striping.placement);
+    let chosen = choose_geometry(cluster, coding, placement, !record.striping.groups.is_empty());
+    let previous = record.get_striping();
+    // Another pool or list of servers has its own default.
+    let keeps_default = [coding, previous.get_coding()] == [Coding::Automatic; 2]
+        && placement.pool == previous.placement.pool
+        && (placement.servers.is_empty() || placement.servers == previous.placement.servers);
+    match record.striping.geometry {
+        Some(current)
+            if keeps_default && current.parity_count > chosen.unwrap_or(NARROW_GEOMETRY).parity_count =>
+        {
+            narrow_geometry(current, cluster.get_spread(placement).domain_count)
+                .or(Some(Geometry { data_count: MIN_DATA_COUNT, ..current }))
+        }
+        _ => chosen,
     }
 }
 

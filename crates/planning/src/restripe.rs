@@ -10,7 +10,7 @@ use stripefs_protocol::storage::CopyPriority;
 
 use crate::allocation::{has_draining_target, plan_filled_component};
 use crate::cluster::ClusterMap;
-use crate::groups::{choose_geometry, plan_groups};
+use crate::groups::{choose_geometry, choose_replacement_geometry, plan_groups};
 use crate::hash::hash_pair;
 use crate::space::Reservations;
 
@@ -46,10 +46,11 @@ impl FillPlan {
     }
 }
 
-/// Places the first `size` bytes of a file with `striping`, of which `stored_bytes` are data.
+/// Places the first `size` bytes of a file with `striping`, of which `stored_bytes` are data. `replaced` is the
+/// file before its restripe.
 pub fn plan_fill(
     cluster: &ClusterMap,
-    (striping, replaces_groups): (&Striping, bool),
+    (striping, replaced): (&Striping, Option<&FileRecord>),
     (size, stored_bytes): (u64, u64),
     min_copies: u8,
     seed: u64,
@@ -58,8 +59,10 @@ pub fn plan_fill(
     if size == 0 {
         return Ok(plan);
     }
-    plan.groups.geometry =
-        choose_geometry(cluster, striping.get_coding(), &striping.placement, replaces_groups);
+    plan.groups.geometry = match replaced {
+        Some(replaced) => choose_replacement_geometry(cluster, replaced, striping),
+        None => choose_geometry(cluster, striping.get_coding(), &striping.placement, false),
+    };
     record.set_geometry(plan.groups.geometry);
     let threshold =
         cluster.coding.get_group_threshold(&record).filter(|threshold| threshold.is_reached_by(&(0..size)));
@@ -112,7 +115,7 @@ pub fn plan_restripe(
     let striping =
         intent.change_striping(&record.get_striping()).map_err(|error| Abort(error.to_string()))?;
     let sizes = if record.objects.is_empty() { (0, 0) } else { sizes };
-    let plan = plan_fill(cluster, (&striping, !record.striping.groups.is_empty()), sizes, min_copies, seed)
+    let plan = plan_fill(cluster, (&striping, Some(record)), sizes, min_copies, seed)
         .map_err(|error| Abort(format!("the new objects cannot be placed: {error}")))?;
     let planned = &plan.reservations;
     // A drain or a repair must proceed, if only with whole copies.

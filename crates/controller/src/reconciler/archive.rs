@@ -241,5 +241,5 @@ fn plan_objects(step: &Step, seed: u64) -> Result<FillPlan, MetadataError> {
     let (record, min_copies) = (step.record, step.controller.options.min_copies);
     let length = record.backing.as_ref().map_or(0, |backing| backing.length);
     let sizes = (length, record.get_backed_bytes());
-    plan_fill(step.cluster, (&record.get_striping(), false), sizes, min_copies, seed)
+    plan_fill(step.cluster, (&record.get_striping(), None), sizes, min_copies, seed)
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use stripefs_controller_state::command::Command;
 use stripefs_controller_state::command::file::{FileChange, UpdateFile};
 use stripefs_controller_state::command::shard::{FinishedSync, ShardChange};
-use stripefs_controller_state::record::SyncReason;
+use stripefs_controller_state::record::{MigrationIntent, MigrationKind, RepackCause, SyncReason};
 use stripefs_controller_state::{delete_file, truncate_file};
 use stripefs_layout::{Coding, Geometry, KIB, MIB, Placement, ServerId, StripeCount, Striping, TargetId};
 use stripefs_protocol::metadata::{MetadataError, ServerState};
@@ -14,6 +14,7 @@ use stripefs_protocol::metadata::{MetadataError, ServerState};
 use super::fixture::*;
 use crate::allocation::plan_write;
 use crate::groups::choose_geometry;
+use crate::restripe::plan_restripe;
 
 pub const LARGE_WRITE: Range<u64> = 4 * MIB..5 * MIB;
 
@@ -63,6 +64,24 @@ fn the_default_code_follows_the_failure_domains_and_targets() {
     assert_eq!(codes, ["copies", "4+1", "4+2", "7+2", "8+2"]);
     assert_eq!([5, 6].map(|count| choose_code(Fixture::new(16), 0..count, false)), ["copies", "4+1"]);
     assert_eq!([3, 4, 5].map(|count| choose_code(Fixture::new(count), 0..0, true)), ["copies", "2+1", "3+1"]);
+}
+
+#[test]
+fn a_repack_in_a_shrunken_pool_keeps_both_parities_of_a_default_code() {
+    let mut fixture = create_fixture(16, Striping::default());
+    prepare_write(&mut fixture, LARGE_WRITE);
+    let kind = MigrationKind::Repack { cause: RepackCause::Drain, placement: Placement::default() };
+    let intent = MigrationIntent::new(kind, None);
+    for (active_count, expected_code) in [(15, "8+2"), (7, "4+2"), (6, "3+2"), (4, "2+2"), (3, "2+2")] {
+        (active_count..16).for_each(|index| fixture.set_server_state(TargetId(index), ServerState::Draining));
+        let result =
+            plan_restripe(&fixture.cluster, &fixture.get_record(), &intent, (8 * MIB, 8 * MIB), 2, 1);
+        let Ok((_, plan)) = result else { panic!("no repack on {active_count} servers") };
+        assert_eq!(plan.groups.geometry.unwrap().to_string(), expected_code);
+        assert_eq!(plan.groups.groups.is_empty(), active_count == 3);
+        let write_sets = plan.components.iter().flat_map(|(_, write_sets)| write_sets);
+        assert_eq!(BTreeSet::from_iter(write_sets.map(Vec::len)), [3].into());
+    }
 }
 
 #[test]
