@@ -334,6 +334,19 @@ fn both_locations_of_a_moving_shard_are_needed_until_its_abort_has_ended() {
 }
 
 #[test]
+fn getstripe_follows_the_drains_that_narrow_a_code_to_whole_copies() {
+    let cluster = TestCluster::start(5, 2);
+    let expected = cluster.create_striped_file("file", DOUBLE_PARITY, FILE_SIZE);
+    for (server, description, ratio) in [(0, "code 2+2 with 3 copies", 2.0), (1, "3 copies of all data", 3.0)]
+    {
+        cluster.run_command(&format!("server drain --wait {server}"));
+        cluster.wait_for_storage_ratio(ratio);
+        assert_contains(&cluster.run_command("getstripe mnt/0/file"), description);
+        cluster.assert_stored_content("file", &expected);
+    }
+}
+
+#[test]
 fn migrate_converts_between_copies_and_codes() {
     let cluster = TestCluster::start(6, 2);
     cluster.run_command("setstripe -c 2 -N 2 mnt/0/file");

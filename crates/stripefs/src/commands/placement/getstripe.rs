@@ -228,6 +228,9 @@ impl StripingView {
     fn describe_redundancy(&self) -> String {
         let is_unwritten = self.components.iter().all(|component| component.objects.is_empty());
         match self.code {
+            Some(code) if !is_unwritten && self.groups.is_empty() => {
+                format!("{} copies of all data, no groups of code {code} yet", self.mirror_count)
+            }
             Some(code) => format!("code {code} with {} copies of small writes", self.mirror_count),
             None if self.is_code_automatic && is_unwritten => {
                 format!("{} copies or the pool's code", self.mirror_count)
