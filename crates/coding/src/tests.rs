@@ -31,6 +31,7 @@ struct TargetState {
     fragments: BTreeMap<FragmentKey, Bytes>,
     put_count: usize,
     is_down: bool,
+    fence: Generation,
     extra_delay: Duration,
 }
 
@@ -48,6 +49,9 @@ impl Transport for Network {
         let target = targets.entry(TargetId(address.port().into())).or_default();
         let reply = match request.decode().unwrap() {
             _ if target.is_down => Err(RpcError::ConnectFailed { address, reason: "injected fault".into() }),
+            StorageRequest::PutFragment(PutFragment { key, .. }) if key.stamp < target.fence => {
+                Ok(Frame::encode(&Err::<ShardLoad, _>(StorageError::FragmentFenced { fence: target.fence })))
+            }
             StorageRequest::PutFragment(PutFragment { key, data, .. }) => {
                 target.fragments.insert(key, data.data);
                 target.put_count += 1;
@@ -230,6 +234,27 @@ async fn a_fragment_that_is_sent_again_after_a_fence_is_hedged() {
     fixture.groups[0].shards[used_shards[0].0 as usize].fence = Generation(2);
     let second = fixture.client.store_data(fixture.get_access(), Generation(2), &data, &mut codeword).await;
     assert_eq!(list_shards(&second.unwrap())[0], ShardId(spare));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_hedge_is_replaced_without_another_hedge_delay() {
+    let faults: [fn(&mut TargetState); 2] =
+        [|target| target.fence = Generation(2), |target| target.is_down = true];
+    for (fault, has_healthy_spare) in faults.into_iter().flat_map(|fault| [(fault, true), (fault, false)]) {
+        let (fixture, data) = (Fixture::new(6, 1, 1), create_data(2 * FRAGMENT_LENGTH));
+        // Ranks the shards by number: shards 0 to 2 get the fragments, and shard 7 is the last spare.
+        let create_load =
+            |number| load::PendingTransfer::new(&fixture.client, TargetId(number), number.into());
+        let _loads: Vec<_> = (0..8).map(create_load).collect();
+        fixture.change_target(ShardId(0), |target| target.extra_delay = STALL);
+        (3..8 - u64::from(has_healthy_spare))
+            .for_each(|number| fixture.change_target(ShardId(number), fault));
+        while fixture.client.loads.lock().take_hedge_credit(FRAGMENT_LENGTH as u64 / 10) {}
+        let start_time = Instant::now();
+        let shard = fixture.write_data(&data).await.map(|slice| list_shards(&slice)[0]);
+        assert_eq!(shard, has_healthy_spare.then_some(ShardId(7)));
+        assert!(start_time.elapsed() < 2 * MAX_HEDGE_DELAY, "{:?}", start_time.elapsed());
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -206,6 +206,8 @@ impl ShardClient {
         let (start_time, mut calls) = (self.runtime.get_boot_time(), FuturesUnordered::new());
         // Each running call's fragment index and shard, the oldest first.
         let mut running = Vec::new();
+        // A failed hedge of a call to one of these is replaced at once, so that hedge delays do not add up.
+        let mut late_shards = Vec::new();
         let (mut unsent, mut hedge_time) = (missing, start_time);
         loop {
             for index in unsent.drain(..) {
@@ -257,7 +259,7 @@ impl ShardClient {
                     } else if result.is_ok() {
                         let checksum = codeword.fragments[index].checksum;
                         codeword.placements[index] = Some(FragmentPlacement { shard, stamp, checksum });
-                    } else if running.iter().all(|(other, _)| *other != index) {
+                    } else if running.iter().all(|(other, route)| *other != index || late_shards.contains(&route.shard)) {
                         unsent.push(index);
                     }
                 }
@@ -267,6 +269,7 @@ impl ShardClient {
                     hedge_time = self.runtime.get_boot_time();
                     self.loads.lock().record_lateness(route.location.target, hedge_time);
                     self.credits.record_hedge(size);
+                    late_shards.push(route.shard);
                     running.push((index, route));
                     unsent.push(index);
                 }
