@@ -12,8 +12,9 @@ use crate::disk::files::{Directory, File};
 
 /// The unit in which the kernel, and most disks, fail to read.
 pub const PAGE_BYTES: u64 = 4096;
-/// From this size on, one request keeps the disk busy by itself, and the page cache only slows it.
-const MIN_DIRECT_READ_BYTES: u64 = 256 << 10;
+/// From this size on, one request keeps the disk busy by itself, and the page cache only slows it. It includes
+/// the shortest whole fragments.
+const MIN_DIRECT_READ_BYTES: u64 = 120 << 10;
 
 /// Keeps the last segment open.
 pub struct SegmentReader<'a> {
