@@ -11,11 +11,13 @@ SYSTEM_COLORS = {
     "stripefs": "#0072b2",
     "baseline": "#56b4e9",
     "ceph": "#d55e00",
+    "ceph-4+1": "#cc79a7",
     "moosefs": "#e69f00",
     "roofline": "#999999",
 }
 CASES = [
     "drain-growing",
+    "drain-mpi",
     "drain-small",
     "drain",
     "overwrite",
