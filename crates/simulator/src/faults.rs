@@ -503,7 +503,15 @@ impl Cluster {
         machines.iter().flat_map(|machine| &machine.disks).any(|disk| {
             let replicas = disk.list_replicas(None, usize::MAX).unwrap_or_default();
             replicas.iter().any(|stored| {
-                matches!(disk.read_range(stored.replica, 0..MAX_FILE_SIZE), Err(StoreError::Corrupt { .. }))
+                let fragments =
+                    disk.list_fragments(stored.replica, None, None, usize::MAX).unwrap_or_default();
+                fragments
+                    .iter()
+                    .filter_map(|fragment| {
+                        disk.read_fragment(stored.replica, fragment.key, 0..u32::MAX).err()
+                    })
+                    .chain(disk.read_range(stored.replica, 0..MAX_FILE_SIZE).err())
+                    .any(|error| matches!(error, StoreError::Corrupt { .. }))
             })
         })
     }

@@ -95,6 +95,8 @@ impl Scenario {
                 .require_progress("the cluster to fill up and empty", MIGRATION_TIMEOUT, round.run_round())
                 .await??;
             self.wait_for_migrations(&mut administrator).await?;
+            // The round can restart a primary, which announces its last commit only once a request activates it.
+            self.require_success("reads and writes", self.workload.access_files(&self.client)).await?;
         }
         if random.draw_bool(0.3) {
             self.check_repack(&mut administrator).await?;
