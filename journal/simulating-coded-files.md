@@ -11,7 +11,8 @@ fragments than disks were lost. Reads alone would not do: parity hides the first
 | A reference with two parities was acknowledged on two replicas, in about 1 of 160 seeds. | A write set needs m + 1 members. |
 | A write to a full object never failed while sweeps raised the generation. | The wait for space survives a generation. |
 | A fill never finished if each piece took longer than the interval between sweeps. | The fill keeps its codeword. |
-| `ok-to-stop` permitted a stop after which a new leader could not verify its state. | It must refuse that. |
+| `ok-to-stop` permitted a stop after which a new leader could not verify its state. | It refuses that. |
+| In a fair queue, each small item of a client restarted the wait of its large one: a fill took 8 s on a saturated link. | The large item keeps its wait. |
 | `fsck` on a new primary reported fragments that its predecessor had freed. | It omits codewords that the tail overwrites. |
 | Space was offered on targets with under 1 MiB free, which take no replica. | None is offered unless two domains have more. |
 

@@ -80,6 +80,8 @@ struct Member<Q> {
     queue: Q,
     start_time: u64,
     position: Position,
+    /// Exceeds that of `position` while a small item has passed a larger one of this member.
+    max_finish_time: u64,
 }
 
 struct Level<K, Q> {
@@ -107,6 +109,7 @@ impl<K: Key, Q: Queue> Level<K, Q> {
         self.schedule.remove(&member.position);
         let Some(finish_time) = finish_time else { return drop(self.members.remove(&key)) };
         self.scheduled_count += 1;
+        member.max_finish_time = member.max_finish_time.max(finish_time);
         member.position = (finish_time, self.scheduled_count);
         self.schedule.insert(member.position, key);
     }
@@ -116,7 +119,9 @@ impl<K: Key, Q: Queue> Level<K, Q> {
         let member = self.members.get_mut(&key)?;
         let item = member.queue.pop_item();
         self.virtual_time = self.virtual_time.max(member.position.0);
-        member.start_time = self.virtual_time;
+        // The item that was passed keeps the time that it has waited.
+        let has_passed_item = member.max_finish_time >= self.virtual_time;
+        member.start_time = if has_passed_item { member.position.0 } else { self.virtual_time };
         self.schedule_member(key);
         item
     }
@@ -269,5 +274,25 @@ mod tests {
             assert_eq!(queue.is_empty(), queue.peek_item().is_none());
         }
         assert_eq!(queue.get_size(), expected_sizes.iter().flatten().sum::<u64>());
+    }
+
+    #[test]
+    fn small_items_of_a_client_do_not_restart_the_wait_of_its_large_one() {
+        const LARGE_SIZE: u64 = 256 << 10;
+        const OTHER_SIZE: u64 = 32 << 10;
+        let mut queue = FairQueue::<u64>::default();
+        queue.push_item(Flow::for_client(0, 0), LARGE_SIZE, LARGE_SIZE);
+        (0..1000).for_each(|_| queue.push_item(Flow::for_client(1, 0), OTHER_SIZE, OTHER_SIZE));
+        let mut preceding_bytes = 0;
+        while let Some(size) = queue.pop_item().filter(|size| *size != LARGE_SIZE) {
+            preceding_bytes += size;
+            if size > 0 {
+                queue.push_item(Flow::for_client(0, 1), 0, 0);
+            }
+        }
+        assert!(
+            preceding_bytes <= LARGE_SIZE + OTHER_SIZE,
+            "{preceding_bytes} bytes of the other client came first"
+        );
     }
 }
