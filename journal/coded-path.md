@@ -1,6 +1,7 @@
 # Speed of coded writes and reads
 
-**Conclusion.** On one disk, 512 writers reach 97% of a minimal program with the same scheme, so the disk is the limit. On tmpfs,
+**Conclusion.** On one disk, 512 writers reach 97% of a minimal program with the same scheme, but neither
+[reaches the disk's best rate](#drain-mpi-on-disk). On tmpfs,
 with one writer and for cold reads the goals are missed: each MiB costs five requests where it cost one or two.
 Hedging is what bounds the tail. Fragments stay at 128 KiB or more. [performance.md](../docs/performance.md#main-job) has the main job.
 
@@ -8,6 +9,18 @@ The variants are in `651819f`. Unless stated, each figure is the median MiB/s of
 and 4 mounts on an 8-core virtual machine. **The variants always ran in the same order**, and these machines
 [slow down on fresh memory](write-path.md#long-runs-measure-the-hypervisors-memory). Two settings that both leave a record inline
 differed by up to 1.8 times on tmpfs, so smaller differences in write rates prove nothing.
+
+## `drain-mpi` on disk
+
+| 12 GiB, MiB/s in the order of the runs | Coded | 0.1.0 | Ratio of medians |
+|---|---|---|--:|
+| `77bdbd2` | 1,116, 976, 980 | 471, 1,014, 1,011 | 0.97 |
+| `3cf2a36` | 1,040, 1,064, 1,057, 969, 995, 962 | 823, 359, 1,039, 1,087, 785, 372 | 1.27 |
+| … the disk's own rate | 1,422, 1,448, 1,445, 1,332, 1,361, 1,314 | 1,843, 825, 2,292, 2,422, 1,794, 845 | |
+
+We first blamed the disk's fast state for the 0.97. But coded runs never passed 1,550 on the disk, while most runs of 0.1.0 between them did,
+although they write more. So the way in which fragments reach the disk probably costs bandwidth. That is not profiled. The first things to count are
+the share of [direct writes](direct-writes.md) and the bytes per flush.
 
 ## Choice and hedging
 
@@ -22,7 +35,8 @@ differed by up to 1.8 times on tmpfs, so smaller differences in write rates prov
 
 "Hedging alone" still avoids a shard that was late three times in a row. By itself the choice gains 5.6 times, and hedging 19 times. We
 could not show that the choice adds anything to hedging. The kept variant ran first in each round, after the one that frees the least memory; we
-suspect that of its lower rates, but did not repeat the series in another order. The write of 6.8 s, in the first round, is unexplained.
+suspect that of its lower rates. The write of 6.8 s, in the first round, is unexplained.
+On a loaded 32-core machine it did not recur in 11 runs (at most 263 ms), and with the order reversed, both gave 1,577 and hedging alone 1,501.
 The choice stays because it costs no bytes, whereas hedges used their whole budget of 5% on a machine with overloaded CPUs.
 
 ## Fragment size and inline threshold
