@@ -263,3 +263,14 @@ these promises, or only in part:
 Six harness runs at 12a79c7 all had violations; eight at a995c8c had no wrong result. Of 25 simulator ranges of 4,000 seeds at a995c8c,
 20 finished and five reached their timeout. Eleven seeds failed. [guarantees.md](../docs/guarantees.md#known-violations) lists ten.
 The other, 73077, is a false difference in `mirror verify`: a covered version was absent while its overwrite was uncommitted.
+
+## Coded files on separate machines
+
+One run of 30 minutes at 33f9868, with two parities, 5 metadata, 12 storage and 2 client machines, and 8 saturating threads. It had 4.8 million calls, 138 finished
+drains, five power losses of all servers, and two servers destroyed at once. **No result was wrong.** `fsck` was clean, and no replica remained. The cluster had no archive tier.
+
+**Open: a truncate can wait for a whole page lease without a fault.** Seven times, calls on one small file took about 3.7 s. Six times they included a truncate and a
+read through a mapping or `sendfile` on the same mount, and mostly an asynchronous write on either mount. We suspect a cycle of waits that only the lease's expiry ends. Once two such waits followed
+each other, and a punch and a read took 7.6 s. Those are the run's two violations.
+
+Before coded writes, at e68c6e3, 5 minutes on 11 machines and two runs of 7 minutes with `--disk-images` had no violation.

@@ -81,3 +81,20 @@ pool had written 130. The runs used one stripe on six modelled disks (8 ms a see
 With 1 MiB the disk reported 28 to 33 MB/s at its quarantine, just under the threshold. We suppose that the count lags because the disk serves
 a request's extents out of order. The slowest read still passes 5 s, because the disk is saturated. Only a backlogged disk counts seeks:
 otherwise reads from flash or the page cache would raise the pool's median. Writes that wait behind such reads get no credit.
+
+## Slow links and CPUs
+
+The same rule now compares whole servers: a server is backlogged when its heartbeats are late, and its rate is the highest that it has served since
+its last backlog. If a follower answers at once, the delay is the leader's, which hands over when most servers say so.
+
+| One of 12 servers at 20 Mbit/s, 512 writers | 47,008 B | 1 MiB |
+|---|--:|--:|
+| Late heartbeats only | 64 MiB/s, slowest 14 s | 1,077 MiB/s, 3.8 s |
+| Also [late file data](lossy-links.md) | 354 MiB/s, 1.8 s | 1,730 MiB/s, 0.9 s, with the server already avoided |
+
+**Wrong guess:** that a saturated link always delays heartbeats. This one was found only after 30 s. The rule fired in none of seven saturated runs without a slow link.
+
+Rejected untried: a rate per second of receiving, because a small frame arrives at the speed of memory on an idle server, and a saturated one then looks slow.
+
+**A slow client is not solved.** At 150 Mbit/s, 128 writers reached 6.7 MiB/s of a possible 14.3, and their slowest write took 23 s. The fix that gave 10.8 in a
+network namespace gave 5.9 and 29 s on these machines. Neither run made the leader avoid a healthy server.
