@@ -70,7 +70,9 @@ fn run_command(command: Command) -> Result<()> {
 }
 
 fn main() -> ExitCode {
-    if std::env::args_os().nth(1).is_some_and(|name| PRODUCT_COMMANDS.iter().any(|command| name == *command))
+    let mut arguments = std::env::args_os();
+    if arguments.next().is_some_and(|name| name == stripefs::CLEANER_NAME)
+        || arguments.next().is_some_and(|name| PRODUCT_COMMANDS.iter().any(|command| name == *command))
     {
         stripefs::commands::run_program();
     }

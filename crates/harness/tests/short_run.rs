@@ -1,18 +1,28 @@
 //! A short run of the whole harness on real processes and mounts.
 
 use std::process::Command;
+use std::sync::Mutex;
 
-#[test]
-fn guarantees_hold_under_random_faults() {
+/// Returns the report of a run that has no violation.
+fn run_harness(faults: &str) -> String {
+    // Two clusters at once would overload a machine with two cores.
+    static LOCK: Mutex<()> = Mutex::new(());
+    let _guard = LOCK.lock();
     let directory = tempfile::tempdir().unwrap();
     let output = Command::new(env!("CARGO_BIN_EXE_stripefs-harness"))
         .args(["run", "--seconds=20", "--rate=10", "--servers=4", "--metadata-replicas=3", "--mounts=2"])
-        .arg("--faults=kill-storage,pause-storage,kill-leader")
+        .args(["--faults", faults])
         .arg(directory.path().join("cluster"))
         .output()
         .unwrap();
     let report = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success(), "{report}\n{}", String::from_utf8_lossy(&output.stderr));
+    report.into_owned()
+}
+
+#[test]
+fn guarantees_hold_under_random_faults() {
+    let report = run_harness("kill-storage,pause-storage,kill-leader");
     for expected in [
         "checkpoints: ",
         "large checkpoints with ",
@@ -27,4 +37,10 @@ fn guarantees_hold_under_random_faults() {
     ] {
         assert!(report.contains(expected), "expected {expected:?} in:\n{report}");
     }
+}
+
+#[test]
+fn guarantees_hold_while_a_mount_loses_its_worker() {
+    let report = run_harness("kill-worker");
+    assert!(report.lines().any(|line| line.starts_with("kill-worker ")), "{report}");
 }

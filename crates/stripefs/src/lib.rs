@@ -16,3 +16,5 @@ mod pid_file;
 mod signals;
 mod size;
 pub mod workload;
+
+pub use node::CLEANER_NAME;
