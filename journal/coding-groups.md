@@ -8,7 +8,7 @@ writer waits for frees before it takes a narrower code or goes inline. The figur
 
 | Option | Result |
 |---|---|
-| Groups with the first wide component (draft c459266) | Not built. Under `setstripe -c 4` every small file would get shards, and so would a checkpoint of small records. |
+| Groups with the first wide component (an uncompiled draft) | Not built. Under `setstripe -c 4` every small file would get shards, and so would a checkpoint of small records. |
 | Groups with the first write of two fragments after 4 MiB | Chosen. It shares the generation of a new component. Later it takes a generation, but no barrier. |
 | One group first, and more as the file grows | Not built. It would spare a 5 MiB file 18 of its 24 shards on 8 servers, but change a checkpoint's generation under load. |
 

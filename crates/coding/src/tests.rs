@@ -287,6 +287,17 @@ async fn a_later_attempt_sends_only_the_fragments_below_a_fence() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_later_attempt_replaces_a_fragment_whose_disk_is_lost() {
+    let (mut fixture, data, mut codeword) = (Fixture::new(4, 1, 1), create_data(4000), None);
+    let first = fixture.client.store_data(fixture.get_access(), Generation(1), &data, &mut codeword).await;
+    let lost_shard = list_shards(&first.unwrap())[2];
+    fixture.groups[0].shards[lost_shard.0 as usize].is_lost = true;
+    let second = fixture.client.store_data(fixture.get_access(), Generation(1), &data, &mut codeword).await;
+    assert!(!list_shards(&second.unwrap()).contains(&lost_shard));
+    assert_eq!(fixture.count_puts(), 6);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_fragment_with_other_bytes_is_found_and_rebuilt() {
     for index in 0..6 {
         let (fixture, data) = (Fixture::new(4, 2, 1), create_data(4003));

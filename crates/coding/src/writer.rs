@@ -189,11 +189,9 @@ impl ShardClient {
     ) -> Option<ReferenceSlice> {
         for placement in &mut codeword.placements {
             placement.take_if(|placement| {
-                !group
-                    .shards
-                    .iter()
-                    .any(|route| route.shard == placement.shard && route.fence <= placement.stamp)
-                    && !CodingDefect::KeepFencedFragments.is_injected()
+                !group.shards.iter().any(|route| {
+                    route.shard == placement.shard && route.fence <= placement.stamp && !route.is_lost
+                }) && !CodingDefect::KeepFencedFragments.is_injected()
             });
         }
         let mut unused: Vec<_> = self.rank_shards(group).into_iter().rev().map(|(_, route)| route).collect();
