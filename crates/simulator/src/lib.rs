@@ -33,6 +33,7 @@ mod workload;
 use std::ops::{ControlFlow, Range};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 pub use defect::Defect;
 pub use faults::Fault;
@@ -60,13 +61,20 @@ pub struct Options {
 
 /// Runs one seed on the current thread.
 pub fn run_seed(seed: u64, options: Options) -> Report {
+    run_seed_until_cancelled(seed, options, &AtomicBool::new(false))
+}
+
+/// The report means nothing once `is_cancelled` is set.
+fn run_seed_until_cancelled(seed: u64, options: Options, is_cancelled: &AtomicBool) -> Report {
     INJECTED_DEFECT.set(options.defect.and_then(Defect::get_coding_defect));
     let (executor, recorder) = (Executor::new(seed), Arc::new(Recorder::default()));
     let _subscriber =
         options.prints_trace.then(|| tracing::subscriber::set_default(create_trace_subscriber(&executor)));
     let result = catch_unwind(AssertUnwindSafe(|| {
         scenario::start_scenario(&executor, &recorder, options);
-        executor.run_until(|| recorder.is_finished()).map_err(|reason| Violation::NoProgress(reason.into()))
+        executor
+            .run_until(|| recorder.is_finished() || is_cancelled.load(Ordering::Relaxed))
+            .map_err(|reason| Violation::NoProgress(reason.into()))
     }));
     let result = result.unwrap_or_else(|payload| {
         let message =
@@ -86,19 +94,21 @@ pub fn run_seeds(
     handle_report: impl FnMut(Report) -> ControlFlow<()> + Send,
 ) {
     let (seeds, handle_report) = (Mutex::new(seeds), Mutex::new(handle_report));
-    let take_seed = || seeds.lock().next();
+    let is_cancelled = Arc::new(AtomicBool::new(false));
+    let take_seed = || seeds.lock().next().filter(|_| !is_cancelled.load(Ordering::Relaxed));
     std::thread::scope(|scope| {
         for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
             scope.spawn(|| {
                 while let Some(seed) = take_seed() {
+                    let cancellation = is_cancelled.clone();
                     // The thread's name puts the seed into the message of a panic.
                     let thread = std::thread::Builder::new()
                         .name(format!("seed {seed}"))
-                        .spawn(move || run_seed(seed, options));
+                        .spawn(move || run_seed_until_cancelled(seed, options, &cancellation));
                     let report =
                         thread.expect("cannot start a thread").join().expect("run_seed catches panics");
-                    if handle_report.lock()(report).is_break() {
-                        *seeds.lock() = 0..0;
+                    if !is_cancelled.load(Ordering::Relaxed) && handle_report.lock()(report).is_break() {
+                        is_cancelled.store(true, Ordering::Relaxed);
                     }
                 }
             });
