@@ -420,6 +420,7 @@ impl<'a> FaultInjector<'a> {
                     disks: vec![cluster.create_disk(index)],
                 };
                 cluster.machines.lock()[index] = replacement;
+                cluster.observer.record_replacement(host);
                 cluster.start_storage(index);
                 remove_replaced_servers(cluster, self.administrator)
                     .await

@@ -1,6 +1,6 @@
 //! What all disks of the cluster report to the checkers and the fault injector.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -28,6 +28,9 @@ pub(super) fn list_contents(change: &Change) -> Vec<Content> {
     entries.iter().filter_map(|entry| entry.mutation.get_data()).cloned().collect()
 }
 
+/// A host, and how many servers it has had before.
+type Server = (Host, u32);
+
 /// Everything that has ever been durable, with the servers on which it was.
 #[derive(Default)]
 struct DurableData {
@@ -35,7 +38,9 @@ struct DurableData {
     coded_cells: FxHashMap<Cell, Vec<Arc<Reference>>>,
     references: FxHashMap<Arc<Reference>, BTreeSet<Host>>,
     /// By codeword, index and stamp.
-    fragments: FxHashMap<(CodewordId, u8, Generation), (Bytes, BTreeSet<Host>)>,
+    fragments: FxHashMap<(CodewordId, u8, Generation), (Bytes, BTreeSet<Server>)>,
+    /// A replacement is another server, in its own failure domain. This count distinguishes it in `fragments`.
+    replacement_counts: BTreeMap<Host, u32>,
 }
 
 impl DurableData {
@@ -115,10 +120,15 @@ impl DiskObserver {
         }
     }
 
+    pub fn record_replacement(&self, host: Host) {
+        *self.durable.lock().replacement_counts.entry(host).or_default() += 1;
+    }
+
     pub fn record_durable_fragment(&self, host: Host, key: FragmentKey, data: Bytes) {
         let mut durable = self.durable.lock();
+        let server = (host, durable.replacement_counts.get(&host).copied().unwrap_or(0));
         let entry = durable.fragments.entry((key.codeword, key.index, key.stamp));
-        entry.or_insert((data, BTreeSet::new())).1.insert(host);
+        entry.or_insert((data, BTreeSet::new())).1.insert(server);
     }
 
     /// Returns whether `cell` has been durable on two servers, or in all k + m fragments of a codeword whose
@@ -153,6 +163,31 @@ impl DiskObserver {
         | Change::Shard(ShardChange::RaiseFence(_)) = change
         {
             self.reconfiguration_waiters.lock().drain(..).for_each(|waiter| _ = waiter.send(host));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stripefs_layout::{ObjectId, ShardId};
+    use stripefs_protocol::coding::FragmentPlacement;
+
+    use super::*;
+
+    #[test]
+    fn two_fragments_at_one_address_count_only_if_its_server_was_replaced_between_them() {
+        let placement = FragmentPlacement { shard: ShardId(1), stamp: Generation(1), checksum: 0 };
+        let (codeword, length) = (CodewordId::default(), CELL_SIZE as u32);
+        let reference = Reference { codeword, data_count: 1, length, fragments: vec![placement; 2] };
+        for is_replaced in [false, true] {
+            let (observer, host) = (DiskObserver::default(), Host::Storage(0));
+            for (key, _) in reference.list_fragments(ObjectId(1)) {
+                observer.record_durable_fragment(host, key, vec![1; CELL_SIZE].into());
+                if is_replaced {
+                    observer.record_replacement(host);
+                }
+            }
+            assert_eq!(observer.durable.lock().list_protected_cells(&reference).is_some(), is_replaced);
         }
     }
 }
