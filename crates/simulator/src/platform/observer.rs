@@ -31,6 +31,14 @@ pub(super) fn list_contents(change: &Change) -> Vec<Content> {
 /// A host, and how many servers it has had before.
 type Server = (Host, u32);
 
+/// Returns whether each of `candidates` can get a server of its own, apart from those in `used`.
+fn has_distinct_servers(candidates: &[&BTreeSet<Server>], used: &[Server]) -> bool {
+    let Some((first, rest)) = candidates.split_first() else { return true };
+    first
+        .iter()
+        .any(|server| !used.contains(server) && has_distinct_servers(rest, &[used, &[*server]].concat()))
+}
+
 /// Everything that has ever been durable, with the servers on which it was.
 #[derive(Default)]
 struct DurableData {
@@ -50,13 +58,13 @@ impl DurableData {
         let fragments: Vec<_> = fragments
             .map(|(index, placement)| self.fragments.get(&(reference.codeword, index, placement.stamp)))
             .collect::<Option<_>>()?;
-        let hosts: BTreeSet<_> = fragments.iter().flat_map(|(_, hosts)| hosts).collect();
+        let servers: Vec<_> = fragments.iter().map(|(_, servers)| servers).collect();
         let fragment_length = reference.get_fragment_length() as usize;
         let get_byte = |offset: usize| fragments[offset / fragment_length].0[offset % fragment_length];
         let offsets = (0..reference.length as usize / CELL_SIZE).map(|index| index * CELL_SIZE);
         let cells =
             offsets.map(|offset| Cell::from_le_bytes(std::array::from_fn(|index| get_byte(offset + index))));
-        (hosts.len() >= fragments.len()).then(|| cells.collect())
+        has_distinct_servers(&servers, &[]).then(|| cells.collect())
     }
 
     fn record_reference(&mut self, host: Host, reference: Arc<Reference>) {
