@@ -53,6 +53,10 @@ impl Controller {
             if !object.get_primary().is_complete {
                 return Err(create_error("its primary is incomplete"));
             }
+            // A complete primary that may not exist yet belongs to a new, empty object.
+            if object.get_primary().is_new {
+                return Ok(Some((record, CodewordCheck::default())));
+            }
             let call = {
                 let cluster = self.cluster.read();
                 let (primary, groups) =

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use stripefs_client::{Placement, StripingChange};
 use stripefs_engine::{Change, FragmentWriter, ShardChange, Store};
 use stripefs_protocol::Payload;
 use stripefs_protocol::coding::{FragmentKey, ShardRoute};
@@ -264,4 +266,20 @@ async fn verifications_and_syncs_continue_after_a_full_page_of_references() {
     sleep_seconds(5).await;
     assert_eq!(test.verify_codewords().await, (6 * UNIT - HOLE_COUNT, [].into()));
     test.assert_content(&expected).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn fsck_checks_every_target_while_a_restripe_creates_objects() {
+    let test = CodedFile::start(6, 1).await;
+    test.write_units(1, 6).await;
+    for duration in &test.cluster.change_durations {
+        *duration.lock() = Duration::from_millis(50);
+    }
+    let change =
+        StripingChange { coding: Some(super::fills::create_coding(3, 1)), ..StripingChange::default() };
+    let administration = test.client.get_administration();
+    administration.start_conversion(test.file.get_id(), change, Placement::default(), None).await.unwrap();
+    for _ in 0..200 {
+        assert_eq!(test.check_targets(false).await, []);
+    }
 }
