@@ -33,6 +33,7 @@ impl OpenFile {
             is_released: false,
             size: 0,
             modification_time: Timestamp::default(),
+            change_time: Timestamp::default(),
             backed_bytes: 0,
             has_page_lease: false,
             has_pending_page_recalls: false,

@@ -113,6 +113,8 @@ impl OpenFile {
         let stats = || snapshot.objects.iter().map(|(_, stat)| stat);
         let write_time = stats().filter_map(|stat| stat.attributes.modification_time).max();
         let layout_time = snapshot.view.modification_time;
+        // A seal after `attributes` were read has moved the objects' times into the layout.
+        let change_time = attributes.change_time.max(snapshot.view.change_time);
         Ok(Attributes {
             size: snapshot.size,
             stored_bytes: stats()
@@ -120,7 +122,7 @@ impl OpenFile {
                 .fold(0, u64::saturating_add)
                 .max(snapshot.view.backed_bytes),
             modification_time: write_time.map_or(layout_time, |time| time.max(layout_time)),
-            change_time: write_time.map_or(attributes.change_time, |time| time.max(attributes.change_time)),
+            change_time: write_time.map_or(change_time, |time| time.max(change_time)),
             is_exact: true,
             ..attributes
         })

@@ -43,6 +43,7 @@ pub(super) struct LayoutView {
     pub(super) is_released: bool,
     pub(super) size: u64,
     pub(super) modification_time: Timestamp,
+    pub(super) change_time: Timestamp,
     pub(super) backed_bytes: u64,
     /// A size that the file has reached in this generation, within which it never shrinks.
     known_size: Arc<AtomicU64>,
@@ -80,6 +81,7 @@ impl LayoutView {
             is_released: grant.is_released,
             size: grant.size,
             modification_time: grant.modification_time,
+            change_time: grant.change_time,
             known_size: peer.map(|peer| peer.known_size.clone()).unwrap_or_default(),
         }
     }
@@ -168,6 +170,7 @@ mod tests {
             is_released: false,
             size: 10,
             modification_time: Timestamp::default(),
+            change_time: Timestamp::default(),
             backed_bytes: 0,
             has_page_lease: false,
             has_pending_page_recalls: false,

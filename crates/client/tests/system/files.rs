@@ -198,3 +198,26 @@ async fn bad_arguments_are_refused_and_leave_the_handle_usable() {
     client.close().await.unwrap();
     assert_eq!(reader.read_at(0, 1).await, Err(Error::Closed));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stat_beside_the_seal_has_the_change_time_of_the_last_write() {
+    let cluster = Cluster::start().await;
+    let (file, _) = cluster.open_file().await;
+    sleep_seconds(1).await;
+    file.write_at(0, create_data(1, 10)).await.unwrap();
+    let (client, link) = cluster.start_client(WaitPolicy::Forever);
+    link.set_interceptor(|request| match request {
+        Request::Metadata(stripefs_protocol::metadata::MetadataRequest::Layout(_)) => {
+            Fault::Delay(std::time::Duration::from_secs(15))
+        }
+        _ => Fault::None,
+    });
+    let (attributes, close_result) = tokio::join!(client.get_attributes(file.get_id()), async {
+        sleep_seconds(1).await;
+        file.close().await
+    });
+    close_result.unwrap();
+    let attributes = attributes.unwrap();
+    assert!(attributes.modification_time > attributes.creation_time);
+    assert_eq!(attributes.change_time, attributes.modification_time);
+}

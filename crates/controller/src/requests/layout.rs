@@ -158,6 +158,7 @@ impl Controller {
             is_released: record.is_released(),
             size: record.size,
             modification_time: record.modification_time,
+            change_time: record.change_time,
             backed_bytes: record.get_backed_bytes(),
             has_page_lease: false,
             has_pending_page_recalls: false,

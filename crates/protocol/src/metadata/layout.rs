@@ -109,6 +109,7 @@ pub struct LayoutGrant {
     pub is_sealed: bool,
     pub size: u64,
     pub modification_time: Timestamp,
+    pub change_time: Timestamp,
     /// The data that the file's backing holds, or zero. Its objects may store less until they are filled.
     pub backed_bytes: u64,
     /// The layout has no objects, but the file has data in the archive tier. See [`RestoreFile`].
