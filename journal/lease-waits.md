@@ -18,3 +18,15 @@ is silent for over 1 s, instead of 3.5 s, can land after another client's write 
 - **Aborting the connection** of a killed mount. That needs root or a mounted `fusectl`, and `umount -f` uncovers the local directory.
 
 A second failure within about 1 s of a mount's death can still add that second to its own stall.
+
+## A raise that waits for a parked read
+
+`NOTIFY_STORE` locks the last page, which a parked read can hold. Two cycles lasted until the lease expired, without a fault.
+
+| The read waited for | Now |
+|---|---|
+| A local truncate, because of a deferred size. The truncate waited for the recall that needed the raise. | The raise is omitted if the kernel's size is large enough. Otherwise that size is not too large, and the read continues. |
+| `statx` to show the raised size, which a truncate's reply had lowered again | That reply waits up to 0.5 s for the growth. |
+
+The load was `ftruncate` and `sendfile` on one mount and `io_uring` writes on two, on eight files for 12 s. All 5 runs stalled before,
+and none of 10 after. From the source, the first cycle remains possible while an older reply is unapplied, and the second after the 0.5 s.
