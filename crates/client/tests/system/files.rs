@@ -200,7 +200,7 @@ async fn bad_arguments_are_refused_and_leave_the_handle_usable() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_stat_beside_the_seal_has_the_change_time_of_the_last_write() {
+async fn a_stat_beside_a_restripe_has_the_change_time_of_the_last_write() {
     let cluster = Cluster::start().await;
     let (file, _) = cluster.open_file().await;
     sleep_seconds(1).await;
@@ -214,6 +214,9 @@ async fn a_stat_beside_the_seal_has_the_change_time_of_the_last_write() {
     });
     let (attributes, close_result) = tokio::join!(client.get_attributes(file.get_id()), async {
         sleep_seconds(1).await;
+        let change = StripingChange { copy_count: Some(3), ..StripingChange::default() };
+        let administration = client.get_administration();
+        administration.start_conversion(file.get_id(), change, Placement::default(), None).await.unwrap();
         file.close().await
     });
     close_result.unwrap();

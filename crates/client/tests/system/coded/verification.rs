@@ -279,7 +279,14 @@ async fn fsck_checks_every_target_while_a_restripe_creates_objects() {
         StripingChange { coding: Some(super::fills::create_coding(3, 1)), ..StripingChange::default() };
     let administration = test.client.get_administration();
     administration.start_conversion(test.file.get_id(), change, Placement::default(), None).await.unwrap();
-    for _ in 0..200 {
-        assert_eq!(test.check_targets(false).await, []);
+    // `check_targets` fetches the layout, which waits for the new objects.
+    for target in (0..6).cycle().take(600).map(stripefs_layout::TargetId) {
+        let mut next = Some(CheckCursor::START);
+        while let Some(cursor) = next {
+            let page = administration.call(CheckTarget { target, cursor, repairs: false }).await;
+            let page = page.unwrap().unwrap();
+            assert!(page.inconsistencies.is_empty(), "{page:?}");
+            next = page.next;
+        }
     }
 }
