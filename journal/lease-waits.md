@@ -23,10 +23,13 @@ A second failure within about 1 s of a mount's death can still add that second t
 
 `NOTIFY_STORE` locks the last page, which a parked read can hold. Two cycles lasted until the lease expired, without a fault.
 
-| The read waited for | Now |
+| The read waited for | Attempt 1a8b893, reverted |
 |---|---|
 | A local truncate, because of a deferred size. The truncate waited for the recall that needed the raise. | The raise is omitted if the kernel's size is large enough. Otherwise that size is not too large, and the read continues. |
 | `statx` to show the raised size, which a truncate's reply had lowered again | That reply waits up to 0.5 s for the growth. |
 
 The load was `ftruncate` and `sendfile` on one mount and `io_uring` writes on two, on eight files for 12 s. All 5 runs stalled before,
 and none of 10 after. From the source, the first cycle remains possible while an older reply is unapplied, and the second after the 0.5 s.
+
+The attempt was reverted because two of six harness runs with it had a wrong result, and none of six without it. See
+[fault-audit.md](fault-audit.md#coded-files-on-one-machine).

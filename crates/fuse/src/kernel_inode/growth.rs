@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::KernelInode;
-use super::pages::PARK_TIMEOUT;
 
 const SIZE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -30,7 +29,10 @@ impl Growth<'_> {
         let inode = self.0;
         let release_reads = async move {
             inode.wait_for_pages(|pages| pages.has_parked_reads()).await;
-            while inode.query_cached_size().await.is_some_and(|cached_size| cached_size < size) {
+            while let Ok(call) = inode.build_passive_call().await
+                && let Ok(status) = inode.context.connection.query_cached_status(call).await
+                && status.stx_size < size
+            {
                 tokio::time::sleep(SIZE_POLL_INTERVAL).await;
             }
             drop(self);
@@ -59,14 +61,6 @@ impl KernelInode {
             let _parked_range = self.park_range(range.clone());
             self.wait_for_pages(|pages| !pages.is_growing_into(range)).await;
         }
-    }
-
-    /// Precedes a forced reply, which could lower the size before [`Growth::run_raise`] has seen it rise. The parked
-    /// reads would then keep the page that both the raise and a truncate wait for.
-    pub(super) async fn wait_for_growth_end(&self) {
-        // The growth's invalidation may wait for a write-back, which the kernel delays until a truncate's reply.
-        _ = tokio::time::timeout(PARK_TIMEOUT, self.wait_for_pages(|pages| pages.growth_offset.is_none()))
-            .await;
     }
 
     /// Precedes a reply with which the kernel would raise its size to `end` by itself, at an unknown time.

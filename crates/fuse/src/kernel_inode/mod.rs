@@ -286,9 +286,10 @@ impl LockedRequest {
         mut attributes: Attributes,
     ) -> Result<Attributes> {
         let inode = &self.inode;
-        inode.change_state(CacheState::freeze);
-        inode.wait_for_growth_end().await;
-        let version = inode.state.lock().get_version();
+        let version = inode.change_state(|state| {
+            state.freeze();
+            state.get_version()
+        });
         if version != self.start_version {
             attributes = inode.context.client.get_attributes(inode.file).await.map_err(to_errno)?;
         }

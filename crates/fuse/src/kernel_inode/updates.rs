@@ -132,24 +132,6 @@ impl KernelInode {
     async fn raise_size(self: &Arc<Self>, old_size: u64, size: u64) -> Result<()> {
         self.run_after_truncations(size, |_| ()).await;
         let Some(growth) = self.begin_growth(old_size).await else { return Ok(()) };
-        // The notification would wait for a read that a deferred size parks until the end of a size change, which
-        // may be waiting for this update. But either the kernel needs no raise, or its size is not too large.
-        if self.state.lock().has_deferred_size() {
-            // It fails only if the kernel has no such inode.
-            _ = self.context.connection.displace_replies(self.file);
-            match self.query_cached_size().await {
-                Some(cached_size) if cached_size >= size => {
-                    self.state.lock().record_raise(size, Instant::now());
-                    return Ok(());
-                }
-                Some(_) => self.change_state(CacheState::cancel_deferral),
-                None => {}
-            }
-        }
-        // A forced reply that did not wait for this growth could hide the raise from `Growth::run_raise`.
-        if !self.state.lock().has_update() {
-            return Ok(());
-        }
         let mut notification = Box::pin(self.send_size(size));
         let Some(result) = self.run_unless_size_is_unknown(growth.run_raise(size, &mut notification)).await
         else {
@@ -226,11 +208,6 @@ impl KernelInode {
             None => self.query_attributes().await?,
         };
         Ok(OwnCall { id: 0, inode: Arc::downgrade(self), attributes, refresh: Weak::new() })
-    }
-
-    pub(super) async fn query_cached_size(self: &Arc<Self>) -> Option<u64> {
-        let call = self.build_passive_call().await.ok()?;
-        Some(self.context.connection.query_cached_status(call).await.ok()?.stx_size)
     }
 
     async fn inflate_size(self: &Arc<Self>) -> Result<()> {

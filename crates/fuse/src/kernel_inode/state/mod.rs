@@ -129,8 +129,6 @@ pub(super) struct CacheState {
     /// Other mounts need not wait for it, although this mount's size change may delay its update.
     acknowledged_version: Version,
     applied_version: Version,
-    /// The kernel's size was below one that was queried after this version had been acknowledged.
-    cancelled_deferral_version: Version,
     update: Option<Update>,
     writes: Vec<(u64, Write)>,
     write_count: u64,
@@ -165,7 +163,6 @@ impl CacheState {
             requested_version: Version::default(),
             acknowledged_version: Version::default(),
             applied_version: Version::default(),
-            cancelled_deferral_version: Version::default(),
             update: None,
             writes: Vec::new(),
             write_count: 0,
@@ -285,16 +282,7 @@ impl CacheState {
 
     /// Returns whether a remote truncate has returned that this mount's size change keeps from the kernel.
     pub(super) fn has_deferred_size(&self) -> bool {
-        self.acknowledged_version > self.applied_version.max(self.cancelled_deferral_version)
-    }
-
-    /// Records that the kernel's size is below the one that the running update has queried, so that no acknowledged
-    /// truncate needs to lower it.
-    pub(super) fn cancel_deferral(&mut self) {
-        // Any other unapplied reply could restore a size from before such a truncate.
-        if self.update.is_some() && (self.unapplied_reply.is_none() || self.find_forced_size().is_some()) {
-            self.cancelled_deferral_version = self.acknowledged_version;
-        }
+        self.acknowledged_version > self.applied_version
     }
 
     pub(super) fn has_size_change(&self) -> bool {

@@ -145,7 +145,6 @@ impl CacheState {
             // The change may be waiting for the mount that waits for this update. `stat` waits in its place.
             Phase::Refreshing if self.has_size_change() => {
                 self.acknowledged_version = self.acknowledged_version.max(update.version);
-                self.cancelled_deferral_version = Version::default();
                 self.needs_lock = true;
             }
             Phase::Refreshing => {

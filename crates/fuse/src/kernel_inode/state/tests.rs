@@ -222,23 +222,3 @@ fn inflation_resumes_after_a_probe_that_no_size_change_follows() {
     driver.now += PROBE_TIMEOUT;
     assert_eq!(driver.run_steps().last(), Some(&Step::Inflate));
 }
-
-#[test]
-fn raise_above_the_cached_size_ends_a_deferral_until_the_next_truncate() {
-    let mut driver = Driver::open(HandleUse::Write, 4);
-    driver.state.add_lock_holder(LockHolder::SizeChange);
-    driver.change_remotely(2);
-    driver.run_steps();
-    driver.change_remotely(8);
-    assert_eq!(driver.state.begin_step(driver.now), Some(Step::Query));
-    driver.state.record_query(8, driver.now);
-    assert!(driver.state.has_deferred_size());
-    driver.state.cancel_deferral();
-    assert!(!driver.state.has_deferred_size());
-    assert_eq!(driver.run_steps(), [Step::Raise { old_size: 4, size: 8 }]);
-    driver.change_remotely(1);
-    driver.run_steps();
-    // No update is running, so the call has no effect.
-    driver.state.cancel_deferral();
-    assert!(driver.state.has_deferred_size());
-}
