@@ -1,7 +1,7 @@
 # Speed of coded writes and reads
 
-**Conclusion.** On one disk, 512 writers reach 97% of a minimal program with the same scheme, but neither
-[reaches the disk's best rate](#drain-mpi-on-disk). On tmpfs,
+**Conclusion.** On one disk, 512 writers reach 97% of a minimal program with the same scheme, and
+[the disk is the limit](#drain-mpi-on-disk). On tmpfs,
 with one writer and for cold reads the goals are missed: each MiB costs five requests where it cost one or two.
 Hedging is what bounds the tail. Fragments stay at 128 KiB or more. [performance.md](../docs/performance.md#main-job) has the main job.
 
@@ -18,9 +18,12 @@ differed by up to 1.8 times on tmpfs, so smaller differences in write rates prov
 | `3cf2a36` | 1,040, 1,064, 1,057, 969, 995, 962 | 823, 359, 1,039, 1,087, 785, 372 | 1.27 |
 | … the disk's own rate | 1,422, 1,448, 1,445, 1,332, 1,361, 1,314 | 1,843, 825, 2,292, 2,422, 1,794, 845 | |
 
-We first blamed the disk's fast state for the 0.97. But coded runs never passed 1,550 on the disk, while most runs of 0.1.0 between them did,
-although they write more. So the way in which fragments reach the disk probably costs bandwidth. That is not profiled. The first things to count are
-the share of [direct writes](direct-writes.md) and the bytes per flush.
+We suspected that the way in which fragments reach the disk costs bandwidth. Samples of each second show otherwise. Both versions write about 13 GiB at
+2,200 to 3,300 MiB/s, and then about 430 with the disk fully busy, whatever the request size. That looks like a burst allowance of the host. The runs
+above followed each other without a pause, so each inherited a state from the other version, and 0.1.0 writes 27 GiB where a coded run writes 16.
+
+With `sync; sleep 35` before every run, `8b3f2bb` gave 1,058, 1,065, 1,075 and 859, and 0.1.0 gave 359, 348, 357 and 381: a ratio of 2.97. That exceeds the ratio of
+the bytes, 1.65, because more of the coded file fits the allowance. One pair of runs within the allowance, on a loaded machine and with 8 and 6 GiB, gave 2,025 and 1,071.
 
 ## Choice and hedging
 

@@ -270,7 +270,20 @@ One run of 30 minutes at 33f9868, with two parities, 5 metadata, 12 storage and 
 drains, five power losses of all servers, and two servers destroyed at once. **No result was wrong.** `fsck` was clean, and no replica remained. The cluster had no archive tier.
 
 **Open: a truncate can wait for a whole page lease without a fault.** Seven times, calls on one small file took about 3.7 s. Six times they included a truncate and a
-read through a mapping or `sendfile` on the same mount, and mostly an asynchronous write on either mount. We suspect a cycle of waits that only the lease's expiry ends. Once two such waits followed
+read through a mapping or `sendfile` on the same mount, and mostly an asynchronous write on either mount. It is [a cycle of waits](lease-waits.md#a-raise-that-waits-for-a-parked-read) that only the lease's expiry ends. Once two such waits followed
 each other, and a punch and a read took 7.6 s. Those are the run's two violations.
 
 Before coded writes, at e68c6e3, 5 minutes on 11 machines and two runs of 7 minutes with `--disk-images` had no violation.
+
+## Coded files on one machine
+
+Six runs of 330 s with `--disk-images` at 8b3f2bb had no violation. Two ended early because `fsck` could not check an object that a restripe had not yet
+created, which is fixed. Six runs of 270 s at 1a8b893, all with `--servers 8`, had two wrong results:
+
+| Seed | Scenario and fault | Result |
+|---|---|---|
+| 70 | `pages`, all storage servers paused for 12 s | A mapped read failed at the second page after 13.9 s, beside a truncate on its mount from 131,008 to 9,312 bytes. |
+| 72, two parities | `append-flag`, the soft mount paused repeatedly | A mapped read of the second page failed after 1.2 s, although the size was at least 4,896. |
+
+**Both are open.** 1a8b893 [changed how a size is raised](lease-waits.md#a-raise-that-waits-for-a-parked-read), and is reverted. The second scenario has no
+truncate, so that change may not be the cause.
