@@ -287,3 +287,12 @@ created, which is fixed. Six runs of 270 s at 1a8b893, all with `--servers 8`, h
 
 **Both are open.** 1a8b893 [changed how a size is raised](lease-waits.md#a-raise-that-waits-for-a-parked-read), and is reverted. The second scenario has no
 truncate, so that change may not be the cause.
+From the source, the likelier one is `park_read`, which answers `EIO` once the size has not settled for 0.5 s.
+
+## A lost append
+
+One of 12 runs of 20 s with `--faults kill-worker` reported `LostAppend` in `append-flag`. The append began on one mount 15 ms after the kill of another
+mount's worker. That run had 1a8b893, and its history was not kept.
+
+From the source, a new worker could narrow the sizes at which the kernel may have placed an append before it classified a resent asynchronous one, which
+it then wrote at its old offset. Every write to an inherited file now has its caller inspected. We did not reproduce the loss, so we cannot show that this was its cause.

@@ -123,6 +123,8 @@ pub(super) struct CacheState {
     needs_refresh: bool,
     /// The sizes that an append may have read whose request has not arrived yet. The kernel omits `RWF_APPEND`.
     append_offsets: Option<Bounds>,
+    /// An asynchronous append from the time of the previous worker can arrive after any other request.
+    is_inherited: bool,
     /// The offset of the next request of a long append.
     append_continuation: Option<u64>,
     requested_version: Version,
@@ -159,6 +161,7 @@ impl CacheState {
             size_before_shrink: 0,
             needs_refresh: false,
             append_offsets: None,
+            is_inherited: false,
             append_continuation: None,
             requested_version: Version::default(),
             acknowledged_version: Version::default(),
@@ -181,6 +184,7 @@ impl CacheState {
     pub(super) fn forget_kernel_state(&mut self) {
         (self.is_size_unknown, self.is_probe_cached) = (true, true);
         self.append_offsets = Some(Bounds { min: 0, max: u64::MAX });
+        self.is_inherited = true;
         self.request_update();
     }
 

@@ -222,3 +222,17 @@ fn inflation_resumes_after_a_probe_that_no_size_change_follows() {
     driver.now += PROBE_TIMEOUT;
     assert_eq!(driver.run_steps().last(), Some(&Step::Inflate));
 }
+
+#[test]
+fn a_write_to_an_inherited_file_may_be_an_append_even_after_an_update() {
+    for (is_inherited, expects_inside) in [(false, true), (true, false)] {
+        let mut driver = Driver::open(HandleUse::Write, 8);
+        if is_inherited {
+            driver.state.forget_kernel_state();
+        }
+        driver.run_steps();
+        driver.state.retire_append_offsets();
+        let (_, position) = driver.state.begin_write(Writer::Thread(1), 4..6);
+        assert_eq!(position == WritePosition::Inside, expects_inside);
+    }
+}

@@ -9,6 +9,8 @@ use super::{CacheState, INFLATED_SIZE, LockHolder, ReplyKind, Version, Writer};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum WritePosition {
     Inside,
+    /// Below the sizes that this worker knows, but possibly at one that the previous worker gave the kernel.
+    Unknown,
     AtEnd,
     PastEnd,
     /// Only an append, or the file position after one, has such an offset.
@@ -40,6 +42,7 @@ impl CacheState {
                 WritePosition::AtEnd
             }
             offset if max_size.is_some_and(|size| offset > size) => WritePosition::PastEnd,
+            _ if self.is_inherited => WritePosition::Unknown,
             _ => WritePosition::Inside,
         };
         let is_exclusive = max_size.is_some_and(|size| range.end > size);
