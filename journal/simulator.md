@@ -66,3 +66,11 @@ missed most of them.
 
 The three reads of 3e94f16 are two failures at once, and waiting is the right answer. The simulator counted them as one, because
 it ended a corruption fault when it injected it. That fault now lasts until the data is repaired, which it also requires.
+
+## Runs of 100,000 seeds with coded files
+
+| Commit | Failures |
+|---|---|
+| b0a1768 | About 180. 163 were one defect of `ok-to-stop`. |
+| 8b3f2bb | 2: a `stat` with an outdated change time, and the durability check, which took a replacement server for its predecessor |
+| 1a8b893 | None |
