@@ -164,14 +164,12 @@ impl Credential {
             .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
         // All servers share `SERVER_NAME`, so a session ticket would mostly reach the wrong one.
         client_config.resumption = Resumption::disabled();
-        client_config.enable_secret_extraction = true;
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
         let mut server_config = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(vec![certificate], key)?;
         server_config.send_tls13_tickets = 0;
-        server_config.enable_secret_extraction = true;
         Ok(Self {
             pem,
             cluster_id,

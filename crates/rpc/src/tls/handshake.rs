@@ -1,4 +1,4 @@
-//! Runs the handshake of rustls, and hands its keys to the record layer.
+//! Runs the handshake of rustls.
 
 use std::io;
 use std::sync::Arc;
@@ -6,22 +6,18 @@ use std::sync::Arc;
 use rustls::client::UnbufferedClientConnection;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::UnbufferedServerConnection;
-use rustls::unbuffered::{ConnectionState, EncodeError, UnbufferedConnectionCommon, UnbufferedStatus};
+use rustls::unbuffered::{ConnectionState, EncodeError, UnbufferedStatus};
 use rustls::{ClientConfig, ServerConfig};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::admission::PADDING;
 use super::exit_gate::enter_gate;
-use super::record::{HEADER_SIZE, KeySchedule, RecordReader, RecordWriter, parse_body_size};
+use super::record::{Endpoint, HEADER_SIZE, RecordReader, RecordWriter, create_streams, parse_body_size};
 use super::wire::{convert_tls_error, create_protocol_error};
 use crate::credential::SERVER_NAME;
 
 /// Bounds the records that hold one fragmented handshake message, which rustls limits to 64 KiB.
 const MAX_PENDING_SIZE: usize = 128 << 10;
-
-type Connection<Side> = UnbufferedConnectionCommon<Side>;
-type ProcessRecords<Side> =
-    for<'c, 'i> fn(&'c mut Connection<Side>, &'i mut [u8]) -> UnbufferedStatus<'c, 'i, Side>;
 
 pub(super) async fn connect_tls<R: AsyncRead + Unpin, W: AsyncWrite + Unpin>(
     config: Arc<ClientConfig>,
@@ -32,12 +28,8 @@ pub(super) async fn connect_tls<R: AsyncRead + Unpin, W: AsyncWrite + Unpin>(
         let _gate = enter_gate()?;
         UnbufferedClientConnection::new(config, server_name).map_err(convert_tls_error)?
     };
-    exchange_records(&mut connection, |connection, input| connection.process_tls_records(input), &mut stream)
-        .await?;
-    KeySchedule::create_streams(
-        connection.dangerous_into_kernel_connection().map_err(convert_tls_error)?,
-        stream,
-    )
+    exchange_records(&mut connection, &mut stream).await?;
+    Ok(create_streams(connection, stream))
 }
 
 /// Also returns the peer's verified certificate.
@@ -46,18 +38,15 @@ pub(super) async fn accept_tls<R: AsyncRead + Unpin, W: AsyncWrite + Unpin>(
     mut stream: (R, W),
 ) -> io::Result<((RecordReader<R>, RecordWriter<W>), CertificateDer<'static>)> {
     let mut connection = UnbufferedServerConnection::new(config).map_err(convert_tls_error)?;
-    exchange_records(&mut connection, |connection, input| connection.process_tls_records(input), &mut stream)
-        .await?;
+    exchange_records(&mut connection, &mut stream).await?;
     let certificate = connection.peer_certificates().and_then(<[_]>::first).cloned();
     let certificate = certificate.ok_or_else(|| create_protocol_error("the peer has no certificate"))?;
-    let keys = connection.dangerous_into_kernel_connection().map_err(convert_tls_error)?;
-    Ok((KeySchedule::create_streams(keys, stream)?, certificate))
+    Ok((create_streams(connection, stream), certificate))
 }
 
-/// Reads no byte past the handshake's last record, so the record layer gets all later ones.
-async fn exchange_records<Side>(
-    connection: &mut Connection<Side>,
-    process_records: ProcessRecords<Side>,
+/// Reads no byte past the handshake's last record, so the `RecordReader` gets all later ones.
+pub(super) async fn exchange_records(
+    connection: &mut impl Endpoint,
     (reader, writer): &mut (impl AsyncRead + Unpin, impl AsyncWrite + Unpin),
 ) -> io::Result<()> {
     let (mut input, mut output) = (Vec::new(), Vec::new());
@@ -68,16 +57,16 @@ async fn exchange_records<Side>(
     loop {
         let mut result = Ok(true);
         while let Ok(true) = result {
-            result = advance_handshake(connection, process_records, &mut input, &mut output);
+            result = advance_handshake(connection, &mut input, &mut output);
         }
         // Encodes the alert of a failure. Once that is done, rustls must not see `input` again.
-        while connection.wants_write()
-            && advance_handshake(connection, process_records, &mut input, &mut output).is_ok()
-        {}
+        while connection.wants_write() && advance_handshake(connection, &mut input, &mut output).is_ok() {}
         let written = writer.write_all(&std::mem::take(&mut output)).await;
         result.and(written)?;
         if !connection.is_handshaking() {
-            return Ok(());
+            // Later calls could not give rustls the rest of `input` again.
+            let create_error = || create_protocol_error("the TLS handshake ends with an incomplete message");
+            return input.is_empty().then_some(()).ok_or_else(create_error);
         }
         let start = input.len();
         if start > MAX_PENDING_SIZE {
@@ -97,14 +86,13 @@ async fn exchange_records<Side>(
 }
 
 /// Consumes `input` or appends to `output`. Returns `false` if rustls needs more input or has finished.
-fn advance_handshake<Side>(
-    connection: &mut Connection<Side>,
-    process_records: ProcessRecords<Side>,
+fn advance_handshake(
+    connection: &mut impl Endpoint,
     input: &mut Vec<u8>,
     output: &mut Vec<u8>,
 ) -> io::Result<bool> {
     let _gate = enter_gate()?;
-    let UnbufferedStatus { discard, state } = process_records(connection, input);
+    let UnbufferedStatus { discard, state } = connection.process_records(input);
     let can_advance = match state.map_err(convert_tls_error)? {
         ConnectionState::EncodeTlsData(mut records) => {
             let start = output.len();
