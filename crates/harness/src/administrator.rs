@@ -3,13 +3,14 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
+use std::sync::LazyLock;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
-use stripefs::configuration::Configuration;
-use stripefs::local::NodeName;
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use stripefs_client::{Administration, Client};
+use stripefs_local::{Launcher, NodeName};
+use stripefs_node::configuration::Configuration;
 use stripefs_protocol::Call;
 use stripefs_protocol::metadata::{ClusterStatus, DiskHealth, GetStatus, MetadataError, ServerState};
 
@@ -24,6 +25,12 @@ pub struct Administrator {
     pub requests: Administration,
     runtime: tokio::runtime::Runtime,
     cluster_directory: PathBuf,
+}
+
+/// Selects the binary once, so that editing its sources does not fail a run.
+pub fn get_launcher() -> Result<Launcher> {
+    static LAUNCHER: LazyLock<Result<Launcher>> = LazyLock::new(Launcher::for_tools);
+    LAUNCHER.as_ref().cloned().map_err(|error| anyhow!("{error:#}"))
 }
 
 /// Returns why the cluster could not survive the loss of any one node.
@@ -117,7 +124,7 @@ impl Administrator {
     }
 
     fn run_command(&self, arguments: &[&str]) -> Result<Output> {
-        let mut command = Command::new(std::env::current_exe()?);
+        let mut command = Command::new(get_launcher()?.executable);
         Ok(command.args(arguments).arg("--cluster").arg(&self.cluster_directory).output()?)
     }
 

@@ -13,8 +13,8 @@ use clap::ValueEnum;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
-use stripefs::configuration::{Bandwidth, Configuration};
-use stripefs::local::{LocalCluster, NodeKind, NodeName};
+use stripefs_local::{LocalCluster, NodeKind, NodeName};
+use stripefs_node::configuration::{Bandwidth, Configuration};
 use stripefs_protocol::metadata::{EvictSession, ListClients};
 
 use crate::administrator::Administrator;

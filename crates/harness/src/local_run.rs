@@ -14,12 +14,12 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rustix::process::{Signal, set_parent_process_death_signal};
-use stripefs::configuration::{Bandwidth, Configuration};
-use stripefs::local::{ClusterOptions, Launcher, LocalCluster, NodeKind, NodeName, ServerOptions};
+use stripefs_local::{ClusterOptions, LocalCluster, NodeKind, NodeName, ServerOptions};
+use stripefs_node::configuration::{Bandwidth, Configuration};
 use stripefs_protocol::archive::TierLocation;
 use stripefs_protocol::metadata::ConfigureTier;
 
-use crate::administrator::Administrator;
+use crate::administrator::{Administrator, get_launcher};
 use crate::disk_image::DiskImage;
 use crate::injector::{FaultKind, Injector, REPAIR_GRACE_PERIOD};
 use crate::workload::LoadOptions;
@@ -164,7 +164,7 @@ impl RunArguments {
         check_processes(cluster)
     }
 
-    pub fn run(self) -> Result<()> {
+    pub fn run_command(self) -> Result<()> {
         if let Some(kind) = self.faults.iter().find(|kind| kind.needs_disk_images()) {
             ensure!(self.disk_images, "the fault {} needs --disk-images", kind.get_name());
         }
@@ -180,7 +180,7 @@ impl RunArguments {
             mount_count: self.mounts + self.load.soft_mounts,
             server: ServerOptions { bandwidth_limit: self.bandwidth_limit, ..ServerOptions::default() },
         };
-        let launcher = Launcher { executable: std::env::current_exe()?, stops_with_parent: true };
+        let launcher = get_launcher()?;
         let cluster = LocalCluster::create(&self.directory, launcher, &options)?;
         let mut disks = BTreeMap::new();
         let result =

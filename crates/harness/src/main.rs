@@ -21,9 +21,6 @@ use crate::administrator::Administrator;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// The `stripefs` commands that this binary runs too, so that it tests the code it was built with.
-const PRODUCT_COMMANDS: [&str; 5] = ["metadata", "server", "mount", "wait", "fsck"];
-
 /// Record client calls while nodes fail, and check them against the guarantees
 #[derive(Parser)]
 enum Command {
@@ -59,8 +56,8 @@ fn check_files(history_path: &Path, faults_path: Option<&Path>) -> Result<()> {
 
 fn run_command(command: Command) -> Result<()> {
     match command {
-        Command::Run(arguments) => arguments.run(),
-        Command::Workload(arguments) => arguments.run(),
+        Command::Run(arguments) => arguments.run_command(),
+        Command::Workload(arguments) => arguments.run_command(),
         Command::Caller => workload::serve_requests(),
         Command::Check { history, faults } => check_files(&history, faults.as_deref()),
         Command::Settle { cluster, mount_point } => {
@@ -70,12 +67,6 @@ fn run_command(command: Command) -> Result<()> {
 }
 
 fn main() -> ExitCode {
-    let mut arguments = std::env::args_os();
-    if arguments.next().is_some_and(|name| name == stripefs::CLEANER_NAME)
-        || arguments.next().is_some_and(|name| PRODUCT_COMMANDS.iter().any(|command| name == *command))
-    {
-        stripefs::commands::run_program();
-    }
     match run_command(Command::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

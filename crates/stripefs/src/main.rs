@@ -1,6 +1,10 @@
+//! The `stripefs` program: nodes and administrator commands.
+
+mod commands;
+
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() {
-    stripefs::commands::run_program()
+    commands::run_program()
 }

@@ -186,7 +186,7 @@ impl Workload {
 }
 
 impl WorkloadArguments {
-    pub fn run(self) -> Result<()> {
+    pub fn run_command(self) -> Result<()> {
         for mount_point in &self.mount_points {
             stripefs_fuse::control::get_file_identity(mount_point)?;
         }

@@ -1,8 +1,6 @@
 //! The command line. Each subcommand has its own module.
 
 mod archiving;
-mod bench;
-mod common;
 mod demo;
 mod inspection;
 mod nodes;
@@ -14,24 +12,19 @@ use std::path::PathBuf;
 use anyhow::Result;
 use archiving::{archive, restore, tier};
 use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
-use common::connection::ClusterSelector;
 use inspection::{client, df, fsck, status, top, wait, web};
 use nodes::{metadata, mount, mount_helper, server};
 use placement::{getstripe, migrate, migration, mirror, rebalance, setstripe};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use setup::{cluster, credential, generate, join};
-
-use crate::output::{OutputClosed, print_diagnostic};
-use crate::signals::Interrupted;
+use stripefs_cli_common::connection::ClusterSelector;
+use stripefs_cli_common::failure::AlreadyReported;
+use stripefs_terminal::output::{OutputClosed, print_diagnostic};
+use stripefs_terminal::signals::Interrupted;
 
 /// The statuses with which a shell reports SIGINT and SIGPIPE.
 const EXIT_INTERRUPTED: u8 = 130;
 const EXIT_OUTPUT_CLOSED: u8 = 141;
-
-/// The command failed, and has printed why.
-#[derive(Debug, thiserror::Error)]
-#[error("the command failed")]
-struct AlreadyReported;
 
 /// The command has printed its result, for which it documents this status.
 #[derive(Debug, thiserror::Error)]
@@ -70,7 +63,7 @@ enum Command {
     Demo(demo::DemoArguments),
     #[command(hide = true)]
     DemoRank(demo::RankArguments),
-    Bench(bench::BenchArguments),
+    Bench(stripefs_bench::BenchArguments),
     /// Create a cluster, or run a whole one on this machine
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
@@ -130,46 +123,46 @@ fn run_command(matches: &ArgMatches) -> Result<()> {
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
     let selector = ClusterSelector::new(cluster);
     match command {
-        Command::Demo(arguments) => run_async(arguments.run()),
-        Command::DemoRank(arguments) => run_async(arguments.run(&selector)),
-        Command::Bench(arguments) => arguments.run(&selector),
-        Command::Cluster(command) => command.run(&selector),
-        Command::Credential(command) => command.run(&selector),
-        Command::Join(command) => command.run(&selector),
-        Command::Fsck(arguments) => run_async(arguments.run(&selector)),
-        Command::Wait(arguments) => run_async(arguments.run(&selector)),
-        Command::Generate(command) => command.run(Arguments::command()),
-        Command::Metadata(command) => command.run(&selector),
-        Command::Server(command) => command.run(&selector),
-        Command::Mount(arguments) => arguments.run(&selector),
-        Command::Status(arguments) => run_async(arguments.run(&selector)),
-        Command::Df(arguments) => run_async(arguments.run(&selector)),
-        Command::Top(arguments) => run_async(arguments.run(&selector)),
-        Command::Client(command) => run_async(command.run(&selector)),
-        Command::Web(arguments) => run_async(arguments.run(&selector)),
-        Command::Setstripe(arguments) => {
-            run_async(arguments.run(&selector, matches.subcommand_matches("setstripe").unwrap_or(matches)))
-        }
-        Command::Getstripe(arguments) => run_async(arguments.run(&selector)),
-        Command::Migrate(arguments) => {
-            run_async(arguments.run(&selector, matches.subcommand_matches("migrate").unwrap_or(matches)))
-        }
-        Command::Archive(arguments) => run_async(arguments.run(&selector)),
-        Command::Release(arguments) => run_async(arguments.run(&selector)),
-        Command::Restore(arguments) => run_async(arguments.run(&selector)),
-        Command::ArchiveState(arguments) => run_async(arguments.run(&selector)),
-        Command::Tier(command) => run_async(command.run(&selector)),
+        Command::Demo(arguments) => run_async(arguments.run_command()),
+        Command::DemoRank(arguments) => run_async(arguments.run_command(&selector)),
+        Command::Bench(arguments) => arguments.run_command(&selector),
+        Command::Cluster(command) => command.run_command(&selector),
+        Command::Credential(command) => command.run_command(&selector),
+        Command::Join(command) => command.run_command(&selector),
+        Command::Fsck(arguments) => run_async(arguments.run_command(&selector)),
+        Command::Wait(arguments) => run_async(arguments.run_command(&selector)),
+        Command::Generate(command) => command.run_command(Arguments::command()),
+        Command::Metadata(command) => command.run_command(&selector),
+        Command::Server(command) => command.run_command(&selector),
+        Command::Mount(arguments) => arguments.run_command(&selector),
+        Command::Status(arguments) => run_async(arguments.run_command(&selector)),
+        Command::Df(arguments) => run_async(arguments.run_command(&selector)),
+        Command::Top(arguments) => run_async(arguments.run_command(&selector)),
+        Command::Client(command) => run_async(command.run_command(&selector)),
+        Command::Web(arguments) => run_async(arguments.run_command(&selector)),
+        Command::Setstripe(arguments) => run_async(
+            arguments.run_command(&selector, matches.subcommand_matches("setstripe").unwrap_or(matches)),
+        ),
+        Command::Getstripe(arguments) => run_async(arguments.run_command(&selector)),
+        Command::Migrate(arguments) => run_async(
+            arguments.run_command(&selector, matches.subcommand_matches("migrate").unwrap_or(matches)),
+        ),
+        Command::Archive(arguments) => run_async(arguments.run_command(&selector)),
+        Command::Release(arguments) => run_async(arguments.run_command(&selector)),
+        Command::Restore(arguments) => run_async(arguments.run_command(&selector)),
+        Command::ArchiveState(arguments) => run_async(arguments.run_command(&selector)),
+        Command::Tier(command) => run_async(command.run_command(&selector)),
 
-        Command::Rebalance(arguments) => run_async(arguments.run(&selector)),
-        Command::Mirror(command) => run_async(command.run(&selector)),
-        Command::Migration(command) => run_async(command.run(&selector)),
+        Command::Rebalance(arguments) => run_async(arguments.run_command(&selector)),
+        Command::Mirror(command) => run_async(command.run_command(&selector)),
+        Command::Migration(command) => run_async(command.run_command(&selector)),
     }
 }
 
 /// Parses the process's arguments, runs the command, and ends the process.
 pub fn run_program() -> ! {
-    if std::env::args_os().next().is_some_and(|name| name == crate::node::CLEANER_NAME) {
-        crate::node::run_cleaner();
+    if std::env::args_os().next().is_some_and(|name| name == stripefs_node::daemon::CLEANER_NAME) {
+        stripefs_node::daemon::run_cleaner();
     }
     let status = run_arguments();
     _ = std::io::Write::flush(&mut std::io::stdout());

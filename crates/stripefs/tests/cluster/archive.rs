@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
 use serde_json::Value;
-use stripefs::local::{NodeKind, NodeName};
+use stripefs_local::{NodeKind, NodeName};
 
 use crate::fixture::{
     CommandRunner, TestCluster, assert_contains, build_command, expect_failure, expect_success,

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use stripefs::local::NodeName;
+use stripefs_local::NodeName;
 
 use crate::fixture::{CommandRunner, TestCluster, assert_contains, wait_until};
 use crate::s3_server::S3Server;

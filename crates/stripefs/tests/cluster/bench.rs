@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use serde_json::Value;
-use stripefs::local::NodeName;
+use stripefs_local::NodeName;
 
 use crate::fixture::{
     CommandRunner, TestCluster, assert_contains, expect_failure, expect_success, wait_until,

@@ -6,7 +6,7 @@ use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::PermissionsExt;
 
-use stripefs::local::{ClusterOptions, LocalCluster};
+use stripefs_local::{ClusterOptions, LocalCluster};
 
 use crate::fixture::{
     CommandRunner, TestCluster, assert_contains, build_command, expect_failure, expect_success, get_launcher,

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 
 use serde_json::{Value, json};
-use stripefs::local::{ClusterOptions, NodeName, ServerOptions};
+use stripefs_local::{ClusterOptions, NodeName, ServerOptions};
 
 use crate::disk_faults::corrupt_pattern;
 use crate::fixture::{CommandRunner, TestCluster, assert_contains, list_all_nodes, wait_until};

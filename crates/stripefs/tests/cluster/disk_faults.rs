@@ -4,7 +4,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 
-use stripefs::local::{ClusterOptions, NodeName, ServerOptions};
+use stripefs_local::{ClusterOptions, NodeName, ServerOptions};
 
 use crate::fixture::{CommandRunner, TestCluster, assert_contains, wait_until};
 use crate::workload::{KIB, MIB, assert_content, generate_data};

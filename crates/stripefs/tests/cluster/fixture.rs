@@ -10,7 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
-use stripefs::local::{ClusterOptions, Launcher, LocalCluster, NodeKind, NodeName};
+use stripefs_local::{ClusterOptions, Launcher, LocalCluster, NodeKind, NodeName};
 use tempfile::TempDir;
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_stripefs");

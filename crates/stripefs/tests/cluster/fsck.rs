@@ -7,10 +7,10 @@ use std::sync::{Arc, mpsc};
 use std::{fs, thread};
 
 use serde_json::Value;
-use stripefs::configuration::Configuration;
-use stripefs::local::NodeName;
 use stripefs_engine::{Change, DiskOptions, DiskStore, Store};
 use stripefs_layout::ReplicaId;
+use stripefs_local::NodeName;
+use stripefs_node::configuration::Configuration;
 use stripefs_rpc::{Listener, MetadataClient, TlsTransport};
 use stripefs_runtime::Runtime;
 use stripefs_storage::{StorageOptions, StorageServer};

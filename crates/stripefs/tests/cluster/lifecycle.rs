@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Child, Stdio};
 
 use rustix::process::Signal;
-use stripefs::local::{ClusterOptions, LocalCluster, NodeName, ServerOptions};
+use stripefs_local::{ClusterOptions, LocalCluster, NodeName, ServerOptions};
 
 use crate::fixture::{
     ClusterPermit, CommandRunner, TestCluster, assert_contains, build_command, expect_failure,

@@ -112,7 +112,7 @@ impl Machines {
     pub fn unmount(&self) {
         // The mount point itself may be dead.
         let mount_point = self.directory.path().canonicalize().unwrap().join("mnt");
-        stripefs::mount_table::detach_mounts(&mount_point).unwrap();
+        stripefs_node::mount_table::detach_mounts(&mount_point).unwrap();
     }
 }
 

@@ -7,10 +7,10 @@ use std::net::{SocketAddr, TcpStream};
 use std::process::{Child, Command, Stdio};
 
 use serde_json::{Value, json};
-use stripefs::configuration::Configuration;
-use stripefs::local::NodeName;
 use stripefs_client::{Client, ClientDescription};
 use stripefs_layout::ClientId;
+use stripefs_local::NodeName;
+use stripefs_node::configuration::Configuration;
 use stripefs_protocol::metadata::{ListNodes, OpenSession};
 
 use crate::fixture::{CommandRunner, *};

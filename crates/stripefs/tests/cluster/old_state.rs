@@ -8,8 +8,8 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
-use stripefs::configuration::Configuration;
-use stripefs::local::{NodeKind, NodeName, ServerOptions};
+use stripefs_local::{NodeKind, NodeName, ServerOptions};
+use stripefs_node::configuration::Configuration;
 
 use crate::fixture::{
     CommandRunner, TestCluster, assert_contains, expect_success, list_all_nodes, wait_until,

@@ -4,7 +4,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{fs, thread};
 
-use stripefs::local::NodeName;
+use stripefs_local::NodeName;
 
 use crate::fixture::{CommandRunner, TestCluster, assert_contains, list_all_nodes, wait_until};
 use crate::workload::{KIB, MIB, assert_content, generate_data, list_items};

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use rustix::fs::{FallocateFlags, XattrFlags, fallocate, lgetxattr, llistxattr, setxattr};
 use serde_json::{Value, json};
-use stripefs::local::{ClusterOptions, NodeKind, NodeName, ServerOptions};
+use stripefs_local::{ClusterOptions, NodeKind, NodeName, ServerOptions};
 
 use crate::fixture::{CommandRunner, TestCluster, expect_success, list_all_nodes, wait_until};
 use crate::workload::{KIB, MIB, assert_content, list_items};

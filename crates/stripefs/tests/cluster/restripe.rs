@@ -11,7 +11,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
-use stripefs::local::{ClusterOptions, NodeName, ServerOptions};
+use stripefs_local::{ClusterOptions, NodeName, ServerOptions};
 
 use crate::fixture::{CommandRunner, TestCluster, assert_contains, expect_success, wait_until};
 use crate::workload::{KIB, MIB, assert_content, generate_data, list_items};

@@ -4,7 +4,7 @@ use std::os::unix::fs::FileExt;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use stripefs::local::NodeKind;
+use stripefs_local::NodeKind;
 
 use crate::fixture::{CommandRunner, TestCluster, assert_contains};
 use crate::workload::{KIB, assert_content, generate_data};

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde_json::Value;
-use stripefs::local::{ClusterOptions, NodeKind, NodeName, ServerOptions};
+use stripefs_local::{ClusterOptions, NodeKind, NodeName, ServerOptions};
 
 use crate::fixture::{CommandRunner, TestCluster, assert_contains, wait_until};
 use crate::workload::{KIB, MIB, assert_content, generate_data, list_items};

@@ -11,7 +11,7 @@ use rustix::fs::statfs;
 use rustix::io::Errno;
 use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 use rustix::process::{Pid, Signal, kill_process};
-use stripefs::configuration::Configuration;
+use stripefs_node::configuration::Configuration;
 use stripefs_protocol::storage::{ReadClock, StorageError};
 use stripefs_rpc::{CallError, Credential, Lane, TlsTransport, Transport};
 

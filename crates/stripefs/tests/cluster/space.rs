@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 
-use stripefs::local::{ClusterOptions, ServerOptions};
+use stripefs_local::{ClusterOptions, ServerOptions};
 
 use crate::fixture::{CommandRunner, TestCluster, assert_contains, wait_until};
 use crate::workload::{MIB, generate_data};

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use serde_json::Value;
-use stripefs::local::{NodeKind, NodeName};
+use stripefs_local::{NodeKind, NodeName};
 
 use crate::fixture::{CommandRunner, TestCluster, assert_contains, wait_until};
 use crate::workload::list_items;

@@ -11,7 +11,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
 use rustix::fs::{FallocateFlags, copy_file_range, fallocate};
 use rustix::io::{ReadWriteFlags, pwritev2};
-use stripefs::local::NodeName;
+use stripefs_local::NodeName;
 
 use crate::fixture::CommandRunner;
 use crate::support::*;

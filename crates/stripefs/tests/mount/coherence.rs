@@ -243,7 +243,7 @@ fn sendfile_ends_at_a_remote_truncate_while_a_local_one_waits() {
     for round in 0..40 {
         files[1].write_all_at(&[1; SIZE], 0).unwrap();
         let is_paused = round == 0;
-        let paused_mount = stripefs::local::NodeName::for_mount(2);
+        let paused_mount = stripefs_local::NodeName::for_mount(2);
         if is_paused {
             cluster.pause_node(paused_mount).unwrap();
         }
@@ -283,7 +283,7 @@ fn mapping_stays_exact_and_current_across_a_killed_worker() {
     local.write_all_at(b"....", 0).unwrap();
     let mapping = Mapping::new(&local, 4);
     mapping.store_byte(0, b's');
-    cluster.kill_worker(stripefs::local::NodeName::for_mount(0)).unwrap();
+    cluster.kill_worker(stripefs_local::NodeName::for_mount(0)).unwrap();
     remote.write_all_at(b"www", 2).unwrap();
     assert_eq!((mapping.load_byte(2), get_cached_size(&local)), (b'w', 5));
     mapping.sync_pages();

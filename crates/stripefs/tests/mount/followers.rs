@@ -225,7 +225,7 @@ fn terminal_queries_fail_without_a_log_entry() {
         unsafe { libc::ioctl(std::os::fd::AsRawFd::as_raw_fd(&file), libc::TIOCGWINSZ, &raw mut window) };
     assert_eq!((result, std::io::Error::last_os_error().raw_os_error()), (-1, Some(libc::ENOTTY)));
     let log =
-        fs::read_to_string(directory.cluster.get_log_path(stripefs::local::NodeName::for_mount(0))).unwrap();
+        fs::read_to_string(directory.cluster.get_log_path(stripefs_local::NodeName::for_mount(0))).unwrap();
     assert!(!log.contains("Not Implemented"), "{log}");
 }
 

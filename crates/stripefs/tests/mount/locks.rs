@@ -4,8 +4,7 @@ use std::os::unix::fs::FileExt;
 
 use libc::{EAGAIN, F_GETLK, F_OFD_SETLK, F_OFD_SETLKW, F_RDLCK, F_SETLK, F_SETLKW, F_UNLCK, F_WRLCK};
 use rustix::fs::{FlockOperation, flock};
-
-use stripefs::local::NodeKind;
+use stripefs_local::NodeKind;
 
 use crate::fixture::CommandRunner;
 use crate::support::*;

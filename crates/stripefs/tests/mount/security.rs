@@ -6,9 +6,9 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Output;
 
-use stripefs::configuration::Configuration;
-use stripefs::local::NodeKind;
 use stripefs_client::{Client, ClientOptions, Error, FileError, OpenOptions};
+use stripefs_local::NodeKind;
+use stripefs_node::configuration::Configuration;
 
 use crate::fixture::{
     CommandRunner, EXECUTABLE, assert_contains, expect_failure, expect_success, list_all_nodes,

@@ -8,8 +8,8 @@ use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::thread;
 
 use rustix::mount::{UnmountFlags, unmount};
-use stripefs::local::NodeKind;
 use stripefs_fuse::control::get_file_identity;
+use stripefs_local::NodeKind;
 
 use crate::fixture::CommandRunner;
 pub use crate::fixture::{TestCluster, wait_until};

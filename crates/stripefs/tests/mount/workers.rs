@@ -11,8 +11,8 @@ use std::time::Duration;
 use libc::{EAGAIN, F_OFD_SETLK, F_OFD_SETLKW, F_RDLCK, F_SETLK, F_UNLCK, F_WRLCK};
 use rustix::fs::{FallocateFlags, FlockOperation, flock};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, kill_process, pidfd_getfd, pidfd_open};
-use stripefs::configuration::Configuration;
-use stripefs::local::{ClusterOptions, Launcher, LocalCluster, NodeKind, NodeName};
+use stripefs_local::{ClusterOptions, Launcher, LocalCluster, NodeKind, NodeName};
+use stripefs_node::configuration::Configuration;
 
 use crate::fixture::{CommandRunner, get_launcher, isolate_descriptors};
 use crate::support::*;

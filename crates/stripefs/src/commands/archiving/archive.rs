@@ -2,9 +2,9 @@
 
 use anyhow::Result;
 use clap::Args;
+use stripefs_cli_common::connection::ClusterSelector;
 use stripefs_protocol::metadata::ArchiveAction;
 
-use crate::commands::common::connection::ClusterSelector;
 use crate::commands::placement::migrate::{BatchArguments, Operation, parse_bandwidth};
 
 /// Copy files to the archive tier and verify the copies; Ctrl-C aborts
@@ -39,7 +39,7 @@ pub struct ReleaseArguments {
 }
 
 impl ArchiveArguments {
-    pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
+    pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         self.batch
             .run_operation(selector, &Operation::Archive(ArchiveAction::Archive, self.bandwidth_limit))
             .await
@@ -47,7 +47,7 @@ impl ArchiveArguments {
 }
 
 impl ReleaseArguments {
-    pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
+    pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         self.batch
             .run_operation(selector, &Operation::Archive(ArchiveAction::Release, self.bandwidth_limit))
             .await

@@ -9,16 +9,16 @@ use clap::Args;
 use futures::future::join_all;
 use indicatif::ProgressBar;
 use serde_json::json;
+use stripefs_cli_common::connection::ClusterSelector;
+use stripefs_cli_common::location::{FailureCounter, FileAccess, Location};
+use stripefs_cli_common::path_list::PathArguments;
 use stripefs_protocol::metadata::{ArchiveState, CopyState, Residency};
-
-use crate::commands::common::connection::ClusterSelector;
-use crate::commands::common::location::{FailureCounter, FileAccess, Location};
-use crate::commands::common::path_list::PathArguments;
-use crate::commands::placement::migrate::parse_bandwidth;
-use crate::output::{
+use stripefs_terminal::output::{
     ProgressUnit, create_progress_bar, escape_text, print_diagnostic, print_json, print_line,
 };
-use crate::size::format_size;
+use stripefs_terminal::size::format_size;
+
+use crate::commands::placement::migrate::parse_bandwidth;
 
 const CONCURRENT_QUERY_COUNT: usize = 32;
 /// Further restores start as these finish.
@@ -135,7 +135,7 @@ fn print_state(location: &Location, state: &ArchiveState, prints_json: bool) -> 
 }
 
 impl StateArguments {
-    pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
+    pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let locations = self.paths.read_locations()?;
         let access = FileAccess::new(selector, &locations);
         let mut walk = StateWalk { access: &access, pending: locations.into() };
@@ -247,7 +247,7 @@ impl Restores<'_> {
 }
 
 impl RestoreArguments {
-    pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
+    pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let locations = self.paths.read_locations()?;
         let access = FileAccess::new(selector, &locations);
         let mut walk = StateWalk { access: &access, pending: locations.into() };

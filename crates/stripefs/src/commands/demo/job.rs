@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
+use stripefs_cli_common::location::Location;
+use stripefs_local::LocalCluster;
+use stripefs_terminal::output::{ProgressUnit, create_progress_bar};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
 use super::rank::RECORD_SIZE;
-use crate::commands::common::location::Location;
-use crate::local::LocalCluster;
-use crate::output::{ProgressUnit, create_progress_bar};
 
 /// One phase of the demo: all ranks write, or all verify.
 pub struct Job<'a> {

@@ -13,17 +13,16 @@ use futures::future::try_join_all;
 use job::Job;
 use rank::RECORD_SIZE;
 pub use rank::RankArguments;
+use stripefs_cli_common::location::Location;
+use stripefs_cli_common::progress::wait_for_drain;
 use stripefs_client::{Client, NewFile, get_current_user};
 use stripefs_layout::{FileId, Generation, ServerId};
+use stripefs_local::{ClusterOptions, Launcher, LocalCluster, NodeName};
+use stripefs_node::daemon::FUSE_UNAVAILABLE_MESSAGE;
 use stripefs_protocol::metadata::{ServerState, SetServerState, StripingReport};
-
-use super::common::location::Location;
-use super::nodes::server::wait_for_drain;
-use crate::local::{ClusterOptions, Launcher, LocalCluster, NodeName};
-use crate::node::FUSE_UNAVAILABLE_MESSAGE;
-use crate::output::{escape_path, join_items, print_line};
-use crate::signals::{Interrupted, StopSignals};
-use crate::size::{format_size, parse_size};
+use stripefs_terminal::output::{escape_path, join_items, print_line};
+use stripefs_terminal::signals::{Interrupted, StopSignals};
+use stripefs_terminal::size::{format_size, parse_size};
 
 /// The servers that remain can hold a coding group of the default code.
 const SERVER_COUNT: usize = 8;
@@ -139,7 +138,7 @@ impl Demo<'_> {
         Ok(Drain { servers, duration: start.elapsed(), old_generation, written_size })
     }
 
-    async fn run(&self) -> Result<()> {
+    async fn run_steps(&self) -> Result<()> {
         let (rank_count, size) = (self.rank_count, self.record_count * RECORD_SIZE);
         print_line(format_args!("Writing a {} checkpoint from {rank_count} processes", format_size(size)))?;
         let writers = Job::new("writing", self.cluster, rank_count, self.record_count);
@@ -226,11 +225,11 @@ impl DemoArguments {
             record_count,
             uses_fuse: fuse_blocker.is_none(),
         }
-        .run()
+        .run_steps()
         .await
     }
 
-    pub async fn run(self) -> Result<()> {
+    pub async fn run_command(self) -> Result<()> {
         let mut signals = StopSignals::install()?.include_hangup()?;
         let parent = self.directory.clone().unwrap_or_else(std::env::temp_dir);
         let directory = tempfile::Builder::new().prefix("stripefs-demo-").tempdir_in(&parent);

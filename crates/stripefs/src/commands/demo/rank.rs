@@ -7,13 +7,12 @@ use std::time::Instant;
 
 use anyhow::Result;
 use clap::Args;
+use stripefs_bench::workload::{RecordFile, count_wrong_bytes, derive_seed, generate_block};
+use stripefs_cli_common::connection::ClusterSelector;
+use stripefs_cli_common::location::Location;
 use stripefs_client::OpenOptions;
 use stripefs_layout::MIB;
-
-use crate::commands::common::connection::ClusterSelector;
-use crate::commands::common::location::Location;
-use crate::output::print_line;
-use crate::workload::{RecordFile, count_wrong_bytes, derive_seed, generate_block};
+use stripefs_terminal::output::print_line;
 
 pub const RECORD_SIZE: u64 = MIB;
 
@@ -29,7 +28,7 @@ pub struct RankArguments {
 }
 
 impl RankArguments {
-    pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
+    pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let (checkpoint, client) = match &self.path {
             Location::Mounted(path) => (RecordFile::open_mounted(path)?, None),
             Location::InCluster(path) => {

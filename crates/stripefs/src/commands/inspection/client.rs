@@ -7,17 +7,16 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Subcommand;
 use serde_json::json;
+use stripefs_cli_common::connection::{ClusterSelector, retry_query};
+use stripefs_cli_common::location::{FileAccess, Location};
+use stripefs_cli_common::named_file::NamedFile;
 use stripefs_client::Administration;
 use stripefs_layout::{FileId, SessionId};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{
     ClientDescription, ClientStatus, EvictSession, ListClients, ListLocks, LockList, SessionState,
 };
-
-use crate::commands::common::connection::{ClusterSelector, retry_query};
-use crate::commands::common::location::{FileAccess, Location};
-use crate::commands::common::named_file::NamedFile;
-use crate::output::{escape_text, format_table, print_diagnostic, print_json, print_line};
+use stripefs_terminal::output::{escape_text, format_table, print_diagnostic, print_json, print_line};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -232,7 +231,7 @@ async fn evict_clients(administration: &Administration, names: &[String], waits:
 }
 
 impl ClientCommand {
-    pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
+    pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let location = if let Self::Locks { location, .. } = &self { location.as_slice() } else { &[] };
         let access = FileAccess::new(selector, location);
         access.get_selector().check_administrator()?;

@@ -3,15 +3,14 @@
 use anyhow::{Result, ensure};
 use clap::{ArgAction, Args};
 use serde_json::json;
+use stripefs_cli_common::connection::ClusterSelector;
 use stripefs_layout::KIB;
+use stripefs_node::monitoring::servers::{Space, get_state_name, list_targets};
 use stripefs_protocol::metadata::{
     DiskHealth, GetCapacity, PoolCapacity, ServerState, ServerStatus, TargetStatus,
 };
-
-use crate::commands::common::connection::ClusterSelector;
-use crate::monitoring::servers::{Space, get_state_name, list_targets};
-use crate::output::{escape_text, format_table, print_json, print_line};
-use crate::size::format_size;
+use stripefs_terminal::output::{escape_text, format_table, print_json, print_line};
+use stripefs_terminal::size::format_size;
 
 /// Show the space of each target, and of the whole cluster
 #[derive(Args)]
@@ -48,7 +47,7 @@ impl DfArguments {
         if self.human_readable { format_size(bytes) } else { bytes.div_ceil(KIB).to_string() }
     }
 
-    pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
+    pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let administration = selector.connect_administration().await?;
         let mut status = administration.get_status().await?;
         let mut pools = administration.call(GetCapacity).await?.pools;

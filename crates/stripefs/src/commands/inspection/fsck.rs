@@ -9,18 +9,18 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use serde_json::json;
+use stripefs_cli_common::connection::{ClusterSelector, retry_query};
+use stripefs_cli_common::named_file::NamedFile;
+use stripefs_cli_common::server_list::select_servers;
 use stripefs_client::Administration;
 use stripefs_layout::{ReplicaId, TargetId};
+use stripefs_node::monitoring::servers::is_server_needed;
 use stripefs_protocol::metadata::{
     CheckCursor, CheckTarget, Inconsistency, InconsistencyKind, ReplicaOwner, ServerStatus,
 };
+use stripefs_terminal::output::{ProgressUnit, create_progress_bar, escape_text, print_json, print_line};
 
 use crate::commands::ExitStatus;
-use crate::commands::common::connection::{ClusterSelector, retry_query};
-use crate::commands::common::named_file::NamedFile;
-use crate::commands::common::server_list::select_servers;
-use crate::monitoring::servers::is_server_needed;
-use crate::output::{ProgressUnit, create_progress_bar, escape_text, print_json, print_line};
 
 /// Bounds the load on the metadata leader, which compares one page for each.
 const CONCURRENT_TARGET_COUNT: usize = 8;
@@ -189,7 +189,7 @@ impl FsckArguments {
         }
     }
 
-    pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
+    pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let administration = selector.connect_administration().await?;
         let status = administration.get_status().await?;
         let servers = if self.servers.is_empty() {

@@ -5,23 +5,23 @@ use std::cmp::Reverse;
 use anyhow::{Result, bail};
 use clap::Args;
 use serde_json::{Value, json};
+use stripefs_cli_common::connection::{ClusterSelector, retry_query};
+use stripefs_cli_common::named_file::NamedFile;
+use stripefs_cli_common::server_list::{convert_to_json, format_servers};
 use stripefs_client::Administration;
+use stripefs_node::monitoring::health::{
+    HealthCheck, describe_metadata_outage, get_overall_severity, list_health_checks,
+};
+use stripefs_node::monitoring::servers::{Space, get_state_name};
 use stripefs_protocol::metadata::{
     Activity, ActivityGrouping, ActivityOrder, ClusterStatus, DiskHealth, GetActivity, ListNodes,
     ListUnreadableFiles, MetadataReplicaStatus, NodeStatus, ServerState, ServerStatus, TierStatus,
     UnreadableCause,
 };
+use stripefs_terminal::output::{escape_text, print_json, print_line};
+use stripefs_terminal::size::format_size;
 
 use super::top::{convert_rate, format_rate};
-use crate::commands::common::connection::{ClusterSelector, retry_query};
-use crate::commands::common::named_file::NamedFile;
-use crate::commands::common::server_list::{convert_to_json, format_servers};
-use crate::monitoring::health::{
-    HealthCheck, describe_metadata_outage, get_overall_severity, list_health_checks,
-};
-use crate::monitoring::servers::{Space, get_state_name};
-use crate::output::{escape_text, print_json, print_line};
-use crate::size::format_size;
 
 /// A terminal's 24 lines, less the prompt.
 const SCREEN_LINE_COUNT: usize = 23;
@@ -260,7 +260,7 @@ impl StatusArguments {
         Ok(())
     }
 
-    pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
+    pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let administration = selector.connect_administration().await?;
         if self.list_files {
             return self.print_unreadable_files(&administration).await;
@@ -287,7 +287,7 @@ mod tests {
     use stripefs_layout::FileId;
 
     use super::*;
-    use crate::monitoring::health::tests::create_status;
+    use stripefs_node::monitoring::testing::create_status;
 
     #[test]
     fn any_number_of_servers_fits_one_screen_and_problems_come_first() {

@@ -6,17 +6,17 @@ use anyhow::Result;
 use clap::{Args, ValueEnum};
 use console::Term;
 use serde_json::{Value, json};
+use stripefs_cli_common::connection::ClusterSelector;
 use stripefs_client::Administration;
 use stripefs_layout::{FileId, SessionId};
 use stripefs_protocol::metadata::{
     Activity, ActivityGroup, ActivityGrouping, ActivityOrder, ActivitySummary, GetActivity, GetPaths,
     ListClients, REPORT_INTERVAL,
 };
+use stripefs_terminal::output::{escape_text, format_table, print_json, print_line};
+use stripefs_terminal::size::format_size;
 
 use super::client::format_client;
-use crate::commands::common::connection::ClusterSelector;
-use crate::output::{escape_text, format_table, print_json, print_line};
-use crate::size::format_size;
 
 const DEFAULT_ROW_COUNT: u16 = 20;
 /// Two lines of totals, the table's header, and the cursor's line.
@@ -179,7 +179,7 @@ impl TopArguments {
         }
     }
 
-    pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
+    pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let (administration, terminal) = (selector.connect_administration().await?, Term::stdout());
         if terminal.is_term() && !self.once && !self.json {
             return self.refresh_terminal(&administration, &terminal).await;

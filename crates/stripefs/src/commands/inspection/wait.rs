@@ -4,12 +4,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Args;
+use stripefs_cli_common::connection::ClusterSelector;
+use stripefs_node::monitoring::health::{FAILURE_DOMAIN_SHARED, TOO_FEW_FAILURE_DOMAINS, list_health_checks};
+use stripefs_node::monitoring::servers::is_server_needed;
 use stripefs_protocol::metadata::{ClusterStatus, ServerStatus};
-
-use crate::commands::common::connection::ClusterSelector;
-use crate::monitoring::health::{FAILURE_DOMAIN_SHARED, TOO_FEW_FAILURE_DOMAINS, list_health_checks};
-use crate::monitoring::servers::is_server_needed;
-use crate::output::{escape_text, print_diagnostic, print_line};
+use stripefs_terminal::output::{escape_text, print_diagnostic, print_line};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Exceeds the time after which the leader notices a silent node, which until then still counts as up.
@@ -59,7 +58,7 @@ fn describe_missing_node(status: &ClusterStatus) -> Option<String> {
 }
 
 impl WaitArguments {
-    pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
+    pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let administration = selector.connect_administration().await?;
         let start_time = Instant::now();
         let (mut settled_time, mut report_time) = (start_time + SETTLING_TIME, start_time + REPORT_INTERVAL);

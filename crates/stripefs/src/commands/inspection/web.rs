@@ -12,21 +12,21 @@ use hyper::http::request::Parts;
 use hyper::http::uri::Authority;
 use hyper::{StatusCode, header};
 use serde_json::{Value, json};
+use stripefs_cli_common::connection::ClusterSelector;
+use stripefs_cli_common::named_file::NamedFile;
 use stripefs_client::Administration;
+use stripefs_node::monitoring::health::{describe_metadata_outage, is_nearly_full};
+use stripefs_node::monitoring::http::{Response, build_error_response, build_response, serve_http};
+use stripefs_node::monitoring::servers::{Space, describe_slowness, get_state_name};
 use stripefs_protocol::metadata::{DiskHealth, ListMigrations, NodeStatus, ServerState, ServerStatus};
+use stripefs_terminal::output::{escape_text, print_diagnostic, print_line};
+use stripefs_terminal::signals::StopSignals;
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
 use super::status::{Overview, convert_health};
-use crate::commands::common::connection::ClusterSelector;
-use crate::commands::common::named_file::NamedFile;
 use crate::commands::placement::migration::convert_to_json;
-use crate::monitoring::health::{describe_metadata_outage, is_nearly_full};
-use crate::monitoring::http::{Response, build_error_response, build_response, serve_http};
-use crate::monitoring::servers::{Space, describe_slowness, get_state_name};
-use crate::output::{escape_text, print_diagnostic, print_line};
-use crate::signals::StopSignals;
 
 const MIGRATIONS_PER_PAGE: u16 = 100;
 /// Any number of viewers cost the metadata leader one overview in this time.
@@ -170,7 +170,7 @@ impl Page {
 }
 
 impl WebArguments {
-    pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
+    pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let administration = selector.connect_administration().await?;
         let mut signals = StopSignals::install()?;
         let listener = TcpListener::bind(self.listen).await.with_context(|| {

@@ -2,16 +2,16 @@
 
 use anyhow::{Context, Result};
 use clap::Subcommand;
+use stripefs_cli_common::connection::{ClusterSelector, retry_query};
 use stripefs_client::Administration;
+use stripefs_local::NodeKind;
+use stripefs_node::configuration::{MetadataSettings, ProcessSettings, resolve_address};
+use stripefs_node::daemon::{format_metadata_replica, run_metadata_replica};
 use stripefs_protocol::metadata::{ChangeMetadataMembership, ListMetadataAddresses};
 use stripefs_protocol::timing::{MEMBERSHIP_POLL_INTERVAL, SILENCE_TIMEOUT};
+use stripefs_terminal::output::print_line;
 
-use crate::commands::common::connection::{ClusterSelector, retry_query};
 use crate::commands::run_async;
-use crate::configuration::{MetadataSettings, ProcessSettings, resolve_address};
-use crate::local::NodeKind;
-use crate::node::{format_metadata_replica, run_metadata_replica};
-use crate::output::print_line;
 
 #[derive(Subcommand)]
 pub enum MetadataCommand {
@@ -103,7 +103,7 @@ async fn remove_replica(selector: &ClusterSelector, name: &str) -> Result<()> {
 }
 
 impl MetadataCommand {
-    pub fn run(self, selector: &ClusterSelector) -> Result<()> {
+    pub fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         match self {
             Self::Format(metadata) => {
                 let mut configuration = selector.load_configuration()?;

@@ -2,10 +2,9 @@
 
 use anyhow::Result;
 use clap::Args;
-
-use crate::commands::common::connection::ClusterSelector;
-use crate::configuration::{MountSettings, ProcessSettings};
-use crate::node::run_mount;
+use stripefs_cli_common::connection::ClusterSelector;
+use stripefs_node::configuration::{MountSettings, ProcessSettings};
+use stripefs_node::daemon::run_mount;
 
 /// Mount the file system, and serve it in the foreground until SIGTERM or umount
 ///
@@ -22,7 +21,7 @@ pub struct MountArguments {
 }
 
 impl MountArguments {
-    pub fn run(self, selector: &ClusterSelector) -> Result<()> {
+    pub fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let mut configuration = selector.load_configuration()?;
         configuration.mount.apply_overrides(self.mount);
         configuration.process.apply_overrides(self.process);

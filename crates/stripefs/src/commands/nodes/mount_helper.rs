@@ -12,11 +12,10 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{CommandFactory, Parser};
 use stripefs_fuse::MountOptions;
 use stripefs_fuse::control::get_file_identity;
-
-use crate::configuration::Configuration;
-use crate::local::spawn_in_new_session;
-use crate::mount_table::find_mount;
-use crate::output::{print_diagnostic, print_line};
+use stripefs_local::spawn_in_new_session;
+use stripefs_node::configuration::Configuration;
+use stripefs_node::mount_table::find_mount;
+use stripefs_terminal::output::{print_diagnostic, print_line};
 
 pub const PROGRAM_NAME: &str = "mount.stripefs";
 const LOG_DIRECTORY: &str = "/var/log/stripefs";
@@ -91,7 +90,7 @@ fn start_daemon(mut command: Command, log_path: &Path) -> Result<()> {
 }
 
 impl HelperArguments {
-    fn run(self) -> Result<()> {
+    fn run_command(self) -> Result<()> {
         let configuration = Configuration::load(&self.configuration)?;
         let mount_point: PathBuf = std::path::absolute(&self.mount_point)?.components().collect();
         let log_name = format!("mount{}.log", mount_point.to_string_lossy().replace('/', "-"));
@@ -135,7 +134,7 @@ impl HelperArguments {
 }
 
 pub fn run_mount_helper() -> u8 {
-    match HelperArguments::parse().run() {
+    match HelperArguments::parse().run_command() {
         Ok(()) => 0,
         Err(error) => {
             print_diagnostic(format_args!("{PROGRAM_NAME}: {error:#}"));

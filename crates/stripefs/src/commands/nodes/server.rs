@@ -1,30 +1,26 @@
 //! `stripefs server`.
 
-use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
+use stripefs_cli_common::budget::BudgetArguments;
+use stripefs_cli_common::connection::ClusterSelector;
+use stripefs_cli_common::progress::wait_for_drain;
+use stripefs_cli_common::server_list::{convert_to_json, format_servers, select_servers};
 use stripefs_client::Administration;
-use stripefs_layout::ServerId;
+use stripefs_local::NodeKind;
+use stripefs_node::configuration::{ProcessSettings, ServerSettings};
+use stripefs_node::daemon::run_storage_server;
+use stripefs_node::monitoring::servers::count_replicas;
 use stripefs_protocol::metadata::{ServerState, ServerStatus, SetServerState, StopBlocker};
-
-use super::server_checks::{CheckArguments, list_stop_blockers};
-use crate::commands::common::budget::BudgetArguments;
-use crate::commands::common::connection::{ClusterSelector, retry_query};
-use crate::commands::common::server_list::{convert_to_json, format_servers, select_servers};
-use crate::commands::run_async;
-use crate::commands::setup::cluster::LocalServerArguments;
-use crate::configuration::{ProcessSettings, ServerSettings};
-use crate::local::NodeKind;
-use crate::monitoring::servers::count_replicas;
-use crate::node::run_storage_server;
-use crate::output::{
-    ProgressUnit, create_progress_bar, escape_text, join_items, print_diagnostic, print_json, print_line,
+use stripefs_terminal::output::{
+    ProgressUnit, create_progress_bar, escape_text, join_items, print_json, print_line,
 };
 
-const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+use super::server_checks::{CheckArguments, list_stop_blockers};
+use crate::commands::run_async;
+use crate::commands::setup::cluster::LocalServerArguments;
 
 #[derive(Subcommand)]
 pub enum ServerCommand {
@@ -107,39 +103,8 @@ async fn set_state(
     Ok(administration.call(SetServerState { servers, state }).await?)
 }
 
-/// Returns once no layout references the draining `servers`. Fails if the drain is cancelled.
-pub async fn wait_for_drain(
-    administration: &Administration,
-    servers: &[ServerId],
-    mut report_remainder: impl FnMut(u64),
-) -> Result<()> {
-    let mut reported_blockers = BTreeSet::new();
-    loop {
-        let status = retry_query(async || administration.get_status().await).await?;
-        let mut remaining_count = 0;
-        for server in status.servers.iter().filter(|server| servers.contains(&server.id)) {
-            let name = escape_text(&server.name);
-            ensure!(server.state != ServerState::Active, "the drain of {name} was cancelled");
-            remaining_count += count_replicas(server);
-            if let Some(blocker) = &server.drain_blocker
-                && reported_blockers.insert((server.id, blocker.clone()))
-            {
-                print_diagnostic(format_args!(
-                    "stripefs: the drain of {name} is waiting: {}",
-                    escape_text(blocker)
-                ));
-            }
-        }
-        if remaining_count == 0 {
-            return Ok(());
-        }
-        report_remainder(remaining_count);
-        tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
-    }
-}
-
 impl DrainArguments {
-    async fn run(self, selector: &ClusterSelector) -> Result<()> {
+    async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let administration = selector.connect_administration().await?;
         let status = administration.get_status().await?;
         let servers = select_servers(&status.servers, &self.servers)?;
@@ -187,7 +152,7 @@ async fn check_removal(administration: &Administration, servers: &[&ServerStatus
 }
 
 impl RemoveArguments {
-    async fn run(self, selector: &ClusterSelector) -> Result<()> {
+    async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let administration = selector.connect_administration().await?;
         let status = administration.get_status().await?;
         let servers = select_servers(&status.servers, &self.servers)?;
@@ -216,7 +181,7 @@ async fn print_servers(selector: &ClusterSelector, is_json: bool) -> Result<()> 
 }
 
 impl ServerCommand {
-    pub fn run(self, selector: &ClusterSelector) -> Result<()> {
+    pub fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         match self {
             Self::Run { server, process } => {
                 let mut configuration = selector.load_configuration()?;
@@ -232,10 +197,10 @@ impl ServerCommand {
                 let nodes = cluster.add_servers(count.get(), &server.into())?;
                 print_line(format_args!("added {}", join_items(nodes, ", ")))
             }
-            Self::Drain(arguments) => run_async(arguments.run(selector)),
+            Self::Drain(arguments) => run_async(arguments.run_command(selector)),
             Self::OkToStop(arguments) => run_async(arguments.check_stop(selector)),
             Self::SafeToDestroy(arguments) => run_async(arguments.check_destruction(selector)),
-            Self::Remove(arguments) => run_async(arguments.run(selector)),
+            Self::Remove(arguments) => run_async(arguments.run_command(selector)),
         }
     }
 }

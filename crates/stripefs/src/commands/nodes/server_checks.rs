@@ -5,16 +5,16 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use clap::Args;
 use serde_json::json;
+use stripefs_cli_common::connection::ClusterSelector;
+use stripefs_cli_common::named_file::NamedFile;
+use stripefs_cli_common::server_list::select_servers;
 use stripefs_client::Administration;
 use stripefs_layout::ServerId;
+use stripefs_node::monitoring::servers::count_replicas;
 use stripefs_protocol::metadata::{CheckServerStop, ServerState, StopBlocker};
+use stripefs_terminal::output::{escape_text, print_json, print_line};
 
 use crate::commands::AlreadyReported;
-use crate::commands::common::connection::ClusterSelector;
-use crate::commands::common::named_file::NamedFile;
-use crate::commands::common::server_list::select_servers;
-use crate::monitoring::servers::count_replicas;
-use crate::output::{escape_text, print_json, print_line};
 
 const MAX_REPORTED_FILE_COUNT: usize = 10;
 

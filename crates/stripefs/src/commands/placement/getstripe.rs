@@ -6,17 +6,17 @@ use anyhow::{Context, Result};
 use clap::Args;
 use futures::future::join_all;
 use serde::Serialize;
+use stripefs_cli_common::connection::ClusterSelector;
+use stripefs_cli_common::location::{CONCURRENT_PATH_COUNT, FailureCounter, FileAccess, Location};
 use stripefs_layout::{
     Coding, Epoch, Generation, Geometry, MAX_FILE_SIZE, MigrationId, ObjectId, ServerId, StripeCount,
     TargetId,
 };
 use stripefs_protocol::metadata::{ObjectReport, ReplicaReport, ReplicaRole, StripingReport};
+use stripefs_terminal::output::{escape_text, format_table, join_items, print_json, print_line};
+use stripefs_terminal::size::format_size;
 
 use super::groups::GroupView;
-use crate::commands::common::connection::ClusterSelector;
-use crate::commands::common::location::{CONCURRENT_PATH_COUNT, FailureCounter, FileAccess, Location};
-use crate::output::{escape_text, format_table, join_items, print_json, print_line};
-use crate::size::format_size;
 
 /// Show a file's layout, or a directory's default striping
 #[derive(Args)]
@@ -294,7 +294,7 @@ impl GetstripeArguments {
         }
     }
 
-    pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
+    pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let access = FileAccess::new(selector, &self.paths);
         let mut failures = FailureCounter::default();
         // A stack, whose top entries have their reports.

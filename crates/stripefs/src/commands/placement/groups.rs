@@ -3,9 +3,8 @@
 use serde::Serialize;
 use stripefs_layout::{Geometry, ServerId, ShardId, TargetId};
 use stripefs_protocol::metadata::{GroupReport, ShardReport, ShardState};
-
-use crate::output::{format_table, join_items};
-use crate::size::format_size;
+use stripefs_terminal::output::{format_table, join_items};
+use stripefs_terminal::size::format_size;
 
 #[derive(Serialize)]
 struct ShardView {

@@ -9,22 +9,23 @@ use clap::{ArgMatches, Args};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use indicatif::ProgressBar;
+use stripefs_cli_common::budget::BudgetArguments;
+use stripefs_cli_common::components::ComponentArguments;
+use stripefs_cli_common::connection::ClusterSelector;
+use stripefs_cli_common::location::{FailureCounter, FileAccess, Location};
+use stripefs_cli_common::path_list::{PathArguments, walk_files};
+use stripefs_cli_common::progress::fetch_reports;
+use stripefs_cli_common::redundancy::RedundancyArguments;
 use stripefs_client::Administration;
 use stripefs_layout::{FileId, MigrationId, StripingChange};
+use stripefs_node::configuration::Bandwidth;
 use stripefs_protocol::metadata::{ArchiveAction, CancelMigration, MigrationPhase, MigrationReport};
+use stripefs_terminal::output::{ProgressUnit, create_progress_bar, escape_text, print_json, print_line};
+use stripefs_terminal::signals::{Interrupted, StopSignals};
+use stripefs_terminal::size::format_size;
 
-use super::migration::{convert_to_json, fetch_reports, show_progress};
+use super::migration::{convert_to_json, show_progress};
 use super::setstripe::PlacementArguments;
-use crate::commands::common::budget::BudgetArguments;
-use crate::commands::common::components::ComponentArguments;
-use crate::commands::common::connection::ClusterSelector;
-use crate::commands::common::location::{FailureCounter, FileAccess, Location};
-use crate::commands::common::path_list::{PathArguments, walk_files};
-use crate::commands::common::redundancy::RedundancyArguments;
-use crate::configuration::Bandwidth;
-use crate::output::{ProgressUnit, create_progress_bar, escape_text, print_json, print_line};
-use crate::signals::{Interrupted, StopSignals};
-use crate::size::format_size;
 
 /// Requests that are sent together share a log entry.
 const BATCH_SIZE: usize = 128;
@@ -245,7 +246,7 @@ impl Batch<'_> {
 }
 
 impl MigrateArguments {
-    pub async fn run(self, selector: &ClusterSelector, matches: &ArgMatches) -> Result<()> {
+    pub async fn run_command(self, selector: &ClusterSelector, matches: &ArgMatches) -> Result<()> {
         let change = self.redundancy.build_change(self.components.list_changes(matches)?);
         let change = Some(change).filter(|change| self.repack || *change != StripingChange::default());
         self.batch.run_operation(selector, &Operation::Migrate(&self, change)).await

@@ -6,19 +6,19 @@ use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
 use indicatif::{HumanDuration, ProgressBar};
 use serde_json::{Value, json};
+use stripefs_cli_common::budget::BudgetArguments;
+use stripefs_cli_common::connection::ClusterSelector;
+use stripefs_cli_common::named_file::NamedFile;
+use stripefs_cli_common::progress::fetch_reports;
 use stripefs_client::Administration;
 use stripefs_layout::MigrationId;
 use stripefs_protocol::metadata::{
     CancelMigration, GetMigrations, MigrationPhase, MigrationReport, PauseMigrations,
 };
-
-use crate::commands::common::budget::BudgetArguments;
-use crate::commands::common::connection::{ClusterSelector, retry_query};
-use crate::commands::common::named_file::NamedFile;
-use crate::output::{
+use stripefs_terminal::output::{
     ProgressUnit, create_progress_bar, escape_text, format_table, print_diagnostic, print_json, print_line,
 };
-use crate::size::format_size;
+use stripefs_terminal::size::format_size;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -139,15 +139,6 @@ pub fn show_progress(progress: &ProgressBar, ended_count: u64, unfinished: &[Mig
     }
 }
 
-/// Outlasts an outage of the metadata service. With `waits`, waits up to a second for the first of `ids`.
-pub async fn fetch_reports(
-    administration: &Administration,
-    ids: Vec<MigrationId>,
-    waits: bool,
-) -> Result<Vec<MigrationReport>> {
-    retry_query(async || administration.call(GetMigrations { ids: ids.clone(), waits }).await).await
-}
-
 fn convert_ids(ids: Vec<u64>) -> Vec<MigrationId> {
     ids.into_iter().map(MigrationId).collect()
 }
@@ -262,7 +253,7 @@ async fn set_pause(
 }
 
 impl MigrationCommand {
-    pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
+    pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let administration = selector.connect_administration().await?;
         match self {
             Self::List { ids, json } => print_migrations(&administration, ids, json).await,

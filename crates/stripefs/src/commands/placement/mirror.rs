@@ -8,6 +8,9 @@ use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
+use stripefs_cli_common::connection::{ClusterSelector, retry_query};
+use stripefs_cli_common::location::{FailureCounter, FileAccess, Location};
+use stripefs_cli_common::path_list::{PathArguments, walk_files};
 use stripefs_client::Client;
 use stripefs_layout::{DEFAULT_COPY_COUNT, FileId, ObjectId};
 use stripefs_protocol::metadata::{
@@ -15,12 +18,8 @@ use stripefs_protocol::metadata::{
     VerifyReplica,
 };
 use stripefs_protocol::verification::{VerificationDepth, VerifyCodewords};
-
-use crate::commands::common::connection::{ClusterSelector, retry_query};
-use crate::commands::common::location::{FailureCounter, FileAccess, Location};
-use crate::commands::common::path_list::{PathArguments, walk_files};
-use crate::output::{join_items, print_diagnostic, print_json, print_line};
-use crate::size::format_size;
+use stripefs_terminal::output::{join_items, print_diagnostic, print_json, print_line};
+use stripefs_terminal::size::format_size;
 
 const CONCURRENT_FILE_COUNT: usize = 32;
 const CONCURRENT_OBJECT_COUNT: usize = 4;
@@ -244,7 +243,7 @@ impl MirrorCommand {
         }
     }
 
-    pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
+    pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let (Self::Extend(CopyArguments { paths, .. })
         | Self::Split(CopyArguments { paths, .. })
         | Self::Verify { paths, .. }) = &self;

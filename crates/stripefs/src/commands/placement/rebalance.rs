@@ -5,17 +5,16 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Args;
 use serde_json::json;
+use stripefs_cli_common::connection::{ClusterSelector, retry_query};
 use stripefs_client::Administration;
 use stripefs_layout::MIB;
 use stripefs_protocol::metadata::{
     CancelRebalance, GetRebalance, PlanRebalance, RebalanceStatus, StartRebalance, TargetPlan,
 };
-
-use crate::commands::common::connection::{ClusterSelector, retry_query};
-use crate::output::{
+use stripefs_terminal::output::{
     ProgressUnit, create_progress_bar, format_table, print_diagnostic, print_json, print_line,
 };
-use crate::size::format_size;
+use stripefs_terminal::size::format_size;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -138,7 +137,7 @@ async fn wait_for_rebalance(
 }
 
 impl RebalanceArguments {
-    pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
+    pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let administration = selector.connect_administration().await?;
         let request = PlanRebalance { pool: self.pool, threshold_percent: self.threshold };
         if self.dry_run {

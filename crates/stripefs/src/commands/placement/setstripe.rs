@@ -3,14 +3,13 @@
 use anyhow::{Result, ensure};
 use clap::{ArgMatches, Args};
 use futures::{StreamExt, stream};
+use stripefs_cli_common::components::ComponentArguments;
+use stripefs_cli_common::connection::ClusterSelector;
+use stripefs_cli_common::location::{CONCURRENT_PATH_COUNT, FailureCounter, FileAccess, Location};
+use stripefs_cli_common::redundancy::RedundancyArguments;
+use stripefs_cli_common::server_list::ServerIds;
 use stripefs_layout::{Placement, ServerId, Striping};
 use stripefs_protocol::metadata::StripingReport;
-
-use crate::commands::common::components::ComponentArguments;
-use crate::commands::common::connection::ClusterSelector;
-use crate::commands::common::location::{CONCURRENT_PATH_COUNT, FailureCounter, FileAccess, Location};
-use crate::commands::common::redundancy::RedundancyArguments;
-use crate::commands::common::server_list::ServerIds;
 
 #[derive(Args)]
 pub struct PlacementArguments {
@@ -76,7 +75,7 @@ impl SetstripeArguments {
         Ok(striping)
     }
 
-    pub async fn run(self, selector: &ClusterSelector, matches: &ArgMatches) -> Result<()> {
+    pub async fn run_command(self, selector: &ClusterSelector, matches: &ArgMatches) -> Result<()> {
         let striping = (!self.delete).then(|| self.build_striping(matches)).transpose()?;
         let access = FileAccess::new(selector, &self.paths);
         let mut failures = FailureCounter::default();

@@ -6,13 +6,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
-
-use crate::cluster_directory::create_cluster_directory;
-use crate::commands::common::connection::ClusterSelector;
-use crate::configuration::{Bandwidth, DEFAULT_METADATA_PORT};
-use crate::host_list::parse_host_list;
-use crate::local::{ClusterOptions, Launcher, LocalCluster, NodeKind, NodeName, ServerOptions};
-use crate::output::{escape_path, format_table, print_json, print_line};
+use stripefs_cli_common::connection::ClusterSelector;
+use stripefs_local::{ClusterOptions, Launcher, LocalCluster, NodeKind, NodeName, ServerOptions};
+use stripefs_node::cluster_directory::create_cluster_directory;
+use stripefs_node::configuration::{Bandwidth, DEFAULT_METADATA_PORT};
+use stripefs_terminal::host_list::parse_host_list;
+use stripefs_terminal::output::{escape_path, format_table, print_json, print_line};
 
 #[derive(Subcommand)]
 pub enum ClusterCommand {
@@ -97,7 +96,7 @@ pub struct LocalServerArguments {
     #[arg(long, value_name = "COUNT", default_value = "1")]
     targets: NonZeroUsize,
     /// The most space that each new target may use [default: its file system]
-    #[arg(long, value_name = "SIZE", value_parser = crate::size::parse_size)]
+    #[arg(long, value_name = "SIZE", value_parser = stripefs_terminal::size::parse_size)]
     capacity: Option<u64>,
     /// The failure domain of all new storage servers [default: one for each]
     #[arg(long, value_name = "NAME")]
@@ -144,7 +143,7 @@ pub struct UpArguments {
 }
 
 impl UpArguments {
-    fn run(self, selector: &ClusterSelector) -> Result<()> {
+    fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let directory = self.directory.get_path(selector)?;
         let server = ServerOptions::from(self.server);
         let cluster = if LocalCluster::is_cluster_directory(directory) {
@@ -231,7 +230,7 @@ json!({"name": name, "pid": pid, "endpoint": endpoint, "metrics_address": metric
 }
 
 impl ClusterCommand {
-    pub fn run(self, selector: &ClusterSelector) -> Result<()> {
+    pub fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let apply = |arguments: NodeArguments, action: fn(&LocalCluster, NodeName) -> Result<()>| {
             let cluster = selector.open_local_cluster()?;
             arguments.nodes.into_iter().try_for_each(|node| action(&cluster, node))
@@ -251,7 +250,7 @@ impl ClusterCommand {
                     escape_path(directory)
                 ))
             }
-            Self::Up(arguments) => arguments.run(selector),
+            Self::Up(arguments) => arguments.run_command(selector),
             Self::Down { directory, delete_data: true } => directory.open_cluster(selector)?.delete(),
             Self::Down { directory, delete_data: false } => directory.open_cluster(selector)?.stop(),
             Self::List { directory, json } => print_processes(&directory.open_cluster(selector)?, json),

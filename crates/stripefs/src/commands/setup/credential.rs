@@ -4,13 +4,13 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
+use stripefs_cli_common::connection::ClusterSelector;
+use stripefs_node::cluster_directory::Issuer;
 use stripefs_rpc::Role;
+use stripefs_terminal::host_list::parse_host_list;
+use stripefs_terminal::output::{ProgressUnit, create_progress_bar, escape_path, escape_text, print_line};
 
 use super::revocation::RevokeArguments;
-use crate::cluster_directory::Issuer;
-use crate::commands::common::connection::ClusterSelector;
-use crate::host_list::parse_host_list;
-use crate::output::{ProgressUnit, create_progress_bar, escape_path, escape_text, print_line};
 
 #[derive(Clone, Copy, ValueEnum)]
 pub enum RoleArgument {
@@ -90,10 +90,10 @@ pub enum CredentialCommand {
 }
 
 impl CredentialCommand {
-    pub fn run(self, selector: &ClusterSelector) -> Result<()> {
+    pub fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let (role, holders, output_directory) = match self {
             Self::Issue { role, holders, output_directory } => (role, holders, output_directory),
-            Self::Revoke(arguments) => return crate::commands::run_async(arguments.run(selector)),
+            Self::Revoke(arguments) => return crate::commands::run_async(arguments.run_command(selector)),
         };
         let (names, issuer) = (holders.list_names()?, Issuer::open(&selector.get_directory())?);
         let output = escape_path(&output_directory);

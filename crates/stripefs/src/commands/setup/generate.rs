@@ -5,8 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::{Command, Subcommand};
 use clap_complete::Shell;
-
-use crate::output::print_line;
+use stripefs_terminal::output::print_line;
 
 #[derive(Subcommand)]
 pub enum GenerateCommand {
@@ -44,7 +43,7 @@ fn render_page(command: &Command, section: &str) -> Result<(String, Vec<u8>)> {
 }
 
 impl GenerateCommand {
-    pub fn run(self, mut program: Command) -> Result<()> {
+    pub fn run_command(self, mut program: Command) -> Result<()> {
         match self {
             Self::Completions { shell } => {
                 let mut script = Vec::new();

@@ -6,18 +6,17 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use stripefs_rpc::{Credential, Role};
-
-use crate::cluster_directory::{CREDENTIAL_FILE_NAME, install_credential};
-use crate::commands::common::connection::ClusterSelector;
-use crate::configuration::{
+use stripefs_cli_common::connection::ClusterSelector;
+use stripefs_node::cluster_directory::{CREDENTIAL_FILE_NAME, install_credential};
+use stripefs_node::configuration::{
     CONFIGURATION_FILE_NAME, Configuration, DEFAULT_METADATA_PORT, DEFAULT_SERVER_PORT, MetadataSettings,
     MountSettings, ProcessSettings, ServerSettings,
 };
-use crate::disk_record::DiskRecord;
-use crate::mount_table::find_mount_point;
-use crate::node::{format_metadata_replica, resolve_own_address};
-use crate::output::{escape_path, print_line};
+use stripefs_node::daemon::{format_metadata_replica, resolve_own_address};
+use stripefs_node::disk_record::DiskRecord;
+use stripefs_node::mount_table::find_mount_point;
+use stripefs_rpc::{Credential, Role};
+use stripefs_terminal::output::{escape_path, print_line};
 
 // A variable that is set for one command must not become a key.
 #[derive(Args)]
@@ -158,7 +157,7 @@ impl Installation {
     fn print_next_step(&self, unit: &str, command: &str) -> Result<()> {
         let directory = escape_path(&self.directory);
         print_line(format_args!("configured {directory}/{CONFIGURATION_FILE_NAME}"))?;
-        if self.directory == Path::new(crate::commands::common::connection::DEFAULT_DIRECTORY) {
+        if self.directory == Path::new(stripefs_cli_common::connection::DEFAULT_DIRECTORY) {
             print_line(format_args!("next: systemctl enable --now {unit}    # or: stripefs {command}"))
         } else {
             print_line(format_args!("next: stripefs --cluster {directory} {command}"))
@@ -223,7 +222,7 @@ fn join_client(mut installation: Installation, settings: MountSettings) -> Resul
 }
 
 impl JoinCommand {
-    pub fn run(self, selector: &ClusterSelector) -> Result<()> {
+    pub fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         match self {
             Self::Metadata { new_cluster, metadata, join } => {
                 join_metadata(Installation::prepare(selector, join, &[Role::Server])?, metadata, new_cluster)

@@ -2,15 +2,14 @@
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use stripefs_cli_common::connection::ClusterSelector;
 use stripefs_protocol::metadata::{
     ClusterStatus, GetCredentialName, ListRevokedNames, ServerState, SetRevocation,
 };
 use stripefs_protocol::timing::{MEMBERSHIP_POLL_INTERVAL, SILENCE_TIMEOUT};
 use stripefs_rpc::{Credential, Lane, TlsTransport, Transport};
-
-use crate::commands::common::connection::ClusterSelector;
-use crate::host_list::expand_name;
-use crate::output::{escape_text, print_json, print_line};
+use stripefs_terminal::host_list::expand_name;
+use stripefs_terminal::output::{escape_text, print_json, print_line};
 
 /// Make every node refuse the credentials with these names; without any, list the revoked names
 #[derive(Args)]
@@ -51,7 +50,7 @@ async fn check_names(names: &[String], status: &ClusterStatus, credential: &Cred
 }
 
 impl RevokeArguments {
-    pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
+    pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let administration = selector.connect_administration().await?;
         let mut names = Vec::new();
         for name in self.names {

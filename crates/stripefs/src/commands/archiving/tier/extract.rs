@@ -14,13 +14,13 @@ use serde_json::json;
 use stripefs_archive::{Archive, CopyReader, Manifest, open_tier};
 use stripefs_layout::ArchiveCopyId;
 use stripefs_protocol::archive::ArchiveError;
+use stripefs_terminal::output::{
+    ProgressUnit, create_progress_bar, escape_path, escape_text, print_diagnostic, print_json, print_line,
+};
+use stripefs_terminal::size::format_size;
 
 use super::location::TierArguments;
 use crate::commands::AlreadyReported;
-use crate::output::{
-    ProgressUnit, create_progress_bar, escape_path, escape_text, print_diagnostic, print_json, print_line,
-};
-use crate::size::format_size;
 
 const CONCURRENT_MANIFEST_COUNT: usize = 32;
 const CONCURRENT_CHUNK_COUNT: usize = 8;
@@ -122,7 +122,7 @@ impl Selection {
 }
 
 impl ListArguments {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run_command(self) -> Result<()> {
         let mut failure_count = 0;
         for archive in self.selection.list_archives().await? {
             let print_copy = |reader: CopyReader| {
@@ -209,7 +209,7 @@ impl ExtractArguments {
         print_line(format_args!("{name}: extracted copy {id}"))
     }
 
-    pub async fn run(self) -> Result<()> {
+    pub async fn run_command(self) -> Result<()> {
         let (mut matches, mut failure_count) = (Vec::new(), 0);
         for archive in self.selection.list_archives().await? {
             // Files that were renamed after their upload can share a path.

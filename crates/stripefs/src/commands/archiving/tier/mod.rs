@@ -9,11 +9,10 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use clap::{Args, Subcommand};
 use location::TierArguments;
+use stripefs_cli_common::connection::ClusterSelector;
 use stripefs_protocol::archive::{SimulatedLink, TierLocation};
 use stripefs_protocol::metadata::ConfigureTier;
-
-use crate::commands::common::connection::ClusterSelector;
-use crate::output::{escape_text, print_line};
+use stripefs_terminal::output::{escape_text, print_line};
 
 #[derive(Subcommand)]
 pub enum TierCommand {
@@ -42,7 +41,7 @@ pub struct ConfigureArguments {
 }
 
 impl ConfigureArguments {
-    async fn run(self, selector: &ClusterSelector) -> Result<()> {
+    async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let request_delay = Duration::from_millis(self.simulated_delay.into());
         let simulated_link = SimulatedLink { bandwidth: self.simulated_bandwidth, request_delay };
         let mut location = self.tier.load_location()?;
@@ -59,11 +58,11 @@ impl ConfigureArguments {
 }
 
 impl TierCommand {
-    pub async fn run(self, selector: &ClusterSelector) -> Result<()> {
+    pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         match self {
-            Self::Configure(arguments) => arguments.run(selector).await,
-            Self::List(arguments) => arguments.run().await,
-            Self::Extract(arguments) => arguments.run().await,
+            Self::Configure(arguments) => arguments.run_command(selector).await,
+            Self::List(arguments) => arguments.run_command().await,
+            Self::Extract(arguments) => arguments.run_command().await,
         }
     }
 }

@@ -1,0 +1,208 @@
+//! The storage server's process.
+
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use stripefs_engine::{DiskOptions, DiskStore, OpenError, Store};
+use stripefs_protocol::Frame;
+use stripefs_protocol::metadata::ListRevokedNames;
+use stripefs_protocol::storage::StorageError;
+use stripefs_protocol::timing::MEMBERSHIP_POLL_INTERVAL;
+use stripefs_rpc::{Listener, MetadataClient, RevocationFilter, TlsTransport, follow_membership};
+use stripefs_storage::{StorageOptions, StorageServer};
+
+use super::counter_record::{CounterRecord, delete_unused_records, list_final_counters};
+use super::{
+    load_server_credential, report_ready_to_supervisor, resolve_own_address, restrict_directory,
+    restrict_new_files, run_node,
+};
+use crate::configuration::Configuration;
+use crate::disk_record::{DiskRecord, record_directories};
+use crate::kind::NodeKind;
+use crate::monitoring::node_metrics::add_storage_metrics;
+use crate::monitoring::send_node_reports;
+
+const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Recovers all targets in parallel, and leaves out those whose disk is damaged, unless all are.
+///
+/// The controller repairs the replicas of a target that is left out, and `status` reports it. Any other
+/// error is a mistake of the operator, which must not cost a repair.
+fn open_targets(directories: &[PathBuf], options: DiskOptions) -> Result<Vec<(PathBuf, Arc<DiskStore>)>> {
+    let results: Vec<_> = std::thread::scope(|scope| {
+        let open = |directory| scope.spawn(move || DiskStore::open_unregistered(directory, options));
+        let threads: Vec<_> = directories.iter().map(PathBuf::as_path).map(open).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a panic aborts the process")).collect()
+    });
+    let has_intact_target = results.iter().any(Result::is_ok);
+    let mut stores: Vec<(PathBuf, Arc<DiskStore>)> = Vec::new();
+    for (directory, result) in directories.iter().zip(results) {
+        match result {
+            Err(error @ (OpenError::Corrupt(_) | OpenError::Io(_))) if has_intact_target => {
+                tracing::error!(?directory, %error, "cannot open a target; starting without it");
+            }
+            result => {
+                stores.push((
+                    directory.clone(),
+                    result.with_context(|| format!("cannot open target {directory:?}"))?,
+                ));
+                restrict_directory(directory)?;
+            }
+        }
+    }
+    Ok(stores)
+}
+
+/// Returns the targets whose disk is mounted, and the others with their cause, unless all are unmounted. A
+/// server whose disk has died then still serves its other disks, and never formats the empty mount point.
+fn partition_targets(configuration: &Configuration) -> Result<(Vec<PathBuf>, Vec<anyhow::Error>)> {
+    let record = DiskRecord::load(configuration.get_directory())?;
+    let (mut mounted, mut errors) = (Vec::new(), Vec::new());
+    for target in &configuration.server.targets {
+        if let Err(error) = record.check_mounted(target) {
+            errors.push(anyhow::Error::new(error).context(format!("cannot open target {target:?}")));
+            continue;
+        }
+        // Creating it would put the data on the parent's disk when the intended disk is not mounted.
+        let has_failed = std::fs::metadata(target).is_err_and(|error| {
+            !matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ENOTDIR | libc::EACCES))
+        });
+        ensure!(target.is_dir() || has_failed, "target {target:?} is not an existing directory");
+        mounted.push(target.clone());
+    }
+    if mounted.is_empty() {
+        return Err(errors.pop().context("--target or server.targets is missing")?);
+    }
+    Ok((mounted, errors))
+}
+
+/// Reports a refusal as a failed start, but holds up neither `systemctl start` nor the boot during an outage.
+async fn wait_for_registration<T>(registration: impl Future<Output = T>) -> T {
+    let mut registration = pin!(registration);
+    if let Ok(result) = tokio::time::timeout(FIRST_CONTACT_TIMEOUT, &mut registration).await {
+        return result;
+    }
+    tracing::warn!("the metadata service does not answer yet");
+    report_ready_to_supervisor();
+    registration.await
+}
+
+/// Lets the counter of a registered target rise, and records it from now on.
+fn activate_target(disk: &DiskStore, directory: &Path) {
+    let incarnation = disk.get_label().incarnations.last().copied().unwrap_or_default();
+    match CounterRecord::create(disk.get_identity(), incarnation, directory) {
+        Ok(record) => disk.set_flush_observer(move |counter| record.write_counter(counter)),
+        Err(error) => {
+            tracing::warn!(?directory, %error, "cannot record the counter, so a restart counts as a reboot")
+        }
+    }
+    disk.start_reclamation();
+}
+
+async fn follow_revocations(metadata: MetadataClient, filter: Arc<RevocationFilter>) {
+    loop {
+        tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL).await;
+        if let Ok(names) = metadata.call(ListRevokedNames, None).await {
+            filter.set_revoked_names(names);
+        }
+    }
+}
+
+/// The allocator disables all huge pages, but direct reads are over twice as fast with them on virtual disks.
+/// Linux before 6.18 refuses the call.
+fn allow_requested_huge_pages() {
+    const PR_THP_DISABLE_EXCEPT_ADVISED: libc::c_ulong = 1 << 1;
+    // SAFETY: the call takes no pointer.
+    unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1u64, PR_THP_DISABLE_EXCEPT_ADVISED, 0u64, 0u64) };
+}
+
+pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
+    let settings = &configuration.server;
+    let address = settings.address.as_ref().context("--address or server.address is missing")?;
+    let address = resolve_own_address(address, configuration)?;
+    configuration.validate_settings()?;
+    let (directories, target_errors) = partition_targets(configuration)?;
+
+    let credential = load_server_credential(configuration)?;
+    let name = settings.name.clone().unwrap_or_else(|| credential.get_name().into());
+    let mut options = StorageOptions {
+        failure_domain: settings.failure_domain.clone().unwrap_or_else(|| address.ip().to_string()),
+        bandwidth_limit: settings.bandwidth_limit.map(|limit| limit.0),
+        pool: settings.pool.clone(),
+        ..StorageOptions::new(name.clone(), address)
+    };
+    // Targets and a directory tier hold all users' data without their permissions.
+    restrict_new_files();
+    allow_requested_huge_pages();
+    run_node(NodeKind::Storage, &configuration.process, async |context| {
+        let runtime = context.runtime.clone();
+        let start = async {
+            for error in target_errors {
+                tracing::error!("{error:#}; starting without it");
+            }
+            record_directories(configuration.get_directory(), directories.iter().map(PathBuf::as_path));
+            let disk_options = DiskOptions {
+                capacity_bytes: settings.capacity_bytes,
+                write_cache_bytes: settings.write_cache_bytes,
+            };
+            let opened = runtime.run_blocking(move || open_targets(&directories, disk_options)).await?;
+            let (directories, disks): (Vec<_>, Vec<_>) = opened.into_iter().unzip();
+            let disk_ids: Vec<_> = disks.iter().map(|disk| disk.get_identity().disk).collect();
+            options.final_counters = list_final_counters(&disk_ids);
+            let stores = disks.iter().map(|disk| disk.clone() as Arc<dyn Store>).collect();
+            let omitted = settings.targets.iter().filter(|target| !directories.contains(target));
+            options.omitted_targets = omitted.map(|target| target.to_string_lossy().into_owned()).collect();
+            let listener = Listener::bind(address, &credential)
+                .with_context(|| format!("cannot listen on {address}"))?;
+            let transport = TlsTransport::new(&credential);
+            let metadata_addresses = configuration.resolve_metadata_addresses()?;
+            tracing::info!(name, ?metadata_addresses, "registering");
+            let metadata = MetadataClient::new(runtime.clone(), transport.clone(), metadata_addresses);
+            runtime.spawn(follow_membership(
+                metadata.clone(),
+                Some(configuration.get_address_file()),
+                || true,
+            ));
+            let registration =
+                StorageServer::start(runtime.clone(), transport, metadata.clone(), options, stores);
+            let server = wait_for_registration(registration).await?;
+            delete_unused_records(&disk_ids);
+            disks.iter().zip(&directories).for_each(|(disk, directory)| activate_target(disk, directory));
+            for (target, directory) in server.list_target_ids().into_iter().zip(&directories) {
+                tracing::info!(%target, ?directory, "serving a target");
+            }
+            runtime.spawn(send_node_reports(
+                runtime.clone(),
+                metadata.clone(),
+                address,
+                Some(server.clone()),
+            ));
+            let refusal = Frame::encode(&Err::<(), _>(StorageError::PermissionDenied));
+            let filter = RevocationFilter::new(server.clone(), refusal);
+            filter.set_revoked_names(metadata.call(ListRevokedNames, None).await?);
+            runtime.spawn(follow_revocations(metadata.clone(), filter.clone()));
+            runtime.spawn(listener.serve(filter));
+            anyhow::Ok((server, metadata))
+        };
+        let Some((server, metadata)) = context.run_until_signal(start).await.transpose()? else {
+            return Ok(());
+        };
+        let source = server.clone();
+        context.metrics.set_source(move |scrape| {
+            add_storage_metrics(&scrape, &source);
+            async {}
+        });
+        tracing::info!(name, %address, "the storage server is ready");
+        context.report_ready()?;
+        if context.run_until_signal(server.wait_for_shutdown()).await.is_some() {
+            bail!(
+                "server {name:?} was removed from the cluster, or another process has registered under its name"
+            );
+        }
+        server.report_stop(&metadata).await;
+        Ok(())
+    })
+}
