@@ -117,7 +117,7 @@ impl Client {
         user: &User,
         parent: FileId,
         name: &[u8],
-        mode: u16,
+        mode: impl Into<crate::CreationMode>,
         striping: Option<Striping>,
         access: AccessMode,
     ) -> Result<(File, Attributes)> {
@@ -127,7 +127,7 @@ impl Client {
             user: user.clone(),
             parent,
             name: name.into(),
-            mode,
+            mode: mode.into(),
             new_file: NewFile::Regular { striping },
             open: None,
         };

@@ -77,8 +77,9 @@ pub use stripefs_layout::{
 pub use stripefs_protocol::AccessMode;
 pub use stripefs_protocol::metadata::{
     Activity, ArchiveAction, ArchiveState, AttributeChanges, Attributes, Capacity, ClientDescription,
-    ClusterStatus, DirectoryEntry, DirectoryPage, ExtendedAttributeChange, FileError, FileKind, FileLock,
-    LockFamily, LockKind, MetadataError, Name, NewFile, RenameMode, StripingReport, TimeChange, User,
+    ClusterStatus, CreationMode, DirectoryEntry, DirectoryPage, ExtendedAttributeChange, FileError, FileKind,
+    FileLock, LockFamily, LockKind, MetadataError, Name, NewFile, RenameMode, StripingReport, TimeChange,
+    User,
 };
 pub use stripefs_protocol::storage::StorageError;
 pub use stripefs_rpc::{AddressFile, RpcError};

@@ -81,12 +81,19 @@ impl Client {
         user: &User,
         parent: FileId,
         name: &[u8],
-        mode: u16,
+        mode: impl Into<CreationMode>,
         new_file: NewFile,
     ) -> Result<Attributes> {
         let (id, _in_flight) = self.context.allocate_change_id(ChangeKind::Create, parent);
-        let request =
-            Create { id, user: user.clone(), parent, name: name.into(), mode, new_file, open: None };
+        let request = Create {
+            id,
+            user: user.clone(),
+            parent,
+            name: name.into(),
+            mode: mode.into(),
+            new_file,
+            open: None,
+        };
         // A new file is empty, so its attributes are exact.
         Ok(Attributes { is_exact: true, ..self.context.create_entry(request).await?.attributes })
     }
@@ -195,8 +202,16 @@ impl Client {
 
     /// Returns the value of an extended attribute.
     pub async fn get_extended_attribute(&self, user: &User, file: FileId, name: &[u8]) -> Result<Bytes> {
-        // Anyone may read this, and the kernel does so before a write.
-        if name == b"security.capability" && self.context.has_no_extended_attributes(file) {
+        // The kernel reads this in each permission check.
+        if name == ACCESS_ACL_ATTRIBUTE
+            && let Some(acl) = self.context.get_leased_acl(file).await?
+        {
+            return Ok(acl.ok_or(FileError::NoAttribute)?);
+        }
+        // Anyone may read these. The kernel reads the first before a write.
+        if matches!(name, b"security.capability" | DEFAULT_ACL_ATTRIBUTE)
+            && self.context.has_no_extended_attributes(file)
+        {
             return Err(FileError::NoAttribute.into());
         }
         self.context.call_metadata(GetExtendedAttribute { user: user.clone(), file, name: name.into() }).await

@@ -1,7 +1,9 @@
 //! Conversions between the types of FUSE and of the client library.
 
-use fuser::{Errno, FileAttr, FileType, INodeNo, LockType, SetAttr, TimeOrNow};
-use stripefs_client::{AttributeChanges, Attributes, Error, FileId, FileKind, LockKind, TimeChange};
+use fuser::{Errno, FileAttr, FileType, INodeNo, LockType, Mode, SetAttr, TimeOrNow};
+use stripefs_client::{
+    AttributeChanges, Attributes, CreationMode, Error, FileId, FileKind, LockKind, TimeChange,
+};
 
 /// Reported as `st_blksize`, from which stdio, netCDF and `cp` size their buffers.
 pub(crate) const PREFERRED_IO_SIZE: u32 = 1 << 20;
@@ -65,6 +67,10 @@ pub(crate) fn to_fuse_attributes(attributes: &Attributes) -> FileAttr {
         blksize: PREFERRED_IO_SIZE,
         flags: 0,
     }
+}
+
+pub(crate) fn to_creation_mode(mode: Mode, umask: Mode) -> CreationMode {
+    CreationMode::new(mode.bits(), umask.bits())
 }
 
 pub(crate) fn to_attribute_changes(changes: SetAttr, clears_privileges: bool) -> AttributeChanges {

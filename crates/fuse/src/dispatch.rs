@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use fuser::*;
-use stripefs_client::{Bytes, ExtendedAttributeChange, LockFamily, LockRequest, NewFile};
+use stripefs_client::{Bytes, CreationMode, ExtendedAttributeChange, LockFamily, LockRequest, NewFile};
 
 use crate::accounting::RequestClass;
 use crate::convert::*;
@@ -43,6 +43,9 @@ pub(crate) fn configure_kernel(config: &mut KernelConfig) -> io::Result<()> {
     let required = InitFlags::FUSE_POSIX_LOCKS
         | InitFlags::FUSE_FLOCK_LOCKS
         | InitFlags::FUSE_PARALLEL_DIROPS
+        | InitFlags::FUSE_POSIX_ACL
+        // A default ACL replaces the umask, so the metadata service applies either.
+        | InitFlags::FUSE_DONT_MASK
         | InitFlags::FUSE_EXPLICIT_INVAL_DATA
         // Without it, `io_uring` fills the rest of a short read with the same bytes again.
         | InitFlags::FUSE_ASYNC_DIO
@@ -79,7 +82,7 @@ impl Dispatcher {
         &self,
         request: &Request,
         (parent, name): (INodeNo, &OsStr),
-        mode: u16,
+        mode: CreationMode,
         new_file: NewFile,
         reply: ReplyEntry,
     ) {
@@ -107,7 +110,6 @@ impl Dispatcher {
     }
 }
 
-// The kernel has already applied the umask to each `mode`.
 #[rustfmt::skip]
 impl Filesystem for Dispatcher {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
@@ -157,21 +159,21 @@ impl Filesystem for Dispatcher {
     }
 
     fn mknod(
-        &self, request: &Request, parent: INodeNo, name: &OsStr, file_type: FileType, mode: Mode, _: Mode,
+        &self, request: &Request, parent: INodeNo, name: &OsStr, file_type: FileType, mode: Mode, umask: Mode,
         device: u32, _: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
         let new_file = match file_type {
             FileType::RegularFile => NewFile::Regular { striping: None },
             _ => NewFile::Special { kind: to_file_kind(file_type), device },
         };
-        self.create_entry(request, (parent, name), mode.bits(), new_file, reply);
+        self.create_entry(request, (parent, name), to_creation_mode(mode, umask), new_file, reply);
     }
 
     fn mkdir(
-        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, _: Owner,
+        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, umask: Mode, _: Owner,
         _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
-        self.create_entry(request, (parent, name), mode.bits(), NewFile::Directory, reply);
+        self.create_entry(request, (parent, name), to_creation_mode(mode, umask), NewFile::Directory, reply);
     }
 
     fn symlink(
@@ -179,7 +181,7 @@ impl Filesystem for Dispatcher {
         _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
         let new_file = NewFile::SymbolicLink { target: copy_name(target) };
-        self.create_entry(request, (parent, name), 0o777, new_file, reply);
+        self.create_entry(request, (parent, name), 0o777.into(), new_file, reply);
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -222,12 +224,12 @@ impl Filesystem for Dispatcher {
     }
 
     fn create(
-        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, _: Mode, flags: OpenFlags,
+        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: Mode, umask: Mode, flags: OpenFlags,
         clears_privileges: bool, _: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate,
     ) {
         let (parent, name) = (to_file_id(parent), copy_name(name));
         run!(self, request, reply, |file_system, caller| {
-            file_system.create_file(caller, parent, &name, mode.bits(), flags, clears_privileges).await
+            file_system.create_file(caller, parent, &name, to_creation_mode(mode, umask), flags, clears_privileges).await
         });
     }
 
@@ -321,7 +323,7 @@ impl Filesystem for Dispatcher {
             if buffer_size == 0 {
                 file_system.handle_attribute_probe(to_file_id(node), &name).await?;
             }
-            file_system.get_extended_attribute(&caller.get_user(), to_file_id(node), &name).await
+            file_system.get_extended_attribute(caller, to_file_id(node), &name).await
         });
     }
 

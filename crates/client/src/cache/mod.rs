@@ -63,6 +63,7 @@ pub(crate) struct CacheState {
 struct CachedFile {
     attributes: Attributes,
     has_extended_attributes: bool,
+    access_acl: Option<bytes::Bytes>,
     /// Distinguishes this lease from the file's earlier and later ones.
     lease_number: u64,
     entry_count: Option<u64>,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::MutexGuard;
 use stripefs_layout::FileId;
 use stripefs_protocol::metadata::*;
@@ -77,6 +78,7 @@ impl CacheState {
                 self.files.entry(leased.attributes.file).or_insert_with(|| CachedFile {
                     attributes: leased.attributes.clone(),
                     has_extended_attributes: leased.has_extended_attributes,
+                    access_acl: leased.access_acl.clone(),
                     lease_number: self.last_lease_number,
                     entry_count: leased.entry_count,
                     is_suspended: false,
@@ -230,6 +232,17 @@ impl Context {
             self.cache.listings.lock().insert_page(directory, after, &page);
         }
         Ok(page)
+    }
+
+    /// Returns the file's access ACL, if it has one, or `None` if the client cannot take leases now.
+    pub(crate) async fn get_leased_acl(self: &Arc<Self>, file: FileId) -> Result<Option<Option<Bytes>>> {
+        let cached =
+            self.lock_unexpired_cache().and_then(|state| Some(state.get_file(file)?.access_acl.clone()));
+        if cached.is_some() {
+            return Ok(cached);
+        }
+        let reply = Box::pin(self.lease_files(LeaseQuery::Attributes(GetAttributes { file }))).await?;
+        Ok(reply.and_then(|mut reply| reply.files.pop()).map(|leased| leased.access_acl))
     }
 
     /// Returns true only if the cache proves it.

@@ -5,13 +5,15 @@ use std::collections::VecDeque;
 use fuser::Errno;
 use parking_lot::Mutex;
 use stripefs_client::{AttributeChanges, Bytes, Error, ExtendedAttributeChange, FileError, FileId, User};
+use stripefs_protocol::metadata::{ACCESS_ACL_ATTRIBUTE, DEFAULT_ACL_ATTRIBUTE};
 
 use super::privileges::CAPABILITIES_ATTRIBUTE;
 use super::{FileSystem, Result};
 use crate::control::{self, FileIdentity, VirtualAttribute};
 use crate::convert::to_errno;
+use crate::request::Caller;
 
-/// Access control lists and other `system.` attributes have no effect here, so they are not stored.
+/// Except for access control lists, these attributes have no effect here, so they are not stored.
 const SYSTEM_PREFIX: &[u8] = b"system.";
 /// SELinux labels a FUSE mount as a whole. After one refusal `ls -l` stops asking for each entry's label.
 const LABEL_ATTRIBUTE: &[u8] = b"security.selinux";
@@ -34,16 +36,24 @@ impl StripingRefusals {
 }
 
 fn is_unsupported(name: &[u8]) -> bool {
-    name.starts_with(SYSTEM_PREFIX) || name == LABEL_ATTRIBUTE
+    name.starts_with(SYSTEM_PREFIX) && !matches!(name, ACCESS_ACL_ATTRIBUTE | DEFAULT_ACL_ATTRIBUTE)
+        || name == LABEL_ATTRIBUTE
 }
 
 impl FileSystem {
     pub(crate) async fn get_extended_attribute(
         &self,
-        user: &User,
+        caller: &Caller,
         file: FileId,
         name: &[u8],
     ) -> Result<Bytes> {
+        let user = &match name {
+            // Anyone may read it, so each permission check is spared a read of `/proc`.
+            ACCESS_ACL_ATTRIBUTE => {
+                User { uid: caller.uid, gid: caller.gid, supplementary_groups: Vec::new() }
+            }
+            _ => caller.get_user(),
+        };
         match VirtualAttribute::parse(name) {
             Some(VirtualAttribute::Identity { page_index }) => {
                 let identity = FileIdentity { file, cluster_id: self.cluster_id.clone() };

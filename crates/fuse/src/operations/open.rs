@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fuser::{Errno, FileAttr, FileHandle, LockOwner, OpenAccMode, OpenFlags};
 use stripefs_client::{
-    AccessMode, AttributeChanges, Error, File, FileError, FileId, FileKind, LockFamily, User,
+    AccessMode, AttributeChanges, CreationMode, Error, File, FileError, FileId, FileKind, LockFamily, User,
 };
 use stripefs_handover::Record;
 use tokio::runtime::Handle;
@@ -93,7 +93,7 @@ impl FileSystem {
         caller: &Caller,
         parent: FileId,
         name: &[u8],
-        mode: u16,
+        mode: CreationMode,
         flags: OpenFlags,
         clears_privileges: bool,
     ) -> Result<(FileAttr, FileHandle)> {

@@ -7,6 +7,7 @@ use stripefs_protocol::metadata::{
     AttributeChanges, Attributes, FileError, FileKind, SetAttributes, SetStriping, TimeChange, User,
 };
 
+use super::acl_changes::copy_mode_to_acl;
 use super::extended_attributes::remove_file_capabilities;
 use super::inode::Content;
 use super::permissions::{MODE_MASK, SET_GID, WRITE, is_root, is_root_or_in_group};
@@ -122,6 +123,7 @@ pub(crate) fn set_attributes(
     if let Some(mode) = changes.mode {
         inode.mode =
             mode & if is_root_or_in_group(user, inode.gid) { MODE_MASK } else { MODE_MASK & !SET_GID };
+        copy_mode_to_acl(transaction, &mut inode)?;
     }
     let resolve_time = |change| if let TimeChange::At(time) = change { time } else { now };
     inode.access_time = changes.access_time.map_or(inode.access_time, resolve_time);

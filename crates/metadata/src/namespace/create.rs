@@ -4,6 +4,7 @@ use stripefs_consensus::{Transaction, View};
 use stripefs_layout::{FileId, Timestamp};
 use stripefs_protocol::metadata::{Attributes, Create, FileError, FileKind, Link, Name, NewFile, User};
 
+use super::acl_changes::inherit_permissions;
 use super::directory::{find_entry, get_searchable_directory, insert_entry, is_dot_name};
 use super::inode::Content;
 use super::permissions::{EXECUTE, MODE_MASK, SET_GID, SET_UID, WRITE, is_root, is_root_or_in_group};
@@ -41,6 +42,7 @@ fn allocate_inode(
         creation_time: now,
         extended_attribute_count: 0,
         extended_attribute_bytes: 0,
+        access_acl: None,
     })
 }
 
@@ -97,12 +99,15 @@ pub(crate) fn create_file(
     parent.check_permission(user, WRITE | EXECUTE)?;
     let content = build_content(request, &parent)?;
     let gid = if parent.mode & SET_GID != 0 { parent.gid } else { user.gid };
-    let mut inode = allocate_inode(transaction, content, (user.uid, gid), request.mode, now)?;
+    let mut inode = allocate_inode(transaction, content, (user.uid, gid), request.mode.get_mode(), now)?;
     match inode.get_kind() {
         FileKind::Directory => inode.mode = inode.mode & !(SET_UID | SET_GID) | parent.mode & SET_GID,
         FileKind::SymbolicLink => inode.mode = 0o777,
         _ if inode.is_set_gid_executable() && !is_root_or_in_group(user, gid) => inode.mode &= !SET_GID,
         _ => {}
+    }
+    if inode.get_kind() != FileKind::SymbolicLink {
+        inherit_permissions(transaction, &parent, &mut inode, request.mode.get_umask())?;
     }
     if let NewFile::Regular { striping } = &request.new_file {
         let striping = striping.clone().or_else(|| parent.get_default_striping()).unwrap_or_default();

@@ -1,11 +1,11 @@
-//! Extended attributes in the `user`, `trusted` and `security` namespaces.
+//! Extended attributes in the `user`, `trusted` and `security` namespaces, and those that hold ACLs.
 
 use bytes::Bytes;
 use stripefs_consensus::{Transaction, View};
 use stripefs_layout::Timestamp;
 use stripefs_protocol::metadata::{
-    ExtendedAttributeChange, FileError, GetExtendedAttribute, ListExtendedAttributes, Name,
-    SetExtendedAttribute, User,
+    ACCESS_ACL_ATTRIBUTE, DEFAULT_ACL_ATTRIBUTE, ExtendedAttributeChange, FileError, GetExtendedAttribute,
+    ListExtendedAttributes, Name, SetExtendedAttribute, User,
 };
 
 use super::permissions::{READ, STICKY, WRITE, is_root};
@@ -18,12 +18,17 @@ const MAX_COUNT_PER_FILE: u32 = 256;
 const MAX_BYTES_PER_FILE: u32 = 128 << 10;
 const FILE_CAPABILITIES: Bytes = Bytes::from_static(b"security.capability");
 
+pub(crate) fn is_acl_attribute(name: &Name) -> bool {
+    name.0 == ACCESS_ACL_ATTRIBUTE || name.0 == DEFAULT_ACL_ATTRIBUTE
+}
+
 fn check_attribute_access(inode: &Inode, user: &User, name: &Name, mask: u8) -> Result<()> {
     require_condition(!name.0.is_empty() && !name.0.contains(&0), FileError::InvalidArgument)?;
     let refusal = if mask == WRITE { FileError::NotPermitted } else { FileError::NoAttribute };
     let prefix_length = name.0.iter().position(|&byte| byte == b'.').map_or(0, |index| index + 1);
     match &name.0[..prefix_length] {
         b"security." => require_condition(mask == READ || is_root(user), refusal)?,
+        b"system." if mask == READ && is_acl_attribute(name) => {}
         b"trusted." => require_condition(is_root(user), refusal)?,
         b"user." => {
             require_condition(inode.is_regular() || inode.is_directory(), refusal)?;
@@ -59,8 +64,27 @@ pub(crate) fn list_extended_attributes(
     Ok(names.filter(|name| is_root(&request.user) || !name.starts_with(b"trusted.")).map(Name).collect())
 }
 
+/// The attribute must not exist. The caller saves `inode`.
+pub(super) fn insert_attribute(
+    transaction: &mut dyn Transaction,
+    inode: &mut Inode,
+    name: Bytes,
+    value: &Bytes,
+) -> Result<()> {
+    inode.extended_attribute_count += 1;
+    inode.extended_attribute_bytes += (name.len() + value.len()) as u32;
+    require_condition(inode.extended_attribute_count <= MAX_COUNT_PER_FILE, FileError::NoSpace)?;
+    require_condition(inode.extended_attribute_bytes <= MAX_BYTES_PER_FILE, FileError::NoSpace)?;
+    EXTENDED_ATTRIBUTES.put_row(transaction, &(inode.file, name), value);
+    Ok(())
+}
+
 /// Returns whether the attribute existed. The caller saves `inode`.
-fn remove_attribute(transaction: &mut dyn Transaction, inode: &mut Inode, name: Bytes) -> Result<bool> {
+pub(super) fn remove_attribute(
+    transaction: &mut dyn Transaction,
+    inode: &mut Inode,
+    name: Bytes,
+) -> Result<bool> {
     if inode.extended_attribute_count == 0 {
         return Ok(false);
     }
@@ -97,11 +121,7 @@ pub(crate) fn set_extended_attribute(
         (Replace(_) | Remove, false) => return Err(FileError::NoAttribute.into()),
         (Remove, true) => {}
         (Set(value) | Create(value) | Replace(value), _) => {
-            inode.extended_attribute_count += 1;
-            inode.extended_attribute_bytes += (name.len() + value.len()) as u32;
-            require_condition(inode.extended_attribute_count <= MAX_COUNT_PER_FILE, FileError::NoSpace)?;
-            require_condition(inode.extended_attribute_bytes <= MAX_BYTES_PER_FILE, FileError::NoSpace)?;
-            EXTENDED_ATTRIBUTES.put_row(transaction, &(inode.file, name.clone()), value);
+            insert_attribute(transaction, &mut inode, name.clone(), value)?;
         }
     }
     inode.mark_changed(now);

@@ -4,10 +4,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{StoreError, Transaction, View};
 use stripefs_layout::{FileId, Striping, Timestamp};
-use stripefs_protocol::metadata::{FileError, FileKind};
+use stripefs_protocol::metadata::{ACCESS_ACL_ATTRIBUTE, FileError, FileKind};
 
+use super::acl::Acl;
 use crate::failure::Result;
-use crate::state::tables::{EXTRA_LINKS, INODES};
+use crate::state::tables::{EXTENDED_ATTRIBUTES, EXTRA_LINKS, INODES};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Content {
@@ -45,15 +46,32 @@ pub(crate) struct Inode {
     pub creation_time: Timestamp,
     pub extended_attribute_count: u32,
     pub extended_attribute_bytes: u32,
+    /// Stored as an extended attribute, and loaded by [`get_inode`].
+    #[serde(skip)]
+    pub access_acl: Option<Acl>,
 }
 
 pub(crate) fn get_inode(view: &dyn View, file: FileId) -> Result<Inode> {
-    Ok(INODES.get_row(view, &file)?.ok_or(FileError::StaleHandle)?)
+    let inode = INODES.get_row(view, &file)?.ok_or(FileError::StaleHandle)?;
+    Ok(Inode { access_acl: inode.read_acl(view, ACCESS_ACL_ATTRIBUTE)?, ..inode })
 }
 
 impl Inode {
     pub fn save_inode(&self, transaction: &mut dyn Transaction) {
         INODES.put_row(transaction, &self.file, self);
+    }
+
+    pub(super) fn read_acl(&self, view: &dyn View, name: &'static [u8]) -> Result<Option<Acl>, StoreError> {
+        if self.extended_attribute_count == 0 {
+            return Ok(None);
+        }
+        let value = EXTENDED_ATTRIBUTES.get_row(view, &(self.file, Bytes::from_static(name)))?;
+        Acl::decode_acl(&value.unwrap_or_default())
+            .map_err(|error| StoreError(format!("cannot decode an ACL of file {}: {error}", self.file)))
+    }
+
+    pub fn encode_access_acl(&self) -> Option<Bytes> {
+        self.access_acl.as_ref().map(Acl::encode_acl)
     }
 
     pub fn get_kind(&self) -> FileKind {

@@ -22,11 +22,19 @@ pub(crate) fn read_candidate(view: &dyn View, name: Name, file: FileId) -> Resul
     let inode = get_inode(view, file)?;
     let summary = if inode.is_regular() { get_file_summary(view, file)? } else { None };
     let has_extended_attributes = inode.extended_attribute_count > 0;
+    let access_acl = inode.encode_access_acl();
     let entry_count =
         if let Content::Directory { entry_count, .. } = inode.content { Some(entry_count) } else { None };
     let attributes = build_attributes(inode, summary)?;
     Ok(LeaseCandidate {
-        file: LeasedFile { name, attributes, has_extended_attributes, entry_count, is_leased: false },
+        file: LeasedFile {
+            name,
+            attributes,
+            has_extended_attributes,
+            access_acl,
+            entry_count,
+            is_leased: false,
+        },
         may_be_restriped: summary.is_some_and(|summary| summary.has_queued_migration),
     })
 }

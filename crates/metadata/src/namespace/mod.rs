@@ -2,6 +2,8 @@
 //!
 //! Where several errors apply, the checks run in the order of Linux's VFS.
 
+mod acl;
+mod acl_changes;
 mod attributes;
 mod create;
 pub(crate) mod directory;
@@ -13,11 +15,12 @@ mod queries;
 mod rename;
 mod unlink;
 
+pub(crate) use acl_changes::set_acl;
 pub(crate) use attributes::{get_attributes, set_attributes, set_striping};
 pub(crate) use create::{create_file, create_root, link_file};
 pub(crate) use directory::{StoredEntry, find_entry};
 pub(crate) use extended_attributes::{
-    get_extended_attribute, list_extended_attributes, set_extended_attribute,
+    get_extended_attribute, is_acl_attribute, list_extended_attributes, set_extended_attribute,
 };
 pub(crate) use inode::{Inode, get_inode};
 pub(crate) use lease_queries::{LeaseCandidate, list_lease_candidates, read_candidate};

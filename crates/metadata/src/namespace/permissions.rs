@@ -13,6 +13,7 @@ pub(super) const MODE_MASK: u16 = 0o7777;
 pub(super) const SET_UID: u16 = 0o4000;
 pub(super) const SET_GID: u16 = 0o2000;
 pub(super) const STICKY: u16 = 0o1000;
+const GROUP_BITS: u16 = 0o070;
 const GROUP_EXECUTE: u16 = 0o010;
 
 pub(super) fn is_root(user: &User) -> bool {
@@ -34,6 +35,11 @@ impl Inode {
         }
         let granted_bits = if user.uid == self.uid {
             self.mode >> 6
+        } else if let Some(acl) = &self.access_acl
+            // Linux ignores an ACL with an empty mask.
+            && self.mode & GROUP_BITS != 0
+        {
+            return acl.permits_access(user.uid, |gid| is_in_group(user, gid), self.gid, mask);
         } else if is_in_group(user, self.gid) {
             self.mode >> 3
         } else {

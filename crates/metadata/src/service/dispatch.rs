@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use stripefs_consensus::View;
 use stripefs_controller_state::record::freed::{find_freed_write, list_freed_erasures};
 use stripefs_layout::FileId;
@@ -151,7 +152,7 @@ impl Leader {
                 self.run_with_confirmation(self.read_applied_state(read)).await?
             }
             Request::GetExtendedAttribute(request) => {
-                self.answer_query(request, namespace::get_extended_attribute).await?
+                encode_response::<GetExtendedAttribute>(self.get_extended_attribute(request).await?)
             }
             Request::ListExtendedAttributes(request) => {
                 self.answer_query(request, namespace::list_extended_attributes).await?
@@ -173,6 +174,9 @@ impl Leader {
             }
             Request::SetAttributes(request) => {
                 encode_response::<SetAttributes>(self.set_attributes(request).await?)
+            }
+            Request::SetExtendedAttribute(request) if namespace::is_acl_attribute(&request.name) => {
+                encode_response::<SetExtendedAttribute>(self.commit_change(Change::SetAcl(request)).await?)
             }
             Request::SetExtendedAttribute(request) => encode_response::<SetExtendedAttribute>(
                 self.commit_change(Change::SetExtendedAttribute(request)).await?,
@@ -291,6 +295,14 @@ impl Leader {
                 encode_response::<ReportProblems>(controller.report_problems(request)?)
             }
         })
+    }
+
+    async fn get_extended_attribute(&self, request: GetExtendedAttribute) -> Result<Bytes> {
+        let (file, is_access_acl) = (request.file, request.name.0 == ACCESS_ACL_ATTRIBUTE);
+        let result = self.read_state(move |view| namespace::get_extended_attribute(view, &request)).await;
+        // The kernel reads this ACL while it resolves a path.
+        let answer = |replaced: ReplacedFile| is_access_acl.then_some(replaced.access_acl);
+        Ok(self.fall_back_to_replaced_file(file, result.map(Some), answer)?.ok_or(FileError::NoAttribute)?)
     }
 
     pub async fn remove_name(&self, change: Change) -> Result<()> {

@@ -66,6 +66,7 @@ impl Conflicts {
             }
             Change::SetAttributes(SetAttributes { file, .. })
             | Change::SetExtendedAttribute(SetExtendedAttribute { file, .. })
+            | Change::SetAcl(SetExtendedAttribute { file, .. })
             | Change::SetStriping(SetStriping { file, .. })
             // Its swap can complete an append, and waits for no client.
             | Change::StartMigration(StartMigration { file, restriping: Some(_), .. }) => (Some(*file), Vec::new()),

@@ -28,6 +28,7 @@ const RETRY_WINDOW: Duration = Duration::from_secs(30);
 pub(super) struct ReplacedFile {
     pub attributes: Attributes,
     pub link_target: Option<Bytes>,
+    pub access_acl: Option<Bytes>,
 }
 
 impl ReplacedFile {
@@ -36,7 +37,8 @@ impl ReplacedFile {
         let file = LeasedFile {
             name: Name::default(),
             attributes: self.attributes,
-            has_extended_attributes: false,
+            has_extended_attributes: self.access_acl.is_some(),
+            access_acl: self.access_acl,
             entry_count: None,
             is_leased: false,
         };
@@ -81,11 +83,12 @@ impl Leader {
         let entry = namespace::find_entry(&*view, parent, name).ok()?;
         let file = entry.filter(|entry| entry.kind != FileKind::Regular)?.file;
         let attributes = Attributes { link_count: 0, ..namespace::get_attributes(&*view, file).ok()? };
+        let access_acl = namespace::get_inode(&*view, file).ok()?.encode_access_acl();
         let link_target = namespace::read_link(&*view, file).ok();
         let mut removed = self.removed_files.lock();
         let end = self.runtime.get_boot_time() + RETENTION_DURATION;
         removed.retentions.push_back((end, file, false));
-        removed.replaced_files.insert(file, (end, ReplacedFile { attributes, link_target }));
+        removed.replaced_files.insert(file, (end, ReplacedFile { attributes, link_target, access_acl }));
         Some(file)
     }
 

@@ -74,6 +74,8 @@ pub(crate) enum Change {
     SweepClients {
         after: Option<ClientId>,
     },
+    /// `SetExtendedAttribute` refuses an ACL, as it did in the logs of versions 1 and 2.
+    SetAcl(SetExtendedAttribute),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,6 +101,7 @@ impl Change {
             | Self::Rename(Rename { id, .. })
             | Self::SetAttributes(SetAttributes { id, .. })
             | Self::SetExtendedAttribute(SetExtendedAttribute { id, .. })
+            | Self::SetAcl(SetExtendedAttribute { id, .. })
             | Self::SetStriping(SetStriping { id, .. })
             | Self::StartMigration(StartMigration { id, .. })
             | Self::PauseMigrations(PauseMigrations { id, .. })
@@ -187,6 +190,7 @@ fn apply_change(
         Change::SetExtendedAttribute(request) => {
             encode_response(namespace::set_extended_attribute(transaction, &request, now))
         }
+        Change::SetAcl(request) => encode_response(namespace::set_acl(transaction, &request, now)),
         Change::SetStriping(request) => encode_response(namespace::set_striping(transaction, &request, now)),
         Change::StartMigration(request) => {
             namespace::get_regular_file(transaction, request.file)?;

@@ -12,7 +12,7 @@ use super::sessions::SessionRecord;
 use crate::namespace::{Inode, StoredEntry};
 
 /// The version of all rows and commands, and the first byte of each command.
-pub(crate) const SCHEMA_VERSION: u8 = 2;
+pub(crate) const SCHEMA_VERSION: u8 = 3;
 
 pub(crate) const SCHEMA: Table<(), u8> = Table::new(0);
 /// The latest term in which a leader began to serve.

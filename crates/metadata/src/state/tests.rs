@@ -23,7 +23,7 @@ fn build_create() -> Change {
         user: stripefs_protocol::metadata::User { uid: 0, gid: 0, supplementary_groups: Vec::new() },
         parent: FileId::ROOT,
         name: b"directory"[..].into(),
-        mode: 0o755,
+        mode: 0o755.into(),
         new_file: NewFile::Directory,
         open: None,
     })

@@ -132,7 +132,7 @@ impl Fixture {
 
     pub fn build_create(&self, parent: FileId, name: &str, new_file: NewFile) -> Create {
         let (id, user, name) = (self.allocate_id(), build_user(0), build_name(name));
-        Create { id, user, parent, name, mode: 0o755, new_file, open: None }
+        Create { id, user, parent, name, mode: 0o755.into(), new_file, open: None }
     }
 
     pub async fn create_file(&self, parent: FileId, name: &str) -> FileId {

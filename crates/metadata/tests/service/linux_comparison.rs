@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
@@ -35,10 +36,13 @@ enum Operation {
     Truncate(u64),
     SetTimes(Option<TimeChange>, Option<TimeChange>),
     CheckAccess(u8),
+    SetAcl(&'static [u8], Vec<u8>),
 }
 
-/// The type, mode, owner, group, link count and size at each path.
-type Tree = BTreeMap<PathBuf, (FileType, u16, u32, u32, u32, u64)>;
+const ACL_NAMES: [&[u8]; 2] = [ACCESS_ACL_ATTRIBUTE, DEFAULT_ACL_ATTRIBUTE];
+
+/// The type, mode, owner, group, link count, size and ACLs at each path.
+type Tree = BTreeMap<PathBuf, (FileType, u16, u32, u32, u32, u64, Vec<Option<Vec<u8>>>)>;
 
 fn get_file_type(kind: FileKind) -> FileType {
     match kind {
@@ -71,9 +75,13 @@ fn read_local_tree(directory: &Path, tree: &mut Tree) {
         let metadata = path.symlink_metadata().unwrap();
         let (mode, size) = (metadata.mode(), if metadata.is_dir() { 4096 } else { metadata.len() });
         let (uid, gid, link_count) = (metadata.uid(), metadata.gid(), metadata.nlink() as u32);
+        let acls = ACL_NAMES.map(|name| {
+            let mut value = [0; 256];
+            fs::lgetxattr(&path, name, &mut value).ok().map(|length| value[..length].to_vec())
+        });
         tree.insert(
             path.clone(),
-            (FileType::from_raw_mode(mode), mode as u16 & 0o7777, uid, gid, link_count, size),
+            (FileType::from_raw_mode(mode), mode as u16 & 0o7777, uid, gid, link_count, size, acls.into()),
         );
         if metadata.is_dir() {
             read_local_tree(&path, tree);
@@ -93,7 +101,13 @@ async fn read_service_tree(fixture: &Fixture, root_path: &Path) -> (Tree, Vec<(F
         for entry in fixture.call(request).await.unwrap().entries {
             let path = directory_path.join(str::from_utf8(&entry.name.0).unwrap());
             let Attributes { kind, mode, uid, gid, link_count, size, .. } = entry.attributes.unwrap();
-            tree.insert(path.clone(), (get_file_type(kind), mode, uid, gid, link_count, size));
+            let mut acls = Vec::new();
+            for name in ACL_NAMES {
+                let request =
+                    GetExtendedAttribute { user: build_user(1), file: entry.file, name: name.into() };
+                acls.push(fixture.call(request).await.ok().map(Vec::from));
+            }
+            tree.insert(path.clone(), (get_file_type(kind), mode, uid, gid, link_count, size, acls));
             if kind == FileKind::Directory {
                 directories.push((entry.file, path));
             }
@@ -155,6 +169,10 @@ fn run_system_call(
             };
             fs::utimensat(parent, name, &times, AtFlags::SYMLINK_NOFOLLOW)
         }
+        Operation::SetAcl(attribute, value) => {
+            let path = format!("/proc/self/fd/{}/{name}", parent.as_raw_fd());
+            fs::lsetxattr(path, *attribute, value, fs::XattrFlags::empty())
+        }
         Operation::CheckAccess(mask) => {
             fs::accessat(parent, name, fs::Access::from_bits_retain((*mask).into()), AtFlags::empty())
         }
@@ -195,7 +213,7 @@ async fn run_on_service(
     match operation {
         Operation::Create(new_file, mode) => {
             return fixture
-                .call(Create { id, user, parent, name, mode, new_file, open: None })
+                .call(Create { id, user, parent, name, mode: mode.into(), new_file, open: None })
                 .await
                 .map(drop);
         }
@@ -213,6 +231,12 @@ async fn run_on_service(
                 .await;
         }
         Operation::CheckAccess(mask) => return fixture.call(CheckAccess { user, file: file?, mask }).await,
+        Operation::SetAcl(name, value) => {
+            let change = ExtendedAttributeChange::Set(value.into());
+            return fixture
+                .call(SetExtendedAttribute { id, user, file: file?, name: name.into(), change })
+                .await;
+        }
         Operation::ChangeMode(mode) => changes.mode = Some(mode),
         Operation::ChangeOwner(uid, gid) => (changes.uid, changes.gid) = (uid, gid),
         Operation::Truncate(size) => changes.size = Some(size),
@@ -260,10 +284,34 @@ fn choose_operation(random: &mut StdRng, users: &[User], new: Location) -> Opera
     }
 }
 
+/// Returns an ACL, which is sometimes empty or invalid, or a check of the access that ACLs give.
+fn choose_acl_operation(random: &mut StdRng, users: &[User]) -> Operation {
+    if random.random() {
+        return Operation::CheckAccess(random.random_range(1..8));
+    }
+    let mut value = vec![2, 0, 0, 0];
+    for (tag, probability) in
+        [(1, 0.97), (2, 0.5), (4, 1.0), (8, 0.5), (8, 0.3), (16, 0.8), (32, 1.0), (2, 0.03)]
+    {
+        if random.random_bool(probability) {
+            let is_unrestricted = tag == 1 && users.len() == 1 || random.random_bool(0.4);
+            value.extend([tag, 0, if is_unrestricted { 7 } else { random.random_range(0..8) }, 0]);
+            value.extend(users.choose(random).unwrap().uid.to_le_bytes());
+        }
+    }
+    if random.random_bool(0.1) {
+        value.truncate(*[4, 7].choose(random).unwrap());
+    }
+    Operation::SetAcl(ACL_NAMES.choose(random).unwrap(), value)
+}
+
 /// Excludes calls that would follow a symbolic link, wait on a FIFO or depend on a kernel setting.
 fn is_comparable(operation: &Operation, file_type: Option<FileType>, protects_links: bool) -> bool {
     match (operation, file_type) {
-        (Operation::ChangeMode(_) | Operation::CheckAccess(_), Some(FileType::Symlink)) => false,
+        (
+            Operation::ChangeMode(_) | Operation::CheckAccess(_) | Operation::SetAcl(..),
+            Some(FileType::Symlink),
+        ) => false,
         (Operation::Truncate(_), Some(FileType::Symlink | FileType::Fifo)) => false,
         (Operation::Link(_), _) => protects_links,
         _ => true,
@@ -277,7 +325,7 @@ async fn random_operations_give_the_same_results_as_linux() {
     let protects_links =
         std::fs::read_to_string("/proc/sys/fs/protected_hardlinks").is_ok_and(|text| text == "1\n");
     let mut outcomes = BTreeMap::<Option<i32>, u32>::new();
-    for seed in 0..12 {
+    for seed in 0..24 {
         let mut random = StdRng::seed_from_u64(seed);
         let local_root = tempfile::tempdir_in("/dev/shm").unwrap();
         std::fs::set_permissions(local_root.path(), PermissionsExt::from_mode(0o777)).unwrap();
@@ -289,7 +337,11 @@ async fn random_operations_give_the_same_results_as_linux() {
                 let (parent, parent_path) = directories.choose(&mut random).unwrap().clone();
                 Location { parent, parent_path, name: ["a", "b", "c"].choose(&mut random).unwrap() }
             });
-            let operation = choose_operation(&mut random, &users, new);
+            let operation = if seed >= 12 && random.random() {
+                choose_acl_operation(&mut random, &users)
+            } else {
+                choose_operation(&mut random, &users, new)
+            };
             let file_type = tree.get(&location.parent_path.join(location.name)).map(|row| row.0);
             if !is_comparable(&operation, file_type, protects_links) {
                 continue;

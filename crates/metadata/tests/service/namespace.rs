@@ -128,7 +128,7 @@ async fn extended_attributes_follow_namespace_rules_and_limits() {
     assert_refused(change_attribute(5, "user.a", Remove).await, FileError::AccessDenied);
     assert_refused(change_attribute(5, "security.capability", Remove).await, FileError::NotPermitted);
     assert_refused(get_attribute(5, "trusted.a").await, FileError::NoAttribute);
-    assert_refused(get_attribute(0, "system.posix_acl_access").await, FileError::Unsupported);
+    assert_refused(get_attribute(0, "system.nfs4_acl").await, FileError::Unsupported);
 
     let changes = AttributeChanges { uid: Some(5), ..Default::default() };
     fixture.set_attributes(&build_user(0), file, changes).await.unwrap();

@@ -1,5 +1,6 @@
 //! Read leases, under which a client caches a file's attributes, its directory entries and its data.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{FileId, SessionId};
 
@@ -76,6 +77,8 @@ pub struct LeasedFile {
     pub name: Name,
     pub attributes: Attributes,
     pub has_extended_attributes: bool,
+    /// The value of [`super::ACCESS_ACL_ATTRIBUTE`].
+    pub access_acl: Option<Bytes>,
     /// Of a directory.
     pub entry_count: Option<u64>,
     pub is_leased: bool,

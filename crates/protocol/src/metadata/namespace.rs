@@ -12,6 +12,9 @@ use crate::{AccessMode, define_requests};
 pub const MAX_NAME_LENGTH: usize = 255;
 pub const MAX_SYMBOLIC_LINK_LENGTH: usize = 4095;
 pub const MAX_EXTENDED_ATTRIBUTE_SIZE: usize = 65_536;
+/// The extended attributes that hold POSIX access control lists, in the encoding of Linux.
+pub const ACCESS_ACL_ATTRIBUTE: &[u8] = b"system.posix_acl_access";
+pub const DEFAULT_ACL_ATTRIBUTE: &[u8] = b"system.posix_acl_default";
 
 define_requests! {
     NamespaceRequest within MetadataRequest::Namespace, MetadataError {
@@ -168,6 +171,31 @@ pub enum NewFile {
     },
 }
 
+/// The permissions of a new file. Encodes like `mode` alone if `umask` is 0, as in the logs of versions 1 and 2.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CreationMode(u32);
+
+impl CreationMode {
+    /// `umask` applies only in a directory without a default ACL.
+    pub fn new(mode: u16, umask: u16) -> Self {
+        Self(u32::from(mode) | u32::from(umask) << u16::BITS)
+    }
+
+    pub fn get_mode(self) -> u16 {
+        self.0 as u16
+    }
+
+    pub fn get_umask(self) -> u16 {
+        (self.0 >> u16::BITS) as u16 & 0o777
+    }
+}
+
+impl From<u16> for CreationMode {
+    fn from(mode: u16) -> Self {
+        Self::new(mode, 0)
+    }
+}
+
 /// Fails if the name exists.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Create {
@@ -175,7 +203,7 @@ pub struct Create {
     pub user: User,
     pub parent: FileId,
     pub name: Name,
-    pub mode: u16,
+    pub mode: CreationMode,
     pub new_file: NewFile,
     /// Also opens a regular file, whatever `mode` permits.
     pub open: Option<(SessionId, AccessMode)>,

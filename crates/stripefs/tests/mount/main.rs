@@ -8,6 +8,7 @@ mod fixture;
 #[path = "../../../client/examples/checkpoint.rs"]
 mod example;
 
+mod acl;
 mod append_flag;
 mod coded;
 mod coherence;

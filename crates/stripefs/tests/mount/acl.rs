@@ -1,0 +1,74 @@
+//! POSIX access control lists. The metadata service's tests compare their rules with those of Linux.
+
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::path::Path;
+
+use rustix::fs::{CWD, FileType, OFlags, XattrFlags};
+use stripefs_protocol::metadata::{ACCESS_ACL_ATTRIBUTE, DEFAULT_ACL_ATTRIBUTE};
+
+use crate::support::*;
+use crate::threads::run_as_user;
+
+const USER: u32 = 5001;
+const OWNING_GROUP: u32 = 6000;
+const NAMED_GROUP: u32 = 6001;
+
+/// Gives `permissions` to the owner, to `NAMED_GROUP` and to the mask, and none to anybody else.
+fn set_group_acl(path: &Path, name: &[u8], permissions: u8) {
+    let entries = [(1, permissions), (4, 0), (8, permissions), (16, permissions), (32, 0)];
+    let entries = entries.map(|(tag, permissions)| [[tag, 0, permissions, 0], NAMED_GROUP.to_le_bytes()]);
+    let value = [&[2, 0, 0, 0], entries.as_flattened().as_flattened()].concat();
+    rustix::fs::setxattr(path, name, &value, XattrFlags::empty()).unwrap();
+}
+
+fn get_mode(path: impl AsRef<Path>) -> u32 {
+    fs::metadata(path).unwrap().mode() & 0o7777
+}
+
+#[test]
+fn another_mount_enforces_each_change_of_an_acl_at_once() {
+    let directory = SharedDirectory::create();
+    // Only the kernel checks the permissions of a FIFO.
+    for (name, file_type) in [("file", FileType::RegularFile), ("fifo", FileType::Fifo)] {
+        let path = directory.get_path(0, name);
+        rustix::fs::mknodat(CWD, &path, file_type, 0o600.into(), 0).unwrap();
+        chown(&path, None, Some(OWNING_GROUP)).unwrap();
+        let list_writing_groups = || {
+            let open_for_writing =
+                || rustix::fs::open(name, OFlags::RDWR | OFlags::CLOEXEC, 0.into()).is_ok();
+            let can_write =
+                |group: &u32| run_as_user(USER, &[*group], &directory.get_path(1, ""), open_for_writing);
+            Vec::from_iter([OWNING_GROUP, NAMED_GROUP].into_iter().filter(can_write))
+        };
+        assert!(list_writing_groups().is_empty());
+        set_group_acl(&path, ACCESS_ACL_ATTRIBUTE, 6);
+        assert_eq!((get_mode(&path), list_writing_groups()), (0o660, vec![NAMED_GROUP]));
+        fs::set_permissions(&path, Permissions::from_mode(0o640)).unwrap();
+        assert!(list_writing_groups().is_empty());
+        fs::set_permissions(&path, Permissions::from_mode(0o660)).unwrap();
+        assert_eq!(list_writing_groups(), [NAMED_GROUP]);
+        rustix::fs::removexattr(&path, ACCESS_ACL_ATTRIBUTE).unwrap();
+        assert_eq!(list_writing_groups(), [OWNING_GROUP]);
+    }
+}
+
+#[test]
+fn default_acl_is_inherited_and_replaces_the_umask() {
+    let directory = SharedDirectory::create();
+    let path = directory.get_path(0, "");
+    fs::set_permissions(&path, Permissions::from_mode(0o777)).unwrap();
+    let create_tree = |name: &str| {
+        run_as_user(USER, &[], &directory.get_path(1, ""), || {
+            fs::create_dir(name).unwrap();
+            File::create(format!("{name}/file")).unwrap();
+            [get_mode(name), get_mode(format!("{name}/file"))]
+        })
+    };
+    assert_eq!(create_tree("masked"), [0o750, 0o640]);
+    set_group_acl(&path, DEFAULT_ACL_ATTRIBUTE, 7);
+    assert_eq!(create_tree("inherited"), [0o770, 0o660]);
+    let can_write =
+        |group| run_as_user(USER + 1, &[group], &path, || fs::write("inherited/file", "x").is_ok());
+    assert_eq!([USER, NAMED_GROUP].map(can_write), [false, true]);
+}
