@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use stripefs_cli_common::connection::ClusterSelector;
 use stripefs_cli_common::location::{FileAccess, Location};
-use stripefs_client::{Client, ClientOptions, FileError, WaitPolicy};
+use stripefs_client::{Client, ClientOptions, WaitPolicy};
 use stripefs_node::mount_table::find_mount;
 use stripefs_rpc::Role;
 use stripefs_terminal::output::{escape_path, print_diagnostic, print_json, print_line};
@@ -19,6 +19,7 @@ use stripefs_terminal::signals::{Interrupted, StopSignals};
 use crate::part::{Part, Workspace};
 use crate::rendezvous::{RemoteFailure, Rendezvous};
 use crate::report::ScenarioReport;
+use crate::run_directory::{INNER_DIRECTORY_MODE, create_run_directory};
 use crate::settings::{MAX_COUNT, Settings};
 use crate::statistics::Recorder;
 use crate::workload::derive_seed;
@@ -137,7 +138,8 @@ impl BenchArguments {
             };
             if part.is_coordinator() {
                 let file_system = part.client.get_file_system();
-                part.run_with_timeout(file_system.create_directory(&part.directory, 0o700)).await??;
+                part.run_with_timeout(file_system.create_directory(&part.directory, INNER_DIRECTORY_MODE))
+                    .await??;
             }
             part.exchange_values(()).await?;
             part.recorder.take_period();
@@ -160,10 +162,8 @@ impl BenchArguments {
         let name = self.get_directory_name()?;
         let (parent, mounted_parent) = resolve_location(access, &self.path).await?;
         let directory = parent.join(&name);
-        match access.get_client().await?.get_file_system().create_directory(&directory, 0o700).await {
-            Ok(_) | Err(stripefs_client::Error::File(FileError::AlreadyExists)) => {}
-            Err(error) => return Err(error).with_context(|| format!("cannot create {name:?}")),
-        }
+        let creation = create_run_directory(access.get_client().await?, &directory);
+        creation.await.with_context(|| format!("cannot create {name:?}"))?;
         let client = Client::connect(&client_options).await?;
         let (path, timeout) =
             (directory.join(RENDEZVOUS_FILE_NAME), Duration::from_secs(self.settings.timeout));

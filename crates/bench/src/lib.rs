@@ -5,6 +5,7 @@ mod node_usage;
 mod part;
 mod rendezvous;
 mod report;
+mod run_directory;
 mod scenarios;
 mod settings;
 mod simulated_client;

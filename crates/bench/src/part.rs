@@ -14,6 +14,7 @@ use stripefs_client::{Client, ClientOptions, File, FileId, OpenOptions, StripeCo
 use super::node_usage::{NodeReports, fetch_node_reports, summarize_usage};
 use super::rendezvous::Rendezvous;
 use super::report::ScenarioReport;
+use super::run_directory::FILE_MODE;
 use super::settings::Settings;
 use super::simulated_client::SimulatedClient;
 use super::statistics::{Period, Recorder, STALL_LIMIT};
@@ -73,7 +74,7 @@ impl Workspace {
     }
 
     pub async fn create_file(&self, client: &Client, name: &str, striping: Option<Striping>) -> Option<File> {
-        self.open_file(client, name, &OpenOptions { striping, ..OpenOptions::for_creating(0o600) }).await
+        self.open_file(client, name, &OpenOptions { striping, ..OpenOptions::for_creating(FILE_MODE) }).await
     }
 
     /// Creates a file of `block_count` blocks of version 0.

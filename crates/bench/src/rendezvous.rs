@@ -14,6 +14,8 @@ use stripefs_client::{Client, File, OpenOptions, StripeCount, Striping};
 use stripefs_layout::{MAX_STRIPE_SIZE, MIB};
 use stripefs_terminal::output::{escape_text, join_items};
 
+use crate::run_directory::FILE_MODE;
+
 const FORMAT_VERSION: u32 = 1;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -64,7 +66,7 @@ impl Rendezvous {
         timeout: Duration,
     ) -> Result<Self> {
         let striping = Some(Striping::new(MAX_STRIPE_SIZE, StripeCount::AtMost(1)));
-        let options = OpenOptions { striping, ..OpenOptions::for_creating(0o600) };
+        let options = OpenOptions { striping, ..OpenOptions::for_creating(FILE_MODE) };
         let file = client.get_file_system().open_file(path, &options).await?;
         let (partial_line, values) = Default::default();
         Ok(Self { file, index, count, timeout, step_number: 0, read_offset: 0, partial_line, values })

@@ -48,6 +48,10 @@ impl ScenarioReport {
         total
     }
 
+    pub fn count_errors(&self) -> u64 {
+        self.merge_calls().error_count
+    }
+
     pub fn has_passed(&self) -> bool {
         let total = self.merge_calls();
         !self.is_aborted && total.wrong_byte_count + total.error_count + total.stall_count == 0

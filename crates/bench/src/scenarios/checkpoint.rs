@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 
 use super::jobs::Jobs;
 use crate::part::{Part, Workspace};
+use crate::run_directory::FILE_MODE;
 use crate::simulated_client::SimulatedClient;
 use crate::workload::RecordFile;
 
@@ -35,7 +36,7 @@ impl Checkpoint {
     async fn create(part: &mut Part, striping: Striping) -> Result<Self> {
         let mut file = None;
         if part.is_coordinator() {
-            let options = OpenOptions { striping: Some(striping), ..OpenOptions::for_creating(0o600) };
+            let options = OpenOptions { striping: Some(striping), ..OpenOptions::for_creating(FILE_MODE) };
             let (file_system, path) = (part.client.get_file_system(), part.directory.join(FILE_NAME));
             file = Some(part.run_with_timeout(file_system.open_file(path, &options)).await??.get_id());
         }
@@ -179,7 +180,8 @@ pub async fn run_checkpoint(part: &mut Part) -> Result<()> {
     tokio::time::sleep(part.get_duration()).await;
     let bandwidth = part.end_phase("write").await?.compute_bandwidth(WRITE_CALL);
     part.add_figure("write_bytes_per_second", bandwidth);
-    if !part.settings.drained_servers.is_empty() {
+    // A drain outlasts the run, so none starts beside a load that has already failed.
+    if !part.settings.drained_servers.is_empty() && bandwidth > 0.0 && part.report.count_errors() == 0 {
         let start_time = Instant::now();
         if part.is_coordinator() {
             // This ends before the other parts' wait does, so that the file is verified in any case.
@@ -195,6 +197,9 @@ pub async fn run_checkpoint(part: &mut Part) -> Result<()> {
         let bandwidth = part.end_phase("drain").await?.compute_bandwidth(WRITE_CALL);
         part.add_figure("write_during_drain_bytes_per_second", bandwidth);
         part.add_figure("drain_seconds", drain_duration.as_secs_f64());
+    } else if !part.settings.drained_servers.is_empty() && part.is_coordinator() {
+        part.recorder
+            .record_error("drain", "not started, because the load has failed or has written nothing");
     }
     checkpoint.is_stopped.store(true, Ordering::Relaxed);
     let write_counts = part.run_with_timeout(writers).await??;

@@ -113,6 +113,26 @@ fn root_is_squashed_unless_the_configuration_says_otherwise() {
 }
 
 #[test]
+fn bench_drains_as_root_under_root_squash_but_not_without_its_load() {
+    let cluster = start_cluster(1);
+    let private = cluster.get_path(0, "private");
+    fs::create_dir(&private).unwrap();
+    reconfigure_servers(&cluster, |configuration| configuration.metadata.squash_root = None);
+    let flags = "--scenario checkpoint --clients 2 --writers 2 --size 2M --duration 1 --drain 1";
+
+    let read_only_mount = ExtraMount::start(&cluster, "ro");
+    let command = format!("bench {} {flags}", read_only_mount.get_path().display());
+    let output = cluster.build_command(&command).output().unwrap();
+    assert_contains(&String::from_utf8_lossy(&output.stdout), "not started, because the load has failed");
+    expect_failure(output);
+    assert!(!cluster.run_command("server list").contains("drain"));
+
+    cluster.run_command(&format!("bench {} {flags}", private.display()));
+    cluster.run_command("server safe-to-destroy 1");
+    assert_eq!(fs::read_dir(&private).unwrap().count(), 0);
+}
+
+#[test]
 fn user_manages_own_files_and_cannot_reach_those_of_others() {
     let cluster = start_cluster(1);
     let (directory, mount_point) = (cluster.get_directory(), cluster.get_path(0, ""));
