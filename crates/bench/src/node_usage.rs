@@ -72,7 +72,17 @@ mod tests {
             let time = BootTime::default() + Duration::from_secs(time);
             (
                 address,
-                ("storage", ReportNode { address, server: None, time, process, traffic: Default::default() }),
+                (
+                    "storage",
+                    ReportNode {
+                        name: String::new(),
+                        address,
+                        server: None,
+                        time,
+                        process,
+                        traffic: Default::default(),
+                    },
+                ),
             )
         };
         nodes.into_iter().zip(1..).map(create_report).collect()

@@ -6,8 +6,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use stripefs_client::Administration;
 use stripefs_layout::{MigrationId, ServerId};
+use stripefs_node::monitoring::drains::DrainSummary;
 use stripefs_node::monitoring::servers::count_replicas;
-use stripefs_protocol::metadata::{GetMigrations, MigrationReport, ServerState};
+use stripefs_protocol::metadata::{GetMigrations, MigrationReport, ServerState, ServerStatus};
 use stripefs_terminal::output::{escape_text, print_diagnostic};
 
 use crate::connection::retry_query;
@@ -18,16 +19,15 @@ const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub async fn wait_for_drain(
     administration: &Administration,
     servers: &[ServerId],
-    mut report_remainder: impl FnMut(u64),
+    mut report_progress: impl FnMut(&DrainSummary, &[&ServerStatus]),
 ) -> Result<()> {
     let mut reported_blockers = BTreeSet::new();
     loop {
         let status = retry_query(async || administration.get_status().await).await?;
-        let mut remaining_count = 0;
-        for server in status.servers.iter().filter(|server| servers.contains(&server.id)) {
+        let draining: Vec<_> = status.servers.iter().filter(|server| servers.contains(&server.id)).collect();
+        for server in &draining {
             let name = escape_text(&server.name);
             ensure!(server.state != ServerState::Active, "the drain of {name} was cancelled");
-            remaining_count += count_replicas(server);
             if let Some(blocker) = &server.drain_blocker
                 && reported_blockers.insert((server.id, blocker.clone()))
             {
@@ -37,10 +37,12 @@ pub async fn wait_for_drain(
                 ));
             }
         }
-        if remaining_count == 0 {
+        if draining.iter().all(|server| count_replicas(server) == 0) {
             return Ok(());
         }
-        report_remainder(remaining_count);
+        if let Some(total) = DrainSummary::sum_servers(draining.iter().copied()) {
+            report_progress(&total, &draining);
+        }
         tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
     }
 }

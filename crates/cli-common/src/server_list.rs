@@ -6,6 +6,7 @@ use std::str::FromStr;
 use anyhow::{Context, Error, Result, ensure};
 use serde_json::{Value, json};
 use stripefs_layout::ServerId;
+use stripefs_node::monitoring::drains::DrainSummary;
 use stripefs_node::monitoring::servers::{Space, count_replicas, describe_slowness, get_state_name};
 use stripefs_protocol::metadata::{DiskHealth, ServerStatus, TargetStatus};
 use stripefs_terminal::host_list::expand_name;
@@ -99,6 +100,7 @@ pub fn convert_to_json(server: &ServerStatus) -> Value {
         "state": get_state_name(server),
         "is_up": server.is_up,
         "drain_blocker": server.drain_blocker,
+        "drain": DrainSummary::sum_servers([server]).map(|drain| drain.convert_to_json()),
         "omitted_targets": server.omitted_targets,
         "targets": server.targets.iter().map(convert_target).collect::<Vec<_>>(),
     })

@@ -23,6 +23,7 @@ use stripefs_runtime::Runtime;
 use tokio::sync::{Notify, SetOnce};
 
 use crate::reconciler::Mailbox;
+use crate::scheduler::drain_progress::DrainMeter;
 use crate::scheduler::pacer::Pacer;
 use crate::scheduler::slots::TargetSlots;
 use crate::verification::Verification;
@@ -59,6 +60,7 @@ pub struct Controller {
     pub(crate) pacer: Pacer,
     /// Why each server's drain last failed to move a replica, and when.
     pub(crate) drain_blockers: Mutex<BTreeMap<ServerId, (String, BootTime)>>,
+    pub(crate) drain_meters: Mutex<BTreeMap<ServerId, DrainMeter>>,
     pub(crate) topology_change: Notify,
     pub(crate) queue_change: Notify,
     pub(crate) migration_end: Notify,
@@ -116,6 +118,7 @@ impl Controller {
             pacer: Pacer::new(options.busy_migration_rate),
             options,
             drain_blockers: Mutex::default(),
+            drain_meters: Mutex::default(),
             topology_change: Notify::new(),
             queue_change: Notify::new(),
             migration_end: Notify::new(),

@@ -196,6 +196,7 @@ mod tests {
             targets: vec![target],
             omitted_targets: Vec::new(),
             drain_blocker: None,
+            drain_progress: None,
         };
         let mut status = ClusterStatus {
             tier: None,

@@ -5,15 +5,19 @@
  * @typedef {{status: string, checks: HealthCheck[]}} Health
  * @typedef {{capacity_bytes: number, stored_bytes: number, available_bytes: number, replica_count: number}} Space
  * @typedef {{read_bytes_per_second: number, written_bytes_per_second: number, copied_bytes_per_second: number}} Rates
+ * @typedef {{moved_percent: number, remaining_bytes: number, total_bytes: number, bytes_per_second: number,
+ *   remaining_seconds: number | null, blocker: string | null, is_complete: boolean}} Drain
  * @typedef {Rates & {id: number, name: string, failure_domain: string, pool: string | null, state: string,
- *   is_up: boolean, problems: string[], space: Space, used_percent: number}} Server
- * @typedef {{id: number, path: string, priority: string, phase: string, wait_reason: string | null,
+ *   is_up: boolean, problems: string[], space: Space, used_percent: number, drain: Drain | null}} Server
+ * @typedef {{id: number, path: string, cause: string, phase: string, wait_reason: string | null,
  *   remaining_seconds: number | null, copied_bytes: number, total_bytes: number}} Migration
  * @typedef {object} Status
  * @property {Health} health
- * @property {{is_up: boolean, role: string, address: string}[]} metadata_replicas
+ * @property {{name: string, is_up: boolean, role: string}[]} metadata_replicas
  * @property {Server[]} servers
  * @property {Space} space
+ * @property {number} usable_bytes
+ * @property {Drain | null} drain The sum of all drains.
  * @property {{file_count: number, degraded_object_count: number, damaged_files: string[]}} data
  * @property {{running_count: number, queued_count: number, is_paused: boolean}} migrations
  * @property {{offset: number, size: number, rows: Migration[]}} migration_page
@@ -118,13 +122,13 @@ function renderHealth({ status, checks }) {
 }
 
 /** @param {Status} status */
-function renderSummary({ servers, space, metadata_replicas: replicas, data, throughput, session_count }) {
+function renderSummary({ servers, space, usable_bytes, metadata_replicas: replicas, data, throughput, session_count }) {
   const formatUp = (/** @type {{is_up: boolean}[]} */ nodes) =>
     `${nodes.filter((node) => node.is_up).length} of ${nodes.length} up`;
   const tiles = [
     ["Storage servers", formatUp(servers), `${servers.filter((server) => server.state === "draining").length} draining`],
-    ["Metadata replicas", formatUp(replicas), `leader ${replicas.find(({ role }) => role === "leader")?.address ?? "-"}`],
-    ["Stored, with redundancy", formatSize(space.stored_bytes), `${formatSize(space.available_bytes)} available`],
+    ["Metadata replicas", formatUp(replicas), ...replicas.map(({ name, is_up, role }) => `${name}: ${is_up ? role : "down"}`)],
+    ["Stored, with redundancy", formatSize(space.stored_bytes), `${formatSize(usable_bytes)} of new files fit`],
     ["Files", formatCount(data.file_count), `${formatCount(data.degraded_object_count)} degraded objects`],
     ["Clients", formatCount(session_count), `${formatCount(throughput.metadata_calls_per_second)} metadata calls/s`],
   ];
@@ -168,11 +172,12 @@ function createServerRow(server) {
   return createElement(
     "tr",
     "",
-    createElement("td", "number", String(server.id)),
-    ...[server.name, server.failure_domain, server.pool ?? "-"].map((text) => createElement("td", "text", text)),
+    createElement("td", "number optional", String(server.id)),
+    createElement("td", "text", server.name),
+    ...[server.failure_domain, server.pool ?? "-"].map((text) => createElement("td", "text optional", text)),
     createElement("td", `text ${["ok", "muted", "copy", "warning", "error"][getSeverity(server)]}`, formatState(server)),
     createBarCell(server.used_percent, server.used_percent > 95 ? "error" : "write"),
-    ...numbers.map((text) => createElement("td", "number", text)),
+    ...numbers.map((text) => createElement("td", "number optional", text)),
   );
 }
 
@@ -192,19 +197,43 @@ function renderServers() {
   updateChildren("servers", matches.map(createServerRow));
 }
 
+/**
+ * @param {string} name
+ * @param {Drain} drain
+ */
+function createDrainRow(name, { moved_percent, remaining_bytes, bytes_per_second, remaining_seconds, blocker, is_complete }) {
+  const timeLeft = remaining_seconds === null ? "" : `, ${formatDuration(remaining_seconds)} left`;
+  const progress = `${formatSize(remaining_bytes)} to move at ${formatSize(bytes_per_second)}/s`;
+  const [colorClass, text] = blocker === null ? ["", progress + timeLeft] : ["warning", `${progress}, waiting: ${blocker}`];
+  return createElement(
+    "tr",
+    "",
+    createElement("td", "text", name),
+    createBarCell(moved_percent, is_complete ? "ok" : "copy"),
+    is_complete ? createElement("td", "text ok", "safe to switch off") : createElement("td", `text ${colorClass}`, text),
+  );
+}
+
+/** @param {Status} status */
+function renderDrains({ servers, drain: total }) {
+  const rows = servers.flatMap(({ name, drain }) => (drain ? [createDrainRow(name, drain)] : []));
+  getElement("drain-section").hidden = rows.length === 0;
+  updateChildren("drains", total && rows.length > 1 ? [createDrainRow(`All ${rows.length} servers`, total), ...rows] : rows);
+}
+
 /** @param {Migration} migration */
-function createMigrationRow({ id, path, priority, phase, wait_reason, remaining_seconds, copied_bytes, total_bytes }) {
+function createMigrationRow({ id, path, cause, phase, wait_reason, remaining_seconds, copied_bytes, total_bytes }) {
   const percent = total_bytes > 0 ? Math.min(100, Math.floor((100 * copied_bytes) / total_bytes)) : 0;
   const timeLeft = remaining_seconds === null ? "" : `${formatDuration(remaining_seconds)} left`;
   return createElement(
     "tr",
     "",
-    createElement("td", "number", String(id)),
+    createElement("td", "number optional", String(id)),
     createElement("td", "text", path),
-    createElement("td", "", priority),
+    createElement("td", "optional", cause),
     createElement("td", phase === "queued" ? "muted" : "copy", phase),
     createBarCell(percent, "copy"),
-    createElement("td", "number", total_bytes > 0 ? `${formatSize(copied_bytes)} of ${formatSize(total_bytes)}` : "-"),
+    createElement("td", "number optional", total_bytes > 0 ? `${formatSize(copied_bytes)} of ${formatSize(total_bytes)}` : "-"),
     createElement("td", "text muted", wait_reason === null ? timeLeft : `waiting: ${wait_reason}`),
   );
 }
@@ -268,6 +297,7 @@ async function refreshPage() {
   renderHealth(result.health);
   renderSummary(result);
   renderThroughput(result.throughput);
+  renderDrains(result);
   renderServers();
   renderMigrations(result);
 }

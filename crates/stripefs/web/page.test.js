@@ -76,10 +76,29 @@ test("a migration shows its phase, progress and throughput, and names stay text"
   await runCommand("migrate", "--detach", "-W", "2", path);
   const row = page.locator("#migrations tr", { hasText: /copying[1-9]\d?%/ });
   assert.equal(await row.locator("td").nth(1).textContent(), '/<img src=x onerror="document.title=1">\\u{1b}[2J\\u{202e}');
+  assert.equal(await row.locator("td").nth(2).textContent(), "manual");
   await page.locator("#copy-rate", { hasText: "MiB/s" }).waitFor();
   assert.equal(await page.locator("main img, td b").count(), 0);
   await rm(path);
   await page.locator("#migration-count", { hasText: /^0 running, 0 queued/ }).waitFor();
+});
+
+test("a phone shows a drain's progress and blocker, and then that the server can be switched off", async (context) => {
+  const path = join(mountPoint, "drained");
+  await writeFile(path, Buffer.alloc(32 << 20, 1));
+  await runCommand("migration", "pause", "--all");
+  await runCommand("server", "drain", "storage-3");
+  const page = await openPage(context);
+  await page.setViewportSize({ width: 360, height: 740 });
+  await page.goto(pageUrl);
+  await page.locator("#drains tr", { hasText: /storage-30%.* MiB to move.*waiting: .*paused/ }).waitFor();
+  await page.locator("#summary", { hasText: /meta-\d: leader.*iB of new files fit/ }).waitFor();
+  const panels = page.locator(".scroll");
+  assert.ok(await panels.evaluateAll((panels) => panels.every((panel) => panel.scrollWidth <= panel.clientWidth)));
+  await runCommand("migration", "resume", "--all");
+  await page.locator("#drains tr", { hasText: "100%safe to switch off" }).waitFor();
+  await runCommand("server", "drain", "--cancel", "storage-3");
+  await rm(path);
 });
 
 test("every one of 5,000 migrations can be reached", async (context) => {

@@ -84,16 +84,23 @@ pub fn join_items(items: impl IntoIterator<Item = impl Display>, separator: &str
     items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(separator)
 }
 
+pub fn format_duration(duration: Duration) -> String {
+    indicatif::HumanDuration(duration).to_string()
+}
+
 #[derive(Clone, Copy)]
 pub enum ProgressUnit {
     Bytes,
     Items,
+    /// The message states the figures.
+    Percent,
 }
 
 /// Returns a bar on standard error, which is hidden unless that is a terminal.
 pub fn create_progress_bar(label: impl Into<String>, unit: ProgressUnit, length: u64) -> ProgressBar {
     let template = match unit {
         ProgressUnit::Bytes => "{prefix} [{bar:30}] {bytes}/{total_bytes} {bytes_per_sec} {wide_msg}",
+        ProgressUnit::Percent => "{prefix} [{bar:20}] {wide_msg}",
         ProgressUnit::Items => "{prefix} [{bar:30}] {pos}/{len} {elapsed} {wide_msg}",
     };
     let style = ProgressStyle::with_template(template).expect("the template is valid").progress_chars("=> ");

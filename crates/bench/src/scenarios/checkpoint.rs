@@ -170,7 +170,7 @@ async fn drain_servers(part: &Part) -> Result<()> {
     let servers = select_servers(&status.servers, &part.settings.drained_servers)?;
     let servers: Vec<_> = servers.iter().map(|server| server.id).collect();
     administration.call(SetServerState { servers: servers.clone(), state: ServerState::Draining }).await?;
-    wait_for_drain(&administration, &servers, |_| {}).await
+    wait_for_drain(&administration, &servers, |_, _| {}).await
 }
 
 pub async fn run_checkpoint(part: &mut Part) -> Result<()> {

@@ -142,9 +142,24 @@ pub fn set_server_state(
         }
         server.state = request.state;
         server.drain_budget.take_if(|_| request.state != ServerState::Draining);
+        if request.state != ServerState::Draining {
+            DRAIN_SIZES.delete_row(transaction, id);
+        }
         SERVERS.put_row(transaction, id, &server);
     }
     store_membership_change(transaction, counters);
+    Ok(())
+}
+
+/// Has no effect if the drain was cancelled meanwhile.
+pub fn record_drain_size(
+    transaction: &mut dyn Transaction,
+    id: ServerId,
+    total_bytes: u64,
+) -> Result<(), UpdateError> {
+    if SERVERS.get_row(transaction, &id)?.is_some_and(|server| server.state == ServerState::Draining) {
+        DRAIN_SIZES.put_row(transaction, &id, &total_bytes);
+    }
     Ok(())
 }
 

@@ -18,7 +18,7 @@ pub mod timeline;
 
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{StoreError, Transaction, decode_value, encode_value};
-use stripefs_layout::{ArchiveCopyId, Epoch, FileId, MigrationId, ReplicaId, TargetId, Timestamp};
+use stripefs_layout::{ArchiveCopyId, Epoch, FileId, MigrationId, ReplicaId, ServerId, TargetId, Timestamp};
 use stripefs_protocol::metadata::{SetRevocation, SetServerState, SetSlowdownBudget};
 
 use crate::record::TargetCheck;
@@ -26,8 +26,8 @@ use crate::{UpdateError, migration};
 
 /// Commands whose first byte is at least this belong to [`apply_command`]. The byte is the format version.
 pub const FIRST_COMMAND_TAG: u8 = 128;
-/// Version 2. It only adds commands, tables and variants, so version 1 decodes unchanged.
-const COMMAND_TAG: u8 = FIRST_COMMAND_TAG + 1;
+/// Version 3. It only adds commands, tables and variants, so earlier versions decode unchanged.
+const COMMAND_TAG: u8 = FIRST_COMMAND_TAG + 2;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
@@ -74,6 +74,10 @@ pub enum Command {
     AdvanceTimeline(u64),
     RecordRollback(timeline::Witness),
     BeginTimeline(u64),
+    RecordDrainSize {
+        server: ServerId,
+        total_bytes: u64,
+    },
 }
 
 impl Command {
@@ -101,6 +105,9 @@ pub fn apply_command(transaction: &mut dyn Transaction, command: &[u8]) -> Resul
         Command::AdvanceTimeline(id) => timeline::advance_timeline(transaction, id),
         Command::RecordRollback(witness) => timeline::record_rollback(transaction, &witness),
         Command::SetServerState(request) => membership::set_server_state(transaction, &request),
+        Command::RecordDrainSize { server, total_bytes } => {
+            membership::record_drain_size(transaction, server, total_bytes)
+        }
         Command::RecordHeartbeats(samples) => membership::record_heartbeats(transaction, &samples),
         Command::FinishRollbackCheck { target, rollback_epoch } => {
             membership::finish_rollback_check(transaction, target, rollback_epoch)

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{ComponentChange, Placement, Striping, StripingChange, StripingError};
-use stripefs_protocol::metadata::SlowdownBudget;
+use stripefs_protocol::metadata::{MigrationCause, SlowdownBudget};
 use stripefs_protocol::storage::CopyPriority;
 
 use super::archive::ArchiveJob;
@@ -65,6 +65,21 @@ impl MigrationIntent {
             }
             MigrationKind::Restore => CopyPriority::Restore,
             _ => CopyPriority::Rebalance,
+        }
+    }
+
+    pub fn get_cause(&self) -> MigrationCause {
+        match self.kind {
+            MigrationKind::Drain | MigrationKind::Repack { cause: RepackCause::Drain, .. } => {
+                MigrationCause::Drain
+            }
+            MigrationKind::Rebalance(_) => MigrationCause::Rebalance,
+            MigrationKind::Migrate(_)
+            | MigrationKind::Restripe { .. }
+            | MigrationKind::Repack { cause: RepackCause::Migration, .. } => MigrationCause::Manual,
+            MigrationKind::Repack { .. } => MigrationCause::Repack,
+            MigrationKind::Job(_) => MigrationCause::Archive,
+            MigrationKind::Restore => MigrationCause::Restore,
         }
     }
 

@@ -30,6 +30,8 @@ pub const QUEUED_MIGRATIONS: Table<(u8, MigrationId), FileId> = Table::new(138);
 pub const RUNNING_MIGRATIONS: Table<MigrationId, FileId> = Table::new(139);
 /// Keyed by the wall time of the end, in seconds.
 pub const ENDED_MIGRATIONS: Table<(u64, MigrationId), ()> = Table::new(140);
+/// The most bytes that each draining server has had left to move.
+pub const DRAIN_SIZES: Table<ServerId, u64> = Table::new(147);
 pub const REVOKED_NAMES: Table<(), std::collections::BTreeSet<String>> = Table::new(149);
 pub const REBALANCE_STATUS: Table<(), RebalanceStatus> = Table::new(150);
 /// With a revision that each change increases.

@@ -35,6 +35,7 @@ enum Job {
     Check(TargetCheck),
     DeleteRetired,
     CollectOrphans,
+    RecordDrainSize,
 }
 
 #[derive(Clone, Default)]
@@ -93,10 +94,12 @@ async fn list_jobs(
                     (Job::CheckRollback, target.record.needs_rollback_check),
                     (Job::DeleteRetired, needs_deletion),
                     (Job::CollectOrphans, needs_collection),
+                    (Job::RecordDrainSize, reader.plan_drain_record(target.record.server).is_some()),
                 ];
                 jobs.extend(target.lineage.pending_checks.iter().map(|&check| (id, Job::Check(check))));
                 jobs.extend(needs.into_iter().filter(|(_, is_needed)| *is_needed).map(|(job, _)| (id, job)));
             }
+            reader.measure_drains(view, &cluster, &evacuation_counts)?;
             let mut cluster = reader.cluster.write();
             evacuation_counts.into_iter().for_each(|(id, count)| cluster.record_evacuation_count(id, count));
             Ok(jobs)
@@ -113,6 +116,7 @@ async fn run_job(controller: Arc<Controller>, schedule: Arc<Mutex<Schedule>>, ta
         Job::Check(check) => run_target_check(&controller, target, check).await,
         Job::DeleteRetired => delete_retired_replicas(&controller, target).await,
         Job::CollectOrphans => collect_orphans(&controller, target).await,
+        Job::RecordDrainSize => record_drain_size(&controller, target).await,
     };
     let has_succeeded = log_failure(&format!("{job:?} on target {target}"), result).is_some();
     if has_succeeded && job == Job::CollectOrphans {
@@ -143,6 +147,12 @@ async fn evacuate_target(controller: &Arc<Controller>, target: TargetId) -> Resu
         result = cancellation => result,
         result = scan => result.map(drop),
     }
+}
+
+async fn record_drain_size(controller: &Controller, target: TargetId) -> Result<(), MetadataError> {
+    let server = controller.cluster.read().get_server_id(target);
+    let Some(command) = controller.plan_drain_record(server) else { return Ok(()) };
+    controller.propose_command(&command).await
 }
 
 fn needs_evacuation(cluster: &ClusterMap, counters: &Counters, target: TargetId) -> bool {

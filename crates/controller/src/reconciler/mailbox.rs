@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use stripefs_layout::{FileId, Generation, ObjectId};
+use stripefs_layout::{FileId, Generation, ObjectId, ServerId};
 use stripefs_protocol::metadata::{MetadataError, ProblemReport, RouteFailure, WaitReason};
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 
@@ -57,6 +57,8 @@ pub struct Mailbox {
     pub progress: Mutex<Progress>,
     pub progress_signal: Notify,
     pub migration_progress: Mutex<ProgressMeter>,
+    /// The server of each replica or shard that the running migration moves.
+    pub source_servers: Mutex<Vec<ServerId>>,
     /// Of the running fill.
     pub fill_progress: Mutex<ProgressMeter>,
     /// The objects whose writes fail for lack of space, and that no other target can take.

@@ -145,7 +145,7 @@ impl Reconciler {
 
     fn plan_next_phase(&mut self, step: &mut Step, migration: &RunningMigration) -> Option<MigrationChange> {
         let (cluster, record) = (step.cluster, step.record);
-        let total_bytes = self.publish_migration_bytes(record, step.now);
+        let total_bytes = self.publish_migration_bytes(step);
         if is_drain_cancelled(step, migration) {
             return Some(MigrationChange::Abort {
                 id: migration.id,
@@ -244,7 +244,11 @@ impl Reconciler {
     }
 
     /// Returns the total.
-    fn publish_migration_bytes(&self, record: &FileRecord, now: BootTime) -> u64 {
+    fn publish_migration_bytes(&self, step: &Step) -> u64 {
+        let (record, now) = (step.record, step.now);
+        let sources =
+            list_source_targets(record).into_iter().map(|target| step.cluster.get_server_id(target));
+        *self.mailbox.source_servers.lock() = sources.collect();
         let copies = self.objects.values().flat_map(|tracker| tracker.copies.values());
         let copies = copies.map(|copy| (copy.progress.copied_bytes, copy.progress.total_bytes));
         let shards =

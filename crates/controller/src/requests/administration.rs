@@ -7,14 +7,14 @@ use std::time::Duration;
 use stripefs_consensus::{StoreError, View};
 use stripefs_controller_state::command::Command;
 use stripefs_controller_state::record::tables::{
-    Counters, FILES, MIGRATIONS, QUEUED_MIGRATIONS, RUNNING_MIGRATIONS, TargetCounts,
+    Counters, DRAIN_SIZES, FILES, MIGRATIONS, QUEUED_MIGRATIONS, RUNNING_MIGRATIONS, TargetCounts,
 };
 use stripefs_layout::MigrationId;
 use stripefs_planning::cluster::Pool;
 use stripefs_protocol::metadata::{
-    Capacity, DamageState, DiskHealth, GetMigrations, ListMigrations, MetadataError, MigrationPhase,
-    MigrationReport, PoolCapacity, ServerState, ServerStatus, SetRevocation, SetServerState, TargetStatus,
-    WaitReason,
+    Capacity, DamageState, DiskHealth, DrainProgress, GetMigrations, ListMigrations, MetadataError,
+    MigrationPhase, MigrationReport, PoolCapacity, ServerState, ServerStatus, SetRevocation, SetServerState,
+    TargetStatus, WaitReason,
 };
 
 use crate::Controller;
@@ -68,14 +68,23 @@ impl Controller {
                     targets.entry(target.record.server).or_default().push(status);
                 }
             }
-            let blockers = self.drain_blockers.lock();
+            let (blockers, meters) = (self.drain_blockers.lock(), self.drain_meters.lock());
             let servers = cluster.servers.iter().map(|(&id, server)| {
                 let targets = targets.remove(&id).unwrap_or_default();
                 let is_draining = server.record.state == ServerState::Draining
                     && targets.iter().any(|target| target.referenced_replica_count > 0);
                 let blocker =
                     blockers.get(&id).filter(|(_, time)| is_draining && now - *time < BLOCKER_LIFETIME);
-                ServerStatus {
+                let drain_progress = match meters.get(&id).filter(|_| is_draining) {
+                    _ if server.record.state != ServerState::Draining => None,
+                    Some(meter) => Some(meter.progress),
+                    None => DRAIN_SIZES.get_row(view, &id)?.map(|total_bytes| {
+                        let stored_bytes = targets.iter().map(|target| target.usage.stored_bytes).sum();
+                        let remaining_bytes = if is_draining { total_bytes.min(stored_bytes) } else { 0 };
+                        DrainProgress { total_bytes, remaining_bytes, bytes_per_second: 0 }
+                    }),
+                };
+                Ok(ServerStatus {
                     id,
                     name: server.record.name.clone(),
                     address: server.record.address,
@@ -90,9 +99,10 @@ impl Controller {
                     } else {
                         blocker.map(|(reason, _)| reason.clone())
                     },
-                }
+                    drain_progress,
+                })
             });
-            Ok(servers.collect())
+            servers.collect()
         })
     }
 
@@ -204,6 +214,7 @@ impl Controller {
             id,
             file: record.file,
             priority: record.intent.get_priority(),
+            cause: record.intent.get_cause(),
             phase: record.phase,
             copied_bytes,
             total_bytes,

@@ -147,7 +147,12 @@ pub fn run_metadata_replica(configuration: &Configuration, override_startup_prob
         let filter = RevocationFilter::new(store.create_service(service.clone()), refusal);
         context.runtime.spawn(follow_revocations(store.clone(), filter.clone()));
         context.runtime.spawn(listener.serve_with_client_runtime(filter, client_tokio.handle().clone()));
-        context.runtime.spawn(send_node_reports(context.runtime.clone(), reporter, address, None));
+        context.runtime.spawn(send_node_reports(
+            context.runtime.clone(),
+            reporter,
+            (credential.get_name().into(), address),
+            None,
+        ));
         context.runtime.spawn(log_cluster_events(service.clone()));
         context.metrics.set_source(move |scrape| {
             let service = service.clone();

@@ -177,7 +177,7 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
             runtime.spawn(send_node_reports(
                 runtime.clone(),
                 metadata.clone(),
-                address,
+                (credential.get_name().into(), address),
                 Some(server.clone()),
             ));
             let refusal = Frame::encode(&Err::<(), _>(StorageError::PermissionDenied));

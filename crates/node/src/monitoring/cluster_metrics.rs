@@ -1,10 +1,14 @@
 //! The metrics of the whole cluster, which only the metadata leader exports.
 
-use stripefs_protocol::metadata::{ClusterStatus, ServerState, ServerStatus};
+use stripefs_protocol::metadata::{ClusterStatus, DrainProgress, ServerState, ServerStatus};
 
 use super::health::evaluate_health_checks;
 use super::metrics::Scrape;
-use super::servers::{count_replicas, get_state_name, sum_targets};
+use super::servers::{count_replicas, get_state_name, is_server_needed, sum_targets};
+
+fn get_progress(server: &ServerStatus) -> DrainProgress {
+    server.drain_progress.unwrap_or_default()
+}
 
 #[rustfmt::skip]
 pub(super) fn add_cluster_metrics(scrape: &Scrape, status: &ClusterStatus) {
@@ -34,6 +38,12 @@ pub(super) fn add_cluster_metrics(scrape: &Scrape, status: &ClusterStatus) {
     };
     add_server_gauges("stripefs_server_up", "1 while its heartbeats arrive.", |server| server.is_up.into());
     add_server_gauges("stripefs_server_draining", "1 from `server drain` on.", |server| (server.state == ServerState::Draining).into());
+    add_server_gauges("stripefs_server_drain_size_bytes", "What its drain has had to move.", |server| get_progress(server).total_bytes);
+    add_server_gauges("stripefs_server_drain_remaining_bytes", "What its drain has yet to move.", |server| get_progress(server).remaining_bytes);
+    add_server_gauges("stripefs_server_drain_bytes_per_second", "The recent rate of its drain.", |server| get_progress(server).bytes_per_second);
+    add_server_gauges("stripefs_server_drain_remaining_seconds", "The time left at that rate; 0 without a rate.", |server| get_progress(server).estimate_time_left().unwrap_or_default().as_secs());
+    add_server_gauges("stripefs_server_drain_blocked", "1 while `stripefs status` names what its drain waits for.", |server| server.drain_blocker.is_some().into());
+    add_server_gauges("stripefs_server_drained", "1 once it is safe to switch off.", |server| (!is_server_needed(server)).into());
     add_server_gauges("stripefs_server_replicas", "Replicas that layouts reference.", count_replicas);
     add_server_gauges("stripefs_server_capacity_bytes", "The size of its targets.", |server| sum_targets(server, |target| target.usage.capacity_bytes));
     add_server_gauges("stripefs_server_available_bytes", "Free space of its targets.", |server| sum_targets(server, |target| target.usage.available_bytes));

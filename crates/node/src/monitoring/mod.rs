@@ -2,6 +2,7 @@
 
 mod cluster_events;
 mod cluster_metrics;
+pub mod drains;
 pub mod health;
 pub mod http;
 pub mod logging;

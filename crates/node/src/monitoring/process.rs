@@ -29,12 +29,13 @@ pub(super) async fn measure_process() -> ProcessUsage {
 pub async fn send_node_reports(
     runtime: Runtime,
     metadata: MetadataClient,
-    address: SocketAddr,
+    (name, address): (String, SocketAddr),
     server: Option<std::sync::Arc<StorageServer>>,
 ) {
     loop {
         let interval = runtime.sleep(REPORT_INTERVAL);
         let report = ReportNode {
+            name: name.clone(),
             address,
             server: server.as_ref().map(|server| server.get_id()),
             process: measure_process().await,

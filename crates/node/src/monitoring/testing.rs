@@ -25,6 +25,7 @@ pub fn create_status(server_count: u32) -> ClusterStatus {
         }],
         omitted_targets: Vec::new(),
         drain_blocker: None,
+        drain_progress: None,
     };
     ClusterStatus {
         tier: None,

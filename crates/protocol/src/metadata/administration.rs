@@ -119,6 +119,28 @@ pub struct ServerStatus {
     pub omitted_targets: Vec<String>,
     /// Why a drain makes no progress.
     pub drain_blocker: Option<String>,
+    pub drain_progress: Option<DrainProgress>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct DrainProgress {
+    /// The most that has remained since the drain began.
+    pub total_bytes: u64,
+    pub remaining_bytes: u64,
+    pub bytes_per_second: u64,
+}
+
+impl DrainProgress {
+    /// Stays below 100, because the last swap follows the last byte.
+    pub fn get_moved_percent(&self) -> u64 {
+        let moved_bytes = u128::from(self.total_bytes.saturating_sub(self.remaining_bytes));
+        (100 * moved_bytes / u128::from(self.total_bytes.max(1))).min(99) as u64
+    }
+
+    pub fn estimate_time_left(&self) -> Option<Duration> {
+        (self.bytes_per_second > 0)
+            .then(|| Duration::from_secs(self.remaining_bytes.div_ceil(self.bytes_per_second)))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -210,6 +232,7 @@ pub struct MigrationReport {
     pub id: MigrationId,
     pub file: FileId,
     pub priority: CopyPriority,
+    pub cause: MigrationCause,
     pub phase: MigrationPhase,
     pub copied_bytes: u64,
     pub total_bytes: u64,
@@ -223,6 +246,19 @@ pub struct MigrationReport {
     pub archive_action: Option<ArchiveAction>,
     /// The remaining bytes at the recent copy rate.
     pub time_left: Option<Duration>,
+}
+
+/// The command or the policy that has started a migration.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MigrationCause {
+    Drain,
+    Rebalance,
+    /// `stripefs migrate`.
+    Manual,
+    Repack,
+    /// See [`MigrationReport::archive_action`].
+    Archive,
+    Restore,
 }
 
 /// Returns the listed migrations, or without any the first unfinished ones.

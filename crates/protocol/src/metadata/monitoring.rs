@@ -151,6 +151,8 @@ pub struct ProcessUsage {
 /// The totals of a storage server or a metadata replica since its process started.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportNode {
+    /// That of its credential.
+    pub name: String,
     pub address: SocketAddr,
     /// `None` for a metadata replica.
     pub server: Option<ServerId>,

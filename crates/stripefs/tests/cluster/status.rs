@@ -106,3 +106,36 @@ fn a_new_leader_never_counts_a_dead_server_as_up() {
         assert!(answer["servers"][0]["is_up"] == false || answer["is_safe"] == false, "{answer}");
     }
 }
+
+#[test]
+fn the_progress_of_a_drain_advances_within_a_file_and_survives_a_leader_change() {
+    let cluster = TestCluster::start(2, 1);
+    fs::write(cluster.get_path(0, "deleted"), vec![1; 16 << 20]).unwrap();
+    fs::write(cluster.get_path(0, "moved"), vec![1; 16 << 20]).unwrap();
+    let get_drain = || cluster.query_json("status")["drain"].clone();
+    cluster.run_command("server add --bandwidth-limit 4");
+    cluster.run_command("migration pause --all");
+    cluster.run_command("server drain storage-0");
+    wait_until("the drain is measured", || get_drain()["total_bytes"] == 32 << 20);
+    assert_contains(
+        &cluster.run_command("status"),
+        "drain of storage-0: 0% of 32 MiB moved, 0 B/s, waiting: ",
+    );
+    // The command also gives the leader the time to record the total.
+    cluster.run_command("wait");
+    fs::remove_file(cluster.get_path(0, "deleted")).unwrap();
+    wait_until("half of the data is gone", || get_drain()["moved_percent"] == 50);
+
+    cluster.kill_nodes(&cluster.list_nodes(NodeKind::Metadata).unwrap()).unwrap();
+    cluster.start().unwrap();
+    wait_until("the new leader has the same share", || get_drain()["moved_percent"] == 50);
+    cluster.run_command("migration resume --all");
+    wait_until("a part of the file has moved", || {
+        let drain = get_drain();
+        (51..100).contains(&drain["moved_percent"].as_u64().unwrap()) && drain["remaining_seconds"].is_u64()
+    });
+    assert_contains(&cluster.run_command("server drain --wait storage-0"), "safe to switch off");
+    assert_contains(&cluster.run_command("server list"), "drain of storage-0: safe to switch off");
+    cluster.run_command("server drain --cancel storage-0");
+    assert_eq!(get_drain(), Value::Null);
+}

@@ -130,9 +130,10 @@ impl Demo<'_> {
         administration
             .call(SetServerState { servers: servers.clone(), state: ServerState::Draining })
             .await?;
-        let report_remainder =
-            |count| writers.progress.set_message(format!("{count} replicas left to drain"));
-        wait_for_drain(&administration, &servers, report_remainder).await?;
+        wait_for_drain(&administration, &servers, |total, _| {
+            writers.progress.set_message(format!("{}% drained", total.get_moved_percent()))
+        })
+        .await?;
         writers.progress.set_message("");
         let written_size = writers.progress.position() - start_position;
         Ok(Drain { servers, duration: start.elapsed(), old_generation, written_size })

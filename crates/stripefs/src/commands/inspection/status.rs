@@ -9,6 +9,7 @@ use stripefs_cli_common::connection::{ClusterSelector, retry_query};
 use stripefs_cli_common::named_file::NamedFile;
 use stripefs_cli_common::server_list::{convert_to_json, format_servers};
 use stripefs_client::Administration;
+use stripefs_node::monitoring::drains::{DrainSummary, format_drains};
 use stripefs_node::monitoring::health::{
     HealthCheck, describe_metadata_outage, get_overall_severity, list_health_checks,
 };
@@ -26,6 +27,7 @@ use super::top::{convert_rate, format_rate};
 /// A terminal's 24 lines, less the prompt.
 const SCREEN_LINE_COUNT: usize = 23;
 const MAX_LISTED_FILE_COUNT: usize = 3;
+const MAX_DRAIN_LINE_COUNT: usize = 5;
 
 /// Show the cluster's health, servers and data on one screen
 #[derive(Args)]
@@ -153,6 +155,8 @@ impl Overview {
         let mut document =
             convert_status(&self.status, &list_health_checks(&self.status), &self.damaged_files);
         document["space"] = json!(Space::sum_servers(&self.status.servers));
+        document["drain"] =
+            json!(DrainSummary::sum_servers(&self.status.servers).map(|sum| sum.convert_to_json()));
         document["throughput"] = convert_rate(&self.client_rate);
         document["throughput"]["copied_bytes_per_second"] = self.compute_copy_rate().into();
         document
@@ -225,6 +229,12 @@ impl Overview {
             self.status.servers.iter().filter(|server| server.state != ServerState::Removed).collect();
         let (mut lines, data_lines) = (format_health(&list_health_checks(&self.status)), self.format_data());
         lines.extend(self.format_services(&servers));
+        let mut drain_lines = format_drains(&servers);
+        if drain_lines.len() > MAX_DRAIN_LINE_COUNT {
+            let omitted_count = drain_lines.drain(MAX_DRAIN_LINE_COUNT - 1..).count();
+            drain_lines.push(format!("  and {omitted_count} more; see `stripefs server list`"));
+        }
+        lines.extend(drain_lines);
         lines.extend(format_server_table(
             servers,
             SCREEN_LINE_COUNT.saturating_sub(lines.len() + data_lines.len()),

@@ -15,10 +15,13 @@ use serde_json::{Value, json};
 use stripefs_cli_common::connection::ClusterSelector;
 use stripefs_cli_common::named_file::NamedFile;
 use stripefs_client::Administration;
+use stripefs_node::monitoring::drains::DrainSummary;
 use stripefs_node::monitoring::health::{describe_metadata_outage, is_nearly_full};
 use stripefs_node::monitoring::http::{Response, build_error_response, build_response, serve_http};
 use stripefs_node::monitoring::servers::{Space, describe_slowness, get_state_name};
-use stripefs_protocol::metadata::{DiskHealth, ListMigrations, NodeStatus, ServerState, ServerStatus};
+use stripefs_protocol::metadata::{
+    DiskHealth, GetCapacity, ListMigrations, NodeStatus, ServerState, ServerStatus,
+};
 use stripefs_terminal::output::{escape_text, print_diagnostic, print_line};
 use stripefs_terminal::signals::StopSignals;
 use tokio::net::TcpListener;
@@ -55,6 +58,8 @@ struct Page {
     administration: Administration,
     allowed_hosts: Vec<String>,
     overview: Mutex<Option<(Instant, Value)>>,
+    /// Keeps the name of a metadata replica that has stopped reporting.
+    node_names: Mutex<BTreeMap<SocketAddr, String>>,
 }
 
 fn convert_server(server: &ServerStatus, node: Option<&&NodeStatus>) -> Value {
@@ -78,6 +83,7 @@ fn convert_server(server: &ServerStatus, node: Option<&&NodeStatus>) -> Value {
         "pool": server.pool.as_ref().map(escape_text),
         "state": get_state_name(server),
         "is_up": server.is_up,
+        "drain": DrainSummary::sum_servers([server]).map(|drain| drain.convert_to_json()),
         "problems": problems,
         "space": space,
         "used_percent": space.get_used_percent(),
@@ -111,6 +117,13 @@ impl Page {
         let mut document = overview.convert_to_json();
         document["servers"] =
             servers.map(|server| convert_server(server, nodes.get(&Some(server.id)))).collect();
+        document["usable_bytes"] = self.administration.call(GetCapacity).await?.available_bytes.into();
+        let mut names = self.node_names.lock().await;
+        names.extend(overview.nodes.iter().map(|node| (node.latest.address, escape_text(&node.latest.name))));
+        for (index, replica) in overview.status.metadata_replicas.iter().enumerate() {
+            let name = names.get(&replica.address).cloned().unwrap_or_else(|| replica.address.to_string());
+            document["metadata_replicas"][index]["name"] = name.into();
+        }
         document["data"]["damaged_files"] =
             overview.damaged_files.iter().map(NamedFile::format_path).collect();
         Ok(cache.insert((Instant::now(), document)).1.clone())
@@ -180,8 +193,12 @@ impl WebArguments {
             print_diagnostic("stripefs: the page has no password, and other machines can reach it");
         }
         print_line(format_args!("the status page is at http://{}/", listener.local_addr()?))?;
-        let page =
-            Arc::new(Page { administration, allowed_hosts: self.allowed_hosts, overview: Mutex::default() });
+        let page = Arc::new(Page {
+            administration,
+            allowed_hosts: self.allowed_hosts,
+            overview: Mutex::default(),
+            node_names: Mutex::default(),
+        });
         tokio::select! {
             () = serve_http(listener, move |request| page.clone().answer_request(request)) => {}
             () = signals.wait_for_signal() => {}

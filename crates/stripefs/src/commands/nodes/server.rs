@@ -1,6 +1,7 @@
 //! `stripefs server`.
 
 use std::num::NonZeroUsize;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
@@ -12,15 +13,18 @@ use stripefs_client::Administration;
 use stripefs_local::NodeKind;
 use stripefs_node::configuration::{ProcessSettings, ServerSettings};
 use stripefs_node::daemon::run_storage_server;
+use stripefs_node::monitoring::drains::format_drains;
 use stripefs_node::monitoring::servers::count_replicas;
 use stripefs_protocol::metadata::{ServerState, ServerStatus, SetServerState, StopBlocker};
 use stripefs_terminal::output::{
-    ProgressUnit, create_progress_bar, escape_text, join_items, print_json, print_line,
+    ProgressUnit, create_progress_bar, escape_text, join_items, print_diagnostic, print_json, print_line,
 };
 
 use super::server_checks::{CheckArguments, list_stop_blockers};
 use crate::commands::run_async;
 use crate::commands::setup::cluster::LocalServerArguments;
+
+const REPORT_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Subcommand)]
 pub enum ServerCommand {
@@ -61,7 +65,7 @@ pub enum ServerCommand {
 /// Move all data off servers while programs keep using it
 #[derive(Args)]
 #[command(after_help = "Examples:
-  stripefs server drain 6-7            # returns at once; `status` shows the remainder
+  stripefs server drain 6-7            # returns at once; `status` shows the progress
   stripefs server drain --wait s[6-7]
   stripefs server drain --cancel s7")]
 pub struct DrainArguments {
@@ -119,15 +123,27 @@ impl DrainArguments {
         set_state(&administration, &servers, ServerState::Draining).await?;
         let ids: Vec<_> = servers.iter().map(|server| server.id).collect();
         self.budget.apply_budget(&administration, Vec::new(), ids.clone()).await?;
-        let total_count = servers.iter().copied().map(count_replicas).sum();
+        let total_count: u64 = servers.iter().copied().map(count_replicas).sum();
         if !self.wait {
             return print_line(format_args!("draining {total_count} replicas from {names}"));
         }
-        let progress = create_progress_bar("draining replicas", ProgressUnit::Items, total_count);
-        let report_remainder = |count| progress.set_position(u64::saturating_sub(total_count, count));
-        wait_for_drain(&administration, &ids, report_remainder).await?;
+        let progress = create_progress_bar("draining", ProgressUnit::Percent, 100);
+        let mut report_time = Instant::now();
+        wait_for_drain(&administration, &ids, |total, servers| {
+            progress.set_position(total.get_moved_percent());
+            progress.set_message(total.format_text());
+            // The bar has only the sum, and a log has no bar.
+            if report_time.elapsed() >= REPORT_INTERVAL && (progress.is_hidden() || servers.len() > 1) {
+                report_time = Instant::now();
+                progress.suspend(|| print_diagnostic(format_drains(servers).join("\n")));
+            }
+        })
+        .await?;
         progress.finish_and_clear();
-        print_line(format_args!("drained {names} in {:.1} s", progress.elapsed().as_secs_f64()))
+        print_line(format_args!(
+            "drained {names} in {:.1} s; safe to switch off",
+            progress.elapsed().as_secs_f64()
+        ))
     }
 }
 
@@ -176,7 +192,8 @@ async fn print_servers(selector: &ClusterSelector, is_json: bool) -> Result<()> 
     if is_json {
         print_json(&servers.iter().map(convert_to_json).collect::<Vec<_>>())
     } else {
-        print_line(format_servers(&servers))
+        print_line(format_servers(&servers))?;
+        format_drains(&Vec::from_iter(&servers)).iter().try_for_each(print_line)
     }
 }
 

@@ -92,7 +92,7 @@ pub fn get_phase_name(phase: &MigrationPhase) -> &'static str {
 }
 
 fn get_cause_name(report: &MigrationReport) -> String {
-    let name = report.archive_action.map_or(format!("{:?}", report.priority), |action| format!("{action:?}"));
+    let name = report.archive_action.map_or(format!("{:?}", report.cause), |action| format!("{action:?}"));
     name.to_lowercase()
 }
 
@@ -101,7 +101,8 @@ pub fn convert_to_json(report: &MigrationReport, path: Value) -> Value {
         "id": report.id,
         "file": report.file,
         "path": path,
-        "priority": get_cause_name(report),
+        "cause": get_cause_name(report),
+    "priority": format!("{:?}", report.priority).to_lowercase(),
         "phase": get_phase_name(&report.phase),
         "abort_reason": if let MigrationPhase::Aborted { reason } = &report.phase { Some(reason) } else { None },
         "wait_reason": report.wait_reason.as_ref().map(ToString::to_string),
@@ -153,7 +154,7 @@ async fn fetch_rows(
     Ok(reports.into_iter().zip(files).collect())
 }
 
-const COLUMNS: [&str; 6] = ["ID", "PRIORITY", "PHASE", "COPIED", "STATUS", "PATH"];
+const COLUMNS: [&str; 6] = ["ID", "CAUSE", "PHASE", "COPIED", "STATUS", "PATH"];
 
 fn format_row((report, file): &(MigrationReport, NamedFile)) -> [String; COLUMNS.len()] {
     let phase = get_phase_name(&report.phase).into();
