@@ -19,7 +19,7 @@ pub(crate) struct Retry {
     unreachable_duration: Duration,
     failure_count: u32,
     /// The last refusal for lack of space, and the wait until then. It survives a reset,
-    /// because a new generation makes no room.
+    /// because a new generation frees no space.
     no_space_wait: Option<(BootTime, Duration)>,
 }
 

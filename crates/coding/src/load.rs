@@ -89,7 +89,7 @@ impl LoadTable {
         load.full_start.get_or_insert(now);
     }
 
-    /// Returns whether a group lacks room for a whole codeword, and frees may be about to change that.
+    /// Returns whether a group lacks space for a whole codeword, and frees may be about to change that.
     pub fn awaits_frees(&self, groups: &[CodingGroup], now: BootTime) -> bool {
         let awaits_frees = |group: &CodingGroup| {
             let loads = group.shards.iter().filter_map(|route| self.targets.get(&route.location.target));

@@ -68,7 +68,7 @@ pub fn plan_component(
 }
 
 /// Like [`plan_component`], for a component that a fill gives `data_bytes`. Adds their space to `planned`. The
-/// targets have room for it if enough targets do, and the caller decides what happens otherwise.
+/// targets have space for it if enough targets do, and the caller decides what happens otherwise.
 pub fn plan_filled_component(
     cluster: &ClusterMap,
     record: &FileRecord,
@@ -180,7 +180,7 @@ fn add_backups(
     for _ in 1..copy_count {
         for write_set in &mut write_sets {
             if let Some(backup) = candidates.choose_target(write_set, seed, |target| {
-                load.has_room(cluster, target, required_bytes).then(|| load.get_counts(cluster, target))
+                load.has_free_space(cluster, target, required_bytes).then(|| load.get_counts(cluster, target))
             }) {
                 load.add_target(cluster, backup);
                 load.reserve_space(backup, required_bytes);

@@ -11,7 +11,7 @@ use crate::cluster::ClusterMap;
 use crate::placement::{Candidates, Load};
 use crate::shard_moves::list_peer_targets;
 
-/// The available part of a target's capacity that relief aims at, unless the pool's mean is lower. A target with less
+/// The available part of a target's capacity that a low-space rebalance aims at, unless the pool's mean is lower. A target with less
 /// than half of it is filling up, and no target is filled beyond it.
 const SAFE_SPACE_PERCENT: u64 = 20;
 /// A smaller deviation is not worth a migration.
@@ -74,7 +74,7 @@ pub fn plan_balance(cluster: &ClusterMap, request: &PlanRebalance) -> Vec<Target
     plans
 }
 
-/// Plans to move data off the targets that are filling up, as far as the others of their pool have room.
+/// Plans to move data off the targets that are filling up, as far as the others of their pool have space.
 pub fn plan_low_space_rebalance(cluster: &ClusterMap) -> Vec<TargetPlan> {
     let mut plans = Vec::new();
     for targets in list_pools(cluster).into_values() {
@@ -90,23 +90,25 @@ pub fn plan_low_space_rebalance(cluster: &ClusterMap) -> Vec<TargetPlan> {
                 capacity_bytes,
             ))
         };
-        let get_room = |usage: &TargetUsage| usage.available_bytes.saturating_sub(get_safe_bytes(usage));
+        let get_spare_bytes =
+            |usage: &TargetUsage| usage.available_bytes.saturating_sub(get_safe_bytes(usage));
         let get_excess = |usage: &TargetUsage| {
             if usage.available_bytes >= get_safe_bytes(usage) / 2 {
                 return 0;
             }
             (get_safe_bytes(usage) - usage.available_bytes).min(usage.stored_bytes)
         };
-        let room = targets.iter().fold(0, |sum: u64, (_, usage)| sum.saturating_add(get_room(usage)));
+        let spare_bytes =
+            targets.iter().fold(0, |sum: u64, (_, usage)| sum.saturating_add(get_spare_bytes(usage)));
         let excess = targets.iter().fold(0, |sum: u64, (_, usage)| sum.saturating_add(get_excess(usage)));
-        if room.min(excess) >= MIN_DEVIATION_BYTES {
+        if spare_bytes.min(excess) >= MIN_DEVIATION_BYTES {
             plans.extend(targets.into_iter().map(|(target, usage)| {
-                let leaving_bytes = scale_bytes(get_excess(&usage), room.min(excess), excess);
+                let leaving_bytes = scale_bytes(get_excess(&usage), spare_bytes.min(excess), excess);
                 build_plan(
                     cluster,
                     target,
                     usage,
-                    (usage.stored_bytes - leaving_bytes).saturating_add(get_room(&usage)),
+                    (usage.stored_bytes - leaving_bytes).saturating_add(get_spare_bytes(&usage)),
                 )
             }));
         }
@@ -155,11 +157,15 @@ pub fn plan_move(
     let placement = record.get_placement();
     let candidates = Candidates::new(cluster, &placement, stored_bytes, false);
     let destination = candidates.choose_target(&peers, seed, |target| {
-        let is_allowed = quotas.destinations.get(&target).is_some_and(|&room| room > stored_bytes / 2)
-            && candidates.is_listed(target)
-            && cluster.get_server(target).record.pool == cluster.get_server(source_target).record.pool;
+        let is_allowed =
+            quotas.destinations.get(&target).is_some_and(|&spare_bytes| spare_bytes > stored_bytes / 2)
+                && candidates.is_listed(target)
+                && cluster.get_server(target).record.pool == cluster.get_server(source_target).record.pool;
         is_allowed.then(|| load.get_counts(cluster, target))
     })?;
-    quotas.destinations.entry(destination).and_modify(|room| *room = room.saturating_sub(stored_bytes));
+    quotas
+        .destinations
+        .entry(destination)
+        .and_modify(|spare_bytes| *spare_bytes = spare_bytes.saturating_sub(stored_bytes));
     Some(PlannedMove { source, destination, stored_bytes })
 }

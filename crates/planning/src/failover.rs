@@ -18,7 +18,7 @@ pub struct ObjectFailures {
     /// Must leave for good.
     pub missing: Vec<ReplicaId>,
     /// Full or corrupt: leave for good if another target can take them.
-    pub unfit: Vec<ReplicaId>,
+    pub full_or_corrupt_replicas: Vec<ReplicaId>,
     /// The primary's pool is at its limit: members there leave for good if another pool can take them.
     pub needs_other_pool: bool,
     /// Somebody cannot reach the primary, although its server is alive.
@@ -172,7 +172,7 @@ impl FailoverPlanner<'_> {
         }
         self.fill_write_set(&mut draft, self.record.get_object_copy_count(object), false);
         self.fill_write_set(&mut draft, self.get_min_copy_count(object), true);
-        self.replace_unfit_member(&mut draft);
+        self.replace_unusable_member(&mut draft);
         self.restore_standbys(&mut draft);
         Some(draft)
     }
@@ -264,10 +264,11 @@ impl FailoverPlanner<'_> {
         let target = candidates.choose_target(peers, self.seed, |target| {
             let list_residents = || object.replicas.iter().filter(move |replica| replica.target == target);
             let is_excluded = list_residents().any(|replica| {
-                failures.unreachable.contains(&replica.id) || failures.unfit.contains(&replica.id)
+                failures.unreachable.contains(&replica.id)
+                    || failures.full_or_corrupt_replicas.contains(&replica.id)
             });
             let is_excluded =
-                is_excluded || !is_allowed(target) || !load.has_room(cluster, target, required_bytes);
+                is_excluded || !is_allowed(target) || !load.has_free_space(cluster, target, required_bytes);
             let displaces_destination = object
                 .list_destinations()
                 .any(|destination| cluster.get_domain(destination.target) == cluster.get_domain(target));
@@ -287,30 +288,31 @@ impl FailoverPlanner<'_> {
 
     /// Replaces one member at a time, so that the write set keeps a survivor. The last complete member stays however
     /// full its target is, because only it can serve reads.
-    fn replace_unfit_member(&mut self, draft: &mut Draft) {
+    fn replace_unusable_member(&mut self, draft: &mut Draft) {
         let (cluster, object, failures) = (self.cluster, draft.object, draft.failures);
         let complete_count = draft.kept.iter().filter(|replica| cluster.is_complete(object, replica)).count();
         let is_over_limit = |replica: &Replica| {
             failures.needs_other_pool && cluster.get_pool(replica.target).space.is_at_limit()
         };
         let Some(index) = draft.kept.iter().rposition(|replica| {
-            (failures.unfit.contains(&replica.id) || is_over_limit(replica))
+            (failures.full_or_corrupt_replicas.contains(&replica.id) || is_over_limit(replica))
                 && (complete_count > 1
                     || !cluster.is_complete(object, replica)
                     || cluster.has_defect(SpaceDefect::ReplaceLastCompleteMember))
         }) else {
             return;
         };
-        let unfit = draft.kept.remove(index);
+        let unusable = draft.kept.remove(index);
         let has_survivor = draft.kept.iter().any(|replica| object.is_member(replica.id));
         let peers = draft.list_targets();
         let is_allowed = |target| {
             !cluster.get_pool(target).space.is_at_limit()
-                || (cluster.is_same_pool(target, unfit.target) && !is_over_limit(unfit))
+                || (cluster.is_same_pool(target, unusable.target) && !is_over_limit(unusable))
         };
         // Writes fail beside a full member, so a draining server, a link that failed earlier and then a slow disk are
         // last resorts. A full replacement takes only new writes until its repair, so any free space is better than its own.
-        let is_full_replacement = unfit.is_replacement && !cluster.get_space(unfit.target).has_room(0);
+        let is_full_replacement =
+            unusable.is_replacement && !cluster.get_space(unusable.target).has_free_space(0);
         let attempts = [(failures.stored_bytes, false), (failures.stored_bytes, true)].into_iter();
         let attempts = attempts.chain(is_full_replacement.then_some((0, false))).filter(|_| has_survivor);
         let mut find_target = |draft: &Draft| {
@@ -323,9 +325,9 @@ impl FailoverPlanner<'_> {
         match target {
             Some(target) => {
                 draft.replacements.push(target);
-                draft.abandoned.push(unfit.id);
+                draft.abandoned.push(unusable.id);
             }
-            None => draft.kept.insert(index, unfit),
+            None => draft.kept.insert(index, unusable),
         }
     }
 
@@ -378,7 +380,7 @@ impl FailoverPlanner<'_> {
             } else if !is_read_only
                 && destination.get_source().is_some_and(|source| draft.is_kept(source))
                 && self.is_usable(&draft, destination)
-                && !draft.failures.unfit.contains(&destination.id)
+                && !draft.failures.full_or_corrupt_replicas.contains(&destination.id)
                 && !self.cluster.is_draining(destination.target)
                 && self.is_compatible(destination.target, &peers, 0)
             {

@@ -158,8 +158,10 @@ pub fn plan_groups(cluster: &ClusterMap, record: &FileRecord, data_bytes: u64, s
         for _ in 0..shard_count {
             let target =
                 candidates.choose_target(&targets, hash_pair(seed, group_index as u64), |target| {
-                    let penalty =
-                        (!load.has_room(cluster, target, shard_bytes), load.get_counts(cluster, target));
+                    let penalty = (
+                        !load.has_free_space(cluster, target, shard_bytes),
+                        load.get_counts(cluster, target),
+                    );
                     candidates.is_listed(target).then_some(penalty)
                 })?;
             load.add_target(cluster, target);

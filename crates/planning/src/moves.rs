@@ -115,14 +115,14 @@ pub fn plan_moves(
                 let is_suitable = !is_in_use
                     && !object.write_set.is_read_only()
                     && (is_drain || candidates.is_listed(target));
-                let has_room = load.has_room(cluster, target, required_bytes)
+                let has_free_space = load.has_free_space(cluster, target, required_bytes)
                     && (cluster.is_same_pool(source.target, target)
                         || incoming_bytes.saturating_add(required_bytes)
                             <= cluster.get_pool(target).space.spare_bytes);
-                if is_suitable && !has_room && cluster.expects_release(target) {
+                if is_suitable && !has_free_space && cluster.expects_release(target) {
                     awaits_space.set(true);
                 }
-                (is_suitable && has_room).then_some((
+                (is_suitable && has_free_space).then_some((
                     slow_targets.contains(&target),
                     !is_first,
                     server_count,

@@ -58,10 +58,10 @@ impl Load {
     }
 
     /// Returns whether a replica of `required_bytes` fits beside those that the plan has chosen so far.
-    pub fn has_room(&self, cluster: &ClusterMap, target: TargetId, required_bytes: u64) -> bool {
+    pub fn has_free_space(&self, cluster: &ClusterMap, target: TargetId, required_bytes: u64) -> bool {
         let planned_bytes =
             if required_bytes > 0 { self.planned.get_reservation(target).unwritten_bytes } else { 0 };
-        cluster.get_space(target).has_room(required_bytes.saturating_add(planned_bytes))
+        cluster.get_space(target).has_free_space(required_bytes.saturating_add(planned_bytes))
     }
 
     /// Returns the count of the target's server, and of the target.
@@ -87,7 +87,7 @@ pub struct Candidates<'a> {
 }
 
 impl<'a> Candidates<'a> {
-    /// Selects the available targets of the placement's pool that have room for `required_bytes`.
+    /// Selects the available targets of the placement's pool that have space for `required_bytes`.
     pub fn new(
         cluster: &'a ClusterMap,
         placement: &'a Placement,
@@ -126,7 +126,7 @@ impl<'a> Candidates<'a> {
     }
 
     fn has_space(&self, target: TargetId) -> bool {
-        self.cluster.get_space(target).has_room(self.required_bytes)
+        self.cluster.get_space(target).has_free_space(self.required_bytes)
             && (self.includes_full_pools || !self.cluster.is_pool_full(target))
     }
 

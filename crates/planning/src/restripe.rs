@@ -131,7 +131,7 @@ pub fn plan_restripe(
     }
     for (target, required_bytes) in planned.list_unwritten_bytes() {
         let space = cluster.get_space(target);
-        if !space.has_room(required_bytes) {
+        if !space.has_free_space(required_bytes) {
             let limit_bytes = space.get_copy_limit();
             let reason = format!(
                 "the new objects need {required_bytes} bytes on target {target}, which has {limit_bytes}"

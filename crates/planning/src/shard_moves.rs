@@ -90,12 +90,12 @@ impl<'a> ShardPlanner<'a> {
                 return None;
             }
             let is_source = shard.sources.iter().any(|source| source.target == target);
-            let has_room = self.load.has_room(cluster, target, required_bytes)
+            let has_free_space = self.load.has_free_space(cluster, target, required_bytes)
                 && (cluster.is_same_pool(current, target)
                     || self.incoming_bytes.saturating_add(required_bytes)
                         <= cluster.get_pool(target).space.spare_bytes);
-            awaits_space.set(awaits_space.get() || (!has_room && cluster.expects_release(target)));
-            has_room.then(|| (!is_source, self.load.get_counts(cluster, target)))
+            awaits_space.set(awaits_space.get() || (!has_free_space && cluster.expects_release(target)));
+            has_free_space.then(|| (!is_source, self.load.get_counts(cluster, target)))
         });
         self.awaits_space |= destination.is_none() && awaits_space.get();
         let destination = destination?;

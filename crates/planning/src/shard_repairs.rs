@@ -45,10 +45,10 @@ pub fn plan_shard_repairs(
         let has_failed = cluster.needs_repair(target);
         let must_leave = has_failed || has_domain_conflict(cluster, group, shard);
         // A destination has few fragments of its own, so nothing is gained by waiting for its return.
-        let is_unfit_destination = (!shard.sources.is_empty() && !cluster.is_reachable(target))
+        let is_unusable_destination = (!shard.sources.is_empty() && !cluster.is_reachable(target))
             || (shard.movement.is_some() && cluster.is_draining(target))
             || failure == Some(ShardFailure::Full);
-        if must_leave || (is_unfit_destination && shard.sources.len() < MAX_SOURCE_COUNT) {
+        if must_leave || (is_unusable_destination && shard.sources.len() < MAX_SOURCE_COUNT) {
             let planner =
                 planner.get_or_insert_with(|| ShardPlanner::new(cluster, record, sizes, &placement, seed));
             let migration = record.migration.as_ref().filter(|_| shard.get_origin().is_some());

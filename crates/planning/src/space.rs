@@ -105,7 +105,7 @@ impl TargetSpace {
     }
 
     /// Returns whether a replica of `required_bytes` fits. An empty one may use reserved space.
-    pub fn has_room(&self, required_bytes: u64) -> bool {
+    pub fn has_free_space(&self, required_bytes: u64) -> bool {
         self.usage.available_bytes >= MIN_AVAILABLE_BYTES && required_bytes <= self.get_copy_limit()
     }
 }
@@ -133,7 +133,7 @@ pub struct PoolSpace {
     pub releasable_bytes: u64,
     limit_bytes: u64,
     /// Too few failure domains have a target that takes a new replica.
-    lacks_room: bool,
+    lacks_space: bool,
     target_count: u64,
 }
 
@@ -141,10 +141,10 @@ impl PoolSpace {
     pub fn new<'a>(members: impl IntoIterator<Item = PoolMember<'a>>) -> Self {
         let add_bytes = |sum: &mut u64, bytes: u64| *sum = sum.saturating_add(bytes);
         let (mut pool, mut domains, mut demand_bytes) = (Self::default(), BTreeMap::<_, u64>::new(), 0);
-        let mut domains_with_room = BTreeSet::new();
+        let mut domains_with_free_space = BTreeSet::new();
         for PoolMember { domain, space, takes_data, needed_bytes } in members {
             let TargetSpace { usage, reservation } = space;
-            domains_with_room.extend(space.has_room(0).then_some(domain));
+            domains_with_free_space.extend(space.has_free_space(0).then_some(domain));
             // Unlike the capacity, this excludes the engine's reserve and other users of the file system.
             let usable_bytes = usage.stored_bytes.saturating_add(usage.available_bytes);
             add_bytes(domains.entry(domain).or_default(), usable_bytes);
@@ -161,7 +161,7 @@ impl PoolSpace {
                 pool.target_count += 1;
             }
         }
-        pool.lacks_room = domains_with_room.len() < domains.len().min(DEFAULT_COPY_COUNT.into());
+        pool.lacks_space = domains_with_free_space.len() < domains.len().min(DEFAULT_COPY_COUNT.into());
         let mut sizes: Vec<_> = domains.into_values().collect();
         sizes.sort_by(|first, second| second.cmp(first));
         if sizes.len() >= MIN_HEADROOM_DOMAIN_COUNT {
@@ -185,7 +185,7 @@ impl PoolSpace {
 
     /// Returns what new files can use now.
     pub fn get_available_bytes(&self) -> u64 {
-        if self.lacks_room { 0 } else { self.spare_bytes.min(self.unreserved_bytes) }
+        if self.lacks_space { 0 } else { self.spare_bytes.min(self.unreserved_bytes) }
     }
 
     /// Returns what the primaries of one target may add until its next heartbeat, with every copy counted.
@@ -272,9 +272,9 @@ mod tests {
     #[test]
     fn a_copy_needs_unreserved_space_and_a_margin() {
         let mut space = create_members(&[[128, 100]])[0].space;
-        assert!(space.has_room(27 * GIB) && !space.has_room(28 * GIB));
+        assert!(space.has_free_space(27 * GIB) && !space.has_free_space(28 * GIB));
         space.reservation.unwritten_bytes = 30 * GIB;
-        assert!(space.has_room(0) && !space.has_room(1));
+        assert!(space.has_free_space(0) && !space.has_free_space(1));
     }
 
     #[test]

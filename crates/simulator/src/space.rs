@@ -168,7 +168,7 @@ impl FillRound<'_, '_> {
         if random.draw_bool(0.1) {
             cluster.shrink_disks(0);
         } else if random.draw_bool(0.5) {
-            // Both members of some objects then fill up at the same time, while other disks have room.
+            // Both members of some objects then fill up at the same time, while other disks have space.
             for disk in cluster.machines.lock()[..2].iter().flat_map(|machine| &machine.disks) {
                 disk.store.set_capacity(disk.get_usage().stored_bytes + 3 * MIB / 2);
             }

@@ -18,7 +18,7 @@ const BACKLOG_DURATION: Duration = Duration::from_millis(900);
 const SHORT_TRANSIT_DELAY: Duration = Duration::from_millis(50);
 const LONG_TRANSIT_DELAY: Duration = Duration::from_millis(300);
 /// A sender on a congested link completes few packets.
-const SENDER_MEMORY: Duration = Duration::from_secs(1);
+const SENDER_TTL: Duration = Duration::from_secs(1);
 
 /// The machines that have recently sent file data to this server.
 #[derive(Default)]
@@ -41,7 +41,7 @@ impl SenderTable {
     /// Returns whether this server's link has delayed file data since the last call. A single late sender may be slow
     /// itself.
     pub fn take_congestion(&mut self, now: BootTime) -> bool {
-        let is_recent = |time: BootTime| now - time <= SENDER_MEMORY;
+        let is_recent = |time: BootTime| now - time <= SENDER_TTL;
         self.senders.retain(|_, (time, _)| is_recent(*time));
         let late_count = self.senders.values().filter(|(_, time)| time.is_some_and(is_recent)).count();
         std::mem::take(&mut self.has_late_sample)
@@ -122,7 +122,7 @@ mod tests {
         for (late_count, sender_count, expected) in
             [(1, 1, false), (2, 2, true), (2, 3, false), (6, 8, true), (5, 8, false)]
         {
-            let (mut table, now) = (SenderTable::default(), BootTime::default() + 2 * SENDER_MEMORY);
+            let (mut table, now) = (SenderTable::default(), BootTime::default() + 2 * SENDER_TTL);
             table.record_delay(100, Duration::ZERO, BootTime::default());
             for key in 0..sender_count {
                 table.record_delay(key, SHORT_TRANSIT_DELAY * u32::from(key < late_count), now);

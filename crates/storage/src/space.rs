@@ -98,13 +98,13 @@ impl RepairReservations {
         let mut reservations = self.reservations.lock();
         let mut total_bytes =
             self.get_total_bytes() - reservations.remove(&replica).map_or(0, |(bytes, _)| bytes);
-        let has_room = required_bytes <= available_bytes.saturating_sub(total_bytes);
-        if has_room && required_bytes > 0 {
+        let has_free_space = required_bytes <= available_bytes.saturating_sub(total_bytes);
+        if has_free_space && required_bytes > 0 {
             reservations.insert(replica, (required_bytes, now + RESERVATION_LIFETIME));
             total_bytes += required_bytes;
         }
         self.total_bytes.store(total_bytes, Relaxed);
-        has_room
+        has_free_space
     }
 
     pub fn release_space(&self, replica: ReplicaId) {

@@ -29,11 +29,11 @@ use crate::traffic::TrafficCounters;
 
 /// A deleted ID is remembered this long. After that only its epoch is, which makes the controller renew
 /// any permission to create a replica that is equally old.
-const DELETION_MEMORY: Duration = Duration::from_secs(60);
+const TOMBSTONE_TTL: Duration = Duration::from_secs(60);
 
-/// With more loaded replicas, which take a few KiB each, the idle timeout is at most `CROWDED_IDLE_TIMEOUT`.
-const CROWDED_REPLICA_COUNT: usize = 16_384;
-const CROWDED_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// With more loaded replicas, which take a few KiB each, the idle timeout is at most `HIGH_WATERMARK_IDLE_TIMEOUT`.
+const LOADED_REPLICA_HIGH_WATERMARK: usize = 16_384;
+const HIGH_WATERMARK_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The controller's permission to create a replica, and the epoch at which it gave it.
 pub(crate) type Creation = (ObjectIdentity, Epoch);
@@ -132,14 +132,14 @@ impl Target {
         required_bytes: u64,
         is_repair: bool,
     ) -> Result<(), StorageError> {
-        let has_room = if is_repair {
+        let has_free_space = if is_repair {
             let (available_bytes, now) =
                 (self.store.get_usage().available_bytes, self.node.runtime.get_boot_time());
             self.repairs.reserve_space(replica, required_bytes, available_bytes, now)
         } else {
             required_bytes <= self.get_unreserved_bytes()
         };
-        if has_room { Ok(()) } else { Err(StorageError::NoSpace) }
+        if has_free_space { Ok(()) } else { Err(StorageError::NoSpace) }
     }
 
     pub fn is_full(&self) -> bool {
@@ -404,8 +404,8 @@ impl Target {
             self.repairs.expire_reservations(now);
             self.syncs.discard_abandoned_syncs(now);
             let mut idle_timeout = self.node.options.idle_timeout;
-            if self.table.read().slots.len() > CROWDED_REPLICA_COUNT {
-                idle_timeout = idle_timeout.min(CROWDED_IDLE_TIMEOUT);
+            if self.table.read().slots.len() > LOADED_REPLICA_HIGH_WATERMARK {
+                idle_timeout = idle_timeout.min(HIGH_WATERMARK_IDLE_TIMEOUT);
             }
             if now - last_sweep >= idle_timeout / 2 {
                 last_sweep = now;
@@ -429,7 +429,7 @@ impl Target {
     fn forget_deletions(&self, now: BootTime) {
         let table = &mut *self.table.write();
         while let Some((_, epoch, replicas)) =
-            table.deletions.pop_front_if(|(time, ..)| now - *time > DELETION_MEMORY)
+            table.deletions.pop_front_if(|(time, ..)| now - *time > TOMBSTONE_TTL)
         {
             table.lowest_creation_epoch = table.lowest_creation_epoch.max(epoch);
             replicas.iter().for_each(|replica| _ = table.deleted.remove(replica));

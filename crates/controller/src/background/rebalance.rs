@@ -28,16 +28,16 @@ const MAX_UNFINISHED_COUNT: u64 = 10_000;
 const SOURCES_PER_ROUND: usize = 16;
 /// Bounds the time for which one command occupies the state machine.
 const MOVES_PER_COMMAND: usize = 64;
-const RELIEF_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+const LOW_SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// An automatic rebalance that could move nothing is repeated after this long.
-const RELIEF_RETRY_DELAY: Duration = Duration::from_secs(300);
+const LOW_SPACE_RETRY_DELAY: Duration = Duration::from_secs(300);
 /// How long the end of a rebalance waits for the deletion of its sources.
 const DELETION_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub async fn run_rebalances(controller: Arc<Controller>) {
-    let mut next_relief_check = controller.runtime.get_boot_time() + RELIEF_CHECK_INTERVAL;
+    let mut next_low_space_check = controller.runtime.get_boot_time() + LOW_SPACE_CHECK_INTERVAL;
     loop {
-        let result = advance_rebalance(&controller, &mut next_relief_check).await;
+        let result = advance_rebalance(&controller, &mut next_low_space_check).await;
         if log_failure("rebalance", result) != Some(true) {
             controller.runtime.sleep(POLL_INTERVAL).await;
         }
@@ -53,13 +53,13 @@ impl Controller {
 /// Returns whether more work is ready at once.
 async fn advance_rebalance(
     controller: &Arc<Controller>,
-    next_relief_check: &mut BootTime,
+    next_low_space_check: &mut BootTime,
 ) -> Result<bool, MetadataError> {
     let status = controller.read_state(|view, _| load_status(view))?;
     if !status.is_running {
         let now = controller.runtime.get_boot_time();
-        if now >= *next_relief_check {
-            *next_relief_check = now + RELIEF_CHECK_INTERVAL;
+        if now >= *next_low_space_check {
+            *next_low_space_check = now + LOW_SPACE_CHECK_INTERVAL;
             start_low_space_rebalance(controller, &status).await?;
         }
         return Ok(false);
@@ -73,7 +73,7 @@ async fn advance_rebalance(
         wait_for_current_usage(controller).await?;
         controller.change_rebalance(RebalanceChange::End { number: status.number }).await?;
         if status.is_cancelled || (status.is_automatic && status.moved_bytes == 0) {
-            *next_relief_check = controller.runtime.get_boot_time() + RELIEF_RETRY_DELAY;
+            *next_low_space_check = controller.runtime.get_boot_time() + LOW_SPACE_RETRY_DELAY;
         }
     } else if status.is_cancelled {
         let ids = controller.read_state_in_background(|view, _| list_migrations(view)).await?;

@@ -311,13 +311,15 @@ fn collect_failures(
             FailureKind::Missing => failures.missing.push(replica.id),
             FailureKind::Corrupt | FailureKind::Full | FailureKind::BudgetExhausted
                 if tracker.configure.is_requested => {}
-            FailureKind::Corrupt | FailureKind::Full => failures.unfit.push(replica.id),
+            FailureKind::Corrupt | FailureKind::Full => failures.full_or_corrupt_replicas.push(replica.id),
             FailureKind::BudgetExhausted => {
                 failures.needs_other_pool =
                     cluster.is_pool_full(replica.target) && cluster.has_pool_below_limit()
             }
         }
     }
-    failures.unfit.extend(find_domain_conflict(cluster, object).filter(|_| failures.unfit.is_empty()));
+    failures.full_or_corrupt_replicas.extend(
+        find_domain_conflict(cluster, object).filter(|_| failures.full_or_corrupt_replicas.is_empty()),
+    );
     failures
 }

@@ -275,11 +275,11 @@ impl Reconciler {
 
         let mut cluster = controller.cluster.write();
         controller.replace_reservations(&mut cluster, self.file, &reservations);
-        let has_room = !is_optional
+        let has_free_space = !is_optional
             || planned
                 .list_unwritten_bytes()
-                .all(|(target, bytes)| cluster.get_space(target).has_room(bytes));
-        if !has_room {
+                .all(|(target, bytes)| cluster.get_space(target).has_free_space(bytes));
+        if !has_free_space {
             changes.clear();
         } else if !planned.is_empty() {
             reservations.add_reservations(&planned);
@@ -288,7 +288,7 @@ impl Reconciler {
         }
         drop(cluster);
         self.space.published = Some(reservations);
-        has_room
+        has_free_space
     }
 
     /// A failover cannot ask a dead primary for its size, so a replacement may turn out not to fit. It moves while

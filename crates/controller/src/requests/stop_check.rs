@@ -137,7 +137,7 @@ fn find_stop_blocker(
     (!can_replace_members(cluster, record, stopped, &spare, min_copies)).then_some(StopBlocker::NoSpace)
 }
 
-/// Returns whether `spare` has room for all data of the `stopped` targets, and for each replacement that the writes of
+/// Returns whether `spare` has space for all data of the `stopped` targets, and for each replacement that the writes of
 /// `record` need.
 fn can_replace_members(
     cluster: &ClusterMap,
@@ -152,7 +152,7 @@ fn can_replace_members(
     let stopped_bytes =
         in_pool.map(|&target| cluster.get_space(target).usage.stored_bytes).fold(0, u64::saturating_add);
     let spare_bytes = spare.iter().map(|&target| cluster.get_space(target).get_unreserved_bytes());
-    let has_total_room = stopped_bytes <= spare_bytes.fold(0, u64::saturating_add);
+    let has_total_space = stopped_bytes <= spare_bytes.fold(0, u64::saturating_add);
     record.objects.iter().all(|object| {
         let (leaving, staying): (Vec<&Replica>, _) =
             object.list_copies().partition(|copy| stopped.contains(&copy.target));
@@ -163,10 +163,10 @@ fn can_replace_members(
             let usage = cluster.get_space(source.target).usage;
             required_bytes = required_bytes.max(usage.stored_bytes / usage.replica_count.max(1));
         }
-        has_total_room
+        has_total_space
             && spare.iter().any(|&target| {
                 staying.iter().all(|copy| cluster.get_domain(copy.target) != cluster.get_domain(target))
-                    && cluster.get_space(target).has_room(required_bytes)
+                    && cluster.get_space(target).has_free_space(required_bytes)
             })
     })
 }

@@ -33,7 +33,7 @@ struct Waiter {
 #[derive(Default)]
 struct Class {
     running_count: usize,
-    /// By ticket number. Each waiter is listed under one target that has no room for it.
+    /// By ticket number. Each waiter is listed under one target that has no free slot for it.
     waiters: BTreeMap<u64, Waiter>,
 }
 
@@ -76,7 +76,7 @@ impl Table {
         Err(target)
     }
 
-    /// Removes the most urgent of the target's waiters for which it has room.
+    /// Removes the most urgent of the target's waiters for which it has a free slot.
     fn pop_waiter(&mut self, target: TargetId, is_small: bool) -> Option<(u64, Waiter)> {
         let mut heads =
             self.classes[&(target, is_small)].values().filter_map(|class| class.waiters.values().next());
@@ -122,7 +122,7 @@ pub struct SlotTicket {
     request: SlotRequest,
     number: u64,
     receiver: oneshot::Receiver<SlotPermit>,
-    /// The first target that had no room.
+    /// The first target that had no free slot.
     pub busy_target: Option<TargetId>,
 }
 
@@ -170,7 +170,7 @@ impl TargetSlots {
         SlotTicket { slots: self.clone(), request, number, receiver, busy_target }
     }
 
-    /// Counts a copy that is already running, even if its targets have no room.
+    /// Counts a copy that is already running, even if its targets have no free slot.
     pub fn take_slots(&self, request: SlotRequest) -> SlotPermit {
         self.0.lock().take_slots(&request);
         SlotPermit { slots: self.clone(), request }
@@ -198,7 +198,7 @@ mod tests {
     }
 
     fn get_permit(slots: &TargetSlots, targets: &[u32], priority: CopyPriority) -> SlotPermit {
-        poll_ticket(&mut request_slots(slots, targets, priority)).expect("the targets have room")
+        poll_ticket(&mut request_slots(slots, targets, priority)).expect("the targets have free slots")
     }
 
     #[test]

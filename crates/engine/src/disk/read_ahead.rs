@@ -24,7 +24,7 @@ const MAX_WINDOW_COUNT: usize = 512;
 const WINDOW_COST: f64 = 3.0;
 const MAX_DEBT: f64 = 12.0 * WINDOW_COST;
 /// Permits an occasional window while they spare nothing, which then costs 10%.
-const DEBT_RELIEF_PER_READ: f64 = 0.1;
+const DEBT_DECREMENT_PER_READ: f64 = 0.1;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum ReadPlan {
@@ -79,7 +79,7 @@ impl ReadAhead {
             return ReadPlan::Measured;
         }
         if self.debt + WINDOW_COST > MAX_DEBT {
-            self.debt -= DEBT_RELIEF_PER_READ;
+            self.debt -= DEBT_DECREMENT_PER_READ;
             return ReadPlan::Buffered;
         }
         self.debt += WINDOW_COST;

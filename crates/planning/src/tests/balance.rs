@@ -33,7 +33,7 @@ fn shares_follow_capacity_as_far_as_space_is_available() {
 }
 
 #[test]
-fn relief_needs_a_full_target_and_another_with_room() {
+fn a_low_space_rebalance_needs_a_full_target_and_another_with_free_space() {
     let plan_sizes =
         |targets: &[_]| list_planned_sizes(plan_low_space_rebalance(&create_fixture(targets).cluster));
     assert_eq!(plan_sizes(&[[100, 95, 5], [100, 85, 15], [100, 0, 100]]), [80, 85, 80]);

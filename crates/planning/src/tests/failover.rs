@@ -173,11 +173,14 @@ fn roles_are_swapped_only_with_a_complete_backup() {
 }
 
 #[test]
-fn a_full_member_is_replaced_only_by_a_target_with_room() {
+fn a_full_member_is_replaced_only_by_a_target_with_free_space() {
     let (mut fixture, primary, backup) = create_object(3);
-    let unfit = vec![fixture.get_object().write_set.members[1]];
-    let mut failures =
-        ObjectFailures { unfit, stored_bytes: USAGE.available_bytes, ..ObjectFailures::default() };
+    let full_or_corrupt_replicas = vec![fixture.get_object().write_set.members[1]];
+    let mut failures = ObjectFailures {
+        full_or_corrupt_replicas,
+        stored_bytes: USAGE.available_bytes,
+        ..ObjectFailures::default()
+    };
     assert_eq!(fixture.plan_reconfiguration(&failures), None);
     failures.stored_bytes /= 2;
     fixture.reconfigure_object(&failures);
@@ -189,8 +192,8 @@ fn a_full_member_is_replaced_by_a_draining_server_or_over_a_retried_link() {
     for is_draining in [false, true] {
         let (mut fixture, primary, backup) = create_object(3);
         let spare = TargetId(3 - primary.0 - backup.0);
-        let unfit = vec![fixture.get_object().write_set.members[1]];
-        let failures = ObjectFailures { unfit, ..ObjectFailures::default() };
+        let full_or_corrupt_replicas = vec![fixture.get_object().write_set.members[1]];
+        let failures = ObjectFailures { full_or_corrupt_replicas, ..ObjectFailures::default() };
         if is_draining {
             fixture.set_server_state(spare, ServerState::Draining);
         } else {

@@ -82,8 +82,8 @@ fn a_slow_disk_replaces_a_full_member_only_if_no_other_can() {
         let members = fixture.list_member_targets();
         let slow = *fixture.cluster.targets.keys().find(|target| !members.contains(target)).unwrap();
         report_speeds(&mut fixture, &[slow], [SLOW, FAST]);
-        let unfit = vec![fixture.get_object().get_primary().id];
-        fixture.reconfigure_object(&ObjectFailures { unfit, ..ObjectFailures::default() });
+        let full_or_corrupt_replicas = vec![fixture.get_object().get_primary().id];
+        fixture.reconfigure_object(&ObjectFailures { full_or_corrupt_replicas, ..ObjectFailures::default() });
         assert!(!fixture.list_member_targets().contains(&members[0]));
         assert_eq!(fixture.list_member_targets().contains(&slow), expects_use);
     }

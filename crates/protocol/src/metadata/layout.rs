@@ -85,7 +85,7 @@ pub struct Route {
     pub is_damaged: bool,
     /// Every copy is on a disk that is gone, so the object serves nothing.
     pub is_lost: bool,
-    /// The controller cannot make room for the object. Until then, a `NoSpace` from the primary may be temporary.
+    /// The controller cannot free space for the object. Until then, a `NoSpace` from the primary may be temporary.
     pub is_full: bool,
 }
 

@@ -109,7 +109,7 @@ fn data_leaves_a_target_that_is_filling_up() {
     create_files(&cluster, "data", file_count, length);
     assert_eq!(cluster.query_json("rebalance --status")["number"], 0);
     cluster.run_command("server add --count 2 --capacity 1G");
-    wait_until("the targets have room again", || {
+    wait_until("the targets have free space again", || {
         list_target_field(&cluster, "available_bytes").iter().all(|&bytes| bytes > 60 << 20)
     });
     assert_eq!(cluster.query_json("rebalance --status --wait")["is_automatic"], true);

@@ -104,7 +104,7 @@ impl SpaceAccount {
         self.copied_bytes.values().sum::<i64>() < MAX_COPIED_SEGMENT_COUNT * self.segment_bytes
     }
 
-    pub fn has_room_for_pool(&self) -> bool {
+    pub fn has_space_for_pool(&self) -> bool {
         let used_bytes = self.log_bytes + self.index_bytes + self.pool_bytes;
         let growth_bytes = HEAD_GROWTH_SEGMENT_COUNT * self.segment_bytes;
         growth_bytes <= self.file_system_free_bytes.min(self.limit_bytes - used_bytes)

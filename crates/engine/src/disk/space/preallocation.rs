@@ -19,7 +19,7 @@ impl Engine {
     pub fn preallocate_segment(&self) -> io::Result<bool> {
         let (_state, length) = (self.reclamation.lock(), self.limits.segment_bytes);
         let space = self.space.lock();
-        let has_space = space.has_room_for_pool()
+        let has_space = space.has_space_for_pool()
             && space.get_unreserved_bytes() >= (MIN_UNRESERVED_SEGMENT_COUNT * length) as i64;
         drop(space);
         if !has_space || self.pool.get_segment_count() >= SPARE_SEGMENT_COUNT {

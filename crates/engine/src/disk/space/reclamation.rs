@@ -109,7 +109,7 @@ impl Engine {
 
     /// An idle target needs no pool.
     fn trim_pool(&self, is_idle: bool) -> io::Result<()> {
-        while (is_idle || !self.space.lock().has_room_for_pool())
+        while (is_idle || !self.space.lock().has_space_for_pool())
             && let Some(length) = self.pool.remove_last_segment()?
         {
             self.space.lock().pool_bytes -= length as i64;
@@ -155,7 +155,7 @@ impl Engine {
             // Moving the segment from the log to the pool takes no space.
             let is_recycled = !is_idle
                 && recycled_lengths.contains(&length)
-                && self.space.lock().has_room_for_pool()
+                && self.space.lock().has_space_for_pool()
                 && self.pool.add_file(&name)?;
             if !is_recycled {
                 match self.directory.remove_file(&name) {
