@@ -15,6 +15,7 @@ pub use archive::{Archive, COPIES_PER_GROUP};
 pub use chunk::{MAX_CHUNK_SIZE, get_chunk_range};
 pub use manifest::Manifest;
 pub use reader::CopyReader;
+#[cfg(any(test, feature = "testing"))]
 pub use tier::memory::{MemoryTier, TierFaults};
 pub use tier::store::open_tier;
 pub use tier::{Listing, Tier, TierOpener};

@@ -2,15 +2,12 @@
 
 use std::ops::Range;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
 use std::{fs, iter};
 
 use bytes::Bytes;
 use stripefs_archive::{Archive, Manifest, get_chunk_range, open_tier};
 use stripefs_layout::{ArchiveCopyId, KIB, MAX_FILE_SIZE};
-use stripefs_protocol::archive::{
-    ArchiveCopy, ArchiveError, ArchiveId, FileDescription, SimulatedLink, TierLocation,
-};
+use stripefs_protocol::archive::{ArchiveCopy, ArchiveError, ArchiveId, FileDescription, TierLocation};
 use tempfile::TempDir;
 
 const CHUNK_SIZE: u64 = 256 * KIB;
@@ -30,15 +27,11 @@ fn intersect(first: &Range<u64>, second: &Range<u64>) -> Option<Range<u64>> {
     Some(first.start.max(second.start)..first.end.min(second.end)).filter(|range| !range.is_empty())
 }
 
-fn open_archive(directory: &TempDir, link: SimulatedLink) -> Archive {
-    let location = TierLocation::Directory { path: directory.path().into(), link };
-    Archive::new(open_tier(&location).unwrap(), ArchiveId(0xabc))
-}
-
 impl Fixture {
     async fn store_copy(size: u64, data_ranges: &[Range<u64>]) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let archive = open_archive(&directory, SimulatedLink::default());
+        let location = TierLocation::Directory { path: directory.path().into() };
+        let archive = Archive::new(open_tier(&location).unwrap(), ArchiveId(0xabc));
         archive.write_marker().await.unwrap();
         let copy = ArchiveCopy { id: COPY_ID, size, chunk_size: CHUNK_SIZE as u32 };
         let indexes =
@@ -188,17 +181,4 @@ async fn a_deletion_also_removes_interrupted_writes() {
     }
     assert_eq!(fixture.archive.list_copies(1).await.unwrap(), []);
     fixture.archive.check_marker().await.unwrap();
-}
-
-#[tokio::test]
-async fn a_simulated_link_limits_the_sum_of_its_users() {
-    let fixture = Fixture::store_dense_copy().await;
-    let link = SimulatedLink { bandwidth: (100 * CHUNK_SIZE).try_into().ok(), ..SimulatedLink::default() };
-    let read_copy = async |_| {
-        let reader = open_archive(&fixture.directory, link).open_copy(COPY_ID).await.unwrap();
-        reader.read_data(0..3 * CHUNK_SIZE).await.unwrap();
-    };
-    let start_time = Instant::now();
-    futures::future::join_all((0..5).map(read_copy)).await;
-    assert!(start_time.elapsed() >= Duration::from_millis(150));
 }

@@ -3,6 +3,7 @@
 mod assembly;
 mod disk;
 mod extent_map;
+#[cfg(any(test, feature = "testing"))]
 mod memory;
 mod overwrites;
 mod shard;
@@ -10,6 +11,7 @@ mod store;
 mod stored_content;
 
 pub use disk::{DiskOptions, DiskStore, OpenError};
+#[cfg(any(test, feature = "testing"))]
 pub use memory::MemoryStore;
 pub use overwrites::OverwrittenCodeword;
 pub use shard::{FragmentWriter, ShardChange, ShardInfo, StoredFragment};

@@ -86,12 +86,16 @@ mod tests {
                     threads.run_request(7, || {});
                 }
             });
-            while get_parked_count() == 0 {
+            let deadline = std::time::Instant::now() + std::time::Duration::from_secs(60);
+            let mut has_parked = false;
+            while !has_parked && std::time::Instant::now() < deadline {
+                has_parked = get_parked_count() > 0;
                 thread::yield_now();
             }
             while !chain.is_finished() {
                 threads.run_request(8, || assert!(get_parked_count() <= 1));
             }
+            assert!(has_parked, "timeout waiting until a thread parks");
         });
         threads.run_request(0, || {});
         assert_eq!((get_parked_count(), threads.state.lock().chain_length), (0, 0));

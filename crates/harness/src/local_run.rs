@@ -149,7 +149,7 @@ impl RunArguments {
         let administrator = &Administrator::connect(cluster.get_directory())?;
         let path = cluster.get_directory().join("archive");
         fs::create_dir(&path)?;
-        let location = TierLocation::Directory { path, link: Default::default() };
+        let location = TierLocation::Directory { path };
         administrator.call(ConfigureTier { location, abandons_copies: false })?;
         let (history_path, faults_path) =
             (self.directory.join("history"), self.directory.join("faults.jsonl"));

@@ -15,6 +15,8 @@ mod creation;
 mod launcher;
 mod node_name;
 mod processes;
+#[cfg(feature = "s3-server")]
+pub mod s3_server;
 
 use std::fs::{self, File};
 use std::io;

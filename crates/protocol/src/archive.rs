@@ -1,9 +1,7 @@
 //! The archive tier's settings, and the descriptions of the copies in it. `docs/archive.md` has the format.
 
 use std::fmt;
-use std::num::NonZeroU64;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -36,20 +34,29 @@ impl fmt::Debug for AccessKeys {
     }
 }
 
-/// Slows a directory down to a remote tier's speed, for benchmarks on one machine.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SimulatedLink {
-    /// Bytes per second, shared by all processes.
-    pub bandwidth: Option<NonZeroU64>,
-    pub request_delay: Duration,
+/// A directory's path is followed by reserved fields, which releases up to 0.2.0 may have set.
+mod directory_encoding {
+    use std::path::{Path, PathBuf};
+
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    type Reserved = (Option<u64>, u64, u32);
+
+    pub fn serialize<S: Serializer>(path: &Path, serializer: S) -> Result<S::Ok, S::Error> {
+        (path, Reserved::default()).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<PathBuf, D::Error> {
+        <(PathBuf, Reserved)>::deserialize(deserializer).map(|(path, _)| path)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TierLocation {
     /// Every storage server has the same file system at `path`.
     Directory {
+        #[serde(with = "directory_encoding")]
         path: PathBuf,
-        link: SimulatedLink,
     },
     S3 {
         endpoint: String,

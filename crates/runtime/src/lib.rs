@@ -5,6 +5,7 @@
 //! iteration order is not random (`BTreeMap` or `FxHashMap`).
 
 mod system;
+#[cfg(any(test, feature = "testing"))]
 mod virtual_time;
 
 use std::future::Future;
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, Either, select};
 use stripefs_layout::{BootTime, Timestamp};
+#[cfg(any(test, feature = "testing"))]
 pub use virtual_time::VirtualEnvironment;
 
 /// What a node needs from the operating system, apart from its network and disks.

@@ -112,10 +112,7 @@ impl Cluster {
                 seal_delay: random.draw_duration(50.0..5000.0),
                 target_slot_count: random.draw_number(1..=4),
                 scan_concurrency: *random.choose_item(&[2, 256]),
-                default_tier: Some(TierLocation::Directory {
-                    path: "/tier".into(),
-                    link: Default::default(),
-                }),
+                default_tier: Some(TierLocation::Directory { path: "/tier".into() }),
                 tier_search_interval: Duration::from_secs(60),
                 archive_chunk_size: *random.choose_item(&[20_000, 1 << 16, 200_000, 16 << 20]),
                 hot_file_timeout: random.draw_duration(500.0..60_000.0),

@@ -1,6 +1,6 @@
 //! The interface to a store of objects, and its implementations.
 
-mod link;
+#[cfg(any(test, feature = "testing"))]
 pub mod memory;
 pub mod store;
 
@@ -47,6 +47,7 @@ pub struct TierOpener(Arc<OpenFunction>);
 
 impl TierOpener {
     /// Returns an opener that uses `tier` for every location.
+    #[cfg(any(test, feature = "testing"))]
     pub fn from_tier(tier: Arc<dyn Tier>) -> Self {
         Self(Arc::new(move |_| Ok(tier.clone())))
     }

@@ -16,10 +16,9 @@ use object_store::prefix::PrefixStore;
 use object_store::{
     ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig, StaticCredentialProvider,
 };
-use stripefs_protocol::archive::{AccessKeys, ArchiveError, SimulatedLink, TierLocation};
+use stripefs_protocol::archive::{AccessKeys, ArchiveError, TierLocation};
 use tokio::sync::Semaphore;
 
-use super::link::ThrottledTier;
 use super::{Listing, Tier};
 use crate::Result;
 
@@ -41,7 +40,7 @@ struct StoreTier {
 pub fn open_tier(location: &TierLocation) -> Result<Arc<dyn Tier>> {
     let convert_error = |error: object_store::Error| ArchiveError::Unavailable(error.to_string());
     match location {
-        TierLocation::Directory { path, link } => {
+        TierLocation::Directory { path } => {
             let store = LocalFileSystem::new_with_prefix(path).map_err(convert_error)?.with_fsync(true);
             let tier = StoreTier {
                 store: Box::new(store),
@@ -49,11 +48,7 @@ pub fn open_tier(location: &TierLocation) -> Result<Arc<dyn Tier>> {
                 keys: None,
                 request_slots: Semaphore::new(MAX_DIRECTORY_REQUEST_COUNT),
             };
-            Ok(if *link == SimulatedLink::default() {
-                Arc::new(tier)
-            } else {
-                Arc::new(ThrottledTier::new(tier, *link, path))
-            })
+            Ok(Arc::new(tier))
         }
         TierLocation::S3 { endpoint, region, bucket, prefix, keys } => {
             let credential = AwsCredential {

@@ -12,6 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use stripefs_client::{OpenOptions, get_current_user};
 use stripefs_layout::MIB;
+use stripefs_local::s3_server::{S3Faults, S3Server};
 
 use crate::bench::{Bench, round_figure};
 use crate::workload::generate_block;
@@ -139,10 +140,22 @@ impl Restore {
             stream::iter(0..self.size).map(|index| handle.write_at(index * MIB, file.generate_block(index)));
         writes.buffer_unordered(32).try_collect::<()>().await?;
         handle.close().await?;
+        // Its runtime must not start or stop inside this one.
+        let tier = tokio::task::block_in_place(|| S3Server::start_in(directory));
+        let result = self.measure_reads(&bench, &file, &tier).await;
+        tokio::task::block_in_place(|| drop(tier));
+        result
+    }
+
+    async fn measure_reads(&self, bench: &Bench, file: &ArchivedFile, tier: &S3Server) -> Result<Value> {
+        bench.time_command(&format!("tier configure {}", tier.format_arguments())).await?;
         let archive_seconds = bench.time_command("archive stripefs:/run").await?;
-        let (tier, rate) = (bench.cluster.get_tier_directory(), self.tier_rate * 1_000_000);
-        let options = format!("--simulated-bandwidth {rate} --simulated-delay {}", self.tier_delay);
-        bench.time_command(&format!("tier configure {} {options}", tier.display())).await?;
+        let rate = self.tier_rate * 1_000_000;
+        tier.set_faults(S3Faults {
+            delay: Duration::from_millis(self.tier_delay),
+            bandwidth: rate.try_into().ok(),
+            ..S3Faults::default()
+        });
 
         let mut cold_reads = Vec::new();
         for _ in 0..COLD_READ_COUNT {
@@ -153,10 +166,10 @@ impl Restore {
             cold_reads.push(start_time.elapsed() + file.time_read(&handle, file.choose_offset())?);
         }
         let one_reader = self
-            .measure_restore(&bench, 1, |_, is_stopped| file.probe_unfilled_blocks(rate, is_stopped))
+            .measure_restore(bench, 1, |_, is_stopped| file.probe_unfilled_blocks(rate, is_stopped))
             .await?;
         let many_readers = self
-            .measure_restore(&bench, self.readers, |index, is_stopped| file.run_reader(index, is_stopped))
+            .measure_restore(bench, self.readers, |index, is_stopped| file.run_reader(index, is_stopped))
             .await?;
         let handle = File::open(&file.paths[0])?;
         (0..self.size).try_for_each(|index| file.time_read(&handle, index * MIB).map(drop))?;

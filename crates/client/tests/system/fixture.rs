@@ -192,8 +192,7 @@ impl Cluster {
         cluster.consensus.set_leader(Some(0), LeaderChange::default());
         let store = cluster.consensus.open_store(0, runtime.clone());
         let link = cluster.create_link(Role::Server, METADATA_HOST);
-        options.controller.default_tier =
-            Some(TierLocation::Directory { path: "/tier".into(), link: Default::default() });
+        options.controller.default_tier = Some(TierLocation::Directory { path: "/tier".into() });
         options.controller.archive_chunk_size = UNIT as u32;
         let metadata = MetadataService::start(runtime.clone(), link, store, options);
         cluster.services.lock().insert(get_address(METADATA_HOST), metadata);

@@ -92,7 +92,7 @@ fn mutated_target_gives_an_error_or_the_written_data() {
 fn mutated_archive_copy_gives_an_error_or_the_written_data() {
     let failing_seeds = list_failing_seeds(100, false, async |seed| {
         let directory = tempfile::tempdir().unwrap();
-        let location = TierLocation::Directory { path: directory.path().into(), link: Default::default() };
+        let location = TierLocation::Directory { path: directory.path().into() };
         let archive = Archive::new(open_tier(&location).unwrap(), ArchiveId(1));
         let copy = ArchiveCopy { id: ArchiveCopyId(1), size: 50_000, chunk_size: 1 << 20 };
         let (parts, mut chunks) = (vec![(0, create_record(0)), (40_000, create_record(1))], Vec::new());

@@ -171,8 +171,7 @@ fn fuzz_messages(subject: Subject) {
         // Whatever tier a mutant names, the servers reach only this one.
         let tier = Arc::new(MemoryTier::new(Runtime::from_tokio(tokio::runtime::Handle::current())));
         let mut options = MetadataOptions::default();
-        options.controller.default_tier =
-            Some(TierLocation::Directory { path: "/tier".into(), link: Default::default() });
+        options.controller.default_tier = Some(TierLocation::Directory { path: "/tier".into() });
         let cluster = Cluster::start_with(options, |_, options| {
             options.tier_opener = TierOpener::from_tier(tier.clone())
         })

@@ -115,7 +115,7 @@ pub fn run_metadata_replica(configuration: &Configuration, override_startup_prob
     if let Some(path) = &configuration.metadata.default_tier {
         // Each replica's path must be the same. If the directory is missing, the storage servers report it.
         let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
-        options.controller.default_tier = Some(TierLocation::Directory { path, link: Default::default() });
+        options.controller.default_tier = Some(TierLocation::Directory { path });
     }
     // The state holds the cluster's capability key and the archive tier's access keys.
     restrict_new_files();

@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
 use serde_json::Value;
+use stripefs_local::s3_server::{ACCESS_KEY_ID, S3Faults, S3Server, SECRET_ACCESS_KEY};
 use stripefs_local::{NodeKind, NodeName};
 
 use crate::fixture::{
     CommandRunner, TestCluster, assert_contains, build_command, expect_failure, expect_success,
     list_all_nodes, wait_until,
 };
-use crate::s3_server::{ACCESS_KEY_ID, S3Faults, S3Server, SECRET_ACCESS_KEY};
 use crate::workload::{KIB, MIB, assert_content, generate_data};
 
 /// Returns an object's new content, or `None` to delete it.
@@ -120,6 +120,7 @@ fn open_files_work_through_archive_release_and_restore_on_an_unreliable_s3_serve
     fs::write(&other_object, "of another cluster").unwrap();
     cluster.run_command(&format!("tier configure {}", server.format_arguments()));
     server.set_faults(S3Faults {
+        bandwidth: None,
         delay: Duration::from_millis(5),
         error_interval: 7,
         corruption_interval: 50,

@@ -5,9 +5,9 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use stripefs_local::NodeName;
+use stripefs_local::s3_server::S3Server;
 
 use crate::fixture::{CommandRunner, TestCluster, assert_contains, wait_until};
-use crate::s3_server::S3Server;
 use crate::workload::{MIB, assert_content};
 
 /// Returns the path of chunk `index` of the cluster's copy with ID `copy`.

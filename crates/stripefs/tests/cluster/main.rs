@@ -17,7 +17,6 @@ mod recovery;
 mod release_fixture;
 mod restripe;
 mod rolling_restart;
-mod s3_server;
 mod scheduling;
 mod setup;
 mod space;

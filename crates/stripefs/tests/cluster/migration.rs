@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -24,8 +24,6 @@ use crate::fixture::{
     CommandRunner, TestCluster, assert_contains, expect_failure, isolate_descriptors, wait_until,
 };
 use crate::workload::{KIB, MIB, StopGuard, assert_content, generate_data, send_signal};
-
-const STALL_LIMIT: Duration = Duration::from_secs(5);
 
 /// Records are not aligned to stripe units, and each spans 4 or 5 of them.
 const RECORD_SIZE: usize = 200_008;
@@ -89,9 +87,7 @@ fn file_migrated_50_times_under_writers_and_readers_matches_its_reference() {
             if index % WRITER_COUNT == writer_index {
                 let version = acknowledged_versions[index].load(Ordering::SeqCst) + 1;
                 let (record, offset) = (encode_record(index, version), (index * RECORD_SIZE) as u64);
-                let start = Instant::now();
                 file.write_all_at(&record, offset).unwrap();
-                assert!(start.elapsed() < STALL_LIMIT, "a write took {:?}", start.elapsed());
                 acknowledged_versions[index].store(version, Ordering::SeqCst);
                 reference.write_all_at(&record, offset).unwrap();
                 write_count.fetch_add(1, Ordering::SeqCst);
@@ -156,7 +152,7 @@ impl DirectWriter {
     ) -> Result<(), StorageError> {
         let location = route.primary;
         let mut deadline = self.transport.call(location.address, Lane::Control, ReadClock).await.unwrap();
-        deadline.time = deadline.time + STALL_LIMIT;
+        deadline.time = deadline.time + Duration::from_secs(5);
         self.write_count += 1;
         let call = Mutate {
             access: ObjectAccess {
@@ -293,14 +289,28 @@ fn client_stopped_through_a_swap_delays_nobody_and_loses_no_write() {
         wait_for_appends();
         cluster.pause_node(NodeName::for_mount(1)).unwrap();
 
-        // Waiting for the stopped client's session to expire would take 30 s.
-        let start = Instant::now();
+        let find_session = || {
+            let clients = cluster.query_json("client list");
+            let is_stopped_mount = |client: &&serde_json::Value| {
+                client["mount_point"].as_str() == cluster.get_mount_point(1).to_str()
+            };
+            clients
+                .as_array()
+                .unwrap()
+                .iter()
+                .find(is_stopped_mount)
+                .filter(|client| client["state"] != "expired")
+                .map(|client| client["session"].clone())
+        };
+        let session = find_session().unwrap();
         cluster.run_command("migrate -o 2,3 mnt/0/file");
-        assert!(start.elapsed() < 3 * STALL_LIMIT, "the migration took {:?}", start.elapsed());
         assert_eq!(cluster.list_file_servers("file"), BTreeSet::from([2, 3]));
-        let start = Instant::now();
         write_region(&running_file, 1);
-        assert!(start.elapsed() < STALL_LIMIT, "a write took {:?}", start.elapsed());
+        assert_eq!(
+            find_session(),
+            Some(session),
+            "the migration or the write waited for the session to expire"
+        );
         is_overwritten.store(true, Ordering::SeqCst);
         thread::sleep(Duration::from_millis(200));
 

@@ -42,8 +42,7 @@ impl Setup {
     /// The file has three stripes of `UNIT` bytes, and `unit_count` units of ones.
     async fn start(unit_count: u64) -> Self {
         let mut options = MetadataOptions::default();
-        options.controller.default_tier =
-            Some(TierLocation::Directory { path: "/tier".into(), link: Default::default() });
+        options.controller.default_tier = Some(TierLocation::Directory { path: "/tier".into() });
         let tier = Arc::new(MemoryTier::new(Runtime::from_tokio(tokio::runtime::Handle::current())));
         let cluster = Cluster::start_with(options, |_, server| {
             server.tier_opener = TierOpener::from_tier(tier.clone())

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
-use stripefs_protocol::archive::{AccessKeys, SimulatedLink, TierLocation};
+use stripefs_protocol::archive::{AccessKeys, TierLocation};
 use url::Url;
 
 #[derive(Args)]
@@ -62,10 +62,7 @@ impl TierArguments {
         let Some(path) = self.tier.strip_prefix("s3://") else {
             ensure!(!self.tier.contains("://"), "TIER has an unknown scheme; expected s3:// or a directory");
             ensure!(self.endpoint.is_none(), "--endpoint needs a TIER that starts with s3://");
-            return Ok(TierLocation::Directory {
-                path: std::path::absolute(&self.tier)?,
-                link: SimulatedLink::default(),
-            });
+            return Ok(TierLocation::Directory { path: std::path::absolute(&self.tier)? });
         };
         let (endpoint, keys) = self
             .endpoint

@@ -1,8 +1,9 @@
 //! An S3 server on loopback that checks signatures, stores its objects as files, and injects faults.
 
 use std::fs::{self, Permissions};
+use std::num::NonZeroU64;
 use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -19,13 +20,20 @@ use s3s::service::{S3Service, S3ServiceBuilder};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
+use tokio::time::Instant;
 
 pub const ACCESS_KEY_ID: &str = "test-access-key-id";
 pub const SECRET_ACCESS_KEY: &str = "test-secret-access-key";
+/// Concurrent transfers alternate in slices of this size, as TCP connections share a link.
+const SLICE_SIZE: usize = 256 << 10;
+/// A timer that fires this late costs no bandwidth.
+const TIMER_SLACK: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy, Default)]
 pub struct S3Faults {
     pub delay: Duration,
+    /// Bytes per second for all reads of chunks.
+    pub bandwidth: Option<NonZeroU64>,
     /// Every nth request gets status 503, or its connection is closed. 0 is never.
     pub error_interval: u64,
     /// Every nth response with chunk data has a flipped bit. 0 is never.
@@ -37,9 +45,19 @@ struct State {
     faults: Mutex<S3Faults>,
     /// The objects whose keys end with this are in Glacier.
     cold_suffix: Mutex<Option<&'static str>>,
+    link_idle_time: Mutex<Option<Instant>>,
     request_count: AtomicU64,
     chunk_read_count: AtomicU64,
     read_bytes: AtomicU64,
+}
+
+impl State {
+    /// Returns the end of the reservation.
+    fn reserve_link(&self, duration: Duration) -> Instant {
+        let (mut idle_time, earliest) = (self.link_idle_time.lock().unwrap(), Instant::now() - TIMER_SLACK);
+        let start = idle_time.map_or(earliest, |time| time.max(earliest));
+        *idle_time.insert(start + duration)
+    }
 }
 
 pub struct S3Server {
@@ -81,12 +99,22 @@ async fn answer_request(
     {
         data[0] ^= 1;
     }
+    if let Some(bandwidth) = faults.bandwidth {
+        for slice in data.chunks(SLICE_SIZE) {
+            let duration = Duration::from_secs_f64(slice.len() as f64 / bandwidth.get() as f64);
+            tokio::time::sleep_until(state.reserve_link(duration)).await;
+        }
+    }
     Ok(Response::from_parts(parts, data.into()))
 }
 
 impl S3Server {
     pub fn start() -> Self {
-        let directory = tempfile::tempdir().unwrap();
+        Self::start_in(&std::env::temp_dir())
+    }
+
+    pub fn start_in(parent_directory: &Path) -> Self {
+        let directory = tempfile::tempdir_in(parent_directory).unwrap();
         fs::create_dir_all(directory.path().join("root/bucket")).unwrap();
         let mut builder =
             S3ServiceBuilder::new(s3s_fs::FileSystem::new(directory.path().join("root")).unwrap());
@@ -98,6 +126,7 @@ impl S3Server {
         let (endpoint, shared_state) = (format!("http://{}", listener.local_addr().unwrap()), state.clone());
         runtime.spawn(async move {
             while let Ok((socket, _)) = listener.accept().await {
+                _ = socket.set_nodelay(true);
                 let (service, state) = (service.clone(), shared_state.clone());
                 let handler =
                     service_fn(move |request| answer_request(service.clone(), state.clone(), request));
