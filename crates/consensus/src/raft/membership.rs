@@ -40,7 +40,7 @@ impl Replica {
         }
     }
 
-    /// Promotes learners, and adds each empty replica that has taken over a member's address.
+    /// Records new addresses, promotes learners, and adds each empty replica that has taken over a member's address.
     async fn advance_membership(&self, raft: &Raft, leadership: &Leadership) -> Result<(), ConsensusError> {
         let metrics = get_metrics(raft);
         let unreachable = metrics.membership_config.nodes().filter(|(id, _)| !is_reachable(&metrics, **id));
@@ -49,10 +49,11 @@ impl Replica {
         });
         let replies = join_all(probes).await;
         let _guard = self.lock_membership(raft, leadership).await?;
+        self.commit_new_addresses(raft).await?;
         for (member_id, address, reply) in replies {
             if let Ok(reply) = reply
                 && reply.last_log_id.is_none()
-                && get_metrics(raft).membership_config.get_node(&member_id).is_some()
+                && get_metrics(raft).membership_config.get_node(&member_id) == Some(&address)
             {
                 self.add_learner(raft, reply.node_id, address).await?;
             }
@@ -69,6 +70,17 @@ impl Replica {
             self.set_voters(raft, kept.chain([learner]).collect()).await?;
         }
         Ok(())
+    }
+
+    async fn commit_new_addresses(&self, raft: &Raft) -> Result<(), ConsensusError> {
+        let membership = get_metrics(raft).membership_config;
+        let mut moved = self.node.moved_members.lock().clone();
+        moved.retain(|id, address| membership.get_node(id).is_some_and(|recorded| recorded != address));
+        if moved.is_empty() {
+            return Ok(());
+        }
+        // Each message names its target's ID, so a wrong address cannot make one replica count as two.
+        self.commit_change(raft, ChangeMembers::SetNodes(moved)).await
     }
 
     pub(super) async fn add_replica(

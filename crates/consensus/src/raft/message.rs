@@ -12,7 +12,7 @@ use super::{LogId, Membership, NodeId, Types, Vote};
 /// The first header byte of a Raft frame. A `MetadataRequest` starts with its variant's index.
 pub(super) const MARKER: u8 = 0x7f;
 /// The second header byte. It also covers openraft's encodings.
-pub(super) const VERSION: u8 = 1;
+pub(super) const VERSION: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
@@ -20,6 +20,7 @@ pub(super) enum Request {
     /// has the address answers, even before it starts Raft.
     Probe {
         sender: NodeId,
+        sender_address: Option<SocketAddr>,
         fenced: BTreeMap<NodeId, SocketAddr>,
     },
     Raft {

@@ -1,5 +1,6 @@
 //! The production [`crate::ReplicatedStore`], on openraft.
 
+mod addresses;
 mod directory;
 mod leadership;
 mod log;

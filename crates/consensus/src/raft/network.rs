@@ -44,8 +44,9 @@ pub(super) struct Connection {
 impl Connection {
     async fn call_target<T: DeserializeOwned>(&self, lane: Lane, request: RaftRequest) -> Result<T, Refusal> {
         let vote = request.get_vote();
+        let address = self.node.get_address(self.target, self.address);
         let result =
-            self.node.call_replica(self.address, lane, Request::Raft { target: self.target, request }).await;
+            self.node.call_replica(address, lane, Request::Raft { target: self.target, request }).await;
         if vote.committed && matches!(result, Err(Refusal::Fenced)) {
             self.node.resign_leadership(vote.leader_id);
         }

@@ -1,5 +1,6 @@
 //! The parts of a replica that exist before Raft starts.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
@@ -53,6 +54,10 @@ impl Storage {
 
 pub(super) struct Node {
     pub(super) id: NodeId,
+    /// See [`super::RaftOptions::address`].
+    pub(super) address: Option<SocketAddr>,
+    /// The addresses that replace those in the membership.
+    pub(super) moved_members: Mutex<BTreeMap<NodeId, SocketAddr>>,
     pub(super) storage: Storage,
     pub(super) transport: Arc<dyn Transport>,
     /// The latest entry that this replica may have acknowledged and then lost, until it has caught up.

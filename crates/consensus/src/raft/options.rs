@@ -10,6 +10,8 @@ use crate::StoreError;
 #[derive(Clone, Debug)]
 pub struct RaftOptions {
     pub directory: PathBuf,
+    /// Where this replica listens. With `None`, that must be the address in the membership.
+    pub address: Option<SocketAddr>,
     /// Addresses that the start-up probe asks besides the members that the directory lists.
     pub seed_addresses: Vec<SocketAddr>,
     /// Starts after one probe, even if too few replicas answer it. This recovers a cluster whose other
@@ -24,6 +26,7 @@ impl RaftOptions {
     pub fn new(directory: impl Into<PathBuf>) -> Self {
         Self {
             directory: directory.into(),
+            address: None,
             seed_addresses: Vec::new(),
             override_startup_probe: false,
             snapshot_entry_count: 10_000,

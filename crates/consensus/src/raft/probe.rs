@@ -10,10 +10,10 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use stripefs_rpc::Lane;
 
+use super::addresses::LocatedReply;
 use super::message::{ProbeReply, Refusal, Request};
 use super::node::Node;
 use super::{LeaderId, LogId, Membership, NodeId, Vote};
@@ -45,7 +45,8 @@ impl Node {
         address: SocketAddr,
         fenced: BTreeMap<NodeId, SocketAddr>,
     ) -> Result<ProbeReply, Refusal> {
-        let reply = self.call_replica(address, Lane::Control, Request::Probe { sender: self.id, fenced });
+        let request = Request::Probe { sender: self.id, sender_address: self.address, fenced };
+        let reply = self.call_replica(address, Lane::Control, request);
         tokio::time::timeout(PROBE_TIMEOUT, reply).await.map_err(Refusal::from_cause)?
     }
 
@@ -75,34 +76,54 @@ impl Node {
         seed_addresses: &[SocketAddr],
         fenced: &BTreeMap<NodeId, SocketAddr>,
     ) -> io::Result<ProbeOutcome> {
-        let mut replies = vec![self.answer_probe(fenced).await?];
+        let own_reply = self.answer_probe(fenced).await?;
+        let own_address = self.address.or(own_reply.membership.get_node(&self.id).copied());
+        let mut replies = Vec::from_iter(own_address.map(|address| (address, own_reply.clone())));
         let mut skipped: BTreeSet<_> = fenced.values().copied().collect();
-        skipped.extend(replies[0].membership.get_node(&self.id));
+        // A member may have moved to the address of a missing one.
+        for (_, address) in self.moved_members.lock().iter().filter(|(id, _)| !fenced.contains_key(id)) {
+            skipped.remove(address);
+        }
+        skipped.extend(own_address);
         loop {
             // The local membership may be rolled back too, so the most complete log supplies it.
-            let latest = replies.iter().max_by_key(|reply| reply.last_log_id).unwrap_or(&replies[0]);
-            let addresses = latest.membership.nodes().map(|(_, address)| address).chain(seed_addresses);
-            let addresses: Vec<_> = addresses.copied().filter(|address| skipped.insert(*address)).collect();
+            let latest = replies
+                .iter()
+                .map(|(_, reply)| reply)
+                .chain([&own_reply])
+                .max_by_key(|reply| reply.last_log_id);
+            let latest = latest.unwrap_or(&own_reply);
+            let members = latest
+                .membership
+                .nodes()
+                .flat_map(|(&id, &address)| [address, self.get_address(id, address)]);
+            let addresses: Vec<_> = members
+                .chain(seed_addresses.iter().copied())
+                .filter(|address| skipped.insert(*address))
+                .collect();
             if addresses.is_empty() {
+                self.record_addresses(&latest.membership, &replies);
                 return Ok(self.summarize_replies(&replies, latest));
             }
-            let probes = addresses.into_iter().map(|address| self.send_probe(address, fenced.clone()));
-            replies.extend(join_all(probes).await.into_iter().flatten());
+            replies.extend(self.send_probes(addresses, fenced).await);
         }
     }
 
-    fn summarize_replies(&self, replies: &[ProbeReply], latest: &ProbeReply) -> ProbeOutcome {
+    fn summarize_replies(&self, replies: &[LocatedReply], latest: &ProbeReply) -> ProbeOutcome {
         let membership = latest.membership.clone();
-        let has_answered = |id: &NodeId| replies.iter().any(|reply| reply.node_id == *id);
+        let has_answered =
+            |id: &NodeId| *id == self.id || replies.iter().any(|(_, reply)| reply.node_id == *id);
         let is_complete = membership.get_joint_config().iter().all(|voters| {
             let others = || voters.iter().filter(|id| **id != self.id);
             others().count() == 0 || 2 * others().filter(|id| has_answered(id)).count() > others().count()
         });
         let missing = membership.voter_ids().filter(|id| !has_answered(id));
         ProbeOutcome {
-            leader_id: replies.iter().filter_map(|reply| Some(reply.vote?.leader_id)).max(),
+            leader_id: replies.iter().filter_map(|(_, reply)| Some(reply.vote?.leader_id)).max(),
             last_log_id: latest.last_log_id,
-            missing: missing.filter_map(|id| Some((id, *membership.get_node(&id)?))).collect(),
+            missing: missing
+                .filter_map(|id| Some((id, self.get_address(id, *membership.get_node(&id)?))))
+                .collect(),
             is_complete,
             membership,
         }
@@ -141,7 +162,7 @@ impl Node {
     /// Limits an unresolved fence against `node_id` to the elections that the replica has started so far.
     pub(super) async fn resolve_fence(&self, node_id: NodeId) {
         if let Some(fence @ Fence::Unresolved { address, .. }) = self.get_fence(node_id)
-            && let Ok(reply) = self.send_probe(address, BTreeMap::new()).await
+            && let Ok(reply) = self.send_probe(self.get_address(node_id, address), BTreeMap::new()).await
             && reply.node_id == node_id
         {
             drop(self.storage.log.update_hard_state(|state| {

@@ -66,9 +66,14 @@ impl Replica {
         let (_, _, request): (u8, u8, Request) = frame.decode().map_err(Refusal::from_cause)?;
         let node = self.node.clone();
         match request {
-            Request::Probe { sender, fenced } => {
+            Request::Probe { sender, sender_address, fenced } => {
                 let reply = encode_reply(node.answer_probe(&fenced).await);
-                self.runtime.spawn(async move { node.resolve_fence(sender).await });
+                self.runtime.spawn(async move {
+                    if let Some(address) = sender_address {
+                        node.locate_member(sender, address).await;
+                    }
+                    node.resolve_fence(sender).await
+                });
                 reply
             }
             Request::Raft { target, .. } if target != node.id => Err(Refusal::WrongTarget(node.id)),

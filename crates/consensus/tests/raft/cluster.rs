@@ -130,7 +130,7 @@ pub struct Cluster {
     pub stores: BTreeMap<usize, Arc<RaftStore>>,
     pub network: Arc<Mutex<Network>>,
     pub options: RaftOptions,
-    pub apply_pauses: [Arc<Mutex<()>>; 5],
+    pub apply_pauses: [Arc<Mutex<()>>; 6],
     directory: tempfile::TempDir,
 }
 
@@ -165,7 +165,11 @@ impl Cluster {
     }
 
     pub async fn open_store(&self, index: usize) -> Result<Arc<RaftStore>, StoreError> {
-        let options = RaftOptions { directory: self.get_directory(index), ..self.options.clone() };
+        let options = RaftOptions {
+            directory: self.get_directory(index),
+            address: Some(get_address(index)),
+            ..self.options.clone()
+        };
         RaftStore::start(
             options,
             Arc::new(Appender { pause: self.apply_pauses[index].clone() }),
