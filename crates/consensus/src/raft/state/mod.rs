@@ -19,7 +19,7 @@ pub(super) use self::checkpoint::{Checkpoint, Progress};
 use self::checkpoint::{PROGRESS_KEY, is_valid_key};
 pub use self::import::StateImport;
 pub(super) use self::machine::{SnapshotData, StateHandle};
-pub(super) use self::transfer::{FileChunk, SnapshotReceiver};
+pub(super) use self::transfer::{SnapshotChunk, SnapshotReceiver};
 use self::tree::Tree;
 use self::view::StateView;
 use super::Entry;
