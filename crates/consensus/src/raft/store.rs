@@ -91,6 +91,8 @@ impl RaftStore {
         })?;
         let node = Node {
             id,
+            address: options.address,
+            moved_members: Mutex::default(),
             storage,
             transport,
             probed_log_id: Mutex::default(),
