@@ -6,6 +6,7 @@ pub mod connection;
 pub mod failure;
 pub mod location;
 pub mod named_file;
+pub mod owner;
 pub mod path_list;
 pub mod progress;
 pub mod redundancy;

@@ -1,6 +1,6 @@
 //! The two ways to name a file: a path under a mount, or `stripefs:/PATH` inside the cluster.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -13,7 +13,9 @@ use stripefs_fuse::control::{self, ControlError};
 use stripefs_layout::{FileId, Striping};
 use stripefs_local::LocalCluster;
 use stripefs_node::mount_table::find_mount;
-use stripefs_protocol::metadata::{ArchiveState, StripingReport};
+use stripefs_protocol::metadata::{
+    ArchiveState, FileFilter, FindFiles, FoundEntry, SearchCursor, StripingReport,
+};
 use stripefs_terminal::output::{OutputClosed, escape_path, print_diagnostic};
 use stripefs_terminal::signals::Interrupted;
 use tokio::sync::OnceCell;
@@ -57,15 +59,30 @@ impl Location {
 
 /// Lets a command continue with its other paths after one has failed.
 #[derive(Default)]
-pub struct FailureCounter(usize);
+pub struct FailureCounter {
+    failure_count: usize,
+    /// The arguments of a command that walks their trees.
+    roots: Option<HashSet<PathBuf>>,
+}
 
 impl FailureCounter {
+    /// Ignores the files that were deleted since a walk has listed them, unless `roots` names them.
+    pub fn for_trees(roots: &[Location]) -> Self {
+        Self { failure_count: 0, roots: Some(roots.iter().map(Location::get_argument).collect()) }
+    }
+
+    fn is_ignored(&self, location: &Location, error: &anyhow::Error) -> bool {
+        error.downcast_ref() == Some(&stripefs_client::Error::File(FileError::StaleHandle))
+            && self.roots.as_ref().is_some_and(|roots| !roots.contains(&location.get_argument()))
+    }
+
     /// Returns an error only if the whole command must stop.
     pub fn record_result(&mut self, location: &Location, result: Result<()>) -> Result<()> {
         match result.with_context(|| location.format_argument()) {
+            Err(error) if self.is_ignored(location, &error) => Ok(()),
             Err(error) if !error.is::<OutputClosed>() && !error.is::<Interrupted>() => {
                 print_diagnostic(format_args!("stripefs: {error:#}"));
-                self.0 += 1;
+                self.failure_count += 1;
                 Ok(())
             }
             result => result,
@@ -73,7 +90,7 @@ impl FailureCounter {
     }
 
     pub fn get_result(self) -> Result<()> {
-        if self.0 == 0 { Ok(()) } else { Err(crate::failure::AlreadyReported.into()) }
+        if self.failure_count == 0 { Ok(()) } else { Err(crate::failure::AlreadyReported.into()) }
     }
 }
 
@@ -222,6 +239,25 @@ impl FileAccess {
             Location::InCluster(path) => {
                 let (client, file) = (self.get_client().await?, self.resolve_path(path).await?);
                 retry_query(async || client.start_restore(file, bandwidth_limit).await).await
+            }
+        }
+    }
+
+    /// Returns one page of a search in the tree at `location`.
+    pub async fn find_files(
+        &self,
+        location: &Location,
+        filter: FileFilter,
+        cursor: Option<SearchCursor>,
+    ) -> Result<Vec<FoundEntry>> {
+        match location {
+            Location::Mounted(path) => {
+                run_on_path(path, move |path| control::find_files(path, &filter, cursor)).await
+            }
+            Location::InCluster(path) => {
+                let (client, root) = (self.get_client().await?, self.resolve_path(path).await?);
+                let request = FindFiles { user: get_current_user(), root, cursor, filter };
+                retry_query(async || client.find_files(request.clone()).await).await
             }
         }
     }

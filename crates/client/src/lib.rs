@@ -42,6 +42,7 @@ mod context;
 mod error;
 mod file;
 mod file_system;
+mod find;
 mod handover;
 mod job;
 mod namespace;
@@ -77,9 +78,9 @@ pub use stripefs_layout::{
 pub use stripefs_protocol::AccessMode;
 pub use stripefs_protocol::metadata::{
     Activity, ArchiveAction, ArchiveState, AttributeChanges, Attributes, Capacity, ClientDescription,
-    ClusterStatus, CreationMode, DirectoryEntry, DirectoryPage, ExtendedAttributeChange, FileError, FileKind,
-    FileLock, LockFamily, LockKind, MetadataError, Name, NewFile, RenameMode, StripingReport, TimeChange,
-    User,
+    ClusterStatus, CreationMode, DirectoryEntry, DirectoryPage, ExtendedAttributeChange, FileError,
+    FileFilter, FileKind, FileLock, FindFiles, FoundEntry, LockFamily, LockKind, MetadataError, Name,
+    NewFile, RenameMode, SearchCursor, StripingReport, SubtreeStatus, TimeChange, User,
 };
 pub use stripefs_protocol::storage::StorageError;
 pub use stripefs_rpc::{AddressFile, RpcError};

@@ -9,7 +9,7 @@ use crate::handover::ChangeKind;
 use crate::{Client, Error, Result};
 
 /// The number of files of one directory page whose objects are queried at once.
-const MAX_CONCURRENT_STAT_COUNT: usize = 32;
+pub(crate) const MAX_CONCURRENT_STAT_COUNT: usize = 32;
 const DIRECTORY_PAGE_ENTRY_COUNT: u32 = 1024;
 
 impl Client {

@@ -9,6 +9,7 @@
 //! | `system.stripefs.striping.N` | page `N` of a [`StripingReport`] | an `Option<Striping>`, with `N` = 0 |
 //! | `system.stripefs.archive.N` | page `N` of an `Option<ArchiveState>` | starts a restore, with an `Option<u64>` as its bandwidth limit |
 //! | `system.stripefs.refusal.N` | page `N` of an `Option<String>`: why the user's last striping was refused | |
+//! | `system.stripefs.find.HEX` | the [`FoundEntry`] list for the filter and cursor that `HEX` encodes, without pages | |
 //!
 //! Each value is a format version byte and then postcard data. A report can exceed the kernel's limit of
 //! 64 KiB, so it is read in pages that each carry the length and the checksum of the whole.
@@ -23,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use stripefs_client::{Bytes, FileId, Striping, StripingReport};
 use stripefs_layout::StripingError;
 use stripefs_protocol::compute_checksum;
-use stripefs_protocol::metadata::ArchiveState;
+use stripefs_protocol::metadata::{ArchiveState, FileFilter, FoundEntry, MAX_NAME_LENGTH, SearchCursor};
 
 /// Changes with the encoding of any type in a value.
 const FORMAT_VERSION: u8 = 2;
@@ -31,6 +32,7 @@ const IDENTITY_PREFIX: &str = "system.stripefs.identity.";
 const STRIPING_PREFIX: &str = "system.stripefs.striping.";
 const ARCHIVE_PREFIX: &str = "system.stripefs.archive.";
 const REFUSAL_PREFIX: &str = "system.stripefs.refusal.";
+const FIND_PREFIX: &str = "system.stripefs.find.";
 /// The kernel's `XATTR_SIZE_MAX`.
 const MAX_VALUE_SIZE: usize = 65_536;
 const PAGE_DATA_SIZE: usize = MAX_VALUE_SIZE - 64;
@@ -58,6 +60,8 @@ pub enum ControlError {
     Striping(#[from] StripingError),
     #[error("the cluster refuses the striping: {0}")]
     Refused(String),
+    #[error("the filter has too many server ranges for a search through a mount; list at most 8")]
+    FilterTooLarge,
     #[error("{path:?}: {error}")]
     Io { path: PathBuf, error: io::Error },
 }
@@ -94,6 +98,25 @@ pub fn get_archive_state(path: &Path) -> Result<Option<ArchiveState>, ControlErr
 /// Starts to restore a released file that the caller may read. `bandwidth_limit` is in bytes per second.
 pub fn start_restore(path: &Path, bandwidth_limit: Option<u64>) -> Result<(), ControlError> {
     write_value(path, ARCHIVE_PREFIX, &bandwidth_limit)
+}
+
+/// Returns one page of a search in the tree at `path`.
+pub fn find_files(
+    path: &Path,
+    filter: &FileFilter,
+    cursor: Option<SearchCursor>,
+) -> Result<Vec<FoundEntry>, ControlError> {
+    let build_name = |cursor| {
+        let query = encode_value(&(filter, cursor)).ok()?;
+        let name =
+            FIND_PREFIX.to_owned() + &String::from_iter(query.iter().map(|byte| format!("{byte:02x}")));
+        (name.len() <= MAX_NAME_LENGTH).then_some(name)
+    };
+    // A search must not fail after its first page.
+    let longest_cursor = SearchCursor { directory: FileId(u64::MAX), after: u64::MAX };
+    let name =
+        build_name(Some(longest_cursor)).and(build_name(cursor)).ok_or(ControlError::FilterTooLarge)?;
+    decode_value(&read_attribute(path, &name)?).ok_or_else(|| ControlError::UnknownFormat(path.into()))
 }
 
 fn write_value(path: &Path, prefix: &str, value: &impl Serialize) -> Result<(), ControlError> {
@@ -158,6 +181,7 @@ pub(crate) enum VirtualAttribute {
     Striping { page_index: usize },
     Archive { page_index: usize },
     Refusal { page_index: usize },
+    Find { filter: FileFilter, cursor: Option<SearchCursor> },
 }
 
 impl VirtualAttribute {
@@ -169,6 +193,13 @@ impl VirtualAttribute {
             .or_else(|| parse_index(STRIPING_PREFIX).map(|page_index| Self::Striping { page_index }))
             .or_else(|| parse_index(ARCHIVE_PREFIX).map(|page_index| Self::Archive { page_index }))
             .or_else(|| parse_index(REFUSAL_PREFIX).map(|page_index| Self::Refusal { page_index }))
+            .or_else(|| Self::parse_search(name.strip_prefix(FIND_PREFIX)?))
+    }
+
+    fn parse_search(digits: &str) -> Option<Self> {
+        let parse_byte = |index| u8::from_str_radix(digits.get(index..index + 2)?, 16).ok();
+        let query: Vec<_> = (0..digits.len()).step_by(2).map(parse_byte).collect::<Option<_>>()?;
+        decode_value(&query).map(|(filter, cursor)| Self::Find { filter, cursor })
     }
 }
 
@@ -181,6 +212,10 @@ pub(crate) fn encode_page(value: &impl Serialize, page_index: usize) -> Result<B
         data: content.chunks(PAGE_DATA_SIZE).nth(page_index).unwrap_or_default(),
     };
     encode_value(&page).map(Bytes::from).map_err(|_| Errno::EIO)
+}
+
+pub(crate) fn encode_entries(entries: &[FoundEntry]) -> Result<Bytes, Errno> {
+    encode_value(&entries).map(Bytes::from).map_err(|_| Errno::EIO)
 }
 
 pub(crate) fn decode_striping(value: &[u8]) -> Result<Option<Striping>, Errno> {
@@ -216,6 +251,8 @@ mod tests {
             .add_root::<FileIdentity>("identity")
             .add_root::<StripingReport>("striping")
             .add_root::<Option<ArchiveState>>("archive state")
+            .add_root::<(FileFilter, Option<SearchCursor>)>("search")
+            .add_root::<Vec<FoundEntry>>("search result")
             .assert_matches_file(concat!(env!("CARGO_MANIFEST_DIR"), "/control.schema"));
     }
 

@@ -63,6 +63,9 @@ fn check_namespace_request(request: &NamespaceRequest) -> Result {
         | NamespaceRequest::GetExtendedAttribute(GetExtendedAttribute { name, .. }) => check_name(name),
         NamespaceRequest::Rename(request) => check_name(&request.old_name).and(check_name(&request.new_name)),
         NamespaceRequest::Create(request) => check_create(request),
+        NamespaceRequest::FindFiles(request) => {
+            check_limit("server range count", request.filter.servers.len(), MAX_LIST_LENGTH)
+        }
         NamespaceRequest::SetExtendedAttribute(request) => {
             use ExtendedAttributeChange::{Create, Remove, Replace, Set};
             let size = match &request.change {

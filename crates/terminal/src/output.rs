@@ -16,7 +16,12 @@ pub struct OutputClosed;
 
 /// Unlike `println!`, returns an error when the write fails.
 pub fn print_line(text: impl Display) -> Result<()> {
-    match writeln!(io::stdout(), "{text}") {
+    print_bytes(format!("{text}\n").as_bytes())
+}
+
+/// Writes `bytes` to standard output without escaping them.
+pub fn print_bytes(bytes: &[u8]) -> Result<()> {
+    match io::stdout().write_all(bytes).and_then(|()| io::stdout().flush()) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(OutputClosed.into()),
         result => result.context("cannot write to standard output"),
     }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use fuser::Errno;
 use parking_lot::Mutex;
 use stripefs_client::{AttributeChanges, Bytes, Error, ExtendedAttributeChange, FileError, FileId, User};
-use stripefs_protocol::metadata::{ACCESS_ACL_ATTRIBUTE, DEFAULT_ACL_ATTRIBUTE};
+use stripefs_protocol::metadata::{ACCESS_ACL_ATTRIBUTE, DEFAULT_ACL_ATTRIBUTE, FindFiles};
 
 use super::privileges::CAPABILITIES_ATTRIBUTE;
 use super::{FileSystem, Result};
@@ -70,6 +70,10 @@ impl FileSystem {
             },
             Some(VirtualAttribute::Refusal { page_index }) => {
                 control::encode_page(&self.striping_refusals.find_reason(user, file), page_index)
+            }
+            Some(VirtualAttribute::Find { filter, cursor }) => {
+                let request = FindFiles { user: user.clone(), root: file, cursor, filter };
+                control::encode_entries(&Box::pin(self.client.find_files(request)).await.map_err(to_errno)?)
             }
             None if is_unsupported(name) => Err(Errno::EOPNOTSUPP),
             None => self.client.get_extended_attribute(user, file, name).await.map_err(to_errno),

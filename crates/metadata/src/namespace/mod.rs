@@ -8,6 +8,7 @@ mod attributes;
 mod create;
 pub(crate) mod directory;
 mod extended_attributes;
+mod find;
 pub(crate) mod inode;
 mod lease_queries;
 mod permissions;
@@ -22,6 +23,7 @@ pub(crate) use directory::{StoredEntry, find_entry};
 pub(crate) use extended_attributes::{
     get_extended_attribute, is_acl_attribute, list_extended_attributes, set_extended_attribute,
 };
+pub(crate) use find::find_files;
 pub(crate) use inode::{Inode, get_inode};
 pub(crate) use lease_queries::{LeaseCandidate, list_lease_candidates, read_candidate};
 pub(crate) use permissions::WRITE;

@@ -44,6 +44,7 @@ fn get_user(request: &mut MetadataRequest) -> Option<&mut User> {
             | Namespace::Link(Link { user, .. })
             | Namespace::Unlink(Unlink { user, .. })
             | Namespace::Rename(Rename { user, .. })
+            | Namespace::FindFiles(FindFiles { user, .. })
             | Namespace::ReadDirectory(ReadDirectory { user, .. })
             | Namespace::GetExtendedAttribute(GetExtendedAttribute { user, .. })
             | Namespace::ListExtendedAttributes(ListExtendedAttributes { user, .. })

@@ -151,6 +151,12 @@ impl Leader {
                 };
                 self.run_with_confirmation(self.read_applied_state(read)).await?
             }
+            Request::FindFiles(request) => {
+                let read = move |view: &dyn View| {
+                    namespace::find_files(view, &request).map(encode_response::<FindFiles>)
+                };
+                self.run_with_confirmation(self.read_applied_state(read)).await?
+            }
             Request::GetExtendedAttribute(request) => {
                 encode_response::<GetExtendedAttribute>(self.get_extended_attribute(request).await?)
             }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{ClientId, FileId, Geometry, SessionId, Striping, Timestamp};
 
-use super::{LayoutGrant, MetadataError, MetadataRequest};
+use super::{FindFiles, FoundEntry, LayoutGrant, MetadataError, MetadataRequest};
 use crate::{AccessMode, define_requests};
 
 pub const MAX_NAME_LENGTH: usize = 255;
@@ -33,6 +33,7 @@ define_requests! {
         ListExtendedAttributes => Vec<Name>,
         SetExtendedAttribute => (),
         GetCapacity => Capacity,
+        FindFiles => Vec<FoundEntry>,
     }
 }
 

@@ -160,3 +160,6 @@ pub struct StopCheck {
     /// The `after` of the next page.
     pub next: Option<(TargetId, FileId)>,
 }
+
+/// The reason of a migration that the deletion of its file has aborted.
+pub const DELETED_FILE_REASON: &str = "the file was deleted";

@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use archiving::{archive, restore, tier};
 use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
-use inspection::{client, df, fsck, status, top, wait, web};
+use inspection::{client, df, find, fsck, status, top, wait, web};
 use nodes::{metadata, mount, mount_helper, server};
 use placement::{getstripe, migrate, migration, mirror, rebalance, setstripe};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -84,6 +84,7 @@ enum Command {
     Wait(wait::WaitArguments),
     Fsck(fsck::FsckArguments),
     Df(df::DfArguments),
+    Find(find::FindArguments),
     Top(top::TopArguments),
     /// List clients and their locks, and evict them
     #[command(subcommand)]
@@ -136,6 +137,7 @@ fn run_command(matches: &ArgMatches) -> Result<()> {
         Command::Server(command) => command.run_command(&selector),
         Command::Mount(arguments) => arguments.run_command(&selector),
         Command::Status(arguments) => run_async(arguments.run_command(&selector)),
+        Command::Find(arguments) => run_async(arguments.run_command(&selector)),
         Command::Df(arguments) => run_async(arguments.run_command(&selector)),
         Command::Top(arguments) => run_async(arguments.run_command(&selector)),
         Command::Client(command) => run_async(command.run_command(&selector)),

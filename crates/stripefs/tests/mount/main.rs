@@ -13,6 +13,7 @@ mod append_flag;
 mod coded;
 mod coherence;
 mod extension;
+mod find;
 mod followers;
 mod locks;
 mod mapped_end;

@@ -2,6 +2,7 @@
 
 pub mod client;
 pub mod df;
+pub mod find;
 pub mod fsck;
 pub mod status;
 pub mod top;

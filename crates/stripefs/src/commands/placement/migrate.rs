@@ -16,10 +16,12 @@ use stripefs_cli_common::location::{FailureCounter, FileAccess, Location};
 use stripefs_cli_common::path_list::{PathArguments, walk_files};
 use stripefs_cli_common::progress::fetch_reports;
 use stripefs_cli_common::redundancy::RedundancyArguments;
-use stripefs_client::Administration;
+use stripefs_client::{Administration, Error, FileError};
 use stripefs_layout::{FileId, MigrationId, StripingChange};
 use stripefs_node::configuration::Bandwidth;
-use stripefs_protocol::metadata::{ArchiveAction, CancelMigration, MigrationPhase, MigrationReport};
+use stripefs_protocol::metadata::{
+    ArchiveAction, CancelMigration, DELETED_FILE_REASON, MigrationPhase, MigrationReport,
+};
 use stripefs_terminal::output::{ProgressUnit, create_progress_bar, escape_text, print_json, print_line};
 use stripefs_terminal::signals::{Interrupted, StopSignals};
 use stripefs_terminal::size::format_size;
@@ -140,6 +142,9 @@ impl Batch<'_> {
             print_json(&convert_to_json(report, location.get_argument().to_string_lossy().into()))?;
         }
         match &report.phase {
+            MigrationPhase::Aborted { reason } if reason == DELETED_FILE_REASON => {
+                Err(Error::File(FileError::StaleHandle)).context(format!("migration {id} was aborted"))
+            }
             MigrationPhase::Aborted { reason } => {
                 bail!("migration {id} was aborted: {}", escape_text(reason))
             }
@@ -269,7 +274,7 @@ impl BatchArguments {
             access: &access,
             unfinished: BTreeMap::new(),
             ended_count: 0,
-            failures: FailureCounter::default(),
+            failures: FailureCounter::for_trees(&locations),
             progress: create_progress_bar(label, ProgressUnit::Items, 0),
         };
         batch.migrate_files(locations, &mut StopSignals::install()?).await?;

@@ -250,12 +250,12 @@ impl MirrorCommand {
         let locations = paths.read_locations()?;
         let access = FileAccess::new(selector, &locations);
         access.get_selector().check_administrator()?;
+        let mut failures = FailureCounter::for_trees(&locations);
         let results = walk_files(&access, locations).map(async |(location, file)| {
             let result = self.run_on_file(&access, &location, file).await;
             (location, result)
         });
         let mut results = pin!(results.buffer_unordered(CONCURRENT_FILE_COUNT));
-        let mut failures = FailureCounter::default();
         while let Some((location, result)) = results.next().await {
             failures.record_result(&location, result)?;
         }

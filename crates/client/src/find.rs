@@ -1,0 +1,40 @@
+//! Searches directory trees on the metadata service.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use stripefs_layout::FileId;
+use stripefs_protocol::metadata::{FileError, FileFilter, FindFiles, FoundEntry, MetadataError};
+
+use crate::namespace::MAX_CONCURRENT_STAT_COUNT;
+use crate::{Client, Error, Result};
+
+impl Client {
+    /// Returns one page of a search, in which every `is_match` is set.
+    pub async fn find_files(&self, request: FindFiles) -> Result<Vec<FoundEntry>> {
+        let mut entries = self.context.call_metadata(request.clone()).await?;
+        let is_unresolved = |entry: &FoundEntry| entry.is_match.is_none();
+        let files =
+            Vec::from_iter(entries.iter().filter(|entry| is_unresolved(entry)).map(|entry| entry.file));
+        let results = stream::iter(files).map(|file| self.match_unsealed_file(file, &request.filter));
+        let results: Vec<_> = results.buffered(MAX_CONCURRENT_STAT_COUNT).try_collect().await?;
+        for (entry, is_match) in entries.iter_mut().filter(|entry| is_unresolved(entry)).zip(results) {
+            entry.is_match = Some(is_match);
+        }
+        Ok(entries)
+    }
+
+    async fn match_unsealed_file(&self, file: FileId, filter: &FileFilter) -> Result<bool> {
+        let result = match self.get_attributes(file).await {
+            // As in a lookup, the stored values remain.
+            Err(Error::Metadata(MetadataError::ObjectLost { .. })) => {
+                self.context.get_stored_attributes(file).await
+            }
+            result => result,
+        };
+        match result {
+            Err(Error::File(FileError::StaleHandle)) => Ok(false),
+            result => {
+                result.map(|file| filter.matches_size_and_time(file.size, file.modification_time.seconds))
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! Searches of directory trees.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use stripefs_layout::{FileId, ServerId};
+
+use super::{FileKind, Name, User};
+
+/// A file matches if it meets every condition that is set.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileFilter {
+    pub kind: Option<FileKind>,
+    pub uid: Option<u32>,
+    pub size: Option<RangeInclusive<u64>>,
+    /// Since the Unix epoch.
+    pub modification_seconds: Option<RangeInclusive<i64>>,
+    /// A server in one of these ranges has a replica or a shard of the file.
+    pub servers: Vec<RangeInclusive<ServerId>>,
+}
+
+impl FileFilter {
+    pub fn has_size_or_time(&self) -> bool {
+        self.size.is_some() || self.modification_seconds.is_some()
+    }
+
+    pub fn matches_size_and_time(&self, size: u64, modification_seconds: i64) -> bool {
+        self.size.as_ref().is_none_or(|range| range.contains(&size))
+            && self.modification_seconds.as_ref().is_none_or(|range| range.contains(&modification_seconds))
+    }
+}
+
+/// The entries of `directory` whose cookie is above `after`, and their trees.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SearchCursor {
+    pub directory: FileId,
+    pub after: u64,
+}
+
+/// Searches a bounded part of what `user` may list in the tree of `root`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindFiles {
+    pub user: User,
+    pub root: FileId,
+    /// `None` starts with `root` itself. A directory that has left the tree gives no entries.
+    pub cursor: Option<SearchCursor>,
+    pub filter: FileFilter,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SubtreeStatus {
+    Complete,
+    AccessDenied,
+    /// The cursors of a reply are disjoint, so their searches can run in parallel.
+    Incomplete(SearchCursor),
+}
+
+/// A reply lists, in preorder, the matches, the directories that are not complete, and the ancestors of both.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FoundEntry {
+    /// 0 for the file at which the request started, whose `name` is empty.
+    pub depth: u8,
+    pub name: Name,
+    pub file: FileId,
+    /// `None` if it depends on the size or time of a file with writers. The client library resolves that.
+    pub is_match: Option<bool>,
+    pub subtree: SubtreeStatus,
+}

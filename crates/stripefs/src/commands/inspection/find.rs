@@ -1,0 +1,180 @@
+//! `stripefs find`.
+
+use std::ffi::OsStr;
+use std::io::Write;
+use std::ops::RangeInclusive;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, bail};
+use clap::Args;
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
+use serde_json::json;
+use stripefs_cli_common::connection::ClusterSelector;
+use stripefs_cli_common::location::{FailureCounter, FileAccess, Location};
+use stripefs_cli_common::owner::parse_user;
+use stripefs_cli_common::server_list::ServerIds;
+use stripefs_layout::Timestamp;
+use stripefs_protocol::metadata::{FileError, FileFilter, FileKind, SubtreeStatus};
+use stripefs_terminal::output::{escape_control_characters, escape_path, print_bytes};
+use stripefs_terminal::size::parse_size;
+
+/// Bounds the threads of the metadata leader that one search occupies.
+const CONCURRENT_PAGE_COUNT: usize = 4;
+const DAY_SECONDS: i64 = 86_400;
+const TIME_UNITS: [(char, i64); 6] =
+    [('s', 1), ('m', 60), ('h', 3600), ('d', DAY_SECONDS), ('w', 7 * DAY_SECONDS), ('y', 365 * DAY_SECONDS)];
+
+/// Search directory trees on the metadata service, and print the files that meet all conditions
+#[derive(Args)]
+#[command(after_help = "Examples:
+  stripefs find /mnt/scratch --user alice --size +1G
+  stripefs find /mnt/scratch --type f --mtime +30 --print0 | xargs -0 rm
+  stripefs find stripefs:/ --ost 4-7 --print0 | stripefs migrate -0")]
+pub struct FindArguments {
+    /// f regular file, d directory, l symbolic link, p FIFO, s socket, b block device, c character device
+    #[arg(short = 't', long = "type", value_name = "TYPE", value_parser = parse_kind)]
+    kind: Option<FileKind>,
+    /// The owner's name or ID
+    #[arg(short, long, alias = "uid", value_parser = parse_user)]
+    user: Option<u32>,
+    /// Larger than (+), smaller than (-), or rounded up to SIZE, in bytes unless it has a suffix
+    #[arg(short, long, value_name = "[+-]SIZE", allow_hyphen_values = true, value_parser = parse_size_range)]
+    size: Option<RangeInclusive<u64>>,
+    /// Modified more than (+), less than (-), or exactly N whole days ago; or with a suffix s, m, h, d, w or y
+    #[arg(short = 'M', long, value_name = "[+-]N", allow_hyphen_values = true, value_parser = parse_age_range)]
+    mtime: Option<RangeInclusive<i64>>,
+    /// Has a replica or a shard on one of these servers, such as 1,4-7
+    #[arg(short = 'O', long, value_name = "IDS")]
+    ost: Option<ServerIds>,
+    /// End each path with NUL, and escape nothing
+    #[arg(short = '0', long)]
+    print0: bool,
+    /// Print one line of JSON for each file
+    #[arg(long, conflicts_with = "print0")]
+    json: bool,
+    /// A path under a mount, or stripefs:/PATH; symbolic links below it are not followed
+    #[arg(value_name = "DIR", required = true)]
+    roots: Vec<Location>,
+}
+
+fn parse_kind(text: &str) -> Result<FileKind> {
+    Ok(match text {
+        "f" => FileKind::Regular,
+        "d" => FileKind::Directory,
+        "l" => FileKind::SymbolicLink,
+        "p" => FileKind::Fifo,
+        "s" => FileKind::Socket,
+        "b" => FileKind::BlockDevice,
+        "c" => FileKind::CharacterDevice,
+        _ => bail!("expected f, d, l, p, s, b or c"),
+    })
+}
+
+fn split_sign(text: &str) -> (&str, &str) {
+    text.split_at(text.starts_with(['+', '-']).into())
+}
+
+fn parse_size_range(text: &str) -> Result<RangeInclusive<u64>> {
+    let (sign, magnitude) = split_sign(text);
+    let size = parse_size(magnitude)?;
+    let suffix = magnitude.trim_start_matches(|character: char| !character.is_ascii_alphabetic());
+    Ok(match sign {
+        "+" => size.saturating_add(1)..=u64::MAX,
+        "-" => 0..=size.checked_sub(1).context("no size is below 0")?,
+        _ => size.saturating_sub(parse_size(&format!("1{suffix}"))? - 1)..=size,
+    })
+}
+
+/// Returns the ages in seconds. As in `find`, an age is rounded down to whole units before the comparison.
+fn parse_age_range(text: &str) -> Result<RangeInclusive<i64>> {
+    let (sign, magnitude) = split_sign(text);
+    let split_unit = |(suffix, seconds)| Some((magnitude.strip_suffix(suffix)?, seconds));
+    let (count, unit) = TIME_UNITS.into_iter().find_map(split_unit).unwrap_or((magnitude, DAY_SECONDS));
+    let count: u32 =
+        count.parse().ok().context("expected a whole number with an optional suffix s, m, h, d, w or y")?;
+    let age = i64::from(count) * unit;
+    Ok(match sign {
+        "+" => age + unit..=i64::MAX,
+        "-" => i64::MIN..=age - 1,
+        _ => age..=age + unit - 1,
+    })
+}
+
+impl FindArguments {
+    fn build_filter(&self) -> FileFilter {
+        let now = Timestamp::from(SystemTime::now()).seconds;
+        let convert_ages =
+            |ages: &RangeInclusive<i64>| now.saturating_sub(*ages.end())..=now.saturating_sub(*ages.start());
+        let mut servers = self.ost.clone().unwrap_or_default().0;
+        servers.sort_unstable();
+        let runs = servers.chunk_by(|first, second| first.0 + 1 == second.0);
+        FileFilter {
+            kind: self.kind,
+            uid: self.user,
+            size: self.size.clone(),
+            modification_seconds: self.mtime.as_ref().map(convert_ages),
+            servers: runs.map(|run| run[0]..=run[run.len() - 1]).collect(),
+        }
+    }
+
+    fn write_path(&self, output: &mut Vec<u8>, path: &Path) -> std::io::Result<()> {
+        if self.print0 {
+            output.write_all(path.as_os_str().as_bytes())?;
+            output.write_all(b"\0")
+        } else if self.json {
+            let line = json!({ "path": path.to_string_lossy() }).to_string();
+            writeln!(output, "{}", escape_control_characters(&line))
+        } else {
+            writeln!(output, "{}", escape_path(path))
+        }
+    }
+
+    async fn search_tree(
+        &self,
+        access: &FileAccess,
+        root: &Location,
+        failures: &mut FailureCounter,
+    ) -> Result<()> {
+        let filter = self.build_filter();
+        let fetch_page = async |(path, cursor): (PathBuf, _)| {
+            (path, access.find_files(root, filter.clone(), cursor).await)
+        };
+        let (mut cursors, mut pages) = (vec![(root.get_argument(), None)], FuturesOrdered::new());
+        loop {
+            let first_index = cursors.len().saturating_sub(CONCURRENT_PAGE_COUNT - pages.len());
+            pages.extend(cursors.drain(first_index..).map(&fetch_page));
+            let Some((start_path, entries)) = pages.next().await else { return Ok(()) };
+            let (mut ancestors, mut output) = (Vec::<PathBuf>::new(), Vec::new());
+            for entry in entries? {
+                ancestors.truncate(entry.depth.into());
+                let name = OsStr::from_bytes(&entry.name.0);
+                let path = ancestors.last().map_or_else(|| start_path.clone(), |parent| parent.join(name));
+                if entry.is_match == Some(true) {
+                    self.write_path(&mut output, &path)?;
+                }
+                match entry.subtree {
+                    SubtreeStatus::Complete => {}
+                    SubtreeStatus::Incomplete(cursor) => cursors.push((path.clone(), Some(cursor))),
+                    SubtreeStatus::AccessDenied => {
+                        let location = path.clone().into_os_string().into();
+                        failures.record_result(&location, Err(FileError::AccessDenied.into()))?;
+                    }
+                }
+                ancestors.push(path);
+            }
+            print_bytes(&output)?;
+        }
+    }
+
+    pub async fn run_command(self, selector: &ClusterSelector) -> Result<()> {
+        let (access, mut failures) = (FileAccess::new(selector, &self.roots), FailureCounter::default());
+        for root in &self.roots {
+            let result = self.search_tree(&access, root, &mut failures).await;
+            failures.record_result(root, result)?;
+        }
+        failures.get_result()
+    }
+}
