@@ -24,6 +24,8 @@ const FIRST_QUORUM_TIMEOUT: Duration = Duration::from_secs(10);
 /// commit without it, but each query that misses its cache would wait for its disk.
 const OWN_DISK_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// Further proposals wait with their callers, and are withdrawn if those are dropped.
+const MAX_QUEUED_PROPOSAL_COUNT: usize = 8192;
 
 pub(super) struct Proposal {
     pub(super) command: Bytes,
@@ -33,7 +35,7 @@ pub(super) struct Proposal {
 /// The end of the term drops all pending replies.
 pub(super) struct Leadership {
     pub(super) term: u64,
-    pub(super) proposals: mpsc::UnboundedSender<Proposal>,
+    pub(super) proposals: mpsc::Sender<Proposal>,
     pub(super) confirmations: mpsc::UnboundedSender<oneshot::Sender<u64>>,
     /// Held while a membership change is planned and committed.
     pub(super) membership_lock: Mutex<()>,
@@ -155,7 +157,7 @@ impl Replica {
             return "its first entry was superseded";
         }
         let term = progress.leader_count;
-        let (proposals, proposal_receiver) = mpsc::unbounded_channel();
+        let (proposals, proposal_receiver) = mpsc::channel(MAX_QUEUED_PROPOSAL_COUNT);
         let (confirmations, confirmation_receiver) = mpsc::unbounded_channel();
         let leadership =
             Arc::new(Leadership { term, proposals, confirmations, membership_lock: Mutex::default() });
@@ -173,7 +175,7 @@ impl Replica {
 async fn commit_proposals(
     raft: &Raft,
     leader_id: LeaderId,
-    mut proposals: mpsc::UnboundedReceiver<Proposal>,
+    mut proposals: mpsc::Receiver<Proposal>,
 ) -> Option<()> {
     loop {
         let (mut commands, mut senders, mut size) = (Vec::new(), Vec::new(), 0);

@@ -158,17 +158,20 @@ impl Replica {
     }
 
     /// Passes a reply channel to `submit`, which queues it for the current term.
-    pub(super) fn call_leader<T: Send + 'static>(
+    pub(super) fn call_leader<T: Send + 'static, F: Future<Output = ()> + Send + 'static>(
         self: &Arc<Self>,
-        submit: impl FnOnce(&Leadership, oneshot::Sender<T>),
+        submit: impl FnOnce(&Leadership, oneshot::Sender<T>) -> F,
     ) -> BoxFuture<'static, Result<T, ConsensusError>> {
         let (sender, receiver) = oneshot::channel();
-        let term = self.leadership.borrow().as_ref().map(|leadership| {
-            submit(leadership, sender);
-            leadership.term
-        });
+        let (term, submission) = self
+            .leadership
+            .borrow()
+            .as_ref()
+            .map(|leadership| (leadership.term, submit(leadership, sender)))
+            .unzip();
         let replica = self.clone();
         async move {
+            futures::future::OptionFuture::from(submission).await;
             if let Ok(reply) = receiver.await {
                 return Ok(reply);
             }

@@ -166,12 +166,21 @@ impl ReplicatedStore for RaftStore {
             return futures::future::err(error.into()).boxed();
         }
         self.0.call_leader(|leadership, reply| {
-            drop(leadership.proposals.send(Proposal { command: command.into(), reply }))
+            let refusal = leadership.proposals.try_send(Proposal { command: command.into(), reply }).err();
+            let waiting = refusal.map(|refusal| (leadership.proposals.clone(), refusal.into_inner()));
+            async move {
+                if let Some((proposals, proposal)) = waiting {
+                    _ = proposals.send(proposal).await;
+                }
+            }
         })
     }
 
     fn confirm_leadership(&self) -> BoxFuture<'static, Result<u64, ConsensusError>> {
-        self.0.call_leader(|leadership, reply| drop(leadership.confirmations.send(reply)))
+        self.0.call_leader(|leadership, reply| {
+            _ = leadership.confirmations.send(reply);
+            std::future::ready(())
+        })
     }
 
     fn get_view(&self) -> Arc<dyn View> {

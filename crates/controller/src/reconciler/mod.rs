@@ -52,7 +52,8 @@ use crate::scheduler::slots::SlotPermit;
 
 /// After this long without a demand or progress, retries are left to the periodic scan.
 const RETRY_PERIOD: Duration = Duration::from_secs(10);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+const RETRY_BACKOFF: stripefs_flow::Backoff =
+    stripefs_flow::Backoff::new(Duration::from_millis(20), Duration::from_secs(1));
 
 type CallResult<T> = Result<T, CallError<StorageError>>;
 
@@ -82,8 +83,7 @@ struct Backoff {
 
 impl Backoff {
     fn record_failure(&mut self, now: BootTime) {
-        let delay = Duration::from_millis(20 << self.failure_count.min(8));
-        self.next_attempt = now + delay.min(MAX_RETRY_DELAY);
+        self.next_attempt = now + RETRY_BACKOFF.get_delay(self.failure_count);
         self.failure_count = self.failure_count.saturating_add(1);
     }
 }
