@@ -52,6 +52,10 @@ impl ClockEstimate {
         *self.sample.lock().insert(ClockSample { server, receive_time })
     }
 
+    pub(crate) fn get_sample(&self) -> Option<ClockSample> {
+        *self.sample.lock()
+    }
+
     fn get_recent_sample(&self, now: BootTime) -> Option<ClockSample> {
         self.sample.lock().filter(|sample| now - sample.receive_time < MAX_SAMPLE_AGE)
     }

@@ -11,10 +11,13 @@ use stripefs_coding::ShardClient;
 use stripefs_layout::{BootTime, ClientId, FileId};
 use stripefs_protocol::Call;
 use stripefs_protocol::metadata::{
-    Attempt, AttributeChanges, Attributes, GetAttributes, MetadataError, RequestId, SetAttributes,
-    TypedAttempt, User,
+    Attempt, AttributeChanges, Attributes, ExtendAttempt, GetAttributes, MetadataError, RequestId,
+    SetAttributes, TypedAttempt, User,
 };
-use stripefs_protocol::timing::{SESSION_POLL_INTERVAL, SILENCE_TIMEOUT, UNREACHABLE_TIMEOUT};
+use stripefs_protocol::timing::{
+    DEADLINE_EXTENSION_INTERVAL, SESSION_POLL_INTERVAL, SILENCE_TIMEOUT, UNREACHABLE_TIMEOUT,
+    WRITE_ATTEMPT_LIFETIME,
+};
 use stripefs_rpc::{Lane, MetadataClient, Transport};
 use stripefs_runtime::Runtime;
 use tokio::sync::oneshot;
@@ -237,15 +240,40 @@ impl Context {
     ) -> Result<C::Response> {
         loop {
             let sample = self.leader_clock.fetch_leader_sample(self).await?;
-            let expiry = self.runtime.get_boot_time() + attempts.get_lifetime(retry);
+            let expiry = self.runtime.get_boot_time() + retry.get_attempt_lifetime();
             let attempt = Attempt { id: *id, deadline: sample.get_deadline(expiry), request: call.clone() };
             attempts.begin_attempt(expiry)?;
-            let result = self.call_metadata_once(TypedAttempt(attempt), None).await;
+            let result = tokio::select! {
+                biased;
+                result = self.call_metadata_once(TypedAttempt(attempt), None) => result,
+                never = self.extend_attempt(*id, attempts) => never,
+            };
             // The attempt may have been sent more than once, so one refusal decides nothing.
             attempts.end_attempt(true);
             let Err(Error::Metadata(MetadataError::DeadlineExpired(clock))) = result else { return result };
             self.leader_clock.record_sample(clock, self.runtime.get_boot_time());
-            attempts.extend_lifetime(expiry);
+        }
+    }
+
+    /// Keeps an attempt of the change `id` from expiring while its caller waits.
+    async fn extend_attempt(&self, id: RequestId, attempts: &mut Attempts<'_>) -> ! {
+        let mut send_time = self.runtime.get_boot_time();
+        loop {
+            self.runtime.sleep(send_time + DEADLINE_EXTENSION_INTERVAL - self.runtime.get_boot_time()).await;
+            send_time = self.runtime.get_boot_time();
+            let expiry = send_time + WRITE_ATTEMPT_LIFETIME;
+            // In an outage, the caller's error must not wait for an extension to expire.
+            if send_time - self.get_last_reply_time() < DEADLINE_EXTENSION_INTERVAL
+                && let Some(sample) = self.leader_clock.get_sample()
+                && attempts.begin_attempt(expiry).is_ok()
+            {
+                let call = ExtendAttempt { id, deadline: sample.get_deadline(expiry) };
+                if let Ok(clock) =
+                    Box::pin(self.call_metadata_once(call, Some(DEADLINE_EXTENSION_INTERVAL))).await
+                {
+                    self.leader_clock.record_sample(clock, self.runtime.get_boot_time());
+                }
+            }
         }
     }
 

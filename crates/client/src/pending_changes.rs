@@ -9,16 +9,12 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use stripefs_flow::Backoff;
 use stripefs_layout::{BootTime, FileId};
-use stripefs_protocol::timing::WRITE_ATTEMPT_LIFETIME;
 use tokio::sync::SetOnce;
 
 use crate::context::Context;
-use crate::retry::{MIN_ATTEMPT_LIFETIME, Retry};
 use crate::{Client, Result};
 
-const LIFETIME_EXTENSION: Backoff = Backoff::new(MIN_ATTEMPT_LIFETIME, Duration::from_secs(60));
 const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// When a dropped change can no longer take effect.
@@ -54,21 +50,16 @@ pub(crate) struct Attempts<'a> {
     ambiguous_until: BootTime,
     /// The expiry of the attempt in flight.
     current_expiry: BootTime,
-    lifetime_extension: Duration,
 }
 
 impl<'a> Attempts<'a> {
     pub(crate) fn new(context: &'a Context, file: Option<FileId>) -> Self {
         context.pending_changes.running_count.fetch_add(1, Ordering::SeqCst);
-        let (ambiguous_until, current_expiry, lifetime_extension) = Default::default();
-        Self { context, file, ambiguous_until, current_expiry, lifetime_extension }
+        let (ambiguous_until, current_expiry) = Default::default();
+        Self { context, file, ambiguous_until, current_expiry }
     }
 
-    pub(crate) fn get_lifetime(&self, retry: &Retry) -> Duration {
-        retry.get_attempt_lifetime() + self.lifetime_extension
-    }
-
-    /// Must precede the sending of an attempt that is refused after the local time `expiry`.
+    /// Must precede the sending of an attempt, or of its extension, that is refused after the local time `expiry`.
     pub(crate) fn begin_attempt(&mut self, expiry: BootTime) -> Result<()> {
         // In this order, a concurrent close either refuses the attempt or waits for it.
         self.context.pending_changes.latest_expiry.fetch_max(expiry.0, Ordering::SeqCst);
@@ -82,14 +73,6 @@ impl<'a> Attempts<'a> {
         let expiry = std::mem::take(&mut self.current_expiry);
         if is_ambiguous {
             self.ambiguous_until = self.ambiguous_until.max(expiry);
-        }
-    }
-
-    /// Follows the refusal of an attempt with this `expiry` for its deadline. If it has queued for its whole
-    /// lifetime, an equal one might never arrive in time.
-    pub(crate) fn extend_lifetime(&mut self, expiry: BootTime) {
-        if expiry - self.context.runtime.get_boot_time() < WRITE_ATTEMPT_LIFETIME / 4 {
-            self.lifetime_extension = LIFETIME_EXTENSION.increase_delay(self.lifetime_extension);
         }
     }
 
@@ -198,8 +181,8 @@ impl Client {
     /// Runs `call`, which uses this client, until it ends or `cancellation` completes.
     ///
     /// After a cancellation it returns `None`, as soon as nothing that `call` has sent can take effect any more.
-    /// That usually takes up to 4 s, and up to 64 s on a link that is too slow for shorter deadlines. A change
-    /// of size, and an append across a stripe unit's end, cannot be withdrawn, so it waits for their outcome.
+    /// That takes up to 4 s. A change of size, and an append across a stripe unit's end, cannot be withdrawn, so it
+    /// waits for their outcome.
     pub async fn run_until_cancelled<T>(
         &self,
         call: impl Future<Output = T>,

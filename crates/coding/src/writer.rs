@@ -43,12 +43,24 @@ pub struct Codeword {
     typical_latency: Option<Duration>,
     /// The last stamp that a shard has refused as below its fence.
     fenced_stamp: Option<Generation>,
+    was_sent: bool,
 }
 
 impl Codeword {
     /// Returns whether the layout has a generation after `stamp`, which would refuse an inline write too.
     pub fn is_fenced(&self, stamp: Generation) -> bool {
         self.fenced_stamp == Some(stamp)
+    }
+
+    /// Returns the share of the data's length whose fragments are not stored, or are void in `groups`.
+    pub fn count_unstored_bytes(&self, groups: &[CodingGroup]) -> u64 {
+        let group =
+            groups.iter().find(|group| !group.is_frozen && get_first_shard(group) == Some(self.first_shard));
+        let is_unstored = |placement: &&Option<_>| {
+            !group.zip(placement.as_ref()).is_some_and(|(group, placement)| is_valid_in(group, placement))
+        };
+        let unstored_count = self.placements.iter().filter(is_unstored).count();
+        u64::from(self.length) * unstored_count as u64 / self.placements.len() as u64
     }
 
     /// Returns `None` unless every fragment is durable.
@@ -78,6 +90,11 @@ pub fn get_data_count(group: &CodingGroup, length: usize) -> Option<usize> {
 
 fn get_first_shard(group: &CodingGroup) -> Option<ShardId> {
     group.shards.first().map(|route| route.shard)
+}
+
+fn is_valid_in(group: &CodingGroup, placement: &FragmentPlacement) -> bool {
+    let mut routes = group.shards.iter();
+    routes.any(|route| route.shard == placement.shard && route.fence <= placement.stamp && !route.is_lost)
 }
 
 impl ShardClient {
@@ -165,6 +182,7 @@ impl ShardClient {
             fragments,
             typical_latency: None,
             fenced_stamp: None,
+            was_sent: false,
         })
     }
 
@@ -189,9 +207,7 @@ impl ShardClient {
     ) -> Option<ReferenceSlice> {
         for placement in &mut codeword.placements {
             placement.take_if(|placement| {
-                !group.shards.iter().any(|route| {
-                    route.shard == placement.shard && route.fence <= placement.stamp && !route.is_lost
-                }) && !CodingDefect::KeepFencedFragments.is_injected()
+                !is_valid_in(group, placement) && !CodingDefect::KeepFencedFragments.is_injected()
             });
         }
         let mut unused: Vec<_> = self.rank_shards(group).into_iter().rev().map(|(_, route)| route).collect();
@@ -200,6 +216,10 @@ impl ShardClient {
             (0..codeword.fragments.len()).filter(|&index| codeword.placements[index].is_none()).collect();
         if unused.len() < missing.len() {
             return None;
+        }
+        let fragment_size = codeword.fragments[0].data.len() as u64;
+        if std::mem::replace(&mut codeword.was_sent, true) {
+            self.credits.record_resend(missing.len() as u64 * fragment_size);
         }
         let (start_time, mut calls) = (self.runtime.get_boot_time(), FuturesUnordered::new());
         // Each running call's fragment index and shard, the oldest first.
@@ -240,9 +260,8 @@ impl ShardClient {
                     .typical_latency
                     .get_or_insert_with(|| self.loads.lock().record_write_latency(now - start_time));
             }
-            let size = codeword.fragments[0].data.len() as u64;
             // Without a spare, a hedge writes the whole codeword again.
-            let size = if unused.is_empty() { size * codeword.fragments.len() as u64 } else { size };
+            let size = fragment_size * if unused.is_empty() { codeword.fragments.len() as u64 } else { 1 };
             let hedge =
                 codeword.typical_latency.map(|typical| self.wait_for_hedge(typical, now - hedge_time, size));
             tokio::select! {
@@ -258,6 +277,7 @@ impl ShardClient {
                         let checksum = codeword.fragments[index].checksum;
                         codeword.placements[index] = Some(FragmentPlacement { shard, stamp, checksum });
                     } else if running.iter().all(|(other, route)| *other != index || late_shards.contains(&route.shard)) {
+                        self.credits.record_resend(fragment_size);
                         unsent.push(index);
                     }
                 }

@@ -68,6 +68,12 @@ impl Flow {
         Self { class: class.into(), client: 0, file }
     }
 
+    /// Returns a flow of a client's own writes. Repeated attempts share the credit equally with first ones, so they do not
+    /// wait behind all of those again.
+    pub fn for_attempt(file: u64, is_repeated: bool) -> Self {
+        Self::for_client(is_repeated.into(), file)
+    }
+
     pub fn for_client(client: u64, file: u64) -> Self {
         Self { class: Class::Application, client, file }
     }

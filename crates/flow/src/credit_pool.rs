@@ -15,6 +15,9 @@ use crate::{Class, FairQueue, Flow, MAX_SMALL_BYTES, Window};
 /// that waits for each reply never has a backlog, so the queue alone would put a full window before each of its calls.
 const APPLICATION_ACTIVITY_DURATION: Duration = Duration::from_millis(500);
 
+/// Small requests pass the queue until they hold the largest window divided by this.
+const SMALL_SHARE_DIVISOR: u64 = 4;
+
 struct Waiter {
     class: Class,
     size: u64,
@@ -26,6 +29,12 @@ struct Account {
     window: Window,
     used_bytes: u64,
     class_bytes: [u64; Class::COUNT],
+    /// The part of `used_bytes` that belongs to the small requests of applications.
+    small_bytes: u64,
+}
+
+fn is_small(class: Class, size: u64) -> bool {
+    class == Class::Application && size <= MAX_SMALL_BYTES
 }
 
 fn compute_share(size: u64, class: Class, has_applications: bool) -> u64 {
@@ -65,7 +74,7 @@ pub struct CreditPool {
 
 impl CreditPool {
     pub fn new(runtime: Runtime, window: Window) -> Arc<Self> {
-        let account = Account { window, used_bytes: 0, class_bytes: [0; Class::COUNT] };
+        let account = Account { window, used_bytes: 0, class_bytes: [0; Class::COUNT], small_bytes: 0 };
         let state = Mutex::new(State { account, waiters: FairQueue::default() });
         Arc::new(Self { runtime, state, application_activity_end: AtomicU64::new(0) })
     }
@@ -83,6 +92,14 @@ impl CreditPool {
     pub fn get_share(&self, class: Class, max_bytes: u64) -> u64 {
         let size = self.state.lock().account.window.size.min(max_bytes);
         compute_share(size, class, self.has_applications(self.runtime.get_boot_time()))
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.state.lock().account.used_bytes
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        !self.state.lock().waiters.is_empty()
     }
 
     pub fn get_usage(&self) -> PoolUsage {
@@ -106,7 +123,8 @@ impl CreditPool {
     /// Returns `None` if the request would have to wait.
     pub fn try_acquire_credit(self: &Arc<Self>, class: Class, size: u64) -> Option<Credit> {
         let (now, account) = (self.runtime.get_boot_time(), &mut self.state.lock().account);
-        let is_exempt = class == Class::Application && size <= MAX_SMALL_BYTES;
+        let is_exempt =
+            is_small(class, size) && account.small_bytes < account.window.max_size / SMALL_SHARE_DIVISOR;
         // Each release admits all waiters that it can, so this request passes none of its class.
         (is_exempt || account.can_admit(class, self.has_applications(now)))
             .then(|| self.create_credit(account, class, size, now))
@@ -148,6 +166,7 @@ impl CreditPool {
     ) -> Credit {
         account.used_bytes += size;
         account.class_bytes[class as usize] += size;
+        account.small_bytes += if is_small(class, size) { size } else { 0 };
         let in_flight_bytes = account.used_bytes;
         Credit { pool: self.clone(), class, size, in_flight_bytes, start_time: now, is_complete: false }
     }
@@ -177,6 +196,22 @@ pub struct Credit {
 }
 
 impl Credit {
+    pub fn get_size(&self) -> u64 {
+        self.size
+    }
+
+    /// Makes this at least `size` bytes, even beyond the window.
+    pub fn raise_size(&mut self, size: u64) {
+        if size > self.size {
+            *self = self.pool.force_credit(self.class, size);
+        }
+    }
+
+    /// Excludes the time so far from the request's latency, because it has not used the resource yet.
+    pub fn restart_timer(&mut self) {
+        self.start_time = self.pool.runtime.get_boot_time();
+    }
+
     /// Returns the credit of a request that the resource has served. Any other request can only shrink the window.
     pub fn complete_request(mut self) {
         self.is_complete = true;
@@ -189,6 +224,7 @@ impl Drop for Credit {
         let (account, latency) = (&mut state.account, now - self.start_time);
         account.used_bytes -= self.size;
         account.class_bytes[self.class as usize] -= self.size;
+        account.small_bytes -= if is_small(self.class, self.size) { self.size } else { 0 };
         if self.is_complete || latency > account.window.target_latency {
             account.window.record_completion(self.size, self.in_flight_bytes, latency);
         }

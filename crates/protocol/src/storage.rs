@@ -42,6 +42,7 @@ define_requests! {
         PublishChange => SizeBound,
         PutFragment => ShardLoad,
         ReadFragment => Payload,
+        ExtendDeadline => ServerClock,
         // From the controller.
         SyncShard => SyncStatus,
         Configure => ObjectStatus,
@@ -230,6 +231,16 @@ pub struct Mutate {
     pub has_recalled_pages: bool,
     pub modification_time: Timestamp,
     pub operation: Operation,
+}
+
+/// Lets an attempt of a [`Mutate`] get a version until a later time. It may arrive before that attempt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExtendDeadline {
+    pub access: ObjectAccess,
+    pub id: WriteId,
+    /// Identifies the attempt.
+    pub original_deadline: BootTime,
+    pub deadline: ServerClock,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

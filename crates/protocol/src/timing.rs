@@ -10,8 +10,10 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 pub const SILENCE_TIMEOUT: Duration = Duration::from_millis(1000);
 /// A poll shows no sign of life for this long. After that `SILENCE_TIMEOUT` applies to it.
 pub const POLL_QUIET_DURATION: Duration = Duration::from_millis(1250);
-/// How long after it is sent a write attempt can still get a version.
+/// How long after it is sent or extended a write attempt can still get a version.
 pub const WRITE_ATTEMPT_LIFETIME: Duration = Duration::from_secs(4);
+/// The interval at which a waiting client extends an attempt's deadline. The rest of the lifetime is left for that to arrive.
+pub const DEADLINE_EXTENSION_INTERVAL: Duration = Duration::from_millis(1500);
 /// The library returns a retryable error once data has been unreachable for this long.
 pub const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A session expires when one leader has not heard from it for this long.

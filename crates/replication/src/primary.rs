@@ -329,8 +329,7 @@ impl Primary {
         }
         let clock = ServerClock { registration: local.options.registration, time: local.conditions.now };
         if request.deadline.registration != clock.registration
-            || request.deadline.time < clock.time
-            || requests.refused_attempts.contains(&request.get_attempt_id())
+            || requests.has_expired(request.get_attempt_id(), clock.time)
         {
             return Err(StorageError::DeadlineExpired(clock));
         }

@@ -6,7 +6,7 @@ use stripefs_protocol::history::{CommittedPrefix, Extent};
 use stripefs_protocol::metadata::Problem;
 use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::peer::{Activation, MemberMessage, PeerBody, PeerMessage, Refusal};
-use stripefs_protocol::storage::{Configure, StorageError};
+use stripefs_protocol::storage::{Configure, ExtendDeadline, StorageError};
 
 use crate::fencing::{Fencing, Selection};
 use crate::local::LocalReplica;
@@ -97,6 +97,14 @@ impl<T> Replica<T> {
     /// Records that the driver has refused an attempt, so that no duplicate of it gets a version.
     pub fn record_refusal(&mut self, request: &MutationRequest) {
         self.requests.refused_attempts.insert(request.get_attempt_id());
+    }
+
+    pub fn extend_deadline(&mut self, call: &ExtendDeadline) {
+        if call.deadline.registration == self.local.options.registration {
+            let id = (call.original_deadline, call.id.client, call.id.number);
+            let deadline = self.requests.extended_deadlines.entry(id).or_default();
+            *deadline = call.deadline.time.max(*deadline);
+        }
     }
 
     pub fn handle_request(&mut self, conditions: Conditions, request: Request<T>) {

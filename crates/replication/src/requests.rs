@@ -1,6 +1,6 @@
 //! The requests that a replica has accepted and not yet answered. They outlive a change of epoch.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use stripefs_layout::{BootTime, ClientId, Generation, Sequence, Version};
 use stripefs_protocol::object::GenerationChange;
@@ -55,6 +55,8 @@ pub(crate) struct Requests<T> {
     /// Were refused for a reason that can end before their deadline. The client may have reported the failure, so
     /// a duplicate must be refused too.
     pub refused_attempts: BTreeSet<AttemptId>,
+    /// The later deadlines of attempts whose clients still wait.
+    pub extended_deadlines: BTreeMap<AttemptId, BootTime>,
     /// Waiting for the controller.
     pub deferred: Vec<Deferred<T>>,
     /// Mutations waiting for capacity in the tail, in order of arrival.
@@ -74,6 +76,7 @@ impl<T> Requests<T> {
     pub fn new() -> Self {
         Self {
             refused_attempts: BTreeSet::new(),
+            extended_deadlines: BTreeMap::new(),
             deferred: Vec::new(),
             unassigned: VecDeque::new(),
             uncommitted: VecDeque::new(),
@@ -87,10 +90,17 @@ impl<T> Requests<T> {
     pub fn is_empty(&self) -> bool {
         self.deferred.is_empty()
             && self.refused_attempts.is_empty()
+            && self.extended_deadlines.is_empty()
             && self.unassigned.is_empty()
             && self.uncommitted.is_empty()
             && self.reads.is_empty()
             && self.configure_calls.is_empty()
+    }
+
+    /// Returns whether the attempt `id` may no longer get a version.
+    pub fn has_expired(&self, id: AttemptId, now: BootTime) -> bool {
+        (id.0 < now && self.extended_deadlines.get(&id).is_none_or(|deadline| *deadline < now))
+            || self.refused_attempts.contains(&id)
     }
 
     pub fn defer_request(&mut self, request: Request<T>, blocker: Blocker, tick_count: u32) {
@@ -121,6 +131,7 @@ impl<T> Requests<T> {
         while self.refused_attempts.first().is_some_and(|attempt| attempt.0 < local.conditions.now) {
             self.refused_attempts.pop_first();
         }
+        self.extended_deadlines.retain(|_, deadline| *deadline >= local.conditions.now);
         self.deferred.iter_mut().for_each(|deferred| deferred.tick_count += 1);
         let has_expired = |deferred: &mut Deferred<T>| match deferred.blocker {
             Blocker::NotReady => deferred.tick_count >= BLOCKED_TICKS,

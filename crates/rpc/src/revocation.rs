@@ -48,6 +48,10 @@ impl Service for RevocationFilter {
         }
     }
 
+    fn estimate_reply_size(&self, request: &Frame) -> u64 {
+        self.service.estimate_reply_size(request)
+    }
+
     fn record_transit_delay(&self, peer: &Peer, delay: Duration) {
         self.service.record_transit_delay(peer, delay);
     }

@@ -123,6 +123,11 @@ pub trait Service: Send + Sync + 'static {
     fn handle_call(self: Arc<Self>, peer: &Peer, request: Frame, responder: Responder);
     fn handle_message(self: Arc<Self>, peer: &Peer, message: Frame);
 
+    /// Returns the most file data that the reply to `request` can have. The call waits until the listener has that memory.
+    fn estimate_reply_size(&self, _request: &Frame) -> u64 {
+        0
+    }
+
     /// Gets samples of how long the file data of `peer` has waited in sockets and on links.
     fn record_transit_delay(&self, _peer: &Peer, _delay: Duration) {}
 }

@@ -236,9 +236,7 @@ impl Scenario {
         // A restripe would complete the overflow of a crashed client's append, as this append does.
         self.require_success("an append", async {
             let handle = self.client.open_file(&ROOT_USER, file.id, READ_WRITE_MASK).await?;
-            self.workload
-                .run_call(Host::Administrator, &self.client, &handle, &file, CallKind::Append)
-                .await?;
+            self.workload.run_call(&self.client, &handle, &file, CallKind::Append).await?;
             handle.close().await
         })
         .await?;

@@ -9,9 +9,10 @@ use stripefs_protocol::coding::ListReferences;
 use stripefs_protocol::history::Data;
 use stripefs_protocol::page_lease::{Footprint, Subscribe, Subscribed, Unsubscribe};
 use stripefs_protocol::storage::{
-    Configure, MapObject, MapResponse, Mutate, MutateResponse, ObjectAccess, ObjectStatus, Operation,
-    StatObject, StatResponse, StorageError,
+    Configure, ExtendDeadline, MapObject, MapResponse, Mutate, MutateResponse, ObjectAccess, ObjectStatus,
+    Operation, StatObject, StatResponse, StorageError,
 };
+use stripefs_protocol::timing::WRITE_ATTEMPT_LIFETIME;
 use stripefs_replication::{MutationRequest, Reply, Request, RequestKind};
 use stripefs_rpc::Responder;
 
@@ -108,6 +109,21 @@ impl Target {
             }
             kind => self.pass_to_replica(access, kind, token),
         }
+    }
+
+    /// The capability's signature and mode must have been checked.
+    pub(crate) fn extend_deadline(self: &Arc<Self>, mut call: ExtendDeadline, responder: Responder) {
+        let clock = self.node.get_clock();
+        // Bounds how long the replica keeps the extension.
+        call.deadline.time = call.deadline.time.min(clock.time + WRITE_ATTEMPT_LIFETIME);
+        self.run_action(call.access.replica, None, move |driver| match driver {
+            Ok(driver) if driver.replica.get_state().identity.file == call.access.capability.file => {
+                driver.replica.extend_deadline(&call);
+                responder.respond::<ExtendDeadline>(Ok(clock));
+            }
+            Ok(_) => respond_with_error(responder, StorageError::PermissionDenied),
+            Err(error) => respond_with_error(responder, error),
+        });
     }
 
     /// An overwrite needs no budget. The index is read only here, so it costs nothing while the pool has space.

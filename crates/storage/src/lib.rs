@@ -22,7 +22,6 @@ mod read_queue;
 mod references;
 mod registration;
 mod repair;
-mod reply_budget;
 mod scrub;
 mod server;
 mod shards;

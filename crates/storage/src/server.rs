@@ -41,7 +41,6 @@ use crate::node::{Node, is_ordered};
 use crate::page_leases::Coordinators;
 use crate::references::{run_frees, verify_references};
 use crate::registration::{find_outdated_replicas, maintain_label, register_server, store_evidence};
-use crate::reply_budget::ReplyBudget;
 use crate::scrub::run_scrub;
 use crate::target::Target;
 use crate::{StorageOptions, archive, shards};
@@ -58,7 +57,6 @@ pub struct StorageServer {
     node: Arc<Node>,
     targets: Vec<Arc<Target>>,
     capability_key: CapabilityKey,
-    reply_budget: ReplyBudget,
     shutdown: SetOnce<()>,
 }
 
@@ -104,7 +102,6 @@ impl StorageServer {
                 .collect(),
             node,
             capability_key: registration.capability_key,
-            reply_budget: ReplyBudget::new(runtime.clone()),
             shutdown: SetOnce::new(),
         });
         for target in &server.targets {
@@ -278,13 +275,8 @@ impl Service for StorageServer {
             }
             StorageRequest::Read(read) => {
                 let kind = check_range(&read.range, MAX_STRIPE_SIZE).map(|()| RequestKind::ReadData);
-                let size = if kind.is_ok() { read.range.end - read.range.start } else { 0 };
-                let (server, client) = (self.clone(), peer.get_host_key());
-                self.reply_budget.admit_read(peer, size, responder, move |responder| {
-                    let (access, continuation) =
-                        (read.access, Continuation::Read(ClientRead::new(read, client)));
-                    server.submit_client_request(access, kind, continuation, responder)
-                });
+                let (access, read) = (read.access, ClientRead::new(read, peer.get_host_key()));
+                self.submit_client_request(access, kind, Continuation::Read(read), responder);
             }
             StorageRequest::MapObject(map) => {
                 let kind = check_range(&map.range, MAX_FILE_SIZE).map(|()| RequestKind::ReadData);
@@ -306,6 +298,15 @@ impl Service for StorageServer {
                 let (access, continuation) = (call.access, Continuation::Unsubscribe(Box::new(call)));
                 self.submit_client_request(access, Ok(RequestKind::ReadAttributes), continuation, responder);
             }
+            StorageRequest::ExtendDeadline(call)
+                if is_signed(&call.access.capability)
+                    && call.access.capability.mode == AccessMode::ReadWrite =>
+            {
+                match self.find_target(call.access.target) {
+                    Ok(target) => target.extend_deadline(call, responder),
+                    Err(error) => respond_with_error(responder, error),
+                }
+            }
             StorageRequest::PollRecalls(call) if is_signed(&call.capability) => {
                 self.node.coordinators.poll_recalls(call, responder)
             }
@@ -315,7 +316,8 @@ impl Service for StorageServer {
             StorageRequest::PublishChange(call) if is_signed(&call.capability) => {
                 self.node.coordinators.publish_change(call, responder)
             }
-            StorageRequest::PollRecalls(_)
+            StorageRequest::ExtendDeadline(_)
+            | StorageRequest::PollRecalls(_)
             | StorageRequest::ReleasePageLease(_)
             | StorageRequest::PublishChange(_) => {
                 respond_with_error(responder, StorageError::PermissionDenied)
@@ -330,7 +332,7 @@ impl Service for StorageServer {
             StorageRequest::ReadFragment(call) => {
                 let check = shards::check_read(&self.capability_key, peer, &call);
                 match check.and_then(|()| self.find_target(call.location.target)) {
-                    Ok(target) => shards::read_fragment(target, &self.reply_budget, peer, call, responder),
+                    Ok(target) => shards::read_fragment(target, peer, call, responder),
                     Err(error) => respond_with_error(responder, error),
                 }
             }
@@ -458,6 +460,15 @@ impl Service for StorageServer {
                 });
             }
         }
+    }
+
+    fn estimate_reply_size(&self, request: &Frame) -> u64 {
+        let size = match request.clone().decode() {
+            Ok(StorageRequest::Read(call)) => call.range.end.saturating_sub(call.range.start),
+            Ok(StorageRequest::ReadFragment(call)) => call.range.len() as u64,
+            _ => 0,
+        };
+        size.min(MAX_STRIPE_SIZE)
     }
 
     fn record_transit_delay(&self, peer: &Peer, delay: Duration) {

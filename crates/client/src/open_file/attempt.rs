@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stripefs_flow::{Class, Flow, MAX_SMALL_BYTES, SendCredit};
+use stripefs_flow::{Flow, MAX_SMALL_BYTES, SendCredit};
 use stripefs_layout::{BootTime, Epoch, ObjectId};
 use stripefs_protocol::Call;
 use stripefs_protocol::archive::ArchiveError;
@@ -34,13 +34,14 @@ impl OpenFile {
     pub(super) async fn acquire_send_credit(
         &self,
         target: &ObjectView,
+        flow: Flow,
         size: u64,
     ) -> Result<Option<SendCredit>, AttemptError> {
         if size <= MAX_SMALL_BYTES {
             return Ok(None);
         }
         let (context, address) = (&self.context, target.route.primary.address);
-        let (flow, start_time) = (Flow::new(Class::Application, self.id.0), context.runtime.get_boot_time());
+        let start_time = context.runtime.get_boot_time();
         let credit = context.shards.credits.acquire_credit(address, flow, size).await;
         let now = context.runtime.get_boot_time();
         // Otherwise the waiting calls would each take their own timeout, one window after another.
@@ -61,22 +62,35 @@ impl OpenFile {
         lane: Lane,
         call: C,
     ) -> Result<C::Response, AttemptError> {
-        let reply = self.context.transport.call(target.route.primary.address, lane, call);
-        self.wait_for_primary(target, reply).await.inspect(|_| target.server.record_reply())
+        self.send_monitored_attempt(target, lane, call, || {}).await
     }
 
-    /// Waits until `reply` arrives from the primary of `target`, or that primary is replaced.
+    /// Like [`Self::send_attempt`], with the `on_delay` of [`Self::wait_for_primary`].
+    pub(super) async fn send_monitored_attempt<C: Call<Error = StorageError>>(
+        self: &Arc<Self>,
+        target: &ObjectView,
+        lane: Lane,
+        call: C,
+        on_delay: impl FnMut(),
+    ) -> Result<C::Response, AttemptError> {
+        let reply = self.context.transport.call(target.route.primary.address, lane, call);
+        self.wait_for_primary(target, reply, on_delay).await.inspect(|_| target.server.record_reply())
+    }
+
+    /// Waits until `reply` arrives from the primary of `target`, or that primary is replaced. Meanwhile it calls
+    /// `on_delay` at least twice a second.
     pub(super) async fn wait_for_primary<T>(
         self: &Arc<Self>,
         target: &ObjectView,
         reply: impl Future<Output = Result<T, AttemptError>>,
+        on_delay: impl FnMut(),
     ) -> Result<T, AttemptError> {
         let runtime = &self.context.runtime;
         let start_time = runtime.get_boot_time();
         let result = tokio::select! {
             biased;
             result = reply => result,
-            epoch = self.wait_for_replacement(target, start_time) => {
+            epoch = self.wait_for_replacement(target, start_time, on_delay) => {
                 return Err(CallError::Service(StorageError::NotPrimary { epoch }));
             }
         };
@@ -92,7 +106,12 @@ impl OpenFile {
     ///
     /// A server that has just been silent is reported without another timeout. Otherwise one program call would
     /// wait once for each file, component or migration that gives it a primary on that server.
-    async fn wait_for_replacement(self: &Arc<Self>, target: &ObjectView, start_time: BootTime) -> Epoch {
+    async fn wait_for_replacement(
+        self: &Arc<Self>,
+        target: &ObjectView,
+        start_time: BootTime,
+        mut on_delay: impl FnMut(),
+    ) -> Epoch {
         let (runtime, route) = (&self.context.runtime, &target.route);
         let find_new_epoch = |view: &LayoutView| match view.get_object(route.object) {
             Ok(object) => (object.route.primary != route.primary).then_some(object.route.epoch),
@@ -105,6 +124,7 @@ impl OpenFile {
             if let Some(epoch) = find_new_epoch(&self.get_view()) {
                 return epoch;
             }
+            on_delay();
             let now = runtime.get_boot_time();
             if target.server.is_suspect(now) {
                 self.request_refresh(Some(create_route_failure(route, true)));

@@ -5,6 +5,7 @@ mod attempt;
 mod cached_read;
 mod coded_read;
 mod coded_write;
+mod deadline;
 mod departure;
 mod lease_holder;
 mod leased_references;
@@ -158,16 +159,31 @@ impl OpenFile {
         }
         let view = current.clone();
         drop(current);
-        // The older lock keeps frozen objects. Its revocation is repeated, which leads here again.
+        self.update_layout_lock(&view);
+        self.view_changed.notify_waiters();
+        self.lease_changed.notify_waiters();
+        view
+    }
+
+    /// The older lock keeps frozen objects while writes use them. Each renewal repeats its revocation, which leads here again.
+    fn update_layout_lock(&self, view: &LayoutView) {
         if self.layout_lock.is_some()
             && !view.uses_frozen_objects()
             && (view.frozen_objects.is_empty() || self.recovered_numbers.is_empty())
         {
             self.context.sessions.layout_locks.lock().record_generation(self.id, view.get_generation());
         }
-        self.view_changed.notify_waiters();
-        self.lease_changed.notify_waiters();
-        view
+    }
+
+    /// The layouts before `generation` are revoked.
+    pub(crate) fn handle_revocation(self: &Arc<Self>, generation: Generation) {
+        let view = self.get_view();
+        // A needless grant would make the leader answer the next renewal at once, with the same revocation.
+        if view.get_generation() < generation {
+            self.request_refresh(None)
+        } else {
+            self.update_layout_lock(&view)
+        }
     }
 
     /// Returns a layout that was current at some time during this call.

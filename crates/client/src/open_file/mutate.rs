@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
-use stripefs_flow::{Class, Credit, Flow, SendCredit};
-use stripefs_layout::{BootTime, Generation, ObjectId, Version};
+use stripefs_flow::{Credit, Flow, SendCredit};
+use stripefs_layout::{Generation, ObjectId, Version};
 use stripefs_protocol::Capability;
 use stripefs_protocol::history::WriteId;
 use stripefs_protocol::metadata::{FindFreedWrite, FreedWrite};
@@ -15,15 +14,14 @@ use stripefs_rpc::{CallError, RpcError};
 
 use super::attempt::AttemptError;
 use super::coded_write::CodedWrite;
+use super::deadline::DeadlineExtension;
 use super::publish::ReachedSize;
 use super::{LockEpoch, OpenFile};
 use crate::handover::MutationStep;
 use crate::numbers::InFlightNumber;
 use crate::pending_changes::Attempts;
-use crate::retry::{MIN_ATTEMPT_LIFETIME, Retry, create_unreachable_error};
+use crate::retry::Retry;
 use crate::{Error, Result, WaitPolicy};
-
-const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(super) enum Outcome {
     Applied {
@@ -62,7 +60,14 @@ fn get_inline_size(operation: &Operation) -> u64 {
 }
 
 /// Returns whether the attempt that failed with `error` may have or still get a version.
-fn is_ambiguous(error: &AttemptError) -> bool {
+fn is_ambiguous(error: &AttemptError, was_extended: bool) -> bool {
+    // These refusals hold for a duplicate only until the original deadline.
+    if let CallError::Service(
+        StorageError::DeadlineExpired(_) | StorageError::NoSpace | StorageError::WritablePagesHeld(_),
+    ) = error
+    {
+        return was_extended;
+    }
     matches!(
         error,
         CallError::Rpc(RpcError::ConnectionLost { .. } | RpcError::Malformed(_))
@@ -142,7 +147,7 @@ impl OpenFile {
             self.get_writable_view(0..0).await?;
         }
         let (overwritten_range, mut has_recalled_pages) = (mutation.operation.get_overwritten_range(), false);
-        let (mut codeword_credit, mut is_admitted) = (None, false);
+        let mut codeword_credit = None;
         let (mut coded_write, mut was_sent) = (CodedWrite::default(), false);
         let is_out_of_space = self.is_out_of_space.load(Relaxed);
         loop {
@@ -169,9 +174,9 @@ impl OpenFile {
                 && capability == view.capability
                 && coded_write.is_possible(&view, object, &mutation.operation)
             {
-                let size = get_inline_size(&mutation.operation);
-                if !std::mem::replace(&mut is_admitted, true) {
-                    let flow = Flow::new(Class::Application, self.id.0);
+                let size = coded_write.count_unstored_bytes(&view, get_inline_size(&mutation.operation));
+                if size > 0 && codeword_credit.is_none() {
+                    let flow = Flow::for_attempt(self.id.0, was_sent || coded_write.was_attempted());
                     codeword_credit = Some(context.shards.credits.acquire_codeword_credit(flow, size).await);
                     // The layout may have changed during the wait.
                     continue;
@@ -187,24 +192,27 @@ impl OpenFile {
                     continue;
                 }
             }
+            // An inline attempt must not hold it while it waits for the same window.
+            codeword_credit = None;
             let operation = reference.unwrap_or_else(|| mutation.operation.clone());
             let lane = view.choose_lane(object, &operation);
             let size = get_inline_size(&operation);
+            let flow = Flow::for_attempt(self.id.0, was_sent || coded_write.was_attempted());
             let preparation = async {
-                let credit = self.acquire_send_credit(target, size).await?;
+                let credit = self.acquire_send_credit(target, flow, size).await?;
                 Ok((
                     credit,
                     target.server.clock.fetch_sample(context, target.route.primary.address, lane).await?,
                 ))
             };
-            let (credit, sample) = match self.wait_for_primary(target, preparation).await {
+            let (credit, sample) = match self.wait_for_primary(target, preparation, || {}).await {
                 Ok(prepared) => prepared,
                 Err(error) => {
                     Box::pin(self.prepare_retry(&mut retry, &view, object, error)).await?;
                     continue;
                 }
             };
-            let Some(expiry) = self.get_expiry(mutation.lock_epoch, attempts.get_lifetime(&retry))? else {
+            let Some(expiry) = self.get_expiry(mutation.lock_epoch, retry.get_attempt_lifetime())? else {
                 drop(credit);
                 self.wait_for_lease().await;
                 retry.reset(context.runtime.get_boot_time());
@@ -218,14 +226,21 @@ impl OpenFile {
                 modification_time: context.runtime.get_wall_time(),
                 operation,
             };
-            attempts.begin_attempt(expiry)?;
-            step.record_attempt(&view.layout, (object, &mutation.operation), (id, capability), expiry);
+            let mut record_expiry = |expiry| {
+                attempts.begin_attempt(expiry)?;
+                step.record_attempt(&view.layout, (object, &mutation.operation), (id, capability), expiry);
+                Ok(())
+            };
+            record_expiry(expiry)?;
             let is_generation_known =
                 *first_generation.get_or_insert(capability.generation) == capability.generation;
             if std::mem::replace(&mut was_sent, true) {
                 context.shards.credits.record_resend(size);
             }
-            let result = self.send_attempt(target, lane, call).await;
+            let mut extension =
+                DeadlineExtension::new(&call, mutation.lock_epoch, context.runtime.get_boot_time());
+            let extend_deadline = || self.extend_deadline(target, &mut extension, &mut record_expiry);
+            let result = self.send_monitored_attempt(target, lane, call, extend_deadline).await;
             credit.filter(|_| result.is_ok()).into_iter().for_each(SendCredit::complete_request);
             let error = match result {
                 Ok(response) => {
@@ -240,8 +255,9 @@ impl OpenFile {
                 }
                 Err(error) => error,
             };
-            attempts.end_attempt(is_ambiguous(&error));
-            if is_ambiguous(&error) {
+            let is_ambiguous = is_ambiguous(&error, extension.was_sent);
+            attempts.end_attempt(is_ambiguous);
+            if is_ambiguous {
                 unresolved_capability = Some(capability);
             } else if let CallError::Service(StorageError::StaleGeneration { .. }) = error {
                 (unresolved_capability, first_generation) = (None, None);
@@ -268,7 +284,6 @@ impl OpenFile {
                 CallError::Service(StorageError::DeadlineExpired(clock)) => {
                     let now = context.runtime.get_boot_time();
                     target.server.clock.record_sample(clock, now);
-                    attempts.extend_lifetime(expiry);
                     retry.reset(now);
                     context.runtime.sleep(retry.get_backoff()).await;
                 }
@@ -296,24 +311,5 @@ impl OpenFile {
             FreedWrite::NotApplied => Ok(Outcome::Refused),
             FreedWrite::Forgotten => Err(Error::ObjectFreed { file, object }),
         }
-    }
-
-    /// Returns the local time at which an attempt must expire, or `None` if the lease that protects the
-    /// file's locks is too close to its end.
-    fn get_expiry(&self, lock_epoch: LockEpoch, lifetime: Duration) -> Result<Option<BootTime>> {
-        self.context.check_open()?;
-        let now = self.context.runtime.get_boot_time();
-        let expiry =
-            self.check_locks(lock_epoch)?.map_or(now + lifetime, |lease_end| lease_end.min(now + lifetime));
-        Ok((expiry - now >= MIN_ATTEMPT_LIFETIME).then_some(expiry))
-    }
-
-    /// No session expires during a metadata outage, so the next renewal decides whether the locks are held.
-    async fn wait_for_lease(&self) {
-        self.context.log_wait(|| {
-            let reason = format!("writes to file {} need a renewal of the lease on its locks", self.id);
-            create_unreachable_error("the metadata service", reason)
-        });
-        self.context.runtime.sleep(LEASE_POLL_INTERVAL).await;
     }
 }

@@ -119,14 +119,16 @@ impl LayoutLockTable {
         (lists_all, files.into_iter().map(create_update).collect())
     }
 
-    /// Returns the files whose cached layout is revoked. Their update follows the new layout.
-    pub(super) fn apply_renewal(&mut self, renewal: &Renewal) -> Vec<Weak<OpenFile>> {
+    /// Returns the files whose lock is revoked, with the new generations. Their update follows the new layout.
+    pub(super) fn apply_renewal(&mut self, renewal: &Renewal) -> Vec<(Weak<OpenFile>, Generation)> {
         self.is_reasserting = false;
         self.changed_files.extend(&renewal.unsettled_files);
         let mut revoked_files = Vec::new();
         for &(file, generation) in &renewal.revocations {
             match self.entries.get(&file) {
-                Some(entry) if entry.generation < generation => revoked_files.push(entry.file.clone()),
+                Some(entry) if entry.generation < generation => {
+                    revoked_files.push((entry.file.clone(), generation))
+                }
                 _ => drop(self.changed_files.insert(file)),
             }
         }

@@ -217,10 +217,9 @@ impl Context {
                     acknowledged = renewal.id;
                     self.apply_page_renewal(&renewal, send_time);
                     let revoked_files = self.sessions.layout_locks.lock().apply_renewal(&renewal);
-                    revoked_files
-                        .iter()
-                        .filter_map(|file| file.upgrade())
-                        .for_each(|file| file.request_refresh(None));
+                    for (file, generation) in revoked_files {
+                        file.upgrade().inspect(|file| file.handle_revocation(generation));
+                    }
                 }
                 Err(error) => {
                     tracing::debug!(%error, "cannot renew the session");

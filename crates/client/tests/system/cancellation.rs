@@ -11,25 +11,29 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::fixture::*;
 
-/// Longer than the lifetime of a first attempt.
+/// Longer than the lifetime of an attempt that is not extended.
 const SLOW_LINK_DELAY: Duration = Duration::from_secs(10);
 
 fn create_lock_request(kind: LockKind) -> LockRequest {
     LockRequest { owner: 1, pid: 1, family: LockFamily::Fcntl, kind, range: 0..u64::MAX }
 }
 
-/// Delays every mutation. The result is notified when one is sent whose deadline allows for that.
+/// Delays every mutation. The result is notified when an extension is sent whose deadline allows for that.
 fn slow_down_mutations(link: &Link) -> Arc<Notify> {
-    let (signal, mut attempt_count) = (Arc::new(Notify::new()), 0);
+    let (signal, mut send_time) = (Arc::new(Notify::new()), None);
     let sender = signal.clone();
-    link.set_interceptor(move |request| {
-        let Request::Storage(StorageRequest::Mutate(_)) = request else { return Fault::None };
-        // The lifetimes are 4, 4.5, 5, 6, 8 and 12 s.
-        attempt_count += 1;
-        if attempt_count == 6 {
-            sender.notify_one();
+    link.set_interceptor(move |request| match request {
+        Request::Storage(StorageRequest::Mutate(_)) => {
+            assert_eq!(send_time.replace(Instant::now()), None, "the data was sent twice");
+            Fault::Delay(SLOW_LINK_DELAY)
         }
-        Fault::Delay(SLOW_LINK_DELAY)
+        Request::Storage(StorageRequest::ExtendDeadline(_)) => {
+            if send_time.unwrap().elapsed() + Duration::from_secs(3) > SLOW_LINK_DELAY {
+                sender.notify_one();
+            }
+            Fault::None
+        }
+        _ => Fault::None,
     });
     signal
 }
@@ -56,6 +60,17 @@ async fn a_cancellation_waits_for_an_attempt_with_an_extended_lifetime() {
     let write = file.write_at(0, create_data(2, 10));
     assert_eq!(client.run_until_cancelled(write, last_attempt.notified()).await, None);
     assert_eq!(read_runs(&other).await, [(2, 10)], "the last attempt was expected to meet its deadline");
+    assert_next_write_survives(&other).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancelled_attempt_expires_one_lifetime_after_its_last_extension() {
+    let cluster = Cluster::start().await;
+    let (client, file, link, other) = open_twice(&cluster).await;
+    slow_down_mutations(&link);
+    let (write, start_time) = (file.write_at(0, create_data(2, 10)), Instant::now());
+    assert_eq!(client.run_until_cancelled(write, sleep_seconds(5)).await, None);
+    assert_eq!(start_time.elapsed().as_secs(), 8);
     assert_next_write_survives(&other).await;
 }
 

@@ -9,8 +9,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use stripefs_layout::{BootTime, ClientId, Epoch};
 use stripefs_protocol::Frame;
-use stripefs_protocol::metadata::{EncodedAttempt, MetadataError, RequestId};
+use stripefs_protocol::metadata::{EncodedAttempt, ExtendAttempt, MetadataError, RequestId};
 use stripefs_protocol::storage::ServerClock;
+use stripefs_protocol::timing::WRITE_ATTEMPT_LIFETIME;
 use tokio::sync::Notify;
 
 use super::Leader;
@@ -24,6 +25,15 @@ struct State {
     /// The deadline and the number of each proposal that has no result yet.
     proposals: BTreeSet<(BootTime, u64)>,
     proposal_count: u64,
+    /// The later deadlines of the changes whose clients still wait.
+    extensions: BTreeMap<(ClientId, u64), BootTime>,
+    next_expiry_time: BootTime,
+}
+
+impl State {
+    fn get_extended_deadline(&self, id: RequestId, deadline: BootTime) -> BootTime {
+        self.extensions.get(&(id.client, id.number)).map_or(deadline, |extended| deadline.max(*extended))
+    }
 }
 
 #[derive(Default)]
@@ -38,18 +48,34 @@ impl Leader {
         ServerClock { registration: Epoch(self.term), time: self.runtime.get_boot_time() }
     }
 
+    pub fn extend_attempt(&self, call: &ExtendAttempt) -> ServerClock {
+        let (mut state, clock) = (self.deadlines.state.lock(), self.get_clock());
+        let max_deadline = clock.time + WRITE_ATTEMPT_LIFETIME;
+        if state.next_expiry_time < clock.time {
+            state.next_expiry_time = max_deadline;
+            state.extensions.retain(|_, deadline| *deadline >= clock.time);
+        }
+        if call.deadline.registration == clock.registration {
+            let deadline = state.get_extended_deadline(call.id, call.deadline.time.min(max_deadline));
+            state.extensions.insert((call.id.client, call.id.number), deadline);
+        }
+        clock
+    }
+
     pub async fn answer_attempt(
         self: Arc<Self>,
         credential_name: &str,
         attempt: EncodedAttempt,
     ) -> Result<Frame> {
         let (request, clock) = (decode_attempt(&attempt)?, self.get_clock());
-        if attempt.deadline.registration != clock.registration || attempt.deadline.time < clock.time {
-            return Err(MetadataError::DeadlineExpired(clock).into());
-        }
         let key = (attempt.id.client, attempt.id.number);
         {
             let mut state = self.deadlines.state.lock();
+            if attempt.deadline.registration != clock.registration
+                || state.get_extended_deadline(attempt.id, attempt.deadline.time) < clock.time
+            {
+                return Err(MetadataError::DeadlineExpired(clock).into());
+            }
             let (deadline, attempt_count) = state.changes.entry(key).or_default();
             (*deadline, *attempt_count) = (attempt.deadline.time.max(*deadline), *attempt_count + 1);
         }
@@ -70,7 +96,9 @@ impl Leader {
     ) -> Result<T> {
         let entry = {
             let mut state = self.deadlines.state.lock();
-            let deadline = id.and_then(|id| Some(state.changes.get(&(id.client, id.number))?.0));
+            let deadline = id.and_then(|id| {
+                Some(state.get_extended_deadline(id, state.changes.get(&(id.client, id.number))?.0))
+            });
             // The clock is read under the lock, so a request that sees a later time also sees the entry.
             let clock = self.get_clock();
             if deadline.is_some_and(|deadline| deadline < clock.time) {

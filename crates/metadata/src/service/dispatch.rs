@@ -89,6 +89,9 @@ impl Leader {
                 }
                 Ok(encode_response::<RequestSeal>(()))
             }
+            MetadataRequest::Deadline(DeadlineRequest::ExtendAttempt(call)) => {
+                Ok(encode_response::<ExtendAttempt>(self.extend_attempt(&call)))
+            }
             MetadataRequest::Deadline(_) => Ok(encode_response::<ReadLeaderClock>(self.get_clock())),
             MetadataRequest::Relay(_) => {
                 Err(MetadataError::InvalidRequest("a request is relayed at most once".into()).into())

@@ -11,12 +11,20 @@ define_requests! {
     DeadlineRequest within MetadataRequest::Deadline, MetadataError {
         ReadLeaderClock => ServerClock,
         EncodedAttempt => (),
+        ExtendAttempt => ServerClock,
     }
 }
 
 /// The reading's `registration` is the leader's term.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadLeaderClock;
+
+/// Postpones the deadline of every attempt of the change `id`. It may arrive before them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExtendAttempt {
+    pub id: RequestId,
+    pub deadline: ServerClock,
+}
 
 /// One attempt of the change `id`. The leader does not propose it after `deadline`, and a request that arrives
 /// after that waits for its outcome. So from then on the change was applied earlier or never is.

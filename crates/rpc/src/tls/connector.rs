@@ -289,7 +289,7 @@ impl Channel {
                 0
             }
         };
-        self.outbox.push_packet(Packet { kind, id, frame }, flow_key, 0);
+        self.outbox.push_packet(Packet { kind, id, frame }, flow_key, None);
         drop(state);
         if !was_busy {
             self.became_busy.notify_one();

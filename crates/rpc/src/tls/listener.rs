@@ -6,12 +6,13 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use rustls::ServerConfig;
-use stripefs_flow::{Credit, CreditPool, Flow, MAX_SMALL_BYTES, Window};
+use stripefs_flow::MAX_SMALL_BYTES;
 use stripefs_protocol::Frame;
+use stripefs_protocol::timing::SILENCE_TIMEOUT;
 use stripefs_runtime::Runtime;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -22,6 +23,7 @@ use tokio::time::Instant;
 use super::admission::{HandshakeQueue, read_server_marker};
 use super::descriptors::{DESCRIPTOR_LIMIT, SocketGuard, has_spare_descriptor, wait_for_eviction};
 use super::handshake::accept_tls;
+use super::memory::{CallCredit, ConnectionMemory, ListenerMemory, MAX_DATA_BYTES};
 use super::outbox::Outbox;
 use super::send_batch::{batch_sends, finish_packet};
 use super::socket::{Progress, SocketPair, TlsStream, split_socket};
@@ -39,13 +41,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A call gets a keepalive at the first tick after this. More of them would add load to a busy server.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(350);
 /// A connection without progress is closed. The connecting side closes an idle one earlier.
-const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(90);
-/// A connection is not read while its unanswered calls and unsent replies hold more bytes than this.
-const MAX_HELD_SIZE: usize = 256 << 20;
-/// The file data of all unanswered calls. Further calls stay in their sockets, so the number of clients does not matter.
-const MAX_RECEIVED_BYTES: u64 = 1 << 30;
-/// Added to the size of each call, which limits a connection to 8,192 unanswered calls.
-const CALL_OVERHEAD: usize = 32 << 10;
+pub(super) const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// A listening socket for mutual TLS.
 pub struct Listener {
@@ -53,7 +49,7 @@ pub struct Listener {
     address: SocketAddr,
     config: Arc<ServerConfig>,
     pub(super) handshakes: Arc<HandshakeQueue>,
-    pub(super) max_received_bytes: u64,
+    pub(super) max_data_bytes: u64,
 }
 
 impl Listener {
@@ -73,7 +69,7 @@ impl Listener {
             socket,
             config: credential.server_config.clone(),
             handshakes: Arc::default(),
-            max_received_bytes: MAX_RECEIVED_BYTES,
+            max_data_bytes: MAX_DATA_BYTES,
         })
     }
 
@@ -88,11 +84,8 @@ impl Listener {
 
     /// Like [`Self::serve`], but only the connections of servers run on the current runtime.
     pub async fn serve_with_client_runtime(self, service: Arc<dyn Service>, client_runtime: Handle) {
-        let Self { socket, address, config, handshakes, max_received_bytes } = self;
-        let memory = CreditPool::new(
-            Runtime::from_tokio(Handle::current()),
-            Window::with_fixed_size(max_received_bytes),
-        );
+        let Self { socket, address, config, handshakes, max_data_bytes } = self;
+        let memory = ListenerMemory::new(Runtime::from_tokio(Handle::current()), max_data_bytes);
         let shared = Arc::new(Shared { config, handshakes, memory, service, client_runtime });
         let mut connections = JoinSet::new();
         loop {
@@ -128,7 +121,7 @@ impl Listener {
 struct Shared {
     config: Arc<ServerConfig>,
     handshakes: Arc<HandshakeQueue>,
-    memory: Arc<CreditPool>,
+    memory: ListenerMemory,
     service: Arc<dyn Service>,
     client_runtime: Handle,
 }
@@ -175,8 +168,8 @@ async fn serve_connection(shared: &Shared, stream: TcpStream, address: SocketAdd
         result = Box::pin(run_handshake(shared.config.clone(), socket, address)) => result?,
         () = sleep_in_ticks(HANDSHAKE_TIMEOUT) => return Err(io::ErrorKind::TimedOut.into()),
     };
-    let connection = Arc::new(Connection::default());
-    let mut receive = pin!(connection.receive_requests(reader, &peer, shared));
+    let connection = Arc::new(Connection::new(shared.memory.add_connection(&peer)));
+    let mut receive = pin!(connection.receive_requests(reader, &peer, &shared.service));
     tokio::select! {
         result = poll_fn(|context| batch_sends(|| receive.as_mut().poll(context))) => result,
         result = connection.outbox.run_writer(writer) => result,
@@ -197,63 +190,63 @@ async fn run_handshake(
     Ok(((reader, writer), Peer { role, name, address }))
 }
 
-#[derive(Default)]
 struct Connection {
-    /// Its backlog is the size of unanswered calls and unsent replies.
     outbox: Arc<Outbox>,
+    memory: ConnectionMemory,
     message_count: AtomicU64,
     packet_count: AtomicU64,
-    /// The part of the backlog that belongs to unanswered polls.
-    poll_size: AtomicUsize,
+    /// The part of the held memory that belongs to unanswered polls.
+    poll_size: AtomicU64,
+    /// A call has credit, and has not arrived completely.
+    is_receiving_call: AtomicBool,
 }
 
 impl Connection {
+    fn new(memory: ConnectionMemory) -> Self {
+        let (outbox, message_count, packet_count, poll_size, is_receiving_call) = Default::default();
+        Self { outbox, memory, message_count, packet_count, poll_size, is_receiving_call }
+    }
+
     async fn receive_requests(
         self: &Arc<Self>,
         mut reader: impl AsyncRead + Unpin,
         peer: &Peer,
-        Shared { service, memory, .. }: &Shared,
+        service: &Arc<dyn Service>,
     ) -> io::Result<Infallible> {
         let mut transit = TransitMeter::default();
         loop {
-            let start_time = get_milliseconds();
-            self.outbox.backlog.wait_until_within(MAX_HELD_SIZE).await;
-            transit.record_pause(start_time, get_milliseconds());
             let prefix = wire::read_prefix(&mut reader, wire::get_request_limit(peer.role)).await?;
             let (send_time, prefix_time) = (prefix.send_time, get_milliseconds());
             transit.record_prefix(send_time, prefix_time);
             // The calls that hold the memory wait for messages, so those must not wait for it.
-            let credit = if prefix.kind == Kind::Call && prefix.attached_size as u64 > MAX_SMALL_BYTES {
-                let credit = self.reserve_memory(memory, peer, prefix.attached_size).await;
+            let mut credit = None;
+            if let Kind::Call | Kind::Poll = prefix.kind {
+                let credit = credit.insert(self.memory.admit_call(prefix.get_frame_size()).await);
+                self.memory.reserve_data(credit, prefix.attached_size as u64).await;
                 transit.record_pause(prefix_time, get_milliseconds());
-                Some(credit)
-            } else {
-                None
-            };
+            }
+            self.is_receiving_call.store(credit.is_some(), Ordering::Relaxed);
             let Packet { kind, id, frame } = prefix.read_frame(&mut reader).await?;
+            self.is_receiving_call.store(false, Ordering::Relaxed);
             self.packet_count.fetch_add(1, Ordering::Relaxed);
             let has_data = !frame.attachments.is_empty();
             if has_data && let Some(delay) = transit.take_delay(send_time, get_milliseconds()) {
                 service.record_transit_delay(peer, delay);
             }
-            match kind {
-                Kind::Call | Kind::Poll => {
-                    let size = frame.get_size() + CALL_OVERHEAD;
-                    self.outbox.backlog.add_size(size);
-                    let poll_size = if kind == Kind::Poll { size } else { 0 };
+            match (kind, credit) {
+                (_, Some(mut credit)) => {
+                    if !has_data {
+                        self.memory.reserve_data(&mut credit, service.estimate_reply_size(&frame)).await;
+                        transit.record_pause(prefix_time, get_milliseconds());
+                    }
+                    let poll_size = if kind == Kind::Poll { credit.get_size() } else { 0 };
                     self.poll_size.fetch_add(poll_size, Ordering::Relaxed);
-                    let call = PendingCall {
-                        connection: Arc::downgrade(self),
-                        id,
-                        size,
-                        poll_size,
-                        reply: None,
-                        _credit: credit,
-                    };
+                    let (connection, credit) = (Arc::downgrade(self), Some(credit));
+                    let call = PendingCall { connection, id, poll_size, reply: None, credit };
                     service.clone().handle_call(peer, frame, Responder::new(|reply| call.send_reply(reply)));
                 }
-                Kind::Ping => drop(self.message_count.fetch_add(1, Ordering::Relaxed)),
-                Kind::Message => {
+                (Kind::Ping, _) => drop(self.message_count.fetch_add(1, Ordering::Relaxed)),
+                (Kind::Message, _) => {
                     self.message_count.fetch_add(1, Ordering::Relaxed);
                     service.clone().handle_message(peer, frame);
                 }
@@ -263,18 +256,10 @@ impl Connection {
         }
     }
 
-    async fn reserve_memory(&self, memory: &Arc<CreditPool>, peer: &Peer, size: usize) -> Credit {
-        // A backlog makes the connection send keepalives.
-        self.outbox.backlog.add_size(size);
-        let credit = memory.acquire_credit(Flow::for_client(peer.get_host_key(), 0), size as u64).await;
-        self.outbox.backlog.remove_size(size);
-        credit
-    }
-
     /// Shows that this process runs while the peer waits for a reply or sends data.
     async fn send_keepalives(&self, progress: &Progress, role: Role) -> io::Result<Infallible> {
         let mut ticker = create_ticker(TICK_INTERVAL);
-        let mut inactive_tick_count = 0;
+        let (mut inactive_tick_count, mut stalled_tick_count) = (0, 0);
         let (mut acknowledged_count, mut last_packet_count) = (0, 0);
         // The peer has waited for a sign of life since `quiet_since` at most.
         let (mut tick_time, mut quiet_since) = (Instant::now(), Instant::now());
@@ -282,9 +267,16 @@ impl Connection {
             ticker.tick().await;
             let (has_received, has_sent) = (progress.received.take(), progress.sent.take());
             inactive_tick_count = if has_received || has_sent { 0 } else { inactive_tick_count + 1 };
+            let is_stalled = (self.is_receiving_call.load(Ordering::Relaxed) && !has_received)
+                || (self.outbox.has_packets() && !has_sent);
+            stalled_tick_count = if is_stalled { stalled_tick_count + 1 } else { 0 };
+            if stalled_tick_count >= count_ticks(SILENCE_TIMEOUT) && self.memory.is_exhausted() {
+                let reason = "the peer has stalled while other connections wait for memory";
+                return Err(io::Error::new(io::ErrorKind::TimedOut, reason));
+            }
             let message_count = self.message_count.load(Ordering::Relaxed);
-            let backlog_size = self.outbox.backlog.get_size();
-            let is_owing = backlog_size > self.poll_size.load(Ordering::Relaxed);
+            let held_bytes = self.memory.get_held_bytes();
+            let has_pending_reply = held_bytes > self.poll_size.load(Ordering::Relaxed);
             let last_tick_time = std::mem::replace(&mut tick_time, Instant::now());
             if has_sent {
                 quiet_since = last_tick_time;
@@ -292,23 +284,22 @@ impl Connection {
             let packet_count = self.packet_count.load(Ordering::Relaxed);
             let has_new_packet = std::mem::replace(&mut last_packet_count, packet_count) != packet_count;
             // The next part of a packet on a congested link may be late, so it gets its keepalive at once.
-            let needs_sign_of_life = (has_received && !has_new_packet && !has_sent)
-                || (is_owing && tick_time - quiet_since >= KEEPALIVE_INTERVAL);
-            if (needs_sign_of_life || message_count > acknowledged_count)
-                && !self.outbox.has_queued_keepalive()
+            let needs_keepalive = (has_received && !has_new_packet && !has_sent)
+                || (has_pending_reply && tick_time - quiet_since >= KEEPALIVE_INTERVAL);
+            if (needs_keepalive || message_count > acknowledged_count) && !self.outbox.has_queued_keepalive()
             {
                 acknowledged_count = message_count;
                 self.queue_packet(
                     Packet { kind: Kind::Keepalive, id: message_count, frame: Frame::default() },
-                    0,
+                    None,
                 );
-            } else if !(has_received || has_sent || is_owing) {
+            } else if !(has_received || has_sent || has_pending_reply) {
                 let wait = tokio::time::timeout(INACTIVITY_TIMEOUT, progress.received.wait_until_set());
                 tokio::select! {
                     biased;
                     result = wait => result?,
                     // A client repeats a call that crosses the close. A server's message would be lost.
-                    () = wait_for_eviction(), if role != Role::Server && backlog_size == 0 => break,
+                    () = wait_for_eviction(), if role != Role::Server && held_bytes == 0 => break,
                 }
                 ticker.reset();
                 (tick_time, quiet_since) = (Instant::now(), Instant::now());
@@ -317,12 +308,11 @@ impl Connection {
         Err(io::ErrorKind::TimedOut.into())
     }
 
-    /// `call_size` stays held until the packet is written, so replies of any size cause back-pressure.
-    fn queue_packet(&self, packet: Packet, call_size: usize) {
-        let size = packet.frame.get_size();
-        self.outbox.backlog.add_size(size);
+    fn queue_packet(&self, packet: Packet, mut credit: Option<CallCredit>) {
+        let size = packet.frame.get_size() as u64;
+        credit.iter_mut().for_each(|credit| credit.cover_reply(size));
         // Replies need no order, so the small ones have a flow of their own.
-        self.outbox.push_packet(packet, (size as u64 > MAX_SMALL_BYTES).into(), size + call_size);
+        self.outbox.push_packet(packet, (size > MAX_SMALL_BYTES).into(), credit);
         self.outbox.start_writing();
     }
 }
@@ -331,10 +321,9 @@ impl Connection {
 struct PendingCall {
     connection: std::sync::Weak<Connection>,
     id: u64,
-    size: usize,
-    poll_size: usize,
+    poll_size: u64,
     reply: Option<Frame>,
-    _credit: Option<Credit>,
+    credit: Option<CallCredit>,
 }
 
 impl PendingCall {
@@ -357,6 +346,6 @@ impl Drop for PendingCall {
                 }
             },
         };
-        connection.queue_packet(Packet { kind, id: self.id, frame }, self.size);
+        connection.queue_packet(Packet { kind, id: self.id, frame }, self.credit.take());
     }
 }

@@ -9,6 +9,7 @@ mod descriptors;
 mod exit_gate;
 mod handshake;
 mod listener;
+mod memory;
 mod outbox;
 mod record;
 mod send_batch;

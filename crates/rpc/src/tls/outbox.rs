@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::io;
 use std::mem;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -16,6 +16,7 @@ use stripefs_flow::{Class, FairQueue, Flow};
 use tokio::io::AsyncWrite;
 use tokio::sync::Notify;
 
+use super::memory::CallCredit;
 use super::send_batch::add_to_batch;
 use super::wire::{self, Kind, Packet};
 
@@ -26,20 +27,28 @@ const MAX_BATCH_SIZE: usize = 256 << 10;
 
 type Writer = Box<dyn AsyncWrite + Send + Unpin>;
 
-/// Each packet, with what writing it releases from the [`Backlog`].
-type Queue = FairQueue<(Packet, usize), { MAX_BATCH_SIZE as u64 }>;
+/// Each packet, with the credit that it holds until it is written.
+type Queue = FairQueue<(Packet, Option<CallCredit>), { MAX_BATCH_SIZE as u64 }>;
 
-/// Returns the next packets up to `max_size` or just beyond it, and their held size.
-fn take_batch(queue: &mut Queue, max_size: usize) -> (Vec<Packet>, usize) {
-    let (mut packets, mut size, mut total_held_size) = (Vec::new(), 0, 0);
+/// Returns a future that writes the next packets, up to `max_size` or just beyond it.
+fn write_batch(
+    mut writer: Writer,
+    queue: &mut Queue,
+    max_size: usize,
+) -> BoxFuture<'static, io::Result<Writer>> {
+    let (mut packets, mut credits, mut size) = (Vec::new(), Vec::new(), 0);
     while size < max_size
-        && let Some((packet, held_size)) = queue.pop_item()
+        && let Some((packet, credit)) = queue.pop_item()
     {
         size += packet.frame.get_size();
-        total_held_size += held_size;
+        credits.extend(credit);
         packets.push(packet);
     }
-    (packets, total_held_size)
+    Box::pin(async move {
+        wire::write_packets(&mut writer, packets).await?;
+        drop(credits);
+        Ok(writer)
+    })
 }
 
 #[derive(Default)]
@@ -52,37 +61,8 @@ enum WriterSlot {
     Unfinished(BoxFuture<'static, io::Result<Writer>>),
 }
 
-/// The memory that a connection holds for its peer.
-#[derive(Default)]
-pub(super) struct Backlog {
-    size: AtomicUsize,
-    released: Notify,
-}
-
-impl Backlog {
-    pub fn add_size(&self, size: usize) {
-        self.size.fetch_add(size, Ordering::Relaxed);
-    }
-
-    pub fn remove_size(&self, size: usize) {
-        self.size.fetch_sub(size, Ordering::Relaxed);
-        self.released.notify_one();
-    }
-
-    pub fn get_size(&self) -> usize {
-        self.size.load(Ordering::Relaxed)
-    }
-
-    pub async fn wait_until_within(&self, limit: usize) {
-        while self.get_size() > limit {
-            self.released.notified().await;
-        }
-    }
-}
-
 #[derive(Default)]
 pub(super) struct Outbox {
-    pub backlog: Arc<Backlog>,
     queue: Mutex<Queue>,
     ends_with_keepalive: AtomicBool,
     /// Only the owner of the writer takes packets from `queue`, which keeps their order. Whoever unlocks
@@ -101,12 +81,11 @@ impl Drop for WriterGuard<'_> {
 }
 
 impl Outbox {
-    /// [`Self::start_writing`] must follow. `held_size` leaves the backlog once `packet` is written.
-    /// The packets of one `flow_key` keep their order.
-    pub fn push_packet(&self, packet: Packet, flow_key: u64, held_size: usize) {
+    /// [`Self::start_writing`] must follow. The packets of one `flow_key` keep their order.
+    pub fn push_packet(&self, packet: Packet, flow_key: u64, credit: Option<CallCredit>) {
         let (size, mut queue) = (packet.frame.get_size() as u64, self.queue.lock());
         self.ends_with_keepalive.store(packet.kind == Kind::Keepalive, Ordering::Relaxed);
-        queue.push_item(Flow::new(Class::Application, flow_key), size, (packet, held_size));
+        queue.push_item(Flow::new(Class::Application, flow_key), size, (packet, credit));
     }
 
     /// Keeps later packets for the next connection. [`Self::run_writer`] must not be polled afterwards.
@@ -122,21 +101,8 @@ impl Outbox {
         self.has_packets() && self.ends_with_keepalive.load(Ordering::Relaxed)
     }
 
-    fn has_packets(&self) -> bool {
+    pub fn has_packets(&self) -> bool {
         !self.queue.lock().is_empty()
-    }
-
-    fn write_batch(
-        &self,
-        mut writer: Writer,
-        (packets, held_size): (Vec<Packet>, usize),
-    ) -> BoxFuture<'static, io::Result<Writer>> {
-        let backlog = self.backlog.clone();
-        Box::pin(async move {
-            wire::write_packets(&mut writer, packets).await?;
-            backlog.remove_size(held_size);
-            Ok(writer)
-        })
     }
 
     /// Writes the queued packets or has the task write them. It never waits for the peer.
@@ -153,7 +119,7 @@ impl Outbox {
         let is_small = queue.get_size() < max_size as u64 && !queue.is_empty();
         match mem::take(&mut *slot) {
             WriterSlot::Idle(writer) if is_small => {
-                let mut write = self.write_batch(writer, take_batch(&mut queue, max_size));
+                let mut write = write_batch(writer, &mut queue, max_size);
                 drop(queue);
                 *slot = match (&mut write).now_or_never() {
                     Some(Ok(writer)) => WriterSlot::Idle(writer),
@@ -182,8 +148,8 @@ impl Outbox {
         let mut writer: Writer = Box::new(writer);
         loop {
             while self.has_packets() {
-                let batch = take_batch(&mut self.queue.lock(), MAX_BATCH_SIZE);
-                writer = self.write_batch(writer, batch).await?;
+                let write = write_batch(writer, &mut self.queue.lock(), MAX_BATCH_SIZE);
+                writer = write.await?;
             }
             *self.writer.lock() = WriterSlot::Idle(writer);
             if !self.has_packets() {

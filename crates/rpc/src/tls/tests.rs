@@ -150,7 +150,7 @@ async fn clients_that_ignore_credits_share_one_memory_limit_and_get_keepalives()
     const CALL_SIZE: usize = 1 << 20;
     let credential = Authority::generate().unwrap().issue_credential(Role::Server, "node").unwrap();
     let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), &credential).unwrap();
-    listener.max_received_bytes = 2 * CALL_SIZE as u64;
+    listener.max_data_bytes = 2 * CALL_SIZE as u64;
     let (address, (sender, mut responders)) =
         (listener.get_address(), tokio::sync::mpsc::unbounded_channel());
     tokio::spawn(listener.serve(Arc::new(HoldingService(sender))));
@@ -166,6 +166,52 @@ async fn clients_that_ignore_credits_share_one_memory_limit_and_get_keepalives()
         responders.recv().await.unwrap().respond_with_frame(Frame::default());
     }
     futures::future::try_join_all(replies).await.unwrap();
+}
+
+/// Answers each call with `REPLY_SIZE` bytes, and passes the test a signal for each.
+struct ReadService(tokio::sync::mpsc::UnboundedSender<()>);
+
+/// More than the buffers of a socket pair hold.
+const REPLY_SIZE: usize = 64 << 20;
+
+impl crate::Service for ReadService {
+    fn handle_call(self: Arc<Self>, _: &crate::Peer, _: Frame, responder: crate::Responder) {
+        _ = self.0.send(());
+        let attachments = vec![bytes::Bytes::from(vec![1; 1 << 20]); REPLY_SIZE >> 20];
+        responder.respond_with_frame(Frame { attachments, ..Frame::default() })
+    }
+
+    fn handle_message(self: Arc<Self>, _: &crate::Peer, _: Frame) {}
+
+    fn estimate_reply_size(&self, _: &Frame) -> u64 {
+        REPLY_SIZE as u64
+    }
+}
+
+#[tokio::test]
+async fn a_stalled_client_holds_memory_only_until_another_needs_it() {
+    let authority = Authority::generate().unwrap();
+    let [server, client] =
+        [Role::Server, Role::Client].map(|role| authority.issue_credential(role, "node").unwrap());
+    // One client reads no reply, and the other stops before its call's data.
+    for sizes in [&[0, 0, 0][..], &[0, 1, 0, REPLY_SIZE as u32]] {
+        let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), &server).unwrap();
+        listener.max_data_bytes = REPLY_SIZE as u64;
+        let (address, (sender, calls)) = (listener.get_address(), tokio::sync::mpsc::unbounded_channel());
+        tokio::spawn(listener.serve(Arc::new(ReadService(sender))));
+        let (socket, name) = (TcpStream::connect(address).await.unwrap(), SERVER_NAME.try_into().unwrap());
+        let mut stream =
+            TlsConnector::from(client.client_config.clone()).connect(name, socket).await.unwrap();
+        wire::write_version(&mut stream).await.unwrap();
+        let prefix: Vec<_> =
+            [0; 9].into_iter().chain(sizes.iter().flat_map(|size| size.to_be_bytes())).collect();
+        stream.write_all(&prefix.repeat(2)).await.unwrap();
+        tokio::time::sleep(3 * TICK_INTERVAL).await;
+        assert!(calls.len() <= 1, "a second reply exceeds the limit");
+        let reply = TlsTransport::new(&client).call_frame(address, Lane::Data(0), Frame::default());
+        let reply = tokio::time::timeout(super::listener::INACTIVITY_TIMEOUT / 2, reply).await;
+        assert_eq!(reply.unwrap().unwrap().get_size(), REPLY_SIZE);
+    }
 }
 
 #[global_allocator]

@@ -150,6 +150,10 @@ pub(super) async fn read_prefix(
 }
 
 impl Prefix {
+    pub fn get_frame_size(&self) -> usize {
+        self.header_size + self.attached_size
+    }
+
     pub async fn read_frame(self, stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Packet> {
         let (header, sizes) = (read_bytes(stream, self.header_size).await?, list_sizes(&self.size_table));
         let mut attachments = Vec::with_capacity(sizes.len());

@@ -78,9 +78,9 @@ async fn a_server_stops_reading_while_it_holds_too_many_calls() {
     let transport = server.create_transport();
     let replies: Vec<_> =
         (0..10_000).map(|_| transport.call_frame(server.address, Lane::Control, Frame::default())).collect();
-    wait_until(|| server.frames.len() > 8192).await;
+    wait_until(|| server.frames.len() >= 8192).await;
     tokio::time::sleep(Duration::from_millis(1500)).await;
-    assert_eq!(server.frames.len(), 8193);
+    assert_eq!(server.frames.len(), 8192);
     for _ in &replies {
         server.echo_call().await;
     }

@@ -87,7 +87,7 @@ struct NetworkState {
     blocked_links: FxHashMap<(Host, Host), usize>,
     last_arrivals: FxHashMap<(Host, Host, Lane), Time>,
     faults: PacketFaults,
-    /// Each client whose link was ever slow, with its current delay.
+    /// The current delay of each host that has had one.
     slow_uplinks: FxHashMap<Host, SlowUplink>,
     links: FxHashMap<Host, HostLink>,
 }
@@ -168,10 +168,6 @@ impl Network {
                 links.entry(host).or_default().queue_frame(direction, route, size as u64, now)
             });
         sent.max(received) + links[&source].send_delay
-    }
-
-    pub fn has_been_slow(&self, host: Host) -> bool {
-        self.state.lock().slow_uplinks.contains_key(&host)
     }
 
     /// Returns whether any client has a slow link now.

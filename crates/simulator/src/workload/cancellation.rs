@@ -29,12 +29,14 @@ impl Workload {
         let Some(kill_delay) = kill_delay else { return Some(call.await) };
         let (cluster, kill) = (&self.cluster, self.cluster.executor.sleep(kill_delay));
         if cluster.defect == Some(Defect::FixedCancellationWait) {
+            let expiry =
+                cluster.executor.sleep(WRITE_ATTEMPT_LIFETIME.mul_f64(1.0 + 2.0 * MAX_CLOCK_RATE_ERROR));
             tokio::select! {
                 biased;
                 result = call => return Some(result),
                 () = kill => {}
             }
-            cluster.executor.sleep(WRITE_ATTEMPT_LIFETIME.mul_f64(1.0 + 2.0 * MAX_CLOCK_RATE_ERROR)).await;
+            expiry.await;
             return None;
         }
         let result = client.run_until_cancelled(call, kill).await;
@@ -44,8 +46,8 @@ impl Workload {
         result
     }
 
-    /// Slows the link of `host` for one write, and cancels that near the first attempt whose deadline allows for
-    /// the delay. Random faults rarely last for so many attempts.
+    /// Slows the link of `host` for one write, and cancels that near the first extension whose deadline allows for
+    /// the delay.
     pub(super) async fn cancel_slow_write(
         &self,
         host: Host,
@@ -57,12 +59,12 @@ impl Workload {
         let observer = cluster.add_client(Host::Administrator, WaitPolicy::Forever, None);
         let observer_handle = observer.open_file(&ROOT_USER, file.id, READ_MASK).await?;
         let (delay, offset) = (random.draw_duration(6000.0..9000.0), file.hot_offset);
-        let kill_delay = delay * random.draw_number(5..=7) + random.draw_duration(1.0..1000.0);
+        let kill_delay = delay - random.draw_duration(500.0..3000.0);
         let cell = self.next_cell.fetch_add(1, Relaxed);
         let write = handle.write_at(convert_to_bytes(offset), encode_cells(cell..cell + 1));
         let slow_link = SlowLink::start(self, host, delay);
         let operation = Operation::Write { offset, cells: cell..cell + 1 };
-        self.run_mutation_until(host, client, file, operation, write, Some(kill_delay)).await?;
+        self.run_mutation_until(client, file, operation, write, Some(kill_delay)).await?;
         drop(slow_link);
         // A late write shows as a change between these reads.
         self.read_cells(&observer_handle, file, offset..offset + 1).await?;

@@ -28,8 +28,6 @@ use crate::workload::namespace::TestDirectory;
 pub(crate) static ROOT_USER: User = User { uid: 0, gid: 0, supplementary_groups: Vec::new() };
 /// Calls other than appends stay below this offset.
 const CELL_COUNT: usize = 6 * CELLS_PER_UNIT;
-/// The documented limit for a link on which shorter deadlines expire.
-const MAX_EXTENDED_LIFETIME: Duration = Duration::from_secs(64);
 pub(crate) const READ_MASK: u8 = 4;
 pub(crate) const READ_WRITE_MASK: u8 = 6;
 
@@ -106,7 +104,6 @@ pub(crate) struct Workload {
 /// Closes the interval of a mutation whose client crashes.
 struct RunningMutation<'a> {
     workload: &'a Workload,
-    host: Host,
     file: &'a TestFile,
     index: usize,
 }
@@ -116,9 +113,7 @@ impl Drop for RunningMutation<'_> {
         let event = &mut self.file.events.lock()[self.index];
         // Only a truncate has no deadline.
         if event.end == Time::MAX && !matches!(event.operation, Operation::Truncate { .. }) {
-            let has_been_slow = self.workload.cluster.network.has_been_slow(self.host);
-            let lifetime = if has_been_slow { MAX_EXTENDED_LIFETIME } else { WRITE_ATTEMPT_LIFETIME };
-            let lifetime = lifetime.mul_f64(1.0 + 2.0 * MAX_CLOCK_RATE_ERROR);
+            let lifetime = WRITE_ATTEMPT_LIFETIME.mul_f64(1.0 + 2.0 * MAX_CLOCK_RATE_ERROR);
             event.end = self.workload.cluster.executor.get_time() + lifetime;
         }
     }
@@ -188,7 +183,7 @@ impl Workload {
             let handle = client.open_file(&ROOT_USER, file.id, READ_WRITE_MASK).await?;
             let size = self.observe_size(&file, handle.get_size()).await?;
             self.read_cells(&handle, &file, 0..size + 1).await?;
-            self.run_call(Host::Administrator, client, &handle, &file, CallKind::Write).await?;
+            self.run_call(client, &handle, &file, CallKind::Write).await?;
             handle.close().await?;
         }
         Ok(())
@@ -204,7 +199,7 @@ impl Workload {
             let mount = self.cluster.add_client(Host::Client(index), wait_policy, Some("/mount".into()));
             let (workload, worker_token) = (self.clone(), self.worker_token.clone());
             process.spawn_task(async move {
-                workload.run_mount(Host::Client(index), &mount, wait_policy).await;
+                workload.run_mount(&mount, wait_policy).await;
                 _ = mount.close().await;
                 drop(worker_token);
             });
@@ -232,9 +227,7 @@ impl Workload {
                     }
                 }
                 while !workload.is_stopping.load(Relaxed) {
-                    workload
-                        .use_file(Host::Client(index), &client, &workload.choose_file(), wait_policy)
-                        .await;
+                    workload.use_file(&client, &workload.choose_file(), wait_policy).await;
                     workload.cluster.sleep_randomly(1.0..2000.0).await;
                 }
                 if let Some(client) = Arc::into_inner(client) {
@@ -247,7 +240,7 @@ impl Workload {
     }
 
     /// Opens `file`, makes a random number of calls, and closes it.
-    async fn use_file(&self, host: Host, client: &Client, file: &TestFile, wait_policy: WaitPolicy) {
+    async fn use_file(&self, client: &Client, file: &TestFile, wait_policy: WaitPolicy) {
         let random = self.cluster.get_random();
         // A client that only reads one range for a long time notices a deposed primary that still answers.
         let polling = (READ_MASK, &[(CallKind::ReadHotRange, 1)][..], 150);
@@ -275,7 +268,7 @@ impl Workload {
             });
             let name = format!("{kind:?}");
             if let Err(error) =
-                self.limit_duration(&name, file.id, self.run_call(host, client, &handle, file, kind)).await
+                self.limit_duration(&name, file.id, self.run_call(client, &handle, file, kind)).await
             {
                 self.check_error(&name, file, &error, wait_policy, true);
             }
@@ -343,7 +336,6 @@ impl Workload {
 
     pub async fn run_call(
         &self,
-        host: Host,
         client: &Client,
         handle: &File,
         file: &TestFile,
@@ -381,7 +373,7 @@ impl Workload {
             CallKind::Write => {
                 let cells = allocate_cells();
                 let call = handle.write_at(convert_to_bytes(offset), encode_cells(cells.clone()));
-                self.run_mutation(host, client, file, Operation::Write { offset, cells }, call).await
+                self.run_mutation(client, file, Operation::Write { offset, cells }, call).await
             }
             CallKind::Append => {
                 let cells = allocate_cells();
@@ -395,17 +387,16 @@ impl Workload {
                     }
                     handle.append_data(data).await
                 };
-                self.run_mutation(host, client, file, Operation::Append { offset: None, cells }, call).await
+                self.run_mutation(client, file, Operation::Append { offset: None, cells }, call).await
             }
             CallKind::Punch => {
                 let range = offset..offset + length;
                 let call = handle.punch_hole(convert_to_bytes(range.start)..convert_to_bytes(range.end));
-                self.run_mutation(host, client, file, Operation::Punch { range }, call).await
+                self.run_mutation(client, file, Operation::Punch { range }, call).await
             }
             CallKind::Truncate => {
                 let size = if random.draw_bool(0.2) { 0 } else { offset };
                 self.run_mutation(
-                    host,
                     client,
                     file,
                     Operation::Truncate { size },
@@ -416,7 +407,7 @@ impl Workload {
             CallKind::Extend => {
                 let call =
                     handle.allocate_range(convert_to_bytes(offset)..convert_to_bytes(offset + 1), true);
-                self.run_mutation(host, client, file, Operation::Extend { size: offset + 1 }, call).await
+                self.run_mutation(client, file, Operation::Extend { size: offset + 1 }, call).await
             }
         }
     }
@@ -467,18 +458,16 @@ impl Workload {
 
     async fn run_mutation(
         &self,
-        host: Host,
         client: &Client,
         file: &TestFile,
         operation: Operation,
         call: impl Future<Output = Result<impl MutationOutput, Error>>,
     ) -> Result<(), Error> {
-        self.run_mutation_until(host, client, file, operation, call, self.draw_kill_delay()).await
+        self.run_mutation_until(client, file, operation, call, self.draw_kill_delay()).await
     }
 
     async fn run_mutation_until(
         &self,
-        host: Host,
         client: &Client,
         file: &TestFile,
         operation: Operation,
@@ -486,7 +475,7 @@ impl Workload {
         kill_delay: Option<Duration>,
     ) -> Result<(), Error> {
         let start = self.start_call(file, &operation);
-        let running = RunningMutation { workload: self, host, file, index: file.events.lock().len() };
+        let running = RunningMutation { workload: self, file, index: file.events.lock().len() };
         file.events.lock().push(Event {
             operation,
             start,

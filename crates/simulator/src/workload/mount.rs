@@ -188,7 +188,7 @@ fn may_be_unrecalled(event: &Event, now: Time) -> bool {
 
 impl Workload {
     /// Uses one file after another through `client`, which is a mount, until `is_stopping`.
-    pub(super) async fn run_mount(self: &Arc<Self>, host: Host, client: &Client, wait_policy: WaitPolicy) {
+    pub(super) async fn run_mount(self: &Arc<Self>, client: &Client, wait_policy: WaitPolicy) {
         while !self.is_stopping.load(Relaxed) {
             let file = self.choose_file();
             let is_writable = self.cluster.get_random().draw_bool(0.4);
@@ -196,7 +196,7 @@ impl Workload {
                 client.open_file(&ROOT_USER, file.id, if is_writable { READ_WRITE_MASK } else { READ_MASK });
             match self.limit_duration("Open", file.id, open).await {
                 Ok(handle) => {
-                    if let Err(error) = self.map_file(host, client, &handle, &file, is_writable).await {
+                    if let Err(error) = self.map_file(client, &handle, &file, is_writable).await {
                         self.check_error("Map", &file, &error, wait_policy, true);
                     }
                 }
@@ -208,7 +208,6 @@ impl Workload {
 
     async fn map_file(
         self: &Arc<Self>,
-        host: Host,
         client: &Client,
         handle: &File,
         file: &Arc<TestFile>,
@@ -261,12 +260,8 @@ impl Workload {
                 {
                     let kind = random.choose_weighted(&file.weights[READ_WEIGHTS.len()..]);
                     inode.content.lock().is_changing = true;
-                    self.limit_duration(
-                        "MappedChange",
-                        file.id,
-                        self.run_call(host, client, handle, file, kind),
-                    )
-                    .await?;
+                    self.limit_duration("MappedChange", file.id, self.run_call(client, handle, file, kind))
+                        .await?;
                     inode.content.lock().pages.clear();
                     inode.update_size().await;
                     inode.content.lock().is_changing = false;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use stripefs_flow::Credit;
 use stripefs_layout::{Epoch, Generation, intersect_ranges, subtract_ranges};
 use stripefs_protocol::history::Mutation;
 use stripefs_protocol::storage::{CopyPriority, MutateResponse, StorageError};
@@ -36,8 +37,8 @@ pub(super) struct Chunk {
     is_required: SetOnce<()>,
     /// Includes the backing's data for every byte that was unfilled when the fetch began, or is later.
     pub fetched: SetOnce<Result<Pieces, StorageError>>,
-    /// Set once the fills are committed, to the time that their commit took.
-    pub stored: SetOnce<Result<Duration, StorageError>>,
+    /// Set once the fills are committed.
+    pub stored: SetOnce<Result<(), StorageError>>,
 }
 
 #[derive(Default)]
@@ -87,8 +88,13 @@ impl BackedObject {
         std::iter::successors(find_chunk(range.start), move |previous| find_chunk(previous.end))
     }
 
-    /// Starts to copy the chunk `range`, unless that is under way.
-    pub(super) fn start_chunk(self: &Arc<Self>, range: Range<u64>, priority: CopyPriority) -> Arc<Chunk> {
+    /// Starts to copy the chunk `range`, unless that is under way. `credit` is that of the background fill.
+    pub(super) fn start_chunk(
+        self: &Arc<Self>,
+        range: Range<u64>,
+        priority: CopyPriority,
+        mut credit: Option<Credit>,
+    ) -> Arc<Chunk> {
         let mut table = self.chunks.lock();
         let is_running = table.running.contains_key(&range.start);
         let chunk = table.running.entry(range.start).or_default().clone();
@@ -112,6 +118,8 @@ impl BackedObject {
                 fetch.record_latency();
             }
             _ = shared_chunk.fetched.set(fetched.clone());
+            // A smaller window would not shorten the backing's latency.
+            credit.iter_mut().for_each(Credit::restart_timer);
             let skips_store =
                 shared_chunk.is_required.get().is_none() && !object.chunks.lock().stores_reads();
             let stored = match fetched {
@@ -120,7 +128,9 @@ impl BackedObject {
                 Err(error) => Err(error),
             };
             object.chunks.lock().running.remove(&range.start);
+            let is_stored = stored.is_ok();
             _ = shared_chunk.stored.set(stored);
+            credit.filter(|_| is_stored).into_iter().for_each(Credit::complete_request);
         });
         chunk
     }
@@ -184,12 +194,10 @@ impl BackedObject {
         Ok(pieces)
     }
 
-    async fn store_pieces(&self, pieces: Pieces, priority: CopyPriority) -> Result<Duration, StorageError> {
+    async fn store_pieces(&self, pieces: Pieces, priority: CopyPriority) -> Result<(), StorageError> {
         if pieces.is_empty() {
-            return Ok(Duration::ZERO);
+            return Ok(());
         }
-        let runtime = &self.target.node.runtime;
-        let start_time = runtime.get_boot_time();
         let piece_count = pieces.len();
         self.chunks.lock().unstored_piece_count += piece_count;
         let fills = stream::iter(pieces).map(Ok).try_for_each_concurrent(
@@ -199,7 +207,7 @@ impl BackedObject {
                 self.store_piece(offset, data, priority).await
             },
         );
-        let result = fills.await.map(|()| runtime.get_boot_time() - start_time);
+        let result = fills.await;
         let mut table = self.chunks.lock();
         table.unstored_piece_count -= piece_count;
         table.is_full = result == Err(StorageError::NoSpace);

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use stripefs_flow::{TokenBucket, Window};
+use stripefs_flow::{CreditPool, Flow, TokenBucket};
 use stripefs_layout::{Generation, MIB, intersect_ranges};
 use stripefs_protocol::backing::{FillObject, FillStatus};
 use stripefs_protocol::history::{Data, Mutation};
@@ -30,7 +30,7 @@ pub(super) struct FillCursor {
     /// For the bandwidth limit.
     bucket: TokenBucket,
     /// Writes and generation changes commit after the fills before them, at the speed of the slowest member.
-    window: Option<Window>,
+    credits: Option<Arc<CreditPool>>,
 }
 
 pub(crate) async fn run_fill(target: Arc<Target>, call: FillObject) -> Result<FillStatus, StorageError> {
@@ -79,16 +79,16 @@ impl BackedObject {
     ) -> Result<(), StorageError> {
         let runtime = &self.target.node.runtime;
         let deadline = runtime.get_boot_time() + call.duration;
-        // These are the first of `cursor.chunks`, each with the bytes in flight at its start.
-        let mut running = VecDeque::<(Arc<Chunk>, u64)>::new();
-        let mut running_bytes = 0;
-        let initial_window = self.target.node.link.create_prefetch_window(MAX_RUNNING_BYTES);
+        // These are the first of `cursor.chunks`.
+        let mut running = VecDeque::<Arc<Chunk>>::new();
+        let create_pool = || {
+            CreditPool::new(runtime.clone(), self.target.node.link.create_prefetch_window(MAX_RUNNING_BYTES))
+        };
+        let credits = cursor.credits.get_or_insert_with(create_pool).clone();
         loop {
             let now = runtime.get_boot_time();
-            if now < deadline
-                && running_bytes < cursor.window.unwrap_or(initial_window).size
-                && running.len() < MAX_RUNNING_CHUNK_COUNT
-            {
+            let has_result = running.front().is_some_and(|chunk| chunk.stored.initialized());
+            if now < deadline && !has_result && running.len() < MAX_RUNNING_CHUNK_COUNT {
                 match cursor.chunks.get(running.len()).cloned() {
                     Some((range, size)) => match call.bandwidth_limit.map_or(Ok(()), |limit| {
                         cursor.bucket.try_charge_bytes(size, limit, now, call.duration)
@@ -99,12 +99,12 @@ impl BackedObject {
                         }
                         Err(_) => {}
                         Ok(()) => {
+                            let credit = credits.acquire_credit(Flow::new(call.priority, 0), size).await;
                             let window = self.get_source().get_window();
                             let _turn =
                                 OptionFuture::from(window.as_deref().map(FetchWindow::wait_for_capacity))
                                     .await;
-                            running_bytes += size;
-                            running.push_back((self.start_chunk(range, call.priority), running_bytes));
+                            running.push_back(self.start_chunk(range, call.priority, Some(credit)));
                             continue;
                         }
                     },
@@ -115,11 +115,9 @@ impl BackedObject {
                     None => {}
                 }
             }
-            let Some((chunk, in_flight_bytes)) = running.pop_front() else { return Ok(()) };
-            let latency = chunk.stored.wait().await.clone()?;
+            let Some(chunk) = running.pop_front() else { return Ok(()) };
+            chunk.stored.wait().await.clone()?;
             let size = cursor.chunks.pop_front().map_or(0, |(_, size)| size);
-            running_bytes -= size;
-            cursor.window.get_or_insert(initial_window).record_completion(size, in_flight_bytes, latency);
             // Bytes that were written or faulted in earlier were not fetched.
             let pieces = chunk.fetched.get().into_iter().flatten().flatten();
             let unused_bytes = size.saturating_sub(pieces.map(|(_, data)| data.get_length()).sum());

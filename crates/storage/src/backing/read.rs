@@ -68,13 +68,15 @@ impl BackedObject {
         ranges.dedup();
         let window = self.get_source().get_window();
         let is_backlogged = self.chunks.lock().is_backlogged();
-        let chunks: Vec<_> =
-            ranges.iter().map(|range| self.start_chunk(range.clone(), CopyPriority::Blocking)).collect();
+        let chunks: Vec<_> = ranges
+            .iter()
+            .map(|range| self.start_chunk(range.clone(), CopyPriority::Blocking, None))
+            .collect();
         if !is_backlogged && self.chunks.lock().stores_reads() {
             let is_permitted =
                 |_: &Range<u64>| window.as_ref().is_none_or(|window| window.permits_read_ahead());
             for range in self.plan_read_ahead(&ranges).into_iter().take_while(is_permitted) {
-                self.start_chunk(range, CopyPriority::Blocking);
+                self.start_chunk(range, CopyPriority::Blocking, None);
             }
         }
         let mut pieces = Vec::new();

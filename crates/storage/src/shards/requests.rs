@@ -18,7 +18,6 @@ use stripefs_rpc::{Peer, Responder, Role, batch_sends};
 
 use crate::client_requests::{check_range, respond_with_error};
 use crate::io_class::Direction;
-use crate::reply_budget::ReplyBudget;
 use crate::target::Target;
 
 /// A server needs no capability, and only a server may name an I/O class.
@@ -104,21 +103,9 @@ fn store_fragment(target: &Arc<Target>, call: PutFragment, credit: Credit, respo
     });
 }
 
-/// `call` must have passed [`check_read`].
-pub(crate) fn read_fragment(
-    target: &Arc<Target>,
-    budget: &ReplyBudget,
-    peer: &Peer,
-    call: ReadFragment,
-    responder: Responder,
-) {
-    let (size, owner) = (call.range.len() as u64, target.clone());
-    let flow = get_flow(peer, call.priority, call.location.replica);
-    budget.admit_read(peer, size, responder, move |responder| submit_read(owner, call, flow, responder));
-}
-
-/// One thread reads and replies, which saves a hop back to a task.
-fn submit_read(target: Arc<Target>, call: ReadFragment, flow: Flow, responder: Responder) {
+/// `call` must have passed [`check_read`]. One thread reads and replies, which saves a hop back to a task.
+pub(crate) fn read_fragment(target: &Arc<Target>, peer: &Peer, call: ReadFragment, responder: Responder) {
+    let (target, flow) = (target.clone(), get_flow(peer, call.priority, call.location.replica));
     target.clone().submit_data_read(flow, call.range.len() as u64, move || {
         let read = || read_verified_range(&target, &call);
         let result = match call.priority {

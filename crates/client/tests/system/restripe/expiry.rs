@@ -1,5 +1,7 @@
 //! Calls whose session expires while a restripe replaces and frees their objects.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use stripefs_client::*;
@@ -44,6 +46,32 @@ async fn cut_off_during_restripe(
     };
     tokio::join!(call(&writer), restripe);
     read_runs(&setup.file).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_stalls_across_a_restripe_causes_few_metadata_calls() {
+    let setup = Setup::start(1).await;
+    let (client, link) = setup.cluster.start_client(WaitPolicy::Forever);
+    let (writer, call_count) = (open_striped(&client, 3).await, Arc::new(AtomicUsize::new(0)));
+    let counter = call_count.clone();
+    link.set_interceptor(move |request| match request {
+        Request::Storage(_) => Fault::Delay(Duration::from_secs(1000)),
+        Request::Metadata(_) => {
+            counter.fetch_add(1, Relaxed);
+            Fault::None
+        }
+    });
+    let count_calls = async {
+        sleep_seconds(1).await;
+        setup.finish_restripe().await;
+        call_count.store(0, Relaxed);
+        sleep_seconds(10).await;
+        call_count.load(Relaxed)
+    };
+    tokio::select! {
+        result = writer.write_at(0, create_data(2, 10)) => panic!("the write has ended: {result:?}"),
+        count = count_calls => assert!(count < 100, "{count} calls in 10 s"),
+    }
 }
 
 #[tokio::test(start_paused = true)]
