@@ -294,5 +294,4 @@ From the source, the likelier one is `park_read`, which answers `EIO` once the s
 One of 12 runs of 20 s with `--faults kill-worker` reported `LostAppend` in `append-flag`. The append began on one mount 15 ms after the kill of another
 mount's worker. That run had 1a8b893, and its history was not kept.
 
-From the source, a new worker could narrow the sizes at which the kernel may have placed an append before it classified a resent asynchronous one, which
-it then wrote at its old offset. Every write to an inherited file now has its caller inspected. We did not reproduce the loss, so we cannot show that this was its cause.
+A directed test now loses an append in the same way. [mount-supervisor.md](mount-supervisor.md#state-that-died-with-the-worker) has the cause and the fix.

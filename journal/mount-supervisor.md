@@ -32,3 +32,34 @@ These alternatives were rejected on paper, and not built.
   fails the read that holds the page, but the reader can lock the page again first. Only an abort of the connection ends that.
 
 The cost of the records on the write path, two updates of shared memory for each piece, was not measured by itself.
+
+## State that died with the worker
+
+The fault harness once [lost an append](fault-audit.md#a-lost-append). The mount inspects a write for `RWF_APPEND` only at a size that an
+append may have read, and a new worker retired those sizes after its first update, without the inode lock. That is right after an
+`open`, and wrong for an inherited descriptor. An append that had read the older size then overwrote another mount's.
+
+The first guess, a resent asynchronous append, was too narrow: any append will do, and it need not have been sent. Its remedy (97539a4) inspected
+every write to an inherited file. Without it, 412 replacements under 1,235 contended appends lost nothing. The directed test in
+`inherited_files.rs` lost the append in 3 of 3 runs. It holds the append between the size and its request, on a buffer whose page is on a paused mount.
+
+| State of an inode | Without it | Seen | Now |
+|---|---|---|---|
+| Append offsets | The lost append; `EAGAIN` for an uninspectable caller's overwrite | The first | Recorded, and retired only under the inode lock |
+| Continuation of a long append | The kernel resends an asynchronous append's requests in hash order | 6 discontinuities in 86 replacements | Recorded |
+| Whether it has had locks | `close` of a second descriptor kept the `fcntl` locks | 6 of 6 runs | Assumed |
+| Position after an `io_uring` write | `EOPNOTSUPP`, or the next write overwrites the last | The error, in 5 of 6 runs of 20 kills | Recorded |
+| A reply that the kernel has not applied; a probe before a truncate | A stale or inflated size | No | The update is repeated under the inode lock |
+| A refresh that waits for a page | Zeros after the old size, until the new worker's first invalidation reaches that page | No | Unchanged |
+| Permissions, pages, the size before a shrink, the creator | | | Already fetched again, or assumed at their worst |
+
+The same reading found three races that need no kill. None appeared in a run.
+
+- Any write retired the offsets, although an asynchronous overwrite does not hold the inode lock.
+- The first request of a long asynchronous append retired the offsets of the later ones.
+- `fuse_direct_IO` reads the size again, and a raise between the two reads lets an AIO append return before its request is read, so
+  its flag is lost. The size now rises under the inode lock. That cannot wait for an overwrite, so in a file with such appends a write
+  at the old size whose caller has returned is refused. A file's first such append keeps that window of a few instructions beside an overwrite or an inflation.
+
+It also found why contended appends were rare in the stress runs: each waited 100 ms for the inode lock that it held itself. Four
+threads on two mounts made 22 to 24 appends a second, and 370 to 420 without that wait.

@@ -5,20 +5,25 @@
 //! `lseek(SEEK_DATA)` before the reply: that call takes the position's lock, which holds back the program's own
 //! calls, waits for the write's inode lock, and sets the position that the mount answers.
 //!
-//! `io_uring` ignores the position's lock, so its next request can still have the old offset, and is moved.
+//! `io_uring` ignores the position's lock, so its next request can still have the old offset, and is moved. The
+//! next worker does the same if this one dies before its `lseek` has returned.
 
 use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use rustix::fs::SeekFrom;
+use serde::{Deserialize, Serialize};
+use stripefs_handover::{Persistent, Record, RecordKind, Store};
 use tokio::sync::watch;
 
 use crate::inspection::{Direction, RingEntry, Thread, Transfer, copy_descriptor};
 use crate::kernel_inode::close_descriptors;
+use crate::request::Caller;
 
 /// The offset of the mount's own `lseek(SEEK_DATA)`. It is past the largest file size.
 pub(crate) const POSITION_QUERY_OFFSET: u64 = i64::MAX as u64 - 1;
+const MAX_STORED_POSITION_COUNT: usize = 256;
 const POLL_INTERVAL: Duration = Duration::from_micros(50);
 /// A writer that keeps running for this time has left its write.
 const WRITER_TIMEOUT: Duration = Duration::from_millis(200);
@@ -41,14 +46,45 @@ struct State {
     old_positions: Vec<u64>,
     /// The thread that may still store an old position.
     writer: Option<Thread>,
+    record: Option<Record<PositionRecord>>,
+    /// The last write of the previous worker, until the next advance.
+    restored_write: Option<PositionRecord>,
+}
+
+impl State {
+    /// Returns whether the previous worker has died before it has advanced `position`.
+    fn lacks_advance(&self, position: u64) -> bool {
+        self.restored_write.as_ref().is_some_and(|write| !write.has_advanced)
+            && self.old_positions.contains(&position)
+    }
+}
+
+/// The latest write at the position of a handle.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PositionRecord {
+    pub(crate) handle: u64,
+    request_id: u64,
+    /// Where the data is in the file.
+    offset: u64,
+    target: u64,
+    old_positions: Vec<u64>,
+    has_advanced: bool,
+}
+
+impl Persistent for PositionRecord {
+    const KIND: RecordKind = RecordKind::RingPosition;
 }
 
 /// The position of one open file description.
-#[derive(Default)]
-pub(crate) struct RingPosition(watch::Sender<State>);
+pub(crate) struct RingPosition {
+    state: watch::Sender<State>,
+    store: Store,
+    handle: u64,
+}
 
 /// A request after which the position must advance.
 pub(crate) struct Advance {
+    request_id: u64,
     thread: Thread,
     descriptor: i32,
     transfer: Transfer,
@@ -57,27 +93,52 @@ pub(crate) struct Advance {
 }
 
 impl RingPosition {
+    pub(crate) fn new(store: Store, handle: u64) -> Self {
+        Self { state: watch::Sender::default(), store, handle }
+    }
+
+    pub(crate) fn restore_state(&self, record: Record<PositionRecord>, write: PositionRecord) {
+        let (target, old_positions) = (write.target, write.old_positions.clone());
+        let (record, restored_write) = (Some(record), Some(write));
+        self.state.send_replace(State { target, old_positions, record, restored_write, ..State::default() });
+    }
+
+    /// Returns whether `offset` may be a position that the previous worker has not advanced.
+    pub(crate) fn lacks_advance(&self, offset: u64) -> bool {
+        self.state.borrow().lacks_advance(offset)
+    }
+
     pub(crate) fn was_position(&self, offset: u64) -> bool {
-        self.0.borrow().old_positions.contains(&offset)
+        self.state.borrow().old_positions.contains(&offset)
     }
 
     async fn wait_until_set(&self) {
         // `self` is the sender.
-        _ = self.0.subscribe().wait_for(|state| state.phase != Phase::Setting).await;
+        _ = self.state.subscribe().wait_for(|state| state.phase != Phase::Setting).await;
     }
 
     /// Returns the offset at which the request of `entry` belongs, or why it is refused.
     pub(crate) async fn find_offset(
         &self,
-        thread: Thread,
+        caller: &Caller,
         entry: RingEntry,
         transfer: Transfer,
     ) -> Result<(u64, Advance), &'static str> {
         let descriptor = entry.descriptor.ok_or("its file is registered")?;
         self.wait_until_set().await;
-        let state = self.0.borrow();
+        let state = self.state.borrow();
+        let (thread, request_id) = (caller.get_thread(), caller.request_id);
+        if let Some(write) = state.restored_write.as_ref().filter(|write| write.request_id == request_id) {
+            return Ok((
+                write.offset,
+                Advance { request_id, thread, descriptor, transfer, position: write.offset },
+            ));
+        }
         let position = match state.phase {
-            Phase::Idle => thread.find_position(descriptor).ok_or("its descriptor is closed")?,
+            Phase::Idle => match thread.find_position(descriptor).ok_or("its descriptor is closed")? {
+                position if state.lacks_advance(position) => state.target,
+                position => position,
+            },
             Phase::Waiting | Phase::Setting => state.target,
         };
         let is_outdated = position == state.target && state.old_positions.contains(&transfer.offset);
@@ -87,7 +148,7 @@ impl RingPosition {
         if !is_whole_call && (is_outdated || transfer.direction == Direction::Write) {
             return Err("the kernel has split it, as it does above 1 MiB");
         }
-        Ok((offset, Advance { thread, descriptor, transfer, position }))
+        Ok((offset, Advance { request_id, thread, descriptor, transfer, position }))
     }
 
     /// Returns once no call of the program can use a position below `end`, except for its next ring request.
@@ -96,20 +157,22 @@ impl RingPosition {
         let mut previous_phase = Phase::Setting;
         while previous_phase == Phase::Setting {
             self.wait_until_set().await;
-            self.0.send_modify(|state| {
+            self.state.send_modify(|state| {
                 previous_phase = state.phase;
                 match state.phase {
                     Phase::Setting => return,
                     Phase::Waiting => state.target = state.target.max(end),
                     Phase::Idle => {
                         let phase = if is_write { Phase::Waiting } else { Phase::Setting };
-                        *state = State { phase, target: end, ..State::default() };
+                        let record = state.record.take().filter(|_| is_write);
+                        *state = State { phase, target: end, record, ..State::default() };
                     }
                 }
                 if is_write {
                     state.old_positions.extend([advance.transfer.offset, advance.position]);
                     state.old_positions.dedup();
                     state.writer = Some(advance.thread);
+                    self.persist_write(state, &advance, end);
                 }
             });
         }
@@ -118,6 +181,27 @@ impl RingPosition {
         }
         let position = self.clone();
         tokio::task::spawn_blocking(move || position.start_seek(advance, end)).await?
+    }
+
+    fn persist_write(&self, state: &mut State, advance: &Advance, end: u64) {
+        let write = PositionRecord {
+            handle: self.handle,
+            request_id: advance.request_id,
+            offset: end - advance.transfer.length,
+            target: state.target,
+            old_positions: state
+                .old_positions
+                .iter()
+                .rev()
+                .take(MAX_STORED_POSITION_COUNT)
+                .copied()
+                .collect(),
+            has_advanced: false,
+        };
+        match &mut state.record {
+            Some(record) => record.update(&write),
+            None => state.record = Some(self.store.insert(&write)),
+        }
     }
 
     /// Blocks until the mount's `lseek` has returned, or waits for the inode lock.
@@ -144,7 +228,14 @@ impl RingPosition {
             });
             _ = result_sender.send(result);
         };
-        let end_seek = move || self.0.send_modify(|state| state.phase = Phase::Idle);
+        let end_seek = move || {
+            self.state.send_modify(|state| {
+                state.phase = Phase::Idle;
+                if let Some(record) = &mut state.record {
+                    record.update(&PositionRecord { has_advanced: true, ..record.read() });
+                }
+            })
+        };
         let spawn_result = std::thread::Builder::new().name("fuse-position".into()).spawn(seek);
         let seeker = spawn_result.and_then(|_| id_receiver.recv().map_err(io::Error::other));
         let result = seeker.and_then(|seeker| {
@@ -177,7 +268,7 @@ impl RingPosition {
 
     /// Answers the mount's own `lseek(SEEK_DATA)`, which holds the inode lock.
     pub(crate) async fn answer_query(&self) -> Option<u64> {
-        let writer = self.0.borrow().writer?;
+        let writer = self.state.borrow().writer?;
         // The writer has released the inode lock, and stores its position before it next sleeps.
         let wait_for_writer = move || {
             let deadline = Instant::now() + WRITER_TIMEOUT;
@@ -187,7 +278,7 @@ impl RingPosition {
         };
         tokio::task::spawn_blocking(wait_for_writer).await.ok()?;
         let mut target = None;
-        self.0.send_modify(|state| {
+        self.state.send_modify(|state| {
             if state.phase == Phase::Waiting {
                 (state.phase, target) = (Phase::Setting, Some(state.target));
             }

@@ -23,13 +23,13 @@ use crate::mapping::Mapping;
 
 /// Covers the layout of the memory and the encoding of every [`RecordKind`]. A worker must read the version of
 /// the previous release.
-pub const FORMAT_VERSION: u64 = 1;
+pub const FORMAT_VERSION: u64 = 2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
     #[error("cannot map the mount's state")]
     Io(#[from] io::Error),
-    #[error("the mount's state has format version {0}; this build supports version {FORMAT_VERSION}")]
+    #[error("the mount's state has format version {0}; this build supports versions 1 to {FORMAT_VERSION}")]
     UnknownVersion(u64),
     #[error("the mount's state is malformed: {0}")]
     Malformed(String),
@@ -48,6 +48,8 @@ pub enum RecordKind {
     LockWait = 8,
     PageCopy = 9,
     PageLease = 10,
+    AppendOffsets = 11,
+    RingPosition = 12,
 }
 
 /// A value that a [`Record`] can hold. Its encoding has at most [`MAX_RECORD_SIZE`] bytes.
@@ -87,7 +89,7 @@ impl SharedMemory {
     pub fn open(file: OwnedFd) -> Result<Self, StoreError> {
         let memory = Self { header: Mapping::new(&file, 0, size_of::<Header>())?, file };
         match memory.get_header().format_version.load(Ordering::SeqCst) {
-            FORMAT_VERSION => Ok(memory),
+            1..=FORMAT_VERSION => Ok(memory),
             version => Err(StoreError::UnknownVersion(version)),
         }
     }
@@ -129,8 +131,9 @@ impl Store {
         Ok(Self(Arc::new(StoreState { memory, allocator, recovered_blocks })))
     }
 
-    /// Deletes the records that were dropped so far.
+    /// Deletes the records that were dropped so far. From now on, a worker of an earlier format cannot take over.
     pub fn finish_recovery(&self) {
+        self.get_header().format_version.store(FORMAT_VERSION, Ordering::SeqCst);
         self.0.allocator.lock().enable_deletion();
     }
 

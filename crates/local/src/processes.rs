@@ -127,7 +127,10 @@ impl LocalCluster {
         ensure!(node.kind == NodeKind::Mount, "{node} is not a mount, and so has no worker");
         let deadline = Instant::now() + START_TIMEOUT;
         loop {
-            if let Ok([worker]) = <[_; 1]>::try_from(list_workers(node, &self.get_process(node)?)?)
+            let mut workers = list_workers(node, &self.get_process(node)?)?;
+            // A killed worker remains, without its memory, while one of its threads waits for an inode lock.
+            workers.retain(|worker| !read_command(worker).is_empty());
+            if let Ok([worker]) = <[_; 1]>::try_from(workers)
                 && !worker.wait_for_exit(Duration::ZERO)?
             {
                 return Ok(worker);
@@ -248,9 +251,12 @@ impl LocalCluster {
 
 fn list_workers(node: NodeName, process: &Process) -> Result<Vec<Process>> {
     let mut children = if node.kind == NodeKind::Mount { process.list_children()? } else { Vec::new() };
-    let read_command = |child: &Process| fs::read(format!("/proc/{}/cmdline", child.id)).unwrap_or_default();
     children.retain(|child| !read_command(child).starts_with(CLEANER_NAME.as_bytes()));
     Ok(children)
+}
+
+fn read_command(process: &Process) -> Vec<u8> {
+    fs::read(format!("/proc/{}/cmdline", process.id)).unwrap_or_default()
 }
 
 fn pause_process(node: NodeName, process: &Process) -> Result<()> {

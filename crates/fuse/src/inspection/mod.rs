@@ -3,6 +3,7 @@
 //! A request omits its call's flags, its supplementary groups and the signal that interrupted it. Every answer here
 //! is `None` unless it is certain, and the caller of this module then refuses what could go wrong.
 
+mod buffers;
 mod ring;
 mod status;
 mod system_call;
@@ -62,8 +63,13 @@ pub(crate) enum Origin {
 pub(crate) struct WriteCall {
     /// Its `RWF_APPEND` and `RWF_NOAPPEND` flags.
     pub(crate) flags: i32,
-    /// The kernel sends all requests of such a call at once.
-    pub(crate) is_asynchronous: bool,
+    /// It is asynchronous and may be longer than the request. The kernel sends all requests of such a call at once.
+    pub(crate) has_parallel_requests: bool,
+}
+
+impl WriteCall {
+    /// The thread has left an asynchronous write, which therefore extends nothing.
+    pub(crate) const RETURNED: Self = Self { flags: 0, has_parallel_requests: true };
 }
 
 /// A thread, by its ID in the mount's PID namespace. All threads outside that namespace have the ID 0.
@@ -115,24 +121,22 @@ impl Thread {
     /// Identifies the call of a write that may be an append. The thread of an append waits for the reply.
     pub(crate) async fn find_write_call(self, transfer: Transfer) -> Option<WriteCall> {
         // Reading another process's memory waits for its `mmap`, which can wait for a request.
-        let (flags, is_asynchronous) = match SystemCall::read(self, SLEEP_TIMEOUT).await? {
-            SystemCall::Write { flags: 0, .. } | SystemCall::Splice => (0, false),
+        let to_call = |flags| WriteCall { flags: flags & APPEND_FLAGS, has_parallel_requests: false };
+        match SystemCall::read(self, SLEEP_TIMEOUT).await? {
+            SystemCall::Write { flags: 0, .. } | SystemCall::Splice => Some(to_call(0)),
             SystemCall::Write { descriptor, flags } => {
-                (self.has_descriptor(descriptor, transfer).then_some(flags)?, false)
+                self.has_descriptor(descriptor, transfer).then(|| to_call(flags))
             }
             SystemCall::Submit(batch) => {
-                let flags = run_blocking(move || batch.list_write_flags(self, transfer)).await?;
-                (if flags.is_empty() { 0 } else { find_common_flags(flags)? }, true)
+                let calls = run_blocking(move || batch.list_write_calls(self, transfer)).await?;
+                if calls.is_empty() { Some(WriteCall::RETURNED) } else { merge_calls(calls) }
             }
             SystemCall::Ring => {
-                let list_flags =
-                    move || Some(ring::list_entries(self, transfer)?.into_iter().map(|entry| entry.flags));
-                (run_blocking(move || find_common_flags(list_flags()?)).await?, true)
+                let entries = run_blocking(move || ring::list_entries(self, transfer)).await?;
+                merge_calls(entries.into_iter().map(|entry| entry.call))
             }
-            // The thread has left an asynchronous write, which therefore extends nothing.
-            SystemCall::Read { .. } | SystemCall::Truncate | SystemCall::Other => (0, true),
-        };
-        Some(WriteCall { flags: flags & APPEND_FLAGS, is_asynchronous })
+            SystemCall::Read { .. } | SystemCall::Truncate | SystemCall::Other => Some(WriteCall::RETURNED),
+        }
     }
 
     pub(crate) async fn find_origin(self, transfer: Transfer) -> Option<Origin> {
@@ -158,7 +162,7 @@ impl Thread {
     }
 
     /// Returns whether the thread has descriptors of the file, none of which is positioned at the request's offset.
-    fn is_explicit_offset(self, transfer: Transfer) -> bool {
+    pub(crate) fn is_explicit_offset(self, transfer: Transfer) -> bool {
         let descriptors = self.list_descriptors().filter(|number| self.has_descriptor(*number, transfer));
         let positions = Vec::from_iter(descriptors.map(|descriptor| self.find_position(descriptor)));
         !transfer.is_at_old_position
@@ -183,11 +187,14 @@ impl Thread {
     }
 }
 
-/// Returns the append flags of the writes that a request may belong to, if they agree.
-fn find_common_flags(candidates: impl IntoIterator<Item = i32>) -> Option<i32> {
-    let mut candidates = candidates.into_iter().map(|flags| flags & APPEND_FLAGS);
+/// Combines the writes that a request may belong to, if their append flags agree.
+fn merge_calls(candidates: impl IntoIterator<Item = WriteCall>) -> Option<WriteCall> {
+    let mut candidates =
+        candidates.into_iter().map(|call| WriteCall { flags: call.flags & APPEND_FLAGS, ..call });
     let first = candidates.next()?;
-    candidates.all(|flags| flags == first).then_some(first)
+    candidates.try_fold(first, |merged, call| {
+        (call.flags == merged.flags).then_some(if call.has_parallel_requests { call } else { merged })
+    })
 }
 
 async fn run_blocking<T: Send + 'static>(read: impl FnOnce() -> Option<T> + Send + 'static) -> Option<T> {
@@ -228,11 +235,15 @@ mod tests {
 
     #[test]
     fn candidates_must_agree_on_the_append_flags() {
+        let find_common_flags = |flags: &[i32]| {
+            let calls = flags.iter().map(|&flags| WriteCall { flags, has_parallel_requests: false });
+            merge_calls(calls).map(|call| call.flags)
+        };
         assert_eq!(
-            find_common_flags([libc::RWF_APPEND | libc::RWF_DSYNC, libc::RWF_APPEND]),
+            find_common_flags(&[libc::RWF_APPEND | libc::RWF_DSYNC, libc::RWF_APPEND]),
             Some(libc::RWF_APPEND)
         );
-        assert_eq!(find_common_flags([libc::RWF_APPEND, 0]), None);
-        assert_eq!(find_common_flags([]), None);
+        assert_eq!(find_common_flags(&[libc::RWF_APPEND, 0]), None);
+        assert_eq!(find_common_flags(&[]), None);
     }
 }

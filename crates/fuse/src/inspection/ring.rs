@@ -7,7 +7,8 @@ use std::sync::LazyLock;
 
 use rustix::mm::{MapFlags, ProtFlags};
 
-use super::{Direction, Thread, Transfer, copy_descriptor};
+use super::buffers::{Buffer, REQUEST_PAGE_COUNT, fits_one_request, read_buffers};
+use super::{Direction, Thread, Transfer, WriteCall, copy_descriptor};
 
 /// `IORING_OFF_SQES`.
 const ENTRIES_OFFSET: u64 = 0x1000_0000;
@@ -15,8 +16,6 @@ const ENTRIES_OFFSET: u64 = 0x1000_0000;
 const MAX_ENTRY_COUNT: u32 = 32_768;
 /// `IOSQE_FIXED_FILE`: the entry names a registered file in place of a descriptor.
 const FIXED_FILE_FLAG: u8 = 1;
-/// The default of `fs.fuse.max_pages_limit`.
-const REQUEST_PAGE_COUNT: u64 = 256;
 /// The offset of an entry that uses the file position.
 const POSITION_OFFSET: u64 = u64::MAX;
 
@@ -38,8 +37,7 @@ struct RawEntry {
 /// An entry from which a request may come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct RingEntry {
-    /// The `RWF_` flags.
-    pub(super) flags: i32,
+    pub(super) call: WriteCall,
     /// `None` for a registered file.
     pub(crate) descriptor: Option<i32>,
     /// The offset is -1.
@@ -134,8 +132,15 @@ impl RawEntry {
         let ends_with_request = transfer.length / (rustix::param::page_size() as u64) + 2 * buffer_count
             < REQUEST_PAGE_COUNT
             || !is_vectored && transfer.length == self.length.into();
+        let buffer = Buffer { address: self.address, length: self.length.into() };
+        let has_parallel_requests = if is_vectored {
+            transfer.direction == Direction::Write
+                && !read_buffers(thread, buffer).is_some_and(fits_one_request)
+        } else {
+            !fits_one_request([buffer])
+        };
         Some(RingEntry {
-            flags: self.flags,
+            call: WriteCall { flags: self.flags, has_parallel_requests },
             descriptor,
             uses_position: self.offset == POSITION_OFFSET,
             ends_with_request,

@@ -6,7 +6,8 @@ use std::mem::offset_of;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
-use super::{Thread, Transfer};
+use super::buffers::{Buffer, fits_one_request, read_buffers};
+use super::{Thread, Transfer, WriteCall};
 
 /// The caller sleeps right after it has queued its request, unless the thread that it woke has preempted it.
 const MAX_YIELD_COUNT: usize = 16;
@@ -144,13 +145,13 @@ impl Abi {
 }
 
 impl Batch {
-    /// Returns the flags of the batch's writes to the file of `transfer`. It blocks.
-    pub(super) fn list_write_flags(&self, thread: Thread, transfer: Transfer) -> Option<Vec<i32>> {
+    /// Returns the batch's writes to the file of `transfer`. It blocks.
+    pub(super) fn list_write_calls(&self, thread: Thread, transfer: Transfer) -> Option<Vec<WriteCall>> {
         (self.length <= MAX_BATCH_LENGTH).then_some(())?;
         let memory = File::open(thread.find_path("mem")?).ok()?;
         let mut pointers = vec![0; self.length as usize * self.pointer_size];
         memory.read_exact_at(&mut pointers, self.address).ok()?;
-        let mut flags = Vec::new();
+        let mut calls = Vec::new();
         for pointer in pointers.chunks(self.pointer_size) {
             let address = match pointer.try_into() {
                 Ok(bytes) => u32::from_ne_bytes(bytes).into(),
@@ -163,10 +164,20 @@ impl Batch {
             let descriptor =
                 i32::from_ne_bytes(*request[offset_of!(libc::iocb, aio_fildes)..].first_chunk()?);
             if AIO_WRITE_OPCODES.contains(&opcode) && thread.has_descriptor(descriptor, transfer) {
-                flags.push(i32::from_ne_bytes(*request[AIO_FLAGS_OFFSET..].first_chunk()?));
+                let flags = i32::from_ne_bytes(*request[AIO_FLAGS_OFFSET..].first_chunk()?);
+                let [address, length] = [offset_of!(libc::iocb, aio_buf), offset_of!(libc::iocb, aio_nbytes)]
+                    .map(|offset| request[offset..].first_chunk().copied().map(u64::from_ne_bytes));
+                let buffer = Buffer { address: address?, length: length? };
+                let has_parallel_requests = if opcode == AIO_WRITE_OPCODES[0] {
+                    !fits_one_request([buffer])
+                } else {
+                    self.pointer_size != size_of::<u64>()
+                        || !read_buffers(thread, buffer).is_some_and(fits_one_request)
+                };
+                calls.push(WriteCall { flags, has_parallel_requests });
             }
         }
-        Some(flags)
+        Some(calls)
     }
 }
 

@@ -18,21 +18,21 @@ mod updates;
 mod users;
 
 use std::ops::Range;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use fuser::Errno;
 use parking_lot::Mutex;
 use stripefs_client::{Attributes, Client, File, FileId, PageLease};
-use stripefs_handover::Store;
+use stripefs_handover::{Record, Store};
 use tokio::sync::{Notify, watch};
 
 pub(crate) use self::connection::{Connection, LOCK_ATTRIBUTE, SECRET_DIRECTORY, close_descriptors};
 pub(crate) use self::page_copies::PageCopy;
 use self::pages::Pages;
+pub(crate) use self::state::{AppendRecord, LockHolder, WritePosition};
 use self::state::{CacheState, INFLATED_SIZE, LOCK_TIMEOUT, ReplyCondition, Version};
-pub(crate) use self::state::{LockHolder, WritePosition};
 pub(crate) use self::table::InodeTable;
 use self::updates::RecallHandler;
 pub(crate) use self::users::{HandleUse, Writer};
@@ -136,12 +136,22 @@ impl KernelInode {
         {
             self.lease.get_or_init(|| lease);
         }
-        self.change_state(|state| state.add_handle(usage, opener));
+        self.change_state(|state| {
+            if usage != HandleUse::Read {
+                state.persist_append_offsets(&self.context.store, self.file);
+            }
+            state.add_handle(usage, opener);
+        });
+    }
+
+    pub(crate) fn restore_append_offsets(&self, record: Record<AppendRecord>, value: AppendRecord) {
+        self.state.lock().restore_append_offsets(record, value);
     }
 
     /// Drops the pages and replaces the size that an earlier worker has left. It must precede the first handle.
     pub(crate) fn reset_kernel_cache(self: &Arc<Self>) {
-        self.change_state(CacheState::forget_kernel_state);
+        self.change_state(|state| state.forget_kernel_state(Instant::now()));
+        self.has_had_locks.store(true, Ordering::SeqCst);
         let inode = self.clone();
         tokio::spawn(async move { inode.invalidate_unlocked_pages().await });
     }
@@ -240,7 +250,7 @@ impl KernelInode {
     pub(crate) fn begin_write(self: &Arc<Self>, writer: Writer, range: Range<u64>) -> PendingWrite<'_> {
         let offset = range.start;
         let (id, position) = self.change_state(|state| state.begin_write(writer, range));
-        PendingWrite { inode: self, id: Some(id), offset, position }
+        PendingWrite { inode: self, id, is_stored: false, offset, position }
     }
 
     /// Returns whether the kernel may have taken `size` from its cache.
@@ -327,10 +337,11 @@ impl Drop for LockedRequest {
     }
 }
 
-/// A direct write that awaits its reply. Dropping it records a failure.
+/// A direct write that awaits its reply.
 pub(crate) struct PendingWrite<'a> {
     inode: &'a Arc<KernelInode>,
-    id: Option<u64>,
+    id: u64,
+    is_stored: bool,
     offset: u64,
     pub(crate) position: WritePosition,
 }
@@ -338,7 +349,12 @@ pub(crate) struct PendingWrite<'a> {
 impl PendingWrite<'_> {
     /// Records that the write is no append.
     pub(crate) fn record_positional_write(&self) {
-        self.inode.change_state(|state| self.id.map(|id| state.record_positional_write(id)));
+        self.inode.change_state(|state| state.record_positional_write(self.id));
+    }
+
+    /// Records that the write is an append, of which the kernel may send other requests at once if `is_partial`.
+    pub(crate) fn record_append(&self, is_partial: bool) {
+        self.inode.change_state(|state| state.record_append(self.id, is_partial));
     }
 
     /// Records that the write appends, although its descriptor was opened without `O_APPEND`.
@@ -346,10 +362,21 @@ impl PendingWrite<'_> {
         self.inode.change_state(CacheState::record_unannounced_append);
     }
 
+    pub(crate) fn may_be_overtaken_append(&self) -> bool {
+        self.inode.state.lock().may_be_overtaken_append(self.offset)
+    }
+
     /// Waits for the earlier requests of the same append, and returns whether this one continues them.
-    /// `has_predecessor` is true if there must be one, although it may not have arrived.
-    pub(crate) async fn wait_for_predecessors(&self, has_predecessor: bool) -> Result<bool> {
+    /// If `is_partial`, they may not have arrived yet.
+    pub(crate) async fn wait_for_predecessors(&self, is_partial: bool) -> Result<bool> {
         let (inode, offset) = (self.inode, self.offset);
+        let (has_predecessor, timeout) = match self.position {
+            WritePosition::PastEnd | WritePosition::Inflated => (is_partial, REORDER_TIMEOUT),
+            // It is more likely the first request.
+            WritePosition::AtEnd | WritePosition::Inside => {
+                (is_partial && inode.state.lock().has_append_offset_before(offset), LOCK_TIMEOUT)
+            }
+        };
         loop {
             inode.wait_until(|state| !state.has_append_before(offset)).await?;
             let continues = inode.state.lock().continues_append(offset);
@@ -358,7 +385,7 @@ impl PendingWrite<'_> {
             if continues
                 || !has_predecessor
                 || offset == INFLATED_SIZE
-                || tokio::time::timeout(REORDER_TIMEOUT, arrival).await.is_err()
+                || tokio::time::timeout(timeout, arrival).await.is_err()
             {
                 return Ok(continues);
             }
@@ -372,13 +399,13 @@ impl PendingWrite<'_> {
         inode.invalidate_pages(range.clone()).await;
         inode.prepare_extension(range.end).await;
         if let Some(size) =
-            inode.run_after_truncations(range.end, |state| state.prepare_write_reply(id?)).await
+            inode.run_after_truncations(range.end, |state| state.prepare_write_reply(id)).await
             && let Err(error) = inode.send_size(size).await
         {
             tracing::warn!(file = %inode.file, size, "cannot raise the kernel's size: {error}");
         }
-        self.id = None;
-        let version = inode.change_state(|state| state.end_write(id?, Some(range.end), Instant::now()));
+        self.is_stored = true;
+        let version = inode.change_state(|state| state.record_stored_write(id, range.end, Instant::now()));
         if let Some(version) = version {
             // The data is stored, and the update is repeated.
             _ = inode.wait_for_version(version).await;
@@ -388,8 +415,6 @@ impl PendingWrite<'_> {
 
 impl Drop for PendingWrite<'_> {
     fn drop(&mut self) {
-        if let Some(id) = self.id {
-            self.inode.change_state(|state| state.end_write(id, None, Instant::now()));
-        }
+        self.inode.change_state(|state| state.end_write(self.id, !self.is_stored));
     }
 }

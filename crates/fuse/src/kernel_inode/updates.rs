@@ -41,6 +41,7 @@ impl KernelInode {
         let mut state = self.state.lock();
         let result = change(&mut state);
         let starts_task = state.has_steps() && !self.has_update_task.swap(true, Ordering::Relaxed);
+        self.start_lock_call(&mut state);
         drop(state);
         self.state_change.notify_waiters();
         if starts_task {
@@ -55,11 +56,11 @@ impl KernelInode {
                 let mut state = self.state.lock();
                 let step = state.begin_step(Instant::now());
                 self.has_update_task.store(step.is_some(), Ordering::Relaxed);
+                self.start_lock_call(&mut state);
                 self.state_change.notify_waiters();
                 step.map(|step| (step, self.state_change.notified()))
             };
             let Some((step, state_change)) = step else { return };
-            self.start_lock_call();
             let result = match step {
                 Step::Query => self.query_size().await,
                 Step::Raise { old_size, size } => self.raise_size(old_size, size).await,
@@ -188,7 +189,7 @@ impl KernelInode {
                     if self.state.lock().record_refresh(reply, cached, Instant::now()) {
                         break;
                     }
-                    self.start_lock_call();
+                    self.start_lock_call(&mut self.state.lock());
                     sleep(RETRY_INTERVAL).await;
                 }
                 Ok(Some(Err(error))) => {
@@ -230,10 +231,11 @@ impl KernelInode {
     }
 
     /// Takes the inode lock in the background, if the state asks for that.
-    fn start_lock_call(self: &Arc<Self>) {
-        if !self.state.lock().take_lock_request() || self.has_lock_call.swap(true, Ordering::SeqCst) {
+    fn start_lock_call(self: &Arc<Self>, state: &mut CacheState) {
+        if self.has_lock_call.load(Ordering::SeqCst) || !state.take_lock_request() {
             return;
         }
+        self.has_lock_call.store(true, Ordering::SeqCst);
         let inode = self.clone();
         tokio::spawn(async move {
             if let Ok(call) = inode.build_passive_call().await
@@ -242,6 +244,8 @@ impl KernelInode {
                 tracing::debug!(file = %inode.file, "cannot take the inode lock: {error}");
                 inode.state.lock().disable_inflation();
                 sleep(FAILURE_INTERVAL).await;
+                // The pause replaces the lock. Old offsets would fail the overwrites of uninspectable callers.
+                inode.state.lock().retire_append_offsets();
             }
             inode.has_lock_call.store(false, Ordering::SeqCst);
             inode.change_state(|_| ());

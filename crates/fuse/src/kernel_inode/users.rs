@@ -89,6 +89,10 @@ impl Users {
         self.appender_count > 0 || self.has_appended
     }
 
+    pub(super) fn has_positional_writers(&self) -> bool {
+        self.writer_count > 0
+    }
+
     pub(super) fn has_writable_handles(&self) -> bool {
         self.appender_count + self.writer_count > 0
     }

@@ -8,7 +8,7 @@ use stripefs_client::{Bytes, File};
 
 use super::Result;
 use crate::convert::to_errno;
-use crate::inspection::Transfer;
+use crate::inspection::{Transfer, WriteCall};
 use crate::kernel_inode::{PendingWrite, WritePosition};
 use crate::request::Caller;
 
@@ -38,13 +38,16 @@ pub(super) async fn find_placement(
             call.flags & libc::RWF_APPEND != 0 || has_append_flag && call.flags & libc::RWF_NOAPPEND == 0
         });
         if appends == Some(false) && write.position != WritePosition::Inflated {
-            return Ok(Placement::AtOffset);
+            let is_ambiguous = call == Some(WriteCall::RETURNED) && write.may_be_overtaken_append();
+            return Ok(if is_ambiguous { Placement::Ambiguous } else { Placement::AtOffset });
         }
-        // The kernel sends the requests of a long asynchronous append at once.
         let is_append = appends.unwrap_or(has_append_flag);
-        let has_predecessor = matches!(write.position, WritePosition::PastEnd | WritePosition::Inflated)
-            && call.map_or(has_append_flag, |call| call.is_asynchronous);
-        let is_at_end = write.wait_for_predecessors(has_predecessor).await? || write.position == WritePosition::AtEnd;
+        let is_past_end = matches!(write.position, WritePosition::PastEnd | WritePosition::Inflated);
+        let is_partial = call.map_or(has_append_flag && is_past_end, |call| call.has_parallel_requests);
+        if is_append {
+            write.record_append(is_partial);
+        }
+        let is_at_end = write.wait_for_predecessors(is_partial).await? || write.position == WritePosition::AtEnd;
         match (appends, write.position) {
             (Some(_), _) | (_, WritePosition::Inflated) => Ok(Placement::AtEnd),
             _ if is_at_end => Ok(if is_append { Placement::AtEnd } else { Placement::Ambiguous }),

@@ -16,6 +16,7 @@ use crate::convert::{to_errno, to_fuse_attributes};
 use crate::handles::{FileRecord, OpenFile};
 use crate::kernel_inode::{HandleUse, KernelInode, Writer};
 use crate::request::Caller;
+use crate::ring_position::RingPosition;
 use crate::task::start_task;
 
 /// The kernel's `__FMODE_EXEC`, which marks the open of `execve(2)`.
@@ -163,7 +164,8 @@ impl FileSystem {
         if access_mode != OpenAccMode::O_WRONLY {
             self.store.get_header().readable_handle_count.fetch_add(1, Ordering::SeqCst);
         }
-        let (transfers, position, has_checked_capabilities) = Default::default();
+        let (transfers, has_checked_capabilities) = Default::default();
+        let position = Arc::new(RingPosition::new(self.store.clone(), value.handle));
         let open_file =
             OpenFile { file, inode, access_mode, usage, transfers, position, has_checked_capabilities };
         self.files.insert(FileHandle(value.handle), Arc::new(open_file), record);

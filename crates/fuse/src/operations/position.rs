@@ -139,6 +139,12 @@ impl FileSystem {
         location.is_inspected = origin.is_some();
         let has_used_position = open_file.transfers.record_origin(thread, origin);
         let reason = match (origin, suspicion) {
+            (Some(Origin::Other), _)
+                if open_file.position.lacks_advance(transfer.offset)
+                    && !thread.is_explicit_offset(Transfer { is_at_old_position: false, ..transfer }) =>
+            {
+                "the worker was replaced before it had advanced the position"
+            }
             (Some(Origin::Other | Origin::Ring(RingEntry { uses_position: false, .. })), _) => {
                 return Ok(location);
             }
@@ -151,7 +157,7 @@ impl FileSystem {
             (None, _) => "its entry cannot be read",
             (_, Suspicion::Repetition { was_inspected: false }) => "the position may not have advanced",
             (Some(Origin::Ring(entry)), _) => {
-                match Box::pin(open_file.position.find_offset(thread, entry, transfer)).await {
+                match Box::pin(open_file.position.find_offset(caller, entry, transfer)).await {
                     Ok((offset, advance)) => {
                         return Ok(Location { offset, advance: Some(advance), ..location });
                     }

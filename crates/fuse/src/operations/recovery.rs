@@ -9,7 +9,8 @@ use stripefs_handover::StoreError;
 use super::FileSystem;
 use super::directory::DirectoryRecord;
 use crate::handles::FileRecord;
-use crate::kernel_inode::PageCopy;
+use crate::kernel_inode::{AppendRecord, PageCopy};
+use crate::ring_position::PositionRecord;
 
 impl FileSystem {
     /// Must precede the first request.
@@ -30,10 +31,20 @@ impl FileSystem {
                 inode.restore_page_copy(record, &copy);
             }
         }
+        for (record, value) in self.store.take_records::<AppendRecord>()? {
+            if let Some(inode) = inodes.get(&value.file) {
+                inode.restore_append_offsets(record, value);
+            }
+        }
         inodes.values().for_each(|inode| inode.reset_kernel_cache());
         for (record, value) in file_records {
             if let Some(file) = files.remove(&value.client_handle) {
                 self.register_file(file, record, &value);
+            }
+        }
+        for (record, value) in self.store.take_records::<PositionRecord>()? {
+            if let Ok(open_file) = self.files.get(fuser::FileHandle(value.handle)) {
+                open_file.position.restore_state(record, value);
             }
         }
         files.into_values().for_each(|file| self.close_orphaned_file(file));
@@ -62,6 +73,8 @@ mod tests {
             .add_root::<DirectoryRecord>("OpenDirectory")
             .add_root::<PageCopy>("PageCopy")
             .add_root::<crate::lock_waits::LockWait>("LockWait")
+            .add_root::<AppendRecord>("AppendOffsets")
+            .add_root::<PositionRecord>("RingPosition")
             .assert_matches_file(concat!(env!("CARGO_MANIFEST_DIR"), "/handover.schema"));
     }
 }

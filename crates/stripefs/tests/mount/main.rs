@@ -15,6 +15,7 @@ mod coherence;
 mod extension;
 mod find;
 mod followers;
+mod inherited_files;
 mod locks;
 mod mapped_end;
 mod outage;

@@ -176,6 +176,8 @@ pub struct Mapping {
 
 // SAFETY: every access to the mapping is a volatile one of a single byte, and one thread makes them at a time.
 unsafe impl Sync for Mapping {}
+// SAFETY: any thread may unmap it.
+unsafe impl Send for Mapping {}
 
 impl Mapping {
     pub fn new(file: &File, length: usize) -> Self {
@@ -184,6 +186,14 @@ impl Mapping {
         // SAFETY: the kernel chooses the address.
         let address = unsafe { mmap(null_mut(), length, protection, MapFlags::SHARED, file, 0) }.unwrap();
         Self { address: address.cast(), length }
+    }
+
+    /// # Safety
+    ///
+    /// Nothing may change the mapped bytes while the result exists.
+    pub unsafe fn as_slice(&self) -> &[u8] {
+        // SAFETY: the range is the mapping.
+        unsafe { std::slice::from_raw_parts(self.address, self.length) }
     }
 
     pub fn load_byte(&self, offset: usize) -> u8 {

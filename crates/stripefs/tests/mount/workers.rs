@@ -23,14 +23,18 @@ const MOUNT: NodeName = NodeName { kind: NodeKind::Mount, index: 0 };
 const PAGE_SIZE: usize = 4096;
 
 type Fault = fn(&LocalCluster, NodeName) -> anyhow::Result<()>;
-const KILL: Fault = LocalCluster::kill_worker;
+pub const KILL: Fault = LocalCluster::kill_worker;
 const PAUSE: Fault = LocalCluster::pause_worker;
 const REPLACE: Fault = LocalCluster::replace_worker;
 
 /// Runs `test` on a cluster with two mounts, of which the first has `options`.
-fn run_with_cluster(options: &str, test: impl Fn(&TestCluster) + Sync) {
+pub fn run_with_cluster(options: &str, test: impl Fn(&TestCluster) + Sync) {
+    run_with_mounts(2, options, test);
+}
+
+pub fn run_with_mounts(mount_count: usize, options: &str, test: impl Fn(&TestCluster) + Sync) {
     let cluster =
-        TestCluster::create(&ClusterOptions { server_count: 3, mount_count: 2, ..ClusterOptions::default() });
+        TestCluster::create(&ClusterOptions { server_count: 3, mount_count, ..ClusterOptions::default() });
     let directory = cluster.get_node_directory(MOUNT);
     let mut configuration = Configuration::read(&directory).unwrap();
     configuration.mount.options.push(options.into());
@@ -47,7 +51,7 @@ fn run_with_cluster(options: &str, test: impl Fn(&TestCluster) + Sync) {
 }
 
 /// Returns once another worker serves the mount.
-fn inject_fault(cluster: &TestCluster, fault: Fault) {
+pub fn inject_fault(cluster: &TestCluster, fault: Fault) {
     let old_id = cluster.get_worker_id(MOUNT).unwrap();
     fault(cluster, MOUNT).unwrap();
     wait_until("another worker runs", || cluster.get_worker_id(MOUNT).unwrap() != old_id);
@@ -167,7 +171,11 @@ impl Drop for StopGuard<'_> {
 
 /// Calls each of `steps` with 0, 1, 2 and so on, on its own thread, while `inject` runs `fault_count` times. All
 /// make progress before and after each fault. Returns the number of calls of each step.
-fn run_under_faults(steps: &[&(dyn Fn(u64) + Sync)], fault_count: usize, inject: impl Fn(usize)) -> Vec<u64> {
+pub fn run_under_faults(
+    steps: &[&(dyn Fn(u64) + Sync)],
+    fault_count: usize,
+    inject: impl Fn(usize),
+) -> Vec<u64> {
     let (is_stopped, counts) =
         (AtomicBool::new(false), Vec::from_iter(steps.iter().map(|_| AtomicU64::new(0))));
     let wait_for_progress = || {

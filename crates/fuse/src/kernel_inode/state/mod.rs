@@ -12,13 +12,18 @@
 //! - The caller's thread applies a reply when it wakes, and then releases the inode lock. So only a later request
 //!   from that thread or under that lock shows that a reply has been applied.
 
+mod append_offsets;
 mod steps;
 mod writes;
 
 use std::time::{Duration, Instant};
 
+use serde::{Deserialize, Serialize};
 use stripefs_client::Attributes;
+use stripefs_handover::Record;
 
+use self::append_offsets::AppendOffsets;
+pub(crate) use self::append_offsets::AppendRecord;
 pub(super) use self::steps::Step;
 use self::steps::Update;
 use self::writes::Write;
@@ -36,7 +41,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Version(u64);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Bounds {
     min: u64,
     max: u64,
@@ -93,6 +98,8 @@ enum ReplyKind {
     Extension,
     /// The caller has yet to read the size.
     Seek,
+    /// Any reply of the previous worker.
+    Unknown,
     Forced {
         size: u64,
         version: Version,
@@ -121,12 +128,10 @@ pub(super) struct CacheState {
     /// The largest size that the kernel may have had before it was lowered.
     size_before_shrink: u64,
     needs_refresh: bool,
-    /// The sizes that an append may have read whose request has not arrived yet. The kernel omits `RWF_APPEND`.
-    append_offsets: Option<Bounds>,
-    /// An asynchronous append from the time of the previous worker can arrive after any other request.
-    is_inherited: bool,
-    /// The offset of the next request of a long append.
-    append_continuation: Option<u64>,
+    append_offsets: AppendOffsets,
+    append_record: Option<(Record<AppendRecord>, AppendRecord)>,
+    /// Programs have descriptors before the first update, because the previous worker has opened them.
+    has_restored_handles: bool,
     requested_version: Version,
     /// Other mounts need not wait for it, although this mount's size change may delay its update.
     acknowledged_version: Version,
@@ -160,9 +165,9 @@ impl CacheState {
             is_size_unknown: size.is_none(),
             size_before_shrink: 0,
             needs_refresh: false,
-            append_offsets: None,
-            is_inherited: false,
-            append_continuation: None,
+            append_offsets: AppendOffsets::default(),
+            append_record: None,
+            has_restored_handles: false,
             requested_version: Version::default(),
             acknowledged_version: Version::default(),
             applied_version: Version::default(),
@@ -181,10 +186,18 @@ impl CacheState {
     }
 
     /// Assumes the worst about what another process has told the kernel.
-    pub(super) fn forget_kernel_state(&mut self) {
-        (self.is_size_unknown, self.is_probe_cached) = (true, true);
-        self.append_offsets = Some(Bounds { min: 0, max: u64::MAX });
-        self.is_inherited = true;
+    pub(super) fn forget_kernel_state(&mut self, now: Instant) {
+        (self.is_size_unknown, self.is_probe_cached, self.has_restored_handles) = (true, true, true);
+        // Version 1 of the mount's state has no such record.
+        if self.append_record.is_none() {
+            self.include_append_offsets(Bounds { min: 0, max: u64::MAX });
+        }
+        self.unapplied_reply = Some(UnappliedReply {
+            kind: ReplyKind::Unknown,
+            caller: None,
+            deadline: now,
+            is_overtaken: true,
+        });
         self.request_update();
     }
 
@@ -251,6 +264,9 @@ impl CacheState {
 
     pub(super) fn remove_handle(&mut self, usage: HandleUse) {
         self.users.remove_handle(usage);
+        if !self.users.has_writable_handles() {
+            self.append_record = None;
+        }
         if !self.has_handles() {
             // The attribute replies of a closed file are not displaced, so they may replace an inflated size.
             self.is_size_unknown |= std::mem::take(&mut self.is_inflated);
@@ -323,23 +339,6 @@ impl CacheState {
     fn widen_size(&mut self, size: u64) {
         self.size = self.size.include(Bounds::new(size));
         self.include_append_offsets(self.size);
-    }
-
-    fn include_append_offsets(&mut self, offsets: Bounds) {
-        self.append_offsets = Some(self.append_offsets.map_or(offsets, |old| old.include(offsets)));
-    }
-
-    /// Requires that no append lies between its choice of an offset and its request.
-    fn retire_append_offsets(&mut self) {
-        if self.update.is_none() && self.is_inflated {
-            self.append_offsets = None;
-        } else if !self.may_be_inflated() {
-            self.append_offsets = Some(self.size);
-        }
-    }
-
-    pub(super) fn may_be_kernel_size(&self, size: u64) -> bool {
-        self.append_offsets.is_some_and(|offsets| (offsets.min..=offsets.max).contains(&size))
     }
 
     // Attribute replies.
@@ -467,7 +466,8 @@ impl CacheState {
         self.record_applied_reply();
         self.lock_holders.push(holder);
         self.mark_overtaken_writes();
-        self.append_continuation = None;
+        self.set_append_continuation(None);
+        self.needs_lock = false;
         if holder == LockHolder::SizeChange {
             self.probes = self.probes.map(|(count, time)| (count - 1, time)).filter(|(count, _)| *count > 0);
         }

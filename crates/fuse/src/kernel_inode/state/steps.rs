@@ -24,6 +24,8 @@ enum Phase {
     Raising {
         size: u64,
         needs_refresh: bool,
+        /// Ends the wait for the inode lock.
+        deadline: Instant,
     },
     Refreshing,
     /// The kernel is current, but an append may have read its previous size.
@@ -63,6 +65,18 @@ impl CacheState {
     /// Returns false if the running step has become obsolete.
     pub(crate) fn has_update(&self) -> bool {
         self.update.is_some()
+    }
+
+    /// Returns whether the kernel may have a size that `size` does not include yet.
+    pub(super) fn is_refreshing(&self) -> bool {
+        self.update.is_some_and(|update| update.phase == Phase::Refreshing)
+    }
+
+    /// Returns the version of an update that is raising the size.
+    pub(super) fn find_raise(&self) -> Option<Version> {
+        self.update
+            .filter(|update| matches!(update.phase, Phase::Raising { .. }))
+            .map(|update| update.version)
     }
 
     /// Returns whether the mount should take the inode lock, and report that with [`Self::add_lock_holder`].
@@ -136,6 +150,10 @@ impl CacheState {
     fn continue_update(&mut self, update: Update, now: Instant) -> Option<Step> {
         match update.phase {
             Phase::Querying => return Some(Step::Query),
+            Phase::Raising { deadline, .. } if now < deadline && self.may_raise_during_append() => {
+                self.needs_lock = true;
+                return Some(Step::Wait(deadline));
+            }
             Phase::Raising { size, .. } => {
                 let old_size = self.size.min;
                 self.size.max = self.size.max.max(size);
@@ -151,14 +169,17 @@ impl CacheState {
                 return self.wait_for_reply(now, |kind| kind != ReplyKind::Seek).or(Some(Step::Refresh));
             }
             Phase::RetiringOffsets { deadline } => {
-                if self.is_first_update()
+                if !self.has_descriptors()
                     || !self.lock_holders.is_empty()
                     || !self.users.has_writable_handles()
                 {
                     self.retire_append_offsets();
-                } else if self.append_offsets != Some(self.size) && self.writes.is_empty() && now < deadline {
+                } else if self.has_old_append_offsets() && !self.has_locking_write() {
                     self.needs_lock = true;
-                    return Some(Step::Wait(deadline));
+                    // A write may be waiting for the mount that waits for this update.
+                    if self.writes.is_empty() && now < deadline {
+                        return Some(Step::Wait(deadline));
+                    }
                 }
                 self.complete_version(update.version);
             }
@@ -175,7 +196,7 @@ impl CacheState {
         } else if size <= self.size.min {
             Phase::RetiringOffsets { deadline: now + LOCK_TIMEOUT }
         } else {
-            Phase::Raising { size, needs_refresh }
+            Phase::Raising { size, needs_refresh, deadline: now + LOCK_TIMEOUT }
         };
     }
 
@@ -252,7 +273,10 @@ impl CacheState {
         self.can_inflate = has_succeeded;
         match self.update.take() {
             // A caller that needs the true size may have arrived meanwhile, with a later version.
-            Some(update) if has_succeeded => self.complete_version(update.version),
+            Some(update) if has_succeeded => {
+                self.complete_version(update.version);
+                self.needs_lock |= self.has_old_append_offsets() && !self.has_locking_write();
+            }
             Some(_) => {}
             None => {
                 self.is_size_unknown = true;

@@ -1,3 +1,6 @@
+use stripefs_client::FileId;
+use stripefs_handover::{SharedMemory, Store};
+
 use super::*;
 
 const PERMISSIONS: Permissions = Permissions { mode: 0o644, uid: 1, gid: 1, link_count: 1 };
@@ -58,6 +61,15 @@ impl Driver {
         steps
     }
 
+    /// Raises the size after the wait for the inode lock has timed out.
+    fn raise_without_lock(&mut self, file_size: u64) -> Version {
+        let version = self.change_remotely(file_size);
+        assert_eq!(self.run_steps(), [Step::Query]);
+        self.now += LOCK_TIMEOUT;
+        assert!(matches!(self.run_steps()[..], [Step::Raise { .. }]));
+        version
+    }
+
     fn reply_to_truncate(&mut self, size: u64) {
         self.file_size = size;
         self.state.freeze();
@@ -102,8 +114,7 @@ fn reply_waits_for_a_change_that_it_reveals() {
 #[test]
 fn previous_size_is_an_append_offset_until_the_inode_lock_is_passed() {
     let mut driver = Driver::open(HandleUse::Write, 4);
-    let version = driver.change_remotely(8);
-    driver.run_steps();
+    let version = driver.raise_without_lock(8);
     assert!(driver.state.may_be_kernel_size(4) && !driver.state.is_acknowledged(version));
     driver.pass_inode_lock();
     assert!(driver.state.is_acknowledged(version));
@@ -149,7 +160,8 @@ fn write_that_overlaps_a_remote_truncate_is_followed_by_an_update() {
     driver.state.record_positional_write(id);
     driver.change_remotely(4);
     driver.run_steps();
-    driver.state.end_write(id, Some(20), driver.now);
+    driver.state.record_stored_write(id, 20, driver.now);
+    driver.state.end_write(id, false);
     assert_eq!(driver.run_steps(), [Step::Query]);
     assert_eq!(driver.pass_inode_lock(), [Step::Refresh]);
     assert!(driver.state.has_size(4));
@@ -224,15 +236,57 @@ fn inflation_resumes_after_a_probe_that_no_size_change_follows() {
 }
 
 #[test]
-fn a_write_to_an_inherited_file_may_be_an_append_even_after_an_update() {
-    for (is_inherited, expects_inside) in [(false, true), (true, false)] {
-        let mut driver = Driver::open(HandleUse::Write, 8);
-        if is_inherited {
-            driver.state.forget_kernel_state();
-        }
+fn next_worker_keeps_the_append_offsets_until_it_passes_the_inode_lock() {
+    let store = Store::recover(SharedMemory::create().unwrap()).unwrap();
+    let mut old_driver = Driver::open(HandleUse::Write, 4);
+    old_driver.state.persist_append_offsets(&store, FileId(2));
+    old_driver.raise_without_lock(6);
+    let (record, _) = old_driver.state.append_record.take().unwrap();
+
+    let mut driver = Driver { state: CacheState::new(None, None), now: Instant::now(), file_size: 8 };
+    let value = record.read();
+    driver.state.restore_append_offsets(record, value);
+    driver.state.forget_kernel_state(driver.now);
+    driver.state.add_handle(HandleUse::Write, WRITER);
+    assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
+    assert_eq!([3, 4, 6, 8].map(|size| driver.state.may_be_kernel_size(size)), [false, true, true, true]);
+    // The kernel may have applied a reply of the previous worker after that refresh.
+    assert_eq!(driver.pass_inode_lock(), [Step::Query, Step::Refresh]);
+    assert_eq!([4, 6, 8].map(|size| driver.state.may_be_kernel_size(size)), [false, false, true]);
+}
+
+#[test]
+fn size_rises_under_the_inode_lock_or_makes_the_old_one_ambiguous() {
+    let mut driver = Driver::open(HandleUse::Write, 4);
+    driver.state.record_unannounced_append();
+    driver.change_remotely(8);
+    assert_eq!(driver.run_steps(), [Step::Query]);
+    assert_eq!(driver.pass_inode_lock(), [Step::Raise { old_size: 4, size: 8 }]);
+    driver.raise_without_lock(12);
+    assert_eq!([4, 8, 12].map(|offset| driver.state.may_be_overtaken_append(offset)), [false, true, false]);
+}
+
+#[test]
+fn overwrite_retires_no_append_offset_because_it_may_be_asynchronous() {
+    let mut driver = Driver::open(HandleUse::Write, 4);
+    driver.raise_without_lock(8);
+    let (id, _) = driver.state.begin_write(WRITER, 0..1);
+    driver.state.end_write(id, false);
+    assert_eq!(driver.find_position(4), WritePosition::AtEnd);
+}
+
+#[test]
+fn append_that_waits_for_an_update_replaces_the_inode_lock() {
+    for is_partial in [false, true] {
+        let mut driver = Driver::open(HandleUse::Append, 4);
+        let (id, _) = driver.state.begin_write(WRITER, 4..6);
+        driver.state.record_append(id, is_partial);
+        driver.file_size = 20;
+        let version = driver.state.record_stored_write(id, 20, driver.now).unwrap();
         driver.run_steps();
-        driver.state.retire_append_offsets();
-        let (_, position) = driver.state.begin_write(Writer::Thread(1), 4..6);
-        assert_eq!(position == WritePosition::Inside, expects_inside);
+        assert!(driver.state.is_applied(version));
+        driver.state.end_write(id, false);
+        // The third request of a long asynchronous append can follow the reply to its first.
+        assert_eq!([driver.state.may_be_kernel_size(8), driver.state.take_lock_request()], [is_partial; 2]);
     }
 }

@@ -9,8 +9,6 @@ use super::{CacheState, INFLATED_SIZE, LockHolder, ReplyKind, Version, Writer};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum WritePosition {
     Inside,
-    /// Below the sizes that this worker knows, but possibly at one that the previous worker gave the kernel.
-    Unknown,
     AtEnd,
     PastEnd,
     /// Only an append, or the file position after one, has such an offset.
@@ -23,7 +21,10 @@ pub(super) struct Write {
     range: Range<u64>,
     position: WritePosition,
     writer: Writer,
-    is_exclusive: bool,
+    /// Its caller is known to hold the inode lock until the reply.
+    holds_lock: bool,
+    /// It belongs to an append whose other requests may not have arrived.
+    is_partial: bool,
     pub(super) is_positional: bool,
     /// It is asynchronous, and overlaps a request whose forced reply may lack its extension.
     is_overtaken: bool,
@@ -33,19 +34,18 @@ pub(super) struct Write {
 impl CacheState {
     /// Returns the write's ID and position.
     pub(crate) fn begin_write(&mut self, writer: Writer, range: Range<u64>) -> (u64, WritePosition) {
-        let max_size = self.append_offsets.map(|offsets| offsets.max).filter(|_| !self.may_be_inflated());
+        let max_size = self.append_offsets.sizes.map(|sizes| sizes.max);
         let position = match range.start {
             offset if (INFLATED_SIZE..INFLATED_SIZE + stripefs_layout::MAX_FILE_SIZE).contains(&offset) => {
                 WritePosition::Inflated
             }
-            offset if self.may_be_kernel_size(offset) || self.append_continuation == Some(offset) => {
+            offset if self.may_be_kernel_size(offset) || self.continues_append(offset) => {
                 WritePosition::AtEnd
             }
             offset if max_size.is_some_and(|size| offset > size) => WritePosition::PastEnd,
-            _ if self.is_inherited => WritePosition::Unknown,
             _ => WritePosition::Inside,
         };
-        let is_exclusive = max_size.is_some_and(|size| range.end > size);
+        let is_exclusive = !self.may_be_inflated() && max_size.is_some_and(|size| range.end > size);
         // An asynchronous write outlives its shared lock, so it shows less than an exclusive one.
         if is_exclusive
             || self.unapplied_reply.is_some_and(|reply| {
@@ -55,14 +55,14 @@ impl CacheState {
         {
             self.record_applied_reply();
         }
-        self.retire_append_offsets();
         self.write_count += 1;
         let start_version = self.requested_version;
         let write = Write {
             range,
             position,
             writer,
-            is_exclusive,
+            holds_lock: is_exclusive,
+            is_partial: false,
             is_positional: false,
             is_overtaken: false,
             start_version,
@@ -104,6 +104,22 @@ impl CacheState {
         }
     }
 
+    /// Records that a write is an append, of which the kernel may send other requests at once if `is_partial`.
+    pub(crate) fn record_append(&mut self, id: u64, is_partial: bool) {
+        if let Some((_, write)) = self.writes.iter_mut().rev().find(|(other, _)| *other == id) {
+            (write.holds_lock, write.is_partial) = (true, is_partial);
+        }
+    }
+
+    pub(super) fn has_locking_write(&self) -> bool {
+        self.writes.iter().any(|(_, write)| write.holds_lock)
+    }
+
+    /// Returns whether an append that has a request at `offset` may have begun below it.
+    pub(crate) fn has_append_offset_before(&self, offset: u64) -> bool {
+        self.append_offsets.sizes.is_some_and(|sizes| sizes.min < offset)
+    }
+
     /// Returns whether an earlier request of the same long append may be running.
     pub(crate) fn has_append_before(&self, offset: u64) -> bool {
         self.writes.iter().any(|(_, write)| {
@@ -112,20 +128,16 @@ impl CacheState {
     }
 
     pub(crate) fn continues_append(&self, offset: u64) -> bool {
-        self.append_continuation == Some(offset)
+        self.append_offsets.continuation == Some(offset)
     }
 
-    /// `end` is where the data ends in the file, or `None` after a failure. An append can end elsewhere than the
-    /// kernel expects. Returns the version that the reply must wait for.
-    pub(crate) fn end_write(&mut self, id: u64, end: Option<u64>, now: Instant) -> Option<Version> {
-        let (_, write) = self.writes.swap_remove(self.writes.iter().position(|(other, _)| *other == id)?);
-        let Some(end) = end else {
-            // A part of the call may have extended the file.
-            self.request_update();
-            return None;
-        };
+    /// `end` is where the data ends in the file. An append can end elsewhere than the kernel expects. Returns the
+    /// version that the reply must wait for.
+    pub(crate) fn record_stored_write(&mut self, id: u64, end: u64, now: Instant) -> Option<Version> {
+        let write = self.writes.iter().find(|(other, _)| *other == id)?.1.clone();
         if write.position == WritePosition::Inflated {
-            (self.users.has_appended, self.append_continuation) = (true, Some(write.range.end));
+            self.record_unannounced_append();
+            self.set_append_continuation(Some(write.range.end));
             // The reply raises the size past the inflated one, whatever the kernel has now.
             self.record_unknown_size(now);
             return None;
@@ -136,19 +148,27 @@ impl CacheState {
             return Some(self.request_update());
         }
         self.record_extension(write.range.end, write.start_version, Some(write.writer), now);
-        if write.is_exclusive || !write.is_positional {
-            self.retire_append_offsets();
-        }
         if write.is_positional {
             return None;
         }
-        self.append_continuation = Some(write.range.end);
+        self.set_append_continuation(Some(write.range.end));
         let version = (end != write.range.end).then(|| self.request_update());
-        version.filter(|_| end > write.range.end)
+        version.filter(|_| end > write.range.end).or(self.find_raise())
     }
 
-    /// Records an append through a descriptor that was opened without `O_APPEND`.
-    pub(crate) fn record_unannounced_append(&mut self) {
-        self.users.has_appended = true;
+    /// Precedes the reply to a write.
+    pub(crate) fn end_write(&mut self, id: u64, has_failed: bool) {
+        let Some(index) = self.writes.iter().position(|(other, _)| *other == id) else { return };
+        let (_, write) = self.writes.swap_remove(index);
+        if has_failed {
+            // A part of the call may have extended the file.
+            self.request_update();
+        } else if write.is_partial {
+            self.needs_lock = true;
+        } else if write.holds_lock {
+            self.retire_append_offsets();
+        } else if write.position != WritePosition::Inside && self.update.is_none() {
+            self.needs_lock |= self.has_old_append_offsets();
+        }
     }
 }
