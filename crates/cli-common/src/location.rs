@@ -14,7 +14,7 @@ use stripefs_layout::{FileId, Striping};
 use stripefs_local::LocalCluster;
 use stripefs_node::mount_table::find_mount;
 use stripefs_protocol::metadata::{
-    ArchiveState, FileFilter, FindFiles, FoundEntry, SearchCursor, StripingReport,
+    ArchiveState, FileFilter, FindFiles, FoundEntry, QuotaReport, SearchCursor, StripingReport,
 };
 use stripefs_terminal::output::{OutputClosed, escape_path, print_diagnostic};
 use stripefs_terminal::signals::Interrupted;
@@ -241,6 +241,19 @@ impl FileAccess {
                 retry_query(async || client.start_restore(file, bandwidth_limit).await).await
             }
         }
+    }
+
+    /// Returns the quotas that limit the calling user at `location`.
+    pub async fn get_quotas(&self, location: &Location) -> Result<QuotaReport> {
+        Ok(match location {
+            Location::Mounted(path) => run_on_path(path, control::get_quotas).await?,
+            Location::InCluster(path) => {
+                self.get_client()
+                    .await?
+                    .get_quotas(&get_current_user(), self.resolve_path(path).await?)
+                    .await?
+            }
+        })
     }
 
     /// Returns one page of a search in the tree at `location`.

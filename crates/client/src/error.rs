@@ -105,6 +105,8 @@ fn get_file_errno(error: FileError) -> i32 {
         FileError::WouldBlock => libc::EAGAIN,
         FileError::Deadlock => libc::EDEADLK,
         FileError::TooManyLocks => libc::ENOLCK,
+        FileError::QuotaExceeded => libc::EDQUOT,
+        FileError::CrossesQuotaTrees => libc::EXDEV,
     }
 }
 

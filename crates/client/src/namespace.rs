@@ -243,6 +243,11 @@ impl Client {
         self.context.call_metadata(GetCapacity).await
     }
 
+    /// Returns the quotas of the trees that contain `file` or start there, of `user`, and of that user's groups.
+    pub async fn get_quotas(&self, user: &User, file: FileId) -> Result<QuotaReport> {
+        self.context.call_metadata(GetQuotas { user: user.clone(), file }).await
+    }
+
     /// Returns a file's layout, or a directory's default for new files.
     pub async fn get_striping(&self, file: FileId) -> Result<StripingReport> {
         self.context.call_metadata(GetStriping { file }).await

@@ -154,13 +154,18 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         while end.pop_if(|byte| *byte == u8::MAX).is_some() {}
         end.last_mut().into_iter().for_each(|byte| *byte += 1);
         let decode_row = |(key, value): (Bytes, Bytes)| {
-            let decoded = key.get(1..).and_then(|mut input| K::decode_key(&mut input));
+            let decoded = self.decode_row_key(&key);
             Ok((
                 decoded.ok_or_else(|| StoreError(format!("cannot decode key {key:?}")))?,
                 decode_value(&value)?,
             ))
         };
         view.scan_range(&start..&end, limit)?.into_iter().map(decode_row).collect()
+    }
+
+    /// Returns `None` unless `key` is that of a row of this table.
+    pub fn decode_row_key(&self, key: &[u8]) -> Option<K> {
+        K::decode_key(&mut key.strip_prefix(&[self.tag])?)
     }
 
     fn encode_prefix(&self, prefix: &impl Key) -> Vec<u8> {

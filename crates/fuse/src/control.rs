@@ -9,6 +9,7 @@
 //! | `system.stripefs.striping.N` | page `N` of a [`StripingReport`] | an `Option<Striping>`, with `N` = 0 |
 //! | `system.stripefs.archive.N` | page `N` of an `Option<ArchiveState>` | starts a restore, with an `Option<u64>` as its bandwidth limit |
 //! | `system.stripefs.refusal.N` | page `N` of an `Option<String>`: why the user's last striping was refused | |
+//! | `system.stripefs.quota.N` | page `N` of a [`QuotaReport`] | |
 //! | `system.stripefs.find.HEX` | the [`FoundEntry`] list for the filter and cursor that `HEX` encodes, without pages | |
 //!
 //! Each value is a format version byte and then postcard data. A report can exceed the kernel's limit of
@@ -24,7 +25,9 @@ use serde::{Deserialize, Serialize};
 use stripefs_client::{Bytes, FileId, Striping, StripingReport};
 use stripefs_layout::StripingError;
 use stripefs_protocol::compute_checksum;
-use stripefs_protocol::metadata::{ArchiveState, FileFilter, FoundEntry, MAX_NAME_LENGTH, SearchCursor};
+use stripefs_protocol::metadata::{
+    ArchiveState, FileFilter, FoundEntry, MAX_NAME_LENGTH, QuotaReport, SearchCursor,
+};
 
 /// Changes with the encoding of any type in a value.
 const FORMAT_VERSION: u8 = 2;
@@ -32,6 +35,7 @@ const IDENTITY_PREFIX: &str = "system.stripefs.identity.";
 const STRIPING_PREFIX: &str = "system.stripefs.striping.";
 const ARCHIVE_PREFIX: &str = "system.stripefs.archive.";
 const REFUSAL_PREFIX: &str = "system.stripefs.refusal.";
+const QUOTA_PREFIX: &str = "system.stripefs.quota.";
 const FIND_PREFIX: &str = "system.stripefs.find.";
 /// The kernel's `XATTR_SIZE_MAX`.
 const MAX_VALUE_SIZE: usize = 65_536;
@@ -98,6 +102,11 @@ pub fn get_archive_state(path: &Path) -> Result<Option<ArchiveState>, ControlErr
 /// Starts to restore a released file that the caller may read. `bandwidth_limit` is in bytes per second.
 pub fn start_restore(path: &Path, bandwidth_limit: Option<u64>) -> Result<(), ControlError> {
     write_value(path, ARCHIVE_PREFIX, &bandwidth_limit)
+}
+
+/// Returns the quotas that limit the caller at `path`.
+pub fn get_quotas(path: &Path) -> Result<QuotaReport, ControlError> {
+    read_value(path, |page_index| read_attribute(path, &format!("{QUOTA_PREFIX}{page_index}")))
 }
 
 /// Returns one page of a search in the tree at `path`.
@@ -181,6 +190,7 @@ pub(crate) enum VirtualAttribute {
     Striping { page_index: usize },
     Archive { page_index: usize },
     Refusal { page_index: usize },
+    Quota { page_index: usize },
     Find { filter: FileFilter, cursor: Option<SearchCursor> },
 }
 
@@ -193,6 +203,7 @@ impl VirtualAttribute {
             .or_else(|| parse_index(STRIPING_PREFIX).map(|page_index| Self::Striping { page_index }))
             .or_else(|| parse_index(ARCHIVE_PREFIX).map(|page_index| Self::Archive { page_index }))
             .or_else(|| parse_index(REFUSAL_PREFIX).map(|page_index| Self::Refusal { page_index }))
+            .or_else(|| parse_index(QUOTA_PREFIX).map(|page_index| Self::Quota { page_index }))
             .or_else(|| Self::parse_search(name.strip_prefix(FIND_PREFIX)?))
     }
 
@@ -253,6 +264,7 @@ mod tests {
             .add_root::<Option<ArchiveState>>("archive state")
             .add_root::<(FileFilter, Option<SearchCursor>)>("search")
             .add_root::<Vec<FoundEntry>>("search result")
+            .add_root::<QuotaReport>("quotas")
             .assert_matches_file(concat!(env!("CARGO_MANIFEST_DIR"), "/control.schema"));
     }
 

@@ -15,7 +15,7 @@ use rustix::net::sockopt::{Timeout, set_socket_timeout};
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use serde::{Deserialize, Serialize};
 
-use crate::dispatch::configure_kernel;
+use crate::dispatch::{ACL_FLAGS, configure_kernel};
 
 const INIT_OPCODE: u32 = 26;
 /// The protocol version that has introduced `FOPEN_PARALLEL_DIRECT_WRITES`.
@@ -68,7 +68,8 @@ impl KernelFeatures {
     /// Fails if this build would negotiate other flags, which only a new mount can change.
     pub fn check_compatibility(&self, config: &Config) -> io::Result<()> {
         let flags = SocketSession::new(Negotiator::default(), self, config)?.negotiated_flags;
-        if flags != self.negotiated_flags {
+        // On a mount from before ACLs, only the metadata service checks them.
+        if flags != self.negotiated_flags | ACL_FLAGS.bits() {
             let old_flags = self.negotiated_flags;
             let reason =
                 format!("this build needs the FUSE flags {flags:#x}, but the mount has {old_flags:#x}");
@@ -238,6 +239,8 @@ mod tests {
         let config = crate::MountOptions::default().build_session_config();
         let negotiator = Negotiator(Arc::new(OLD_KERNEL.into()));
         let mut features = negotiator.get_features(&config, InitFlags::empty()).unwrap();
+        features.check_compatibility(&config).unwrap();
+        features.negotiated_flags &= !ACL_FLAGS.bits();
         features.check_compatibility(&config).unwrap();
         features.negotiated_flags ^= InitFlags::FUSE_POSIX_LOCKS.bits();
         assert!(features.check_compatibility(&config).unwrap_err().to_string().contains("FUSE flags"));

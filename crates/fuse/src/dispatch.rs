@@ -21,6 +21,8 @@ use crate::request_buffers::RequestBuffers;
 const MAX_REQUEST_SIZE: u32 = 8 << 20;
 /// Bounds the write-backs of mappings and the releases that are in flight.
 const MAX_BACKGROUND_REQUEST_COUNT: u16 = 256;
+/// A default ACL replaces the umask, so the metadata service applies either.
+pub(crate) const ACL_FLAGS: InitFlags = InitFlags::FUSE_POSIX_ACL.union(InitFlags::FUSE_DONT_MASK);
 
 pub(crate) struct Dispatcher {
     file_system: Arc<FileSystem>,
@@ -43,9 +45,7 @@ pub(crate) fn configure_kernel(config: &mut KernelConfig) -> io::Result<()> {
     let required = InitFlags::FUSE_POSIX_LOCKS
         | InitFlags::FUSE_FLOCK_LOCKS
         | InitFlags::FUSE_PARALLEL_DIROPS
-        | InitFlags::FUSE_POSIX_ACL
-        // A default ACL replaces the umask, so the metadata service applies either.
-        | InitFlags::FUSE_DONT_MASK
+        | ACL_FLAGS
         | InitFlags::FUSE_EXPLICIT_INVAL_DATA
         // Without it, `io_uring` fills the rest of a short read with the same bytes again.
         | InitFlags::FUSE_ASYNC_DIO

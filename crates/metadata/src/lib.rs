@@ -6,11 +6,13 @@
 //! | `session` | The leader's memory: leases, layout locks and lock queues |
 //! | `state` | Commands, and the rows that they change on every replica |
 //! | `namespace` | The POSIX rules for those rows |
+//! | `quota` | Usage, limits, and the allowances of writers |
 
 mod failure;
 mod limits;
 mod namespace;
 mod options;
+mod quota;
 mod service;
 mod session;
 mod state;

@@ -12,6 +12,8 @@ const MAX_LABEL_LENGTH: usize = 255;
 /// Linux's `PATH_MAX`, with each byte replaced by U+FFFD.
 const MAX_MOUNT_POINT_LENGTH: usize = 3 * 4096;
 const MAX_MIGRATION_OFFSET: usize = 1_000_000;
+/// Keeps the sums of allowances from overflowing.
+const MAX_ALLOWANCE_BYTES: usize = 1 << 40;
 const MAX_DISK_COUNT: usize = 1024;
 const MAX_LIST_LENGTH: usize = 65_536;
 
@@ -105,6 +107,10 @@ pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
         ) => check_limit("session count", sessions.as_ref().map_or(0, Vec::len), MAX_LIST_LENGTH),
         Administration(AdministrationRequest::ListMigrations(request)) => {
             check_limit("offset", request.offset as usize, MAX_MIGRATION_OFFSET)
+        }
+        Session(SessionRequest::RequestAllowance(request)) => {
+            check_limit("write_bytes", request.write_bytes as usize, MAX_ALLOWANCE_BYTES)?;
+            check_limit("allowance_bytes", request.allowance_bytes.unwrap_or(0) as usize, MAX_ALLOWANCE_BYTES)
         }
         Session(SessionRequest::RenewSession(request)) => {
             check_limit("update count", request.updates.len(), 2 * MAX_LAYOUT_LOCK_COUNT)

@@ -56,6 +56,7 @@ impl OpenFile {
             return Ok(Some(offset));
         }
         let length = data.data.len() as u64;
+        self.charge_write(length, &[]).await?;
         let view = self.get_view();
         let known_size = view.get_known_size();
         // The only object of a file knows the size itself.

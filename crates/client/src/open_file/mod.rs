@@ -1,5 +1,6 @@
 //! The state that all handles of one file share: its cached layout, and the I/O that uses it.
 
+mod allowance;
 mod append;
 mod attempt;
 mod cached_read;
@@ -77,6 +78,7 @@ pub(crate) struct OpenFile {
     view_changed: Notify,
     refresh: Mutex<RefreshState>,
     allocations: Rounds<()>,
+    allowance: allowance::Allowance,
     restores: Rounds<()>,
     snapshots: Rounds<Arc<Snapshot>>,
     locks: Mutex<LockTable>,
@@ -106,6 +108,7 @@ impl OpenFile {
             view_changed: Notify::new(),
             refresh: Mutex::default(),
             allocations: Rounds::default(),
+            allowance: Default::default(),
             restores: Rounds::default(),
             snapshots: Rounds::default(),
             locks: Mutex::default(),
@@ -151,6 +154,7 @@ impl OpenFile {
 
     /// Merges `grant` into the cached layout, and returns the result.
     fn install_grant(&self, grant: LayoutGrant) -> Arc<LayoutView> {
+        self.context.sessions.record_quota_revision(grant.quota_revision);
         self.publications.lock().record_grant(&grant, self.context.runtime.get_boot_time());
         let mut current = self.view.write();
         if grant.capability.generation >= current.get_generation() {

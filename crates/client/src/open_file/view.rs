@@ -174,6 +174,7 @@ mod tests {
             backed_bytes: 0,
             has_page_lease: false,
             has_pending_page_recalls: false,
+            quota_revision: Default::default(),
         };
         LayoutView::new(grant, previous, |_| Arc::default())
     }

@@ -44,6 +44,7 @@ impl OpenFile {
         lock_epoch: LockEpoch,
     ) -> Result<()> {
         let range = offset..offset + data.len() as u64;
+        self.charge_write(data.len() as u64, std::slice::from_ref(&range)).await?;
         let view = self.get_writable_view(range.clone()).await?;
         let recovered_pieces = self.list_recovered_pieces(&range);
         if !recovered_pieces.is_empty() {

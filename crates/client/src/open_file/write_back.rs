@@ -116,6 +116,7 @@ impl OpenFile {
         lock_epoch: LockEpoch,
     ) -> Result<()> {
         let (mut runs, mut conflict_count) = (merge_ranges(runs), 0);
+        self.charge_write(runs.iter().map(|run| run.end - run.start).sum(), &runs).await?;
         while !runs.is_empty() {
             let mut view = self.get_view();
             let mut may_merge = runs.len() > MAX_SEPARATE_RUN_COUNT && conflict_count < MAX_CONFLICT_COUNT;

@@ -14,7 +14,7 @@ pub(crate) use page_leases::{GrantTicket, LeaderLease};
 use parking_lot::Mutex;
 use stripefs_layout::{BootTime, SessionId};
 use stripefs_protocol::Call;
-use stripefs_protocol::metadata::{CloseSession, MetadataError, OpenSession, RenewSession};
+use stripefs_protocol::metadata::{CloseSession, MetadataError, OpenSession, QuotaRevision, RenewSession};
 use stripefs_protocol::timing::{SESSION_TIMEOUT, UNREACHABLE_TIMEOUT};
 use stripefs_rpc::Lane;
 use tokio::sync::Notify;
@@ -73,9 +73,19 @@ pub(crate) struct Sessions {
     pub(crate) layout_locks: Mutex<LayoutLockTable>,
     /// A writer waits for the next renewal, which acknowledges the recall of a page lease.
     recall_acknowledged: Notify,
+    quota_revision: parking_lot::RwLock<QuotaRevision>,
 }
 
 impl Sessions {
+    pub(crate) fn get_quota_revision(&self) -> QuotaRevision {
+        *self.quota_revision.read()
+    }
+
+    pub(crate) fn record_quota_revision(&self, revision: QuotaRevision) {
+        let mut known = self.quota_revision.write();
+        *known = revision.max(*known);
+    }
+
     pub(crate) fn get_current(&self) -> Option<Arc<Session>> {
         self.current.lock().clone().filter(|session| !session.has_ended())
     }
@@ -215,6 +225,7 @@ impl Context {
                     // The acknowledgement tells a new leader that it need not wait for this client's leases.
                     renewal.id.inspect(|id| self.cache.record_leader_term(id.leader_term));
                     acknowledged = renewal.id;
+                    self.sessions.record_quota_revision(renewal.quota_revision);
                     self.apply_page_renewal(&renewal, send_time);
                     let revoked_files = self.sessions.layout_locks.lock().apply_renewal(&renewal);
                     for (file, generation) in revoked_files {

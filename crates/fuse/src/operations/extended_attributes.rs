@@ -71,6 +71,9 @@ impl FileSystem {
             Some(VirtualAttribute::Refusal { page_index }) => {
                 control::encode_page(&self.striping_refusals.find_reason(user, file), page_index)
             }
+            Some(VirtualAttribute::Quota { page_index }) => {
+                control::encode_page(&self.client.get_quotas(user, file).await.map_err(to_errno)?, page_index)
+            }
             Some(VirtualAttribute::Find { filter, cursor }) => {
                 let request = FindFiles { user: user.clone(), root: file, cursor, filter };
                 control::encode_entries(&Box::pin(self.client.find_files(request)).await.map_err(to_errno)?)

@@ -11,6 +11,7 @@ use super::permissions::{EXECUTE, MODE_MASK, SET_GID, SET_UID, WRITE, is_root, i
 use super::{Inode, get_attributes, get_inode};
 use crate::RootDirectory;
 use crate::failure::{Result, require_condition};
+use crate::quota::check_same_trees;
 use crate::state::tables::update_counters;
 
 const MAX_LINK_COUNT: u32 = 65_000;
@@ -131,6 +132,7 @@ pub(crate) fn link_file(
     require_condition(!inode.is_directory(), FileError::NotPermitted)?;
     require_condition(inode.link_count > 0, FileError::NotFound)?;
     require_condition(inode.link_count < MAX_LINK_COUNT, FileError::TooManyLinks)?;
+    check_same_trees(transaction, inode.get_parent(), parent.file)?;
     insert_entry(transaction, parent.file, name, &mut inode, now)?;
     inode.save_inode(transaction);
     get_attributes(transaction, inode.file)

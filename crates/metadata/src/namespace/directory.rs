@@ -64,7 +64,7 @@ pub(super) fn get_entry_at(view: &dyn View, (directory, cookie): EntryPosition) 
 }
 
 /// Returns the first `limit` entries whose cookie is above `after`.
-pub(super) fn list_entries(
+pub(crate) fn list_entries(
     view: &dyn View,
     directory: FileId,
     after: u64,

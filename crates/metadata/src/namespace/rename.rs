@@ -9,6 +9,7 @@ use super::permissions::{EXECUTE, WRITE};
 use super::unlink::unlink_entry;
 use super::{Inode, get_inode};
 use crate::failure::{Result, require_condition};
+use crate::quota::check_same_trees;
 
 /// Returns whether `ancestor` is `directory` or contains it.
 fn is_ancestor(view: &dyn View, ancestor: &Inode, mut directory: FileId) -> Result<bool> {
@@ -67,6 +68,9 @@ pub(crate) fn rename_file(
     for moved in [Some(&source), exchanged].into_iter().flatten() {
         if changes_parent && moved.is_directory() {
             moved.check_permission(user, WRITE)?;
+        }
+        if moved.is_directory() || moved.link_count > 1 {
+            check_same_trees(transaction, old_parent.file, new_parent.file)?;
         }
     }
 

@@ -25,6 +25,10 @@ impl Leader {
             Request::ListUnreadableFiles(request) => {
                 encode_response::<ListUnreadableFiles>(controller.list_unreadable_files(request).await?)
             }
+            Request::SetQuota(request) => encode_response::<SetQuota>(self.set_quota(request).await?),
+            Request::ListQuotas(ListQuotas { subject }) => {
+                encode_response::<ListQuotas>(self.report_quotas(subject.map(|subject| vec![subject])).await?)
+            }
             Request::GetPaths(GetPaths { files }) => {
                 let read = move |view: &dyn View| {
                     files.iter().map(|&file| namespace::get_path(view, file)).collect()

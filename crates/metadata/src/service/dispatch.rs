@@ -166,6 +166,7 @@ impl Leader {
             Request::ListExtendedAttributes(request) => {
                 self.answer_query(request, namespace::list_extended_attributes).await?
             }
+            Request::GetQuotas(request) => encode_response::<GetQuotas>(self.get_quotas(request).await?),
             Request::GetCapacity(_) => {
                 let file_count = self.read_state(|view| Ok(get_counters(view)?.file_count)).await?;
                 encode_response::<GetCapacity>(Capacity { file_count, ..self.controller.get_capacity()? })
@@ -179,9 +180,11 @@ impl Leader {
                 encode_response::<Unlink>(self.remove_name(Change::Unlink(request)).await?)
             }
             Request::Rename(request) => {
+                self.measure_renamed_files(&request).await?;
                 encode_response::<Rename>(self.remove_name(Change::Rename(request)).await?)
             }
             Request::SetAttributes(request) => {
+                self.measure_transferred_file(&request).await?;
                 encode_response::<SetAttributes>(self.set_attributes(request).await?)
             }
             Request::SetExtendedAttribute(request) if namespace::is_acl_attribute(&request.name) => {
@@ -220,6 +223,9 @@ impl Leader {
             }
             Request::WaitForPageRecalls(request) => {
                 encode_response::<WaitForPageRecalls>(self.wait_for_page_recalls(request).await?)
+            }
+            Request::RequestAllowance(request) => {
+                encode_response::<RequestAllowance>(self.request_allowance(request).await?)
             }
             Request::ReportActivity(report) => {
                 self.record_activity(report);

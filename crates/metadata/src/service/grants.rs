@@ -46,6 +46,7 @@ impl Leader {
         if mode == AccessMode::ReadWrite {
             self.begin_page_recalls(session, &mut grant);
             self.prepare_writer(&grant).await;
+            grant.quota_revision = self.quotas.get_revision();
         }
         Ok(grant)
     }

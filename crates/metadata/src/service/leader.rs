@@ -21,6 +21,7 @@ use super::barrier_pauses::BarrierPauses;
 use super::deadlines::Deadlines;
 use super::leases::{Conflicts, Leases};
 use super::point_reads::PointReads;
+use super::quotas::Quotas;
 use super::removed_files::RemovedFiles;
 use crate::failure::{Failure, Result};
 use crate::session::{LockWaiters, ReportTable, SessionTable};
@@ -43,6 +44,7 @@ pub(super) struct Leader {
     pub barrier_pauses: BarrierPauses,
     pub leases: Arc<Leases>,
     pub deadlines: Deadlines,
+    pub quotas: Quotas,
     pub removed_files: Mutex<RemovedFiles>,
     point_reads: PointReads,
     proposal_credits: Arc<CreditPool>,
@@ -111,6 +113,8 @@ impl Leader {
         let rows = runtime.run_blocking(move || SESSIONS.scan_rows(&*view, &(), None, usize::MAX)).await?;
         let view = store.get_view();
         let initial_revoked_names = runtime.run_blocking(move || list_revoked_names(&*view)).await?;
+        let view = store.get_view();
+        let has_limits = runtime.run_blocking(move || crate::quota::has_limits(&*view)).await?;
         let table = SessionTable::new(term, rows, runtime.get_boot_time());
         let leases = Arc::new(Leases::new(term, options, runtime.get_boot_time()));
         let sessions = Arc::new(SharedSessions {
@@ -128,6 +132,7 @@ impl Leader {
         )?;
         let (runtime, store) = (runtime.clone(), store.clone());
         Ok(Arc::new(Self {
+            quotas: Quotas::new(term, has_limits, runtime.get_boot_time()),
             proposal_credits: CreditPool::new(
                 runtime.clone(),
                 Window::with_fixed_size(MAX_CLIENT_PROPOSAL_COUNT * PROPOSAL_COST),

@@ -80,6 +80,9 @@ impl Conflicts {
             | Change::EndSession(_)
             | Change::EvictSession(_)
             | Change::RecordSilences(_)
+            | Change::SetQuota(_)
+            | Change::CountQuotaUsage { .. }
+            | Change::RecordStoredBytes(_)
             // An orphan gets no lease.
             | Change::DeleteOrphans(_)
             | Change::SweepClients { .. } => return None,
@@ -311,7 +314,7 @@ fn grant_candidate(candidate: LeaseCandidate, grant_lease: impl FnOnce(FileId) -
     LeasedFile { is_leased, ..candidate.file }
 }
 
-fn find_named_files(view: &dyn View, names: &[(FileId, Name)]) -> Result<Vec<FileId>> {
+pub(super) fn find_named_files(view: &dyn View, names: &[(FileId, Name)]) -> Result<Vec<FileId>> {
     let mut files = Vec::new();
     for (parent, name) in names {
         match namespace::find_entry(view, *parent, name) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::{join3, try_join_all};
+use futures::future::{join4, try_join_all};
 use stripefs_layout::FileId;
 use stripefs_protocol::metadata::MetadataError;
 
@@ -19,10 +19,11 @@ const DELETION_BATCH_SIZE: usize = 256;
 impl Leader {
     /// Runs until it is dropped.
     pub async fn run_maintenance(&self) {
-        join3(self.expire_sessions(), self.delete_orphans(), self.sweep_clients()).await;
+        join4(self.expire_sessions(), self.maintain_quotas(), self.delete_orphans(), self.sweep_clients())
+            .await;
     }
 
-    async fn retry_until_success<T, F: Future<Output = Result<T>>>(
+    pub async fn retry_until_success<T, F: Future<Output = Result<T>>>(
         &self,
         task: &str,
         attempt: impl Fn() -> F,

@@ -14,6 +14,8 @@ mod monitoring;
 mod ownership;
 mod page_leases;
 mod point_reads;
+mod quota_usage;
+mod quotas;
 mod relay;
 mod removed_files;
 mod sessions;

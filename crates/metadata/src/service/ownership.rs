@@ -21,6 +21,7 @@ fn get_actors(request: &MetadataRequest) -> (Option<SessionId>, Option<LeaseHold
         Session(
             SessionRequest::RenewSession(RenewSession { session, .. })
             | SessionRequest::AcquirePageLease(AcquirePageLease { session, .. })
+            | SessionRequest::RequestAllowance(RequestAllowance { session, .. })
             | SessionRequest::CloseSession(CloseSession { session })
             | SessionRequest::ReportActivity(ReportActivity { session, .. })
             | SessionRequest::SetFileLock(SetFileLock { lock: FileLock { session, .. }, .. }),

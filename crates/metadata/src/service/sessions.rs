@@ -94,7 +94,8 @@ impl Leader {
                 .with_sessions(|table| table.get_poll_interval(request.session, request.uses_page_leases));
             self.runtime.run_with_timeout(interval, notification).await.unwrap_or_default();
         }
-        Ok(self.with_sessions(|table| table.answer_renewal(request.session))?)
+        let renewal = self.with_sessions(|table| table.answer_renewal(request.session))?;
+        Ok(Renewal { quota_revision: self.quotas.get_revision(), ..renewal })
     }
 
     /// Sends the revocations and page recalls that reasserted locks missed while this leader did not know them.

@@ -20,12 +20,13 @@ use stripefs_layout::{ClientId, FileId, SessionId, Timestamp};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::{
     Create, FileError, Link, MetadataError, OpenSession, PauseMigrations, Rename, RequestId, SetAttributes,
-    SetCopyCount, SetExtendedAttribute, SetFileLock, SetStriping, StartArchiveAction, StartMigration, Unlink,
+    SetCopyCount, SetExtendedAttribute, SetFileLock, SetQuota, SetStriping, StartArchiveAction,
+    StartMigration, Unlink,
 };
 use tables::{CAPABILITY_KEY, LEADER_TERM, SCHEMA, SCHEMA_VERSION};
 
 use crate::failure::{Failure, Result};
-use crate::{RootDirectory, namespace};
+use crate::{RootDirectory, namespace, quota};
 
 /// Applies the commands of the metadata service and of the controller.
 #[derive(Clone, Copy, Debug, Default)]
@@ -76,6 +77,11 @@ pub(crate) enum Change {
     },
     /// `SetExtendedAttribute` refuses an ACL, as it did in the logs of versions 1 and 2.
     SetAcl(SetExtendedAttribute),
+    SetQuota(SetQuota),
+    CountQuotaUsage {
+        after: FileId,
+    },
+    RecordStoredBytes(Vec<(FileId, u64)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +99,16 @@ impl Command {
 }
 
 impl Change {
+    /// Other changes only record data that is already stored, so a quota does not refuse them.
+    fn is_limited_by_quotas(&self) -> bool {
+        match self {
+            Self::Create(_) => true,
+            Self::Rename(request) => request.old_parent != request.new_parent,
+            Self::SetAttributes(request) => request.changes.uid.is_some() || request.changes.gid.is_some(),
+            _ => false,
+        }
+    }
+
     pub fn get_request_id(&self) -> Option<RequestId> {
         match self {
             Self::Create(Create { id, .. })
@@ -102,6 +118,7 @@ impl Change {
             | Self::SetAttributes(SetAttributes { id, .. })
             | Self::SetExtendedAttribute(SetExtendedAttribute { id, .. })
             | Self::SetAcl(SetExtendedAttribute { id, .. })
+            | Self::SetQuota(SetQuota { id, .. })
             | Self::SetStriping(SetStriping { id, .. })
             | Self::StartMigration(StartMigration { id, .. })
             | Self::PauseMigrations(PauseMigrations { id, .. })
@@ -114,6 +131,8 @@ impl Change {
             | Self::EvictSession(_)
             | Self::RecordSilences(_)
             | Self::DeleteOrphans(_)
+            | Self::CountQuotaUsage { .. }
+            | Self::RecordStoredBytes(_)
             | Self::SweepClients { .. } => None,
         }
     }
@@ -191,6 +210,11 @@ fn apply_change(
             encode_response(namespace::set_extended_attribute(transaction, &request, now))
         }
         Change::SetAcl(request) => encode_response(namespace::set_acl(transaction, &request, now)),
+        Change::SetQuota(request) => encode_response(quota::set_quota(transaction, &request)),
+        Change::CountQuotaUsage { after } => encode_response(quota::count_entries(transaction, after)),
+        Change::RecordStoredBytes(measurements) => {
+            encode_response(quota::record_measurements(transaction, measurements))
+        }
         Change::SetStriping(request) => encode_response(namespace::set_striping(transaction, &request, now)),
         Change::StartMigration(request) => {
             namespace::get_regular_file(transaction, request.file)?;
@@ -246,7 +270,12 @@ fn apply_once(transaction: &mut dyn Transaction, Command { term, time, change }:
         }
     }
     let mut is_final = true;
-    let reply = convert_to_reply(apply_change(transaction, change, time, &mut is_final))?;
+    let is_limited = change.is_limited_by_quotas();
+    let apply = |transaction: &mut dyn Transaction| apply_change(transaction, change, time, &mut is_final);
+    let reply = convert_to_reply(match quota::charge_changed_files(transaction, apply) {
+        Ok((_, true)) if is_limited => Err(FileError::QuotaExceeded.into()),
+        result => result.map(|(response, _)| response),
+    })?;
     if reply.is_err() {
         transaction.roll_back_command();
     }
@@ -272,7 +301,10 @@ impl StateMachine for MetadataStateMachine {
     ) -> Result<Vec<u8>, StoreError> {
         let (&tag, body) = command.split_first().ok_or_else(|| StoreError("the command is empty".into()))?;
         if tag >= FIRST_COMMAND_TAG {
-            return stripefs_controller_state::apply_command(transaction, command);
+            let apply = |transaction: &mut dyn Transaction| {
+                stripefs_controller_state::apply_command(transaction, command)
+            };
+            return Ok(quota::charge_changed_files(transaction, apply)?.0);
         }
         check_schema_version(tag)?;
         let result = apply_once(transaction, decode_value(body)?).and_then(|reply| Ok(reply?));

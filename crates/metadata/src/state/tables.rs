@@ -10,6 +10,7 @@ use stripefs_protocol::metadata::FileLock;
 use super::replies::{ClientRecord, Reply};
 use super::sessions::SessionRecord;
 use crate::namespace::{Inode, StoredEntry};
+use crate::quota::{Charge, QuotaRecord};
 
 /// The version of all rows and commands, and the first byte of each command.
 pub(crate) const SCHEMA_VERSION: u8 = 3;
@@ -32,6 +33,13 @@ pub(crate) const SESSIONS: Table<SessionId, SessionRecord> = Table::new(10);
 pub(crate) const FILE_LOCKS: Table<FileId, Vec<FileLock>> = Table::new(11);
 pub(crate) const LOCKED_FILES: Table<(SessionId, FileId), ()> = Table::new(12);
 pub(crate) const CAPABILITY_KEY: Table<(), CapabilityKey> = Table::new(13);
+/// The number of subjects that have a limit. Usage is recorded once this row exists.
+pub(crate) const QUOTA_COUNT: Table<(), u64> = Table::new(20);
+/// Keyed by the kind and ID of the subject.
+pub(crate) const QUOTAS: Table<(u8, u64), QuotaRecord> = Table::new(21);
+pub(crate) const CHARGES: Table<FileId, Charge> = Table::new(22);
+/// Directories whose entries above this cookie may have outdated charges.
+pub(crate) const UNCOUNTED_DIRECTORIES: Table<FileId, u64> = Table::new(23);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Counters {

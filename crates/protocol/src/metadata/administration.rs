@@ -13,6 +13,7 @@ use stripefs_layout::{
 use super::consistency::*;
 use super::data_status::*;
 use super::monitoring::*;
+use super::quota::*;
 use super::scheduling::*;
 use super::{DiskHealth, MetadataError, MetadataRequest, RequestId, SetSlowdownBudget, TargetUsage};
 use crate::define_requests;
@@ -53,6 +54,8 @@ define_requests! {
         EvictSession => (),
         ListMigrations => Vec<MigrationReport>,
         ListUnreadableFiles => FilePage,
+        SetQuota => (),
+        ListQuotas => QuotaReport,
     }
 }
 

@@ -50,6 +50,10 @@ pub enum FileError {
     Deadlock,
     #[error("too many locks")]
     TooManyLocks,
+    #[error("a quota is exceeded")]
+    QuotaExceeded,
+    #[error("the directories are in different quota trees")]
+    CrossesQuotaTrees,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]

@@ -118,6 +118,7 @@ pub struct LayoutGrant {
     pub has_page_lease: bool,
     /// A change under this grant must be followed by [`WaitForPageRecalls`](super::WaitForPageRecalls).
     pub has_pending_page_recalls: bool,
+    pub quota_revision: super::QuotaRevision,
 }
 
 impl Serialize for LayoutGrant {

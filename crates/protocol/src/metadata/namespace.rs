@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{ClientId, FileId, Geometry, SessionId, Striping, Timestamp};
 
-use super::{FindFiles, FoundEntry, LayoutGrant, MetadataError, MetadataRequest};
+use super::{FindFiles, FoundEntry, GetQuotas, LayoutGrant, MetadataError, MetadataRequest};
 use crate::{AccessMode, define_requests};
 
 pub const MAX_NAME_LENGTH: usize = 255;
@@ -34,6 +34,7 @@ define_requests! {
         SetExtendedAttribute => (),
         GetCapacity => Capacity,
         FindFiles => Vec<FoundEntry>,
+        GetQuotas => super::QuotaReport,
     }
 }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{ClientId, FileId, Generation, SessionId};
 
-use super::{ClientDescription, MetadataError, MetadataRequest, ReportActivity, RequestId};
+use super::{ClientDescription, MetadataError, MetadataRequest, ReportActivity, RequestAllowance, RequestId};
 use crate::{AccessMode, define_requests};
 
 define_requests! {
@@ -21,6 +21,7 @@ define_requests! {
         ReportActivity => (),
         AcquirePageLease => super::LayoutGrant,
         WaitForPageRecalls => (),
+        RequestAllowance => super::QuotaDecision,
     }
 }
 
@@ -93,6 +94,7 @@ pub struct Renewal {
     pub unsettled_files: Vec<FileId>,
     /// The page leases from before each generation are not extended. Repeated until an update leaves them out.
     pub page_recalls: Vec<(FileId, Generation)>,
+    pub quota_revision: super::QuotaRevision,
 }
 
 /// Returns the layout for reading, with a page lease if the leader can grant one.

@@ -5,6 +5,7 @@ mod demo;
 mod inspection;
 mod nodes;
 mod placement;
+mod quota;
 mod setup;
 
 use std::path::PathBuf;
@@ -85,6 +86,9 @@ enum Command {
     Fsck(fsck::FsckArguments),
     Df(df::DfArguments),
     Find(find::FindArguments),
+    /// Limit the bytes and files of directory trees, users and groups
+    #[command(subcommand)]
+    Quota(quota::QuotaCommand),
     Top(top::TopArguments),
     /// List clients and their locks, and evict them
     #[command(subcommand)]
@@ -138,6 +142,7 @@ fn run_command(matches: &ArgMatches) -> Result<()> {
         Command::Mount(arguments) => arguments.run_command(&selector),
         Command::Status(arguments) => run_async(arguments.run_command(&selector)),
         Command::Find(arguments) => run_async(arguments.run_command(&selector)),
+        Command::Quota(command) => run_async(command.run_command(&selector)),
         Command::Df(arguments) => run_async(arguments.run_command(&selector)),
         Command::Top(arguments) => run_async(arguments.run_command(&selector)),
         Command::Client(command) => run_async(command.run_command(&selector)),

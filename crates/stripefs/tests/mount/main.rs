@@ -21,6 +21,7 @@ mod mapped_end;
 mod outage;
 mod permissions;
 mod posix;
+mod quota;
 mod ring;
 mod security;
 mod support;

@@ -149,6 +149,7 @@ impl SessionTable {
                 .map(|(&file, &generation)| (file, generation))
                 .collect(),
             unsettled_files: unsettled_files.map(|(&file, _)| file).collect(),
+            ..Renewal::default()
         })
     }
 

@@ -1,0 +1,128 @@
+//! Asks the metadata leader before writes, while the cluster has quotas.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stripefs_layout::BootTime;
+use stripefs_protocol::metadata::{
+    ALLOWANCE_DURATION, FileError, QuotaDecision, QuotaRevision, RequestAllowance,
+};
+use stripefs_protocol::timing::SESSION_TIMEOUT;
+
+use super::OpenFile;
+use crate::clock::shorten_by_rate_error;
+use crate::{Journal, Result};
+
+const MIN_ALLOWANCE_BYTES: u64 = 256 << 10;
+const MAX_ALLOWANCE_BYTES: u64 = 4 << 30;
+/// A client asks for this multiple of what it has written, so that small files leave the quota to large ones.
+const ALLOWANCE_GROWTH_FACTOR: u64 = 8;
+const DELETION_TIMEOUT: Duration = Duration::from_secs(4);
+const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+struct Balance {
+    revision: QuotaRevision,
+    remaining_bytes: u64,
+    /// The allowance ends once the lease of the session reaches beyond this.
+    max_lease_end: BootTime,
+    written_bytes: u64,
+}
+
+/// What this client may write to one file without a request.
+#[derive(Default)]
+pub(super) struct Allowance {
+    balance: Mutex<Balance>,
+    /// Held by the write that asks for the next allowance. The others ask only for their own bytes.
+    renewal_lock: tokio::sync::Mutex<()>,
+}
+
+impl OpenFile {
+    /// Precedes a write of `write_bytes` to `ranges`, which is empty for an append.
+    pub(super) async fn charge_write(
+        self: &Arc<Self>,
+        write_bytes: u64,
+        ranges: &[Range<u64>],
+    ) -> Result<()> {
+        let revision = self.context.sessions.get_quota_revision();
+        if !revision.has_limits || write_bytes == 0 {
+            return Ok(());
+        }
+        let lease_end = self.get_lease_end();
+        {
+            let mut balance = self.allowance.balance.lock();
+            balance.written_bytes = balance.written_bytes.saturating_add(write_bytes);
+            if balance.revision == revision
+                && balance.remaining_bytes >= write_bytes
+                && lease_end <= balance.max_lease_end
+            {
+                balance.remaining_bytes -= write_bytes;
+                return Ok(());
+            }
+        }
+        // A predecessor has charged the call, and may have stored a part of it.
+        if Journal::is_repeated_append(self.id).is_some() {
+            return Ok(());
+        }
+        // Boxed to keep this rare path out of every write's future.
+        Box::pin(self.wait_for_permission(write_bytes, ranges)).await
+    }
+
+    fn get_lease_end(&self) -> BootTime {
+        self.context.sessions.get_current().map(|session| session.get_lease_end()).unwrap_or_default()
+    }
+
+    async fn wait_for_permission(self: &Arc<Self>, write_bytes: u64, ranges: &[Range<u64>]) -> Result<()> {
+        let runtime = &self.context.runtime;
+        let deadline = runtime.get_boot_time() + DELETION_TIMEOUT;
+        loop {
+            match self.request_allowance(write_bytes).await? {
+                QuotaDecision::Granted { .. } => return Ok(()),
+                _ if self.is_overwrite(ranges).await? => return Ok(()),
+                QuotaDecision::AwaitingDeletion if runtime.get_boot_time() < deadline => {
+                    runtime.sleep(DELETION_POLL_INTERVAL).await;
+                }
+                _ => return Err(FileError::QuotaExceeded.into()),
+            }
+        }
+    }
+
+    async fn request_allowance(&self, write_bytes: u64) -> Result<QuotaDecision> {
+        let revision = self.context.sessions.get_quota_revision();
+        let max_lease_end = self.context.runtime.get_boot_time()
+            + shorten_by_rate_error(SESSION_TIMEOUT)
+            + ALLOWANCE_DURATION;
+        let renewal_guard = self.allowance.renewal_lock.try_lock();
+        let allowance_bytes = renewal_guard.is_ok().then(|| {
+            let mut balance = self.allowance.balance.lock();
+            balance.remaining_bytes = 0;
+            balance
+                .written_bytes
+                .saturating_mul(ALLOWANCE_GROWTH_FACTOR)
+                .clamp(MIN_ALLOWANCE_BYTES, MAX_ALLOWANCE_BYTES)
+        });
+        let build_call = |session| RequestAllowance { session, file: self.id, write_bytes, allowance_bytes };
+        let decision = self.context.call_in_session(build_call).await?;
+        if let (Ok(_), QuotaDecision::Granted { allowance_bytes }) = (&renewal_guard, decision) {
+            let mut balance = self.allowance.balance.lock();
+            (balance.revision, balance.remaining_bytes) = (revision, allowance_bytes);
+            balance.max_lease_end =
+                if allowance_bytes == u64::MAX { BootTime(u64::MAX) } else { max_lease_end };
+        }
+        Ok(decision)
+    }
+
+    async fn is_overwrite(self: &Arc<Self>, mut ranges: &[Range<u64>]) -> Result<bool> {
+        let Some(end) = ranges.last().map(|range| range.end) else { return Ok(false) };
+        while let Some(first) = ranges.first() {
+            let hole = self.seek_within(first.start..end, super::SeekTarget::Hole).await?.unwrap_or(0);
+            if hole < first.end {
+                return Ok(false);
+            }
+            ranges = &ranges[ranges.partition_point(|range| range.end <= hole)..];
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,15 @@
+//! Quotas. Each file has a [`Charge`], and the usage of a subject is the sum of the charges that name it.
+
+mod allowances;
+mod charge;
+mod record;
+#[cfg(test)]
+mod tests;
+mod tracking;
+mod trees;
+
+pub(crate) use allowances::AllowanceTable;
+pub(crate) use charge::{Charge, list_subjects, record_measurements};
+pub(crate) use record::{QuotaRecord, build_report, has_limits, set_quota};
+pub(crate) use tracking::charge_changed_files;
+pub(crate) use trees::{check_same_trees, count_entries, list_trees};

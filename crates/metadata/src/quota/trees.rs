@@ -1,0 +1,60 @@
+//! The boundaries of quota trees, and the count of the files that precede a quota.
+
+use stripefs_consensus::{Transaction, View};
+use stripefs_layout::FileId;
+use stripefs_protocol::metadata::{FileError, QuotaSubject};
+
+use super::charge::update_charges;
+use super::record::{QuotaRecord, has_limits};
+use crate::failure::{Result, require_condition};
+use crate::namespace::directory::list_entries;
+use crate::namespace::get_inode;
+use crate::state::tables::UNCOUNTED_DIRECTORIES;
+
+/// Bounds the delay of the commands behind one step of a count.
+const COUNTED_ENTRIES_PER_STEP: usize = 512;
+
+/// Returns the trees that contain `file` or start there. Unlike its charge, this is right during a count.
+pub(crate) fn list_trees(view: &dyn View, mut file: FileId) -> Result<Vec<QuotaSubject>> {
+    let mut trees = Vec::new();
+    loop {
+        let record = QuotaRecord::load_record(view, QuotaSubject::Tree(file))?;
+        trees.extend(record.has_limit().then_some(record.subject));
+        if file == FileId::ROOT {
+            return Ok(trees);
+        }
+        file = get_inode(view, file)?.get_parent();
+    }
+}
+
+/// Precedes a hard link, or the move of a directory, from one directory to another. A file has one charge, and the
+/// usage below a directory is unknown.
+pub(crate) fn check_same_trees(view: &dyn View, source: FileId, destination: FileId) -> Result<()> {
+    let is_same = source == destination
+        || !has_limits(view)?
+        || list_trees(view, source)? == list_trees(view, destination)?;
+    require_condition(is_same, FileError::CrossesQuotaTrees)
+}
+
+/// Updates the charges of some entries of the uncounted directories above `after`, which queues their subdirectories.
+/// Returns the next value of `after`, or `None` at the end. It spares each step the rows that earlier ones deleted.
+pub(crate) fn count_entries(transaction: &mut dyn Transaction, mut after: FileId) -> Result<Option<FileId>> {
+    let mut remaining_count = COUNTED_ENTRIES_PER_STEP;
+    while remaining_count > 0 {
+        let Some((directory, cookie)) =
+            UNCOUNTED_DIRECTORIES.scan_rows(transaction, &(), Some(&after), 1)?.pop()
+        else {
+            return Ok(None);
+        };
+        let entries = list_entries(transaction, directory, cookie, remaining_count)?;
+        update_charges(transaction, entries.iter().map(|entry| entry.file))?;
+        if let Some(last_entry) = entries.get(remaining_count - 1) {
+            UNCOUNTED_DIRECTORIES.put_row(transaction, &directory, &last_entry.cookie);
+        } else {
+            UNCOUNTED_DIRECTORIES.delete_row(transaction, &directory);
+            after = directory;
+        }
+        remaining_count -= entries.len().max(1);
+    }
+    Ok(Some(after))
+}

@@ -1,0 +1,182 @@
+//! Brings the recorded usage up to date: counts existing files, and measures unsealed ones on their targets.
+
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use stripefs_consensus::View;
+use stripefs_controller_state::get_file_summary;
+use stripefs_controller_state::record::tables::PENDING_FILES;
+use stripefs_layout::FileId;
+use stripefs_protocol::metadata::{ALLOWANCE_DURATION, QuotaSubject, Rename, SetAttributes};
+use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
+
+use super::Leader;
+use super::leases::find_named_files;
+use crate::failure::Result;
+use crate::quota::list_subjects;
+use crate::state::Change;
+use crate::state::tables::UNCOUNTED_DIRECTORIES;
+
+const MEASUREMENT_BATCH_SIZE: usize = 1024;
+/// By then a client has sent a renewal after the end of its allowance, and has the reply.
+const ALLOWANCE_TIMEOUT: Duration =
+    ALLOWANCE_DURATION.saturating_add(SESSION_POLL_INTERVAL.saturating_mul(3));
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+
+fn is_unsealed(view: &dyn View, file: FileId) -> Result<bool> {
+    Ok(get_file_summary(view, file)?.is_some_and(|summary| !summary.is_exact))
+}
+
+impl Leader {
+    /// Records what `files` store at some time during this call. Returns false if one was unreachable.
+    pub async fn measure_files(&self, files: impl IntoIterator<Item = FileId>) -> Result<bool> {
+        let (files, table) = (Vec::from_iter(files), &self.quotas.table);
+        let (initial_count, mut is_complete) = (table.lock().measurement_count, true);
+        for batch in files.chunks(MEASUREMENT_BATCH_SIZE) {
+            let _guard = self.quotas.measurement_lock.lock().await;
+            let batch: Vec<_> = {
+                let mut table = table.lock();
+                table.measurement_count += 1;
+                let files = batch.iter().filter(|&&file| !table.is_measured_since(file, initial_count));
+                files.map(|&file| (file, table.get_unmeasured_bytes(file))).collect()
+            };
+            let results =
+                join_all(batch.iter().map(|&(file, _)| self.controller.measure_stored_bytes(file))).await;
+            is_complete &= !results.contains(&None);
+            let measured = Vec::from_iter(
+                batch.into_iter().zip(results).filter_map(|(start, bytes)| Some((start, bytes?))),
+            );
+            if !measured.is_empty() {
+                let change = Change::RecordStoredBytes(
+                    measured.iter().map(|&((file, _), bytes)| (file, bytes)).collect(),
+                );
+                self.commit_change::<()>(change).await?;
+                let mut table = table.lock();
+                measured.into_iter().for_each(|((file, unmeasured_bytes), _)| {
+                    table.record_measurement(file, unmeasured_bytes)
+                });
+            }
+        }
+        Ok(is_complete)
+    }
+
+    /// Precedes `request`, so that the limits of the destination apply to recent writes too.
+    pub async fn measure_renamed_files(&self, request: &Rename) -> Result<()> {
+        if request.old_parent != request.new_parent && self.quotas.get_revision().has_limits {
+            let names = [
+                (request.old_parent, request.old_name.clone()),
+                (request.new_parent, request.new_name.clone()),
+            ];
+            let mut files = self.read_applied_rows(move |view| find_named_files(view, &names)).await?;
+            files.retain(|&file| self.quotas.table.lock().get_subjects(file).is_some());
+            self.measure_files(files).await?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::measure_renamed_files`], for a new owner or group.
+    pub async fn measure_transferred_file(
+        &self,
+        SetAttributes { file, changes, .. }: &SetAttributes,
+    ) -> Result<()> {
+        let owners = [changes.uid.map(QuotaSubject::User), changes.gid.map(QuotaSubject::Group)];
+        let lacks_owner = |subjects: &[_]| owners.iter().flatten().any(|owner| !subjects.contains(owner));
+        if self.quotas.table.lock().get_subjects(*file).is_some_and(lacks_owner) {
+            self.measure_files([*file]).await?;
+        }
+        Ok(())
+    }
+
+    /// Runs until it is dropped.
+    pub async fn maintain_quotas(&self) {
+        loop {
+            let count_files = async {
+                let deadline = *self.quotas.survey_deadline.lock();
+                if deadline.is_some() {
+                    self.retry_until_success("quota survey", || self.survey_unsealed_files()).await;
+                    self.quotas.survey_deadline.lock().take_if(|current| Some(*current) == deadline);
+                }
+                self.retry_until_success("quota count", || self.count_existing_files()).await;
+            };
+            let review_files = async {
+                while self.quotas.get_revision().has_limits
+                    || !self.quotas.table.lock().list_files(None).is_empty()
+                {
+                    self.runtime.sleep(REVIEW_INTERVAL).await;
+                    self.retry_until_success("quota review", || self.review_written_files()).await;
+                }
+            };
+            let run_tasks = async {
+                join(count_files, review_files).await;
+                std::future::pending().await
+            };
+            // Both tasks resume from the rows, so a new limit need not wait for an earlier count.
+            tokio::select! {
+                biased;
+                () = self.quotas.limits_changed.notified() => {}
+                () = run_tasks => {}
+            }
+        }
+    }
+
+    async fn count_existing_files(&self) -> Result<()> {
+        let has_work = |view: &dyn View| Ok(!UNCOUNTED_DIRECTORIES.scan_rows(view, &(), None, 1)?.is_empty());
+        while self.read_applied_state(has_work).await? {
+            let mut cursor = Some(FileId::default());
+            while let Some(after) = cursor {
+                cursor = self.commit_change(Change::CountQuotaUsage { after }).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Finds the files that were written under an earlier leader, or before any quota was set.
+    async fn survey_unsealed_files(&self) -> Result<()> {
+        let mut cursor = Some(FileId::default());
+        while let Some(after) = cursor.filter(|_| self.quotas.get_revision().has_limits) {
+            let read_page = move |view: &dyn View| {
+                let (mut files, mut last_file) = (Vec::new(), None);
+                for (file, ()) in PENDING_FILES.scan_rows(view, &(), Some(&after), MEASUREMENT_BATCH_SIZE)? {
+                    if is_unsealed(view, file)? {
+                        files.push((file, list_subjects(view, file)?));
+                    }
+                    last_file = Some(file);
+                }
+                Ok((files, last_file))
+            };
+            let page;
+            (page, cursor) = self.read_applied_state(read_page).await?;
+            let files = Vec::from_iter(page.iter().map(|(file, _)| *file));
+            page.into_iter().for_each(|(file, subjects)| self.quotas.track_file(file, subjects));
+            self.measure_files(files).await?;
+        }
+        Ok(())
+    }
+
+    /// Follows the new subjects of tracked files, and forgets those that are sealed or deleted.
+    async fn review_written_files(&self) -> Result<()> {
+        let files = Vec::from_iter(self.quotas.table.lock().list_files(None));
+        for batch in files.chunks(MEASUREMENT_BATCH_SIZE).map(<[FileId]>::to_vec) {
+            let read = move |view: &dyn View| {
+                let read_file = |file| Ok((file, list_subjects(view, file)?, is_unsealed(view, file)?));
+                batch.into_iter().map(read_file).collect::<Result<Vec<_>>>()
+            };
+            for (file, subjects, is_unsealed) in self.read_applied_state(read).await? {
+                if self
+                    .with_sessions(|table| table.may_have_unknown_writers() || table.locks.has_writer(file))
+                {
+                    self.quotas.track_file(file, subjects);
+                    let now = self.runtime.get_boot_time();
+                    self.quotas.table.lock().end_allowances(file, |_, time| now - time > ALLOWANCE_TIMEOUT);
+                } else if is_unsealed {
+                    let mut table = self.quotas.table.lock();
+                    table.end_allowances(file, |_, _| true);
+                    table.set_subjects(file, subjects);
+                } else {
+                    self.quotas.table.lock().remove_file(file);
+                }
+            }
+        }
+        Ok(())
+    }
+}

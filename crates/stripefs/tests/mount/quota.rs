@@ -1,0 +1,139 @@
+//! Quotas of directory trees, users and groups.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::{FileExt, chown};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use libc::{EDQUOT, EXDEV};
+use rustix::fs::FallocateFlags;
+use stripefs_local::NodeKind;
+
+use crate::fixture::{CommandRunner, assert_contains};
+use crate::support::*;
+use crate::system_calls::get_errno;
+use crate::threads::run_as_user;
+
+const USER: u32 = 5001;
+
+/// Returns the used bytes and the file count.
+fn get_usage(cluster: &TestCluster, subject: &str) -> [usize; 2] {
+    let report = cluster.query_json(&format!("quota show {subject}"));
+    ["used_bytes", "file_count"].map(|key| report["quotas"][0][key].as_u64().unwrap() as usize)
+}
+
+/// Returns the bytes that were written before `EDQUOT`.
+fn fill_quota(mut file: &File, write_size: usize) -> usize {
+    let data = vec![1; write_size];
+    for write_count in 0..2000 {
+        if let result @ Err(_) = file.write_all(&data) {
+            assert_eq!(get_errno(result), EDQUOT);
+            return write_count * write_size;
+        }
+    }
+    panic!("no write has failed")
+}
+
+#[test]
+fn byte_limit_counts_only_stored_data() {
+    let cluster = start_cluster(2);
+    let get_path = |name| cluster.get_path(0, name);
+    fs::create_dir(get_path("tree")).unwrap();
+    fs::write(get_path("tree/old"), vec![1; 2 * MIB]).unwrap();
+    cluster.run_command("quota set --bytes 16M mnt/0/tree");
+    assert_eq!(get_usage(&cluster, "mnt/1/tree"), [2 * MIB, 1]);
+
+    cluster.run_command("setstripe -S 1M -c 2 --data-count 2 --parity-count 1 mnt/0/tree/coded");
+    let file = cluster.open_file(1, "tree/coded");
+    file.set_len(1 << 40).unwrap();
+    assert_eq!(fill_quota(&file, MIB / 2), 14 * MIB);
+    file.write_all_at(&vec![2; 3 * MIB], 100).unwrap();
+    assert_eq!(get_errno(open_for_appending(&get_path("tree/old")).write_all(b"x")), EDQUOT);
+    rustix::fs::fallocate(&file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, MIB as u64)
+        .unwrap();
+    assert_eq!(fill_quota(&file, MIB / 2), MIB);
+    for command in
+        ["migrate mnt/0/tree", "migrate -c 3 mnt/0/tree", "archive mnt/0/tree/old", "release mnt/0/tree/old"]
+    {
+        cluster.run_command(command);
+        assert_eq!(get_usage(&cluster, "stripefs:/tree"), [16 * MIB, 2], "{command}");
+    }
+    assert_eq!(fs::read(get_path("tree/old")).unwrap().len(), 2 * MIB);
+
+    file.set_len(12 * MIB as u64).unwrap();
+    fs::remove_file(get_path("tree/coded")).unwrap();
+    assert_eq!(fill_quota(&file, MIB / 2), 3 * MIB);
+    assert_eq!(get_usage(&cluster, "mnt/0/tree"), [16 * MIB, 1]);
+    drop(file);
+    wait_until("the unlinked file is deleted", || get_usage(&cluster, "mnt/0/tree") == [2 * MIB, 1]);
+    cluster.run_command("quota set --bytes 0 mnt/0/tree");
+    fs::write(get_path("tree/large"), vec![1; 17 * MIB]).unwrap();
+}
+
+#[test]
+fn concurrent_writers_stay_within_the_overshoot_across_a_leader_change() {
+    const WRITE_SIZE: usize = 64 << 10;
+    const LIMIT: usize = 32 * MIB;
+    let cluster = start_cluster(2);
+    let files =
+        [0, 1, 2, 3].map(|rank| open_for_appending(&cluster.get_path(rank % 2, format!("{}", rank / 2))));
+    files.iter().for_each(|mut file| file.write_all(&vec![1; MIB]).unwrap());
+    cluster.run_command("quota set --bytes 1M --user 0");
+    for mut file in &files {
+        wait_until("the quota applies to the open file", || file.write_all(b"x").is_err());
+    }
+    cluster.run_command(&format!("quota set --bytes {LIMIT} --user root"));
+    (&files[0]).write_all(&vec![1; 16 * MIB]).unwrap();
+    cluster.kill_nodes(&cluster.list_nodes(NodeKind::Metadata).unwrap()).unwrap();
+    cluster.start().unwrap();
+    let total_bytes =
+        AtomicUsize::new([0, 2].map(|rank| files[rank].metadata().unwrap().len() as usize).iter().sum());
+    run_in_parallel(files.len(), |rank| {
+        _ = total_bytes.fetch_add(fill_quota(&files[rank], WRITE_SIZE), Relaxed)
+    });
+    let total_bytes = total_bytes.into_inner();
+    let expected = LIMIT - WRITE_SIZE..=LIMIT + LIMIT / 32 + 2 * files.len() * WRITE_SIZE;
+    assert!(expected.contains(&total_bytes), "{total_bytes} is not in {expected:?}");
+    assert_eq!(get_usage(&cluster, "--user 0"), [total_bytes, 3]);
+}
+
+#[test]
+fn charges_follow_renames_and_owners() {
+    let cluster = start_cluster(1);
+    let get_path = |name| cluster.get_path(0, name);
+    assert_contains(&cluster.run_command("quota show"), "no quota is set");
+    fs::create_dir_all(get_path("outer/inner")).unwrap();
+    fs::create_dir(get_path("outside")).unwrap();
+    cluster.run_command("quota set --files 3 mnt/0/outer");
+    cluster.run_command("quota set --bytes 1K stripefs:/outer/inner");
+    cluster.run_command(&format!("quota set --bytes 1K --files 2 --group {USER}"));
+    fs::write(get_path("small"), [1; 1000]).unwrap();
+    fs::write(get_path("large"), [1; 2000]).unwrap();
+    assert_eq!(get_errno(chown(get_path("large"), None, Some(USER))), EDQUOT);
+    assert_eq!(get_errno(fs::rename(get_path("large"), get_path("outer/inner/file"))), EDQUOT);
+    assert_eq!(get_errno(fs::rename(get_path("outside"), get_path("outer/moved"))), EXDEV);
+    assert_eq!(get_errno(fs::hard_link(get_path("small"), get_path("outer/link"))), EXDEV);
+    fs::rename(get_path("small"), get_path("outer/inner/file")).unwrap();
+    fs::hard_link(get_path("outer/inner/file"), get_path("outer/inner/link")).unwrap();
+    fs::rename(get_path("large"), get_path("outer/large")).unwrap();
+    assert_eq!(get_usage(&cluster, "mnt/0/outer"), [3000, 3]);
+    assert_eq!(get_errno(fs::create_dir(get_path("outer/inner/fourth"))), EDQUOT);
+
+    chown(get_path("outside"), Some(USER), Some(USER)).unwrap();
+    let report = run_as_user(USER, &[], &get_path("outside"), || {
+        assert_eq!(fill_quota(&File::create("first").unwrap(), 100), 1000);
+        assert_eq!(get_errno(File::create("second")), EDQUOT);
+        stripefs_fuse::control::get_quotas(".".as_ref()).unwrap()
+    });
+    assert_eq!(Vec::from_iter(report.quotas.iter().map(|quota| quota.used_bytes)), [1000]);
+    for (arguments, expected) in [
+        ("--bytes 1M", "required"),
+        ("--user 1", "required"),
+        ("--bytes 1M --user 1 mnt/0", "cannot be used with"),
+        ("--bytes 1X --user 1", "is not a number"),
+        ("--bytes 1M --group no-such-group", "neither a group name"),
+        ("--bytes 1M mnt/0/outer/large", "not a directory"),
+    ] {
+        assert_contains(&cluster.run_failing_command(&format!("quota set {arguments}")), expected);
+    }
+}
