@@ -12,7 +12,7 @@ use stripefs_protocol::metadata::{FileError, MetadataError};
 
 use super::placement::{Candidates, Load};
 use crate::cluster::ClusterMap;
-use crate::groups::{choose_geometry, plan_groups};
+use crate::groups::{choose_geometry, needs_groups, plan_groups};
 use crate::hash::hash_pair;
 use crate::space::Reservations;
 
@@ -44,13 +44,19 @@ pub fn plan_write(
         let uses_draining_servers = has_draining_target(cluster, &components);
         changes.push(FileChange::PrepareWrite { components, uses_draining_servers });
     }
-    let plan = if ranges.iter().any(|range| cluster.coding.needs_groups(&planned, range)) {
-        plan_groups(cluster, &planned, 0, !seed)
+    let large_writes = ranges.iter().filter(|range| needs_groups(cluster, &planned, range));
+    let plan = if let Some(end) = large_writes.map(|range| range.end).max() {
+        plan_groups(cluster, &planned, end, 0, !seed)
     } else {
         GroupPlan { geometry: planned.striping.geometry, groups: Vec::new() }
     };
     if plan.geometry != record.striping.geometry || !plan.groups.is_empty() {
-        changes.push(FileChange::Shards(ShardChange::Allocate(plan)));
+        let has_groups = record.list_groups(false).next().is_some();
+        changes.push(FileChange::Shards(if has_groups {
+            ShardChange::AddGroups(plan.groups)
+        } else {
+            ShardChange::Allocate(plan)
+        }));
     }
     Ok(changes)
 }

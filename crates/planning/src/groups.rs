@@ -19,6 +19,8 @@ const MIN_WIDE_DOMAIN_COUNT: usize = 8;
 const MIN_DATA_COUNT: u8 = 2;
 /// The mean count of a file's shards per server must reach this part of the highest.
 const MIN_EVENNESS_PERCENT: usize = 85;
+/// Each shard costs a creation, a sweep and a deletion, which a short file would not repay with bandwidth.
+const SINGLE_GROUP_LENGTH_FACTOR: u64 = 16;
 
 #[derive(Clone, Copy, Debug)]
 pub struct CodingPolicy {
@@ -37,20 +39,9 @@ impl Default for CodingPolicy {
 }
 
 impl CodingPolicy {
-    /// Returns which writes give `record` its groups, or `None` if it has them or gets none.
-    pub fn get_group_threshold(&self, record: &FileRecord) -> Option<GroupThreshold> {
-        let min_length = u64::from(MIN_DATA_COUNT) * u64::from(self.min_fragment_length);
-        // A codeword lies within one stripe unit.
-        let has_large_units =
-            || record.get_striping().components.iter().any(|component| component.stripe_size >= min_length);
-        (record.striping.geometry.is_some()
-            && record.list_groups(false).next().is_none()
-            && has_large_units())
-        .then_some(GroupThreshold { inline_length: self.inline_length, min_length })
-    }
-
-    pub fn needs_groups(&self, record: &FileRecord, write_range: &Range<u64>) -> bool {
-        self.get_group_threshold(record).is_some_and(|threshold| threshold.is_reached_by(write_range))
+    /// A file has one group while its large writes end within this many bytes.
+    fn get_single_group_length(&self) -> u64 {
+        self.inline_length.saturating_mul(SINGLE_GROUP_LENGTH_FACTOR)
     }
 
     /// Returns the code of a new file without a requested one, or `None` for whole copies.
@@ -64,6 +55,30 @@ impl CodingPolicy {
             (domain_count >= NARROW_GEOMETRY.get_shard_count()).then_some(NARROW_GEOMETRY)
         }
     }
+}
+
+/// Returns which writes give `record` its first group or the further ones, or `None` if it gets no more.
+pub fn get_group_threshold(cluster: &ClusterMap, record: &FileRecord) -> Option<GroupThreshold> {
+    let (policy, geometry, mut groups) =
+        (cluster.coding, record.striping.geometry?, record.list_groups(false));
+    let inline_length = match (groups.next(), groups.next()) {
+        (None, _) => policy.inline_length,
+        (Some(_), None) => {
+            let (_, group_count) =
+                choose_shape(record, geometry, cluster.get_spread(&record.get_placement()));
+            (group_count > 1).then_some(policy.get_single_group_length())?
+        }
+        _ => return None,
+    };
+    let min_length = u64::from(MIN_DATA_COUNT) * u64::from(policy.min_fragment_length);
+    // A codeword lies within one stripe unit.
+    let has_large_units =
+        record.get_striping().components.iter().any(|component| component.stripe_size >= min_length);
+    has_large_units.then_some(GroupThreshold { inline_length, min_length })
+}
+
+pub fn needs_groups(cluster: &ClusterMap, record: &FileRecord, write_range: &Range<u64>) -> bool {
+    get_group_threshold(cluster, record).is_some_and(|threshold| threshold.is_reached_by(write_range))
 }
 
 /// Lowers the data count until a group with its spare fits in `domain_count` failure domains.
@@ -135,9 +150,26 @@ fn count_groups(shard_count: usize, stripe_count: usize, target_count: usize) ->
     (min_count..=target_count).find(is_even).unwrap_or(min_count)
 }
 
-/// Places the groups of `record`, which a fill gives `data_bytes`. They lack the spare if no failure domain is up for
-/// it. With still fewer domains there are none, and the file's writes stay inline.
-pub fn plan_groups(cluster: &ClusterMap, record: &FileRecord, data_bytes: u64, seed: u64) -> GroupPlan {
+/// Returns the number of shards in a group, and the number of groups that a large file gets.
+fn choose_shape(record: &FileRecord, geometry: Geometry, spread: Spread) -> (usize, usize) {
+    let shard_count = spread.domain_count.clamp(geometry.get_fragment_count(), geometry.get_shard_count());
+    let stripe_count =
+        record.get_striping().components.iter().map(|component| component.stripe_count.get_limit()).max();
+    if spread.domain_count < shard_count {
+        return (shard_count, 0);
+    }
+    (shard_count, count_groups(shard_count, stripe_count.unwrap_or(1) as usize, spread.target_count))
+}
+
+/// Places the groups that `record` lacks at `file_size`, of which a fill gives them `data_bytes`. They lack the spare if
+/// no failure domain is up for it. With still fewer domains there are none.
+pub fn plan_groups(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    file_size: u64,
+    data_bytes: u64,
+    seed: u64,
+) -> GroupPlan {
     let Some(geometry) = record.striping.geometry else { return GroupPlan::default() };
     let placement = record.get_placement();
     // Writers avoid a slow disk while it is slow, and the group outlives that.
@@ -146,13 +178,14 @@ pub fn plan_groups(cluster: &ClusterMap, record: &FileRecord, data_bytes: u64, s
         .include_full_pools(data_bytes > 0);
     let spread =
         cluster.compute_spread(candidates.list_targets(0).filter(|&target| candidates.is_listed(target)));
-    let shard_count = spread.domain_count.clamp(geometry.get_fragment_count(), geometry.get_shard_count());
-    let stripe_count =
-        record.get_striping().components.iter().map(|component| component.stripe_count.get_limit()).max();
+    let (shard_count, max_group_count) = choose_shape(record, geometry, spread);
     let group_count =
-        count_groups(shard_count, stripe_count.unwrap_or(1) as usize, spread.target_count.max(1));
+        if file_size > cluster.coding.get_single_group_length() { max_group_count.max(1) } else { 1 };
     let shard_bytes = compute_coded_size(geometry, data_bytes) / (group_count * shard_count) as u64;
     let mut load = Load::default();
+    for shard in record.list_groups(false).flat_map(|group| &group.shards) {
+        load.add_target(cluster, shard.location.target);
+    }
     let plan_group = |group_index| {
         let mut targets: Vec<TargetId> = Vec::new();
         for _ in 0..shard_count {
@@ -170,5 +203,8 @@ pub fn plan_groups(cluster: &ClusterMap, record: &FileRecord, data_bytes: u64, s
         }
         Some(targets)
     };
-    GroupPlan { geometry: Some(geometry), groups: (0..group_count).map_while(plan_group).collect() }
+    GroupPlan {
+        geometry: Some(geometry),
+        groups: (record.list_groups(false).count()..group_count).map_while(plan_group).collect(),
+    }
 }

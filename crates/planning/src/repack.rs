@@ -3,7 +3,7 @@
 use stripefs_controller_state::record::{FileRecord, compute_coded_size};
 
 use crate::cluster::ClusterMap;
-use crate::groups::choose_geometry;
+use crate::groups::{choose_geometry, needs_groups};
 
 /// A file is repacked at once if it stores more than this many times its expected bytes.
 const MAX_GARBAGE_FACTOR: u64 = 2;
@@ -66,7 +66,7 @@ pub fn is_loosely_packed(cluster: &ClusterMap, record: &FileRecord, min_saved_by
     let is_packed =
         has_short_extents && record.striping.is_packed && record.striping.geometry == Some(geometry);
     !is_packed
-        && cluster.coding.needs_groups(&repacked, &(0..record.size))
+        && needs_groups(cluster, &repacked, &(0..record.size))
         && record.striping.geometry.is_none_or(|current| current.parity_count <= geometry.parity_count)
         && disk_bytes.saturating_sub(packed_bytes)
             > min_saved_bytes.max(packed_bytes / 100 * MAX_EXCESS_PERCENT)

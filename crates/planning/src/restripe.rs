@@ -10,7 +10,7 @@ use stripefs_protocol::storage::CopyPriority;
 
 use crate::allocation::{has_draining_target, plan_filled_component};
 use crate::cluster::ClusterMap;
-use crate::groups::{choose_geometry, choose_replacement_geometry, plan_groups};
+use crate::groups::{choose_geometry, choose_replacement_geometry, get_group_threshold, plan_groups};
 use crate::hash::hash_pair;
 use crate::space::Reservations;
 
@@ -65,7 +65,7 @@ pub fn plan_fill(
     };
     record.set_geometry(plan.groups.geometry);
     let threshold =
-        cluster.coding.get_group_threshold(&record).filter(|threshold| threshold.is_reached_by(&(0..size)));
+        get_group_threshold(cluster, &record).filter(|threshold| threshold.is_reached_by(&(0..size)));
     let count_data_bytes = |component: &Component| {
         scale_bytes(stored_bytes, component.range.end.min(size).saturating_sub(component.range.start), size)
     };
@@ -77,7 +77,7 @@ pub fn plan_fill(
     components.retain(|component| component.range.start < size);
     let coded_bytes = components.iter().filter(|component| is_coded(component)).map(count_data_bytes).sum();
     if coded_bytes > 0 {
-        plan.groups = plan_groups(cluster, &record, coded_bytes, !seed);
+        plan.groups = plan_groups(cluster, &record, size, coded_bytes, !seed);
         plan.lacks_groups = plan.groups.groups.is_empty();
     }
     let targets = plan.groups.groups.concat();

@@ -15,7 +15,7 @@ pub(crate) fn draw_coding_policy(random: &Random) -> CodingPolicy {
     CodingPolicy {
         codes_by_default: true,
         min_fragment_length: CELL_SIZE as u32 / random.choose_item(&[1, 2, 8]),
-        inline_length: *random.choose_item(&[0, 0, 4 * STRIPE_SIZE]),
+        inline_length: *random.choose_item(&[0, STRIPE_SIZE / 4, 4 * STRIPE_SIZE]),
     }
 }
 

@@ -53,11 +53,14 @@ pub enum ShardChange {
     Finish(FinishedSync),
     /// The bytes that the objects' references hold at the seal that this command finishes.
     RecordCodedBytes(u64),
+    /// Further groups with the code of the current ones.
+    AddGroups(Vec<Vec<TargetId>>),
 }
 
 pub fn apply_change(update: &mut FileUpdate, change: ShardChange) -> Result<(), UpdateError> {
     match change {
         ShardChange::Allocate(plan) => allocate_groups(update, plan)?,
+        ShardChange::AddGroups(groups) => add_groups(update, groups)?,
         ShardChange::Resync(id, reason) => _ = begin_sync(update, id, reason)?,
         ShardChange::Sweep => {
             let fence = update.record.generation;
@@ -108,9 +111,13 @@ fn allocate_groups(
     check_condition(update.record.list_groups(false).next().is_none(), "the file has groups")?;
     update.record.set_geometry(geometry);
     update.record.striping.is_packed = update.record.get_fill().is_some();
+    add_groups(update, groups)
+}
+
+fn add_groups(update: &mut FileUpdate, groups: Vec<Vec<TargetId>>) -> Result<(), UpdateError> {
     let (fence, epoch) = (update.raise_generation(), update.counters.last_epoch);
     for targets in groups {
-        let geometry = geometry.filter(|geometry| {
+        let geometry = update.record.striping.geometry.filter(|geometry| {
             (geometry.get_fragment_count()..=geometry.get_shard_count()).contains(&targets.len())
         });
         let geometry =

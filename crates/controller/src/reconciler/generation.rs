@@ -9,6 +9,7 @@ use stripefs_controller_state::record::{FileRecord, SealState};
 use stripefs_layout::{BootTime, Generation};
 use stripefs_planning::allocation;
 use stripefs_planning::cluster::TICK_INTERVAL;
+use stripefs_planning::groups::needs_groups;
 use stripefs_planning::hash::hash_pair;
 use stripefs_protocol::metadata::MetadataError;
 
@@ -65,14 +66,13 @@ impl Reconciler {
         record.seal_state == SealState::Unsealed && locks.has_writers(self.file)
     }
 
-    pub(super) fn update_committed_generation(&mut self, record: &FileRecord) {
+    pub(super) fn update_committed_generation(&mut self, &Step { record, cluster, .. }: &Step) {
         let generations = self.objects.values().map(|tracker| tracker.configure.get_committed_generation());
         let committed = generations.min().unwrap_or_default().max(record.confirmed_generation);
         self.progress.committed_generation = self.progress.committed_generation.max(committed);
-        let coding = self.controller.options.coding;
         self.generation
             .write_ranges
-            .retain(|range| !record.is_writable(range) || coding.needs_groups(record, range));
+            .retain(|range| !record.is_writable(range) || needs_groups(cluster, record, range));
     }
 
     pub(super) fn plan_generation_confirmation(&mut self, step: &mut Step) {

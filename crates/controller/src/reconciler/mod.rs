@@ -282,7 +282,7 @@ impl Reconciler {
             wake_time: None,
             is_unsettled: false,
         };
-        self.update_committed_generation(&record);
+        self.update_committed_generation(&step);
         if !self.is_proposing && step.is_due(self.proposal_backoff.next_attempt) {
             self.plan_changes(&mut step);
         }

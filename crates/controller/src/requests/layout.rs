@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use stripefs_controller_state::record::{FileRecord, ObjectRecord, SealState, SyncReason};
 use stripefs_layout::{FileId, Generation};
+use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::failover::{is_epoch_stale, is_object_lost};
+use stripefs_planning::groups::{get_group_threshold, needs_groups};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{GetLayout, LayoutGrant, MetadataError, Route};
 
@@ -55,6 +57,10 @@ fn get_committed_generation(subscription: Option<&Subscription>) -> Generation {
     subscription.map_or(Generation::default(), |subscription| subscription.progress.committed_generation)
 }
 
+fn requests_groups(cluster: &ClusterMap, record: &FileRecord, request: &GetLayout) -> bool {
+    request.write_range.as_ref().is_some_and(|range| needs_groups(cluster, record, range))
+}
+
 impl Controller {
     /// Returns the file's layout once it is in effect. A sealed layout's capability permits only reads.
     pub async fn get_layout(self: &Arc<Self>, request: &GetLayout) -> Result<LayoutGrant, MetadataError> {
@@ -91,8 +97,10 @@ impl Controller {
             subscription.take_if(|current| current.is_settled() && pending_write.is_some());
             let subscription = subscription.get_or_insert_with(|| {
                 let failures = request.failures.iter().copied().map(Demand::RouteFailure);
-                let group_demand =
-                    request.write_range.clone().filter(|_| self.needs_groups(&record, request));
+                let group_demand = request
+                    .write_range
+                    .clone()
+                    .filter(|_| requests_groups(&self.cluster.read(), &record, request));
                 let demands =
                     failures.chain([pending_write.or(group_demand).map_or(Demand::Check, Demand::Write)]);
                 Subscription::new(self.submit_demands(request.file, demands, None))
@@ -113,10 +121,6 @@ impl Controller {
         })
     }
 
-    fn needs_groups(&self, record: &FileRecord, request: &GetLayout) -> bool {
-        request.write_range.as_ref().is_some_and(|range| self.options.coding.needs_groups(record, range))
-    }
-
     fn needs_reconciler(&self, record: &FileRecord, request: &GetLayout) -> bool {
         let cluster = self.cluster.read();
         let needs_attention = |object: &ObjectRecord| {
@@ -130,7 +134,7 @@ impl Controller {
         };
         record.confirmed_generation < record.generation
             || record.objects.iter().any(needs_attention)
-            || self.needs_groups(record, request)
+            || requests_groups(&cluster, record, request)
             || record.list_shards().any(|(_, shard)| shard.sync == Some(SyncReason::Creation))
     }
 
@@ -149,11 +153,9 @@ impl Controller {
             layout: record.get_layout(),
             routes: record.objects.iter().map(describe_object).collect(),
             groups: describe_groups(&cluster, record),
-            // If this request could not get groups, its client writes inline until its next one.
-            group_threshold: cluster
-                .coding
-                .get_group_threshold(record)
-                .filter(|_| !self.needs_groups(record, request)),
+            // If this request could not get groups, its client does without them until its next one.
+            group_threshold: get_group_threshold(&cluster, record)
+                .filter(|_| !requests_groups(&cluster, record, request)),
             is_sealed,
             is_released: record.is_released(),
             size: record.size,

@@ -13,10 +13,10 @@ use stripefs_protocol::metadata::{MetadataError, ServerState};
 
 use super::fixture::*;
 use crate::allocation::plan_write;
-use crate::groups::choose_geometry;
+use crate::groups::{choose_geometry, get_group_threshold};
 use crate::restripe::plan_restripe;
 
-pub const LARGE_WRITE: Range<u64> = 4 * MIB..5 * MIB;
+pub const LARGE_WRITE: Range<u64> = 64 * MIB..65 * MIB;
 
 pub fn create_fixture(server_count: u32, striping: Striping) -> Fixture {
     let mut fixture = Fixture::new(server_count);
@@ -96,6 +96,21 @@ fn only_a_large_write_after_the_inline_length_allocates_groups() {
     prepare_write(&mut fixture, LARGE_WRITE);
     assert_eq!(list_group_sizes(&fixture), [11]);
     assert_eq!(fixture.get_record().barrier_generation, barrier_generation);
+}
+
+#[test]
+fn a_file_has_one_group_until_it_outgrows_that_and_then_covers_the_servers_evenly() {
+    let mut fixture = create_fixture(8, Striping::default());
+    for range in [4 * MIB..5 * MIB, 63 * MIB..64 * MIB, 70 * MIB..70 * MIB + 47_008] {
+        prepare_write(&mut fixture, range);
+        assert_eq!(list_group_sizes(&fixture), [6]);
+    }
+    prepare_write(&mut fixture, LARGE_WRITE);
+    let record = fixture.get_record();
+    let count_shards =
+        |index| record.list_shards().filter(|(_, shard)| shard.location.target == TargetId(index)).count();
+    assert_eq!(Vec::from_iter((0..8).map(count_shards)), [3; 8]);
+    assert!(get_group_threshold(&fixture.cluster, &record).is_none());
 }
 
 #[test]
