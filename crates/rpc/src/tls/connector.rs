@@ -20,6 +20,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{Notify, oneshot};
 
 use super::admission::SERVER_MARKER;
+use super::bulk_queue::BulkQueue;
 use super::descriptors::{SocketGuard, wait_for_eviction};
 use super::handshake::connect_tls;
 use super::outbox::Outbox;
@@ -64,6 +65,7 @@ struct Shared {
     request_limit: usize,
     is_server: bool,
     runtime: tokio::runtime::Handle,
+    bulk_queue: BulkQueue,
     /// Packets are queued under this lock, so a task can remove its empty channel without a race.
     channels: RwLock<FxHashMap<(SocketAddr, Lane), Arc<Channel>>>,
 }
@@ -113,6 +115,7 @@ impl TlsTransport {
             request_limit: wire::get_request_limit(credential.get_role()),
             is_server: credential.get_role() == Role::Server,
             runtime: tokio::runtime::Handle::current(),
+            bulk_queue: BulkQueue::new(&tokio::runtime::Handle::current()),
             channels: RwLock::default(),
         })))
     }
@@ -224,9 +227,7 @@ impl Shared {
                 if lane == Lane::Control { 0 } else { TlsTransport(self.clone()).ping_peer(channel.address) }
             };
             let result = match Box::pin(self.connect(&channel, &progress)).await {
-                Ok(stream) => {
-                    channel.run_connection(stream, &progress, self.options.idle_timeout, ping_peer).await
-                }
+                Ok(stream) => channel.run_connection(stream, &progress, &self, ping_peer).await,
                 Err(error) => Err(convert_connect_error(channel.address, &error)),
             };
             if let Err(error) = result {
@@ -312,13 +313,13 @@ impl Channel {
         &self,
         (reader, writer): TlsStream,
         progress: &Progress,
-        idle_timeout: Duration,
+        Shared { options, bulk_queue, .. }: &Shared,
         ping_peer: impl Fn() -> u64,
     ) -> Result<(), RpcError> {
         let result = tokio::select! {
-            Err(error) = self.receive_replies(reader) => Err(error),
-            Err(error) = self.outbox.run_writer(writer) => Err(error),
-            result = self.monitor_peer(progress, idle_timeout, ping_peer) => result,
+            Err(error) = self.receive_replies(reader, bulk_queue) => Err(error),
+            Err(error) = self.outbox.run_writer(writer, bulk_queue) => Err(error),
+            result = self.monitor_peer(progress, options.idle_timeout, ping_peer) => result,
         };
         result.map_err(|error| {
             let reason = match error.kind() {
@@ -329,10 +330,16 @@ impl Channel {
         })
     }
 
-    async fn receive_replies(&self, mut reader: impl AsyncRead + Unpin) -> io::Result<Infallible> {
+    async fn receive_replies(
+        &self,
+        mut reader: impl AsyncRead + Unpin,
+        bulk_queue: &BulkQueue,
+    ) -> io::Result<Infallible> {
         let address = self.address;
         loop {
-            let Packet { kind, id, frame } = wire::read_packet(&mut reader, MAX_FRAME_SIZE).await?;
+            let prefix = wire::read_prefix(&mut reader, MAX_FRAME_SIZE).await?;
+            bulk_queue.wait_for_admission(prefix.attached_size).await;
+            let Packet { kind, id, frame } = prefix.read_frame(&mut reader).await?;
             self.received_packet_count.fetch_add(1, Ordering::Relaxed);
             let result = match kind {
                 Kind::Reply => Ok(frame),

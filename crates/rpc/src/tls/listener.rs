@@ -21,6 +21,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::admission::{HandshakeQueue, read_server_marker};
+use super::bulk_queue::BulkQueue;
 use super::descriptors::{DESCRIPTOR_LIMIT, SocketGuard, has_spare_descriptor, wait_for_eviction};
 use super::handshake::accept_tls;
 use super::memory::{CallCredit, ConnectionMemory, ListenerMemory, MAX_DATA_BYTES};
@@ -86,7 +87,8 @@ impl Listener {
     pub async fn serve_with_client_runtime(self, service: Arc<dyn Service>, client_runtime: Handle) {
         let Self { socket, address, config, handshakes, max_data_bytes } = self;
         let memory = ListenerMemory::new(Runtime::from_tokio(Handle::current()), max_data_bytes);
-        let shared = Arc::new(Shared { config, handshakes, memory, service, client_runtime });
+        let bulk_queue = BulkQueue::new(&client_runtime);
+        let shared = Arc::new(Shared { config, handshakes, bulk_queue, memory, service, client_runtime });
         let mut connections = JoinSet::new();
         loop {
             for _ in 0..ACCEPT_BATCH_SIZE {
@@ -121,6 +123,7 @@ impl Listener {
 struct Shared {
     config: Arc<ServerConfig>,
     handshakes: Arc<HandshakeQueue>,
+    bulk_queue: BulkQueue,
     memory: ListenerMemory,
     service: Arc<dyn Service>,
     client_runtime: Handle,
@@ -169,10 +172,10 @@ async fn serve_connection(shared: &Shared, stream: TcpStream, address: SocketAdd
         () = sleep_in_ticks(HANDSHAKE_TIMEOUT) => return Err(io::ErrorKind::TimedOut.into()),
     };
     let connection = Arc::new(Connection::new(shared.memory.add_connection(&peer)));
-    let mut receive = pin!(connection.receive_requests(reader, &peer, &shared.service));
+    let mut receive = pin!(connection.receive_requests(reader, &peer, shared));
     tokio::select! {
         result = poll_fn(|context| batch_sends(|| receive.as_mut().poll(context))) => result,
-        result = connection.outbox.run_writer(writer) => result,
+        result = connection.outbox.run_writer(writer, &shared.bulk_queue) => result,
         result = connection.send_keepalives(&progress, peer.role) => result,
     }
 }
@@ -211,7 +214,7 @@ impl Connection {
         self: &Arc<Self>,
         mut reader: impl AsyncRead + Unpin,
         peer: &Peer,
-        service: &Arc<dyn Service>,
+        Shared { service, bulk_queue, .. }: &Shared,
     ) -> io::Result<Infallible> {
         let mut transit = TransitMeter::default();
         loop {
@@ -225,6 +228,7 @@ impl Connection {
                 self.memory.reserve_data(credit, prefix.attached_size as u64).await;
                 transit.record_pause(prefix_time, get_milliseconds());
             }
+            bulk_queue.wait_for_admission(prefix.attached_size).await;
             self.is_receiving_call.store(credit.is_some(), Ordering::Relaxed);
             let Packet { kind, id, frame } = prefix.read_frame(&mut reader).await?;
             self.is_receiving_call.store(false, Ordering::Relaxed);

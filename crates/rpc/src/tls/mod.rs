@@ -4,6 +4,7 @@
 //! back. One task runs each end of a connection.
 
 mod admission;
+mod bulk_queue;
 mod connector;
 mod descriptors;
 mod exit_gate;

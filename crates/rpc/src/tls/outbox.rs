@@ -16,6 +16,7 @@ use stripefs_flow::{Class, FairQueue, Flow};
 use tokio::io::AsyncWrite;
 use tokio::sync::Notify;
 
+use super::bulk_queue::BulkQueue;
 use super::memory::CallCredit;
 use super::send_batch::add_to_batch;
 use super::wire::{self, Kind, Packet};
@@ -143,11 +144,14 @@ impl Outbox {
     pub async fn run_writer(
         &self,
         writer: impl AsyncWrite + Send + Unpin + 'static,
+        bulk_queue: &BulkQueue,
     ) -> io::Result<Infallible> {
         let _guard = WriterGuard(self);
         let mut writer: Writer = Box::new(writer);
         loop {
             while self.has_packets() {
+                let size = MAX_BATCH_SIZE.min(self.queue.lock().get_size() as usize);
+                bulk_queue.wait_for_admission(size).await;
                 let write = write_batch(writer, &mut self.queue.lock(), MAX_BATCH_SIZE);
                 writer = write.await?;
             }

@@ -82,13 +82,15 @@ mod tests {
     use tokio::io::AsyncReadExt;
 
     use super::*;
+    use crate::tls::bulk_queue::BulkQueue;
     use crate::tls::wire::{Kind, MAX_FRAME_SIZE, Packet, read_packet};
 
     #[tokio::test]
     async fn packets_leave_in_order_when_the_outermost_batch_ends() {
         let (outbox, (writer, mut reader)) = (Arc::new(Outbox::default()), tokio::io::duplex(1 << 20));
+        let bulk_queue = BulkQueue::new(&tokio::runtime::Handle::current());
         // It is polled only once, so every later write is the sender's own.
-        let mut task = Box::pin(outbox.run_writer(writer));
+        let mut task = Box::pin(outbox.run_writer(writer, &bulk_queue));
         assert!((&mut task).now_or_never().is_none());
         let send_packet = |id| {
             outbox.push_packet(Packet { kind: Kind::Message, id, frame: Frame::default() }, 0, None);

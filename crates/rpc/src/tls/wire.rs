@@ -107,6 +107,7 @@ pub(super) fn check_version(encoded_range: u32) -> io::Result<()> {
     Ok(())
 }
 
+#[cfg(test)]
 pub(super) async fn read_packet(
     stream: &mut (impl AsyncRead + Unpin),
     size_limit: usize,
