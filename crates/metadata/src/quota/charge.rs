@@ -11,9 +11,11 @@ use stripefs_protocol::metadata::QuotaSubject;
 
 use super::record::{QuotaRecord, Usage, change_limits};
 use crate::namespace::Inode;
-use crate::state::tables::{CHARGES, INODES, UNCOUNTED_DIRECTORIES};
+use crate::state::tables::{CHARGES, INODES, ORPHANS, UNCOUNTED_DIRECTORIES};
 
 type Result<T> = std::result::Result<T, StoreError>;
+
+const MAX_SCANNED_ORPHAN_COUNT: usize = 16_384;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Charge {
@@ -42,17 +44,19 @@ impl Charge {
             None => previous.map(|charge| charge.trees.clone()),
         };
         let summary = if inode.is_regular() { get_file_summary(view, inode.file)? } else { None };
-        let unsealed_bytes = measured_bytes.or(previous.map(|charge| charge.bytes));
+        let is_unlinked = inode.link_count == 0;
+        let bytes = summary.map_or(0, |summary| match summary.is_exact {
+            true => measured_bytes.filter(|_| is_unlinked).unwrap_or(summary.stored_bytes),
+            false => measured_bytes.or(previous.map(|charge| charge.bytes)).unwrap_or(summary.stored_bytes),
+        });
         Ok(Self {
             uid: inode.uid,
             gid: inode.gid,
             trees: trees.unwrap_or_default(),
             is_tree_root: inode.is_directory()
                 && QuotaRecord::load_record(view, QuotaSubject::Tree(inode.file))?.has_limit(),
-            is_unlinked: inode.link_count == 0,
-            bytes: summary.map_or(0, |summary| {
-                unsealed_bytes.filter(|_| !summary.is_exact).unwrap_or(summary.stored_bytes)
-            }),
+            is_unlinked,
+            bytes,
         })
     }
 
@@ -70,6 +74,18 @@ impl Charge {
 /// Returns no subjects if `file` is deleted or not counted yet.
 pub(crate) fn list_subjects(view: &dyn View, file: FileId) -> Result<Vec<QuotaSubject>> {
     Ok(CHARGES.get_row(view, &file)?.iter().flat_map(Charge::list_subjects).collect())
+}
+
+/// Returns unlinked files whose bytes are charged to one of `subjects`.
+pub(crate) fn list_charged_orphans(view: &dyn View, subjects: &[QuotaSubject]) -> Result<Vec<FileId>> {
+    let is_charged = |charge: Charge| {
+        charge.bytes > 0 && charge.list_subjects().any(|subject| subjects.contains(&subject))
+    };
+    let mut files = Vec::new();
+    for (file, ()) in ORPHANS.scan_rows(view, &(), None, MAX_SCANNED_ORPHAN_COUNT)? {
+        files.extend(CHARGES.get_row(view, &file)?.is_some_and(is_charged).then_some(file));
+    }
+    Ok(files)
 }
 
 /// The sums of the old and of the new charges of the files that one command changes.
@@ -143,7 +159,7 @@ pub(super) fn update_charges(
     changes.save_usage(transaction)
 }
 
-/// Records the stored bytes of files. One that has been sealed meanwhile keeps the figure of its seal.
+/// Records the stored bytes of files. A sealed one with a name keeps the figure of its seal.
 pub(crate) fn record_measurements(
     transaction: &mut dyn Transaction,
     measurements: Vec<(FileId, u64)>,

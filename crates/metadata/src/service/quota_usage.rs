@@ -13,7 +13,7 @@ use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 use super::Leader;
 use super::leases::find_named_files;
 use crate::failure::Result;
-use crate::quota::list_subjects;
+use crate::quota::{list_charged_orphans, list_subjects};
 use crate::state::Change;
 use crate::state::tables::UNCOUNTED_DIRECTORIES;
 
@@ -58,6 +58,25 @@ impl Leader {
             }
         }
         Ok(is_complete)
+    }
+
+    /// Stops charging `subjects` for unlinked files that nobody has open, and returns whether there were any. A
+    /// retention or a change of the leader delays their deletion by seconds.
+    pub async fn discharge_closed_orphans(&self, subjects: Vec<QuotaSubject>) -> Result<bool> {
+        let mut files =
+            self.read_applied_state(move |view| Ok(list_charged_orphans(view, &subjects)?)).await?;
+        self.with_sessions(|table| {
+            let are_locks_known = !table.may_have_unknown_writers();
+            files.retain(|&file| are_locks_known && !table.locks.is_locked(file));
+        });
+        for batch in files.chunks(MEASUREMENT_BATCH_SIZE) {
+            batch.iter().for_each(|&file| self.quotas.table.lock().remove_file(file));
+            self.commit_change::<()>(Change::RecordStoredBytes(
+                batch.iter().map(|&file| (file, 0)).collect(),
+            ))
+            .await?;
+        }
+        Ok(!files.is_empty())
     }
 
     /// Precedes `request`, so that the limits of the destination apply to recent writes too.

@@ -129,6 +129,7 @@ impl Leader {
                 return Ok(QuotaDecision::Granted { allowance_bytes: u64::MAX });
             }
             let is_exceeded = quotas.iter().any(|quota| exceeds_limit(quota, 0, write_bytes));
+            let subjects = Vec::from_iter(quotas.iter().map(|quota| quota.subject));
             let files = {
                 let mut table = self.quotas.table.lock();
                 if table.measured_file_count != version {
@@ -138,21 +139,20 @@ impl Leader {
                 {
                     return Ok(QuotaDecision::Granted { allowance_bytes });
                 }
-                let mut files =
-                    table.list_files(Some(&Vec::from_iter(quotas.iter().map(|quota| quota.subject))));
+                let mut files = table.list_files(Some(&subjects));
                 // A truncate or a punch may have shrunk a file without new writes.
                 files.retain(|&file| is_exceeded || table.get_unmeasured_bytes(file) > 0);
                 files
             };
             if is_exceeded && has_measured_all {
-                let awaits_deletion =
-                    !quotas.iter().any(|quota| exceeds_limit(quota, quota.usage.unlinked_bytes, write_bytes))
-                        && self.read_applied_rows(move |view| get_inode(view, file)).await?.link_count > 0;
-                return Ok(if awaits_deletion {
-                    QuotaDecision::AwaitingDeletion
-                } else {
-                    QuotaDecision::Exceeded
-                });
+                if quotas.iter().any(|quota| exceeds_limit(quota, quota.usage.unlinked_bytes, write_bytes)) {
+                    return Ok(QuotaDecision::Exceeded);
+                } else if self.discharge_closed_orphans(subjects).await? {
+                    continue;
+                }
+                let is_linked =
+                    self.read_applied_rows(move |view| get_inode(view, file)).await?.link_count > 0;
+                return Ok(if is_linked { QuotaDecision::AwaitingDeletion } else { QuotaDecision::Exceeded });
             } else if !is_exceeded && self.runtime.get_boot_time() >= deadline {
                 let reason = format!("cannot measure the files that share a quota with file {file}");
                 return Err(MetadataError::Unavailable(reason).into());

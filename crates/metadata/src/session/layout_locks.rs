@@ -104,6 +104,10 @@ impl LayoutLockIndex {
         }
     }
 
+    pub fn is_locked(&self, file: FileId) -> bool {
+        self.files.contains_key(&file)
+    }
+
     pub fn has_writer(&self, file: FileId) -> bool {
         self.files.get(&file).is_some_and(|state| state.writer_count > 0)
     }

@@ -86,6 +86,6 @@ pub enum QuotaDecision {
         allowance_bytes: u64,
     },
     Exceeded,
-    /// The write fits once the files that are already unlinked have been deleted.
+    /// The write fits once some unlinked files are closed. The leader learns of a close with a delay.
     AwaitingDeletion,
 }

@@ -66,6 +66,15 @@ fn byte_limit_counts_only_stored_data() {
     assert_eq!(get_usage(&cluster, "mnt/0/tree"), [16 * MIB, 1]);
     drop(file);
     wait_until("the unlinked file is deleted", || get_usage(&cluster, "mnt/0/tree") == [2 * MIB, 1]);
+    // After a stale handle, the leader keeps each unlinked file for longer than a write waits.
+    fs::create_dir(get_path("removed")).unwrap();
+    let directory = File::open(get_path("removed")).unwrap();
+    fs::remove_dir(cluster.get_path(1, "removed")).unwrap();
+    assert_eq!(get_errno(directory.metadata()), libc::ESTALE);
+    for _ in 0..2 {
+        fs::write(get_path("tree/large"), vec![1; 14 * MIB]).unwrap();
+        fs::remove_file(get_path("tree/large")).unwrap();
+    }
     cluster.run_command("quota set --bytes 0 mnt/0/tree");
     fs::write(get_path("tree/large"), vec![1; 17 * MIB]).unwrap();
 }
