@@ -10,7 +10,7 @@ writer waits for frees before it takes a narrower code or goes inline. The figur
 |---|---|
 | Groups with the first wide component (an uncompiled draft) | Not built. Under `setstripe -c 4` every small file would get shards, and so would a checkpoint of small records. |
 | Groups with the first write of two fragments after 4 MiB | Chosen. It shares the generation of a new component. Later it takes a generation, but no barrier. |
-| One group first, and more as the file grows | Not built. It would spare a 5 MiB file 18 of its 24 shards on 8 servers, but change a checkpoint's generation under load. |
+| One group first, and more as the file grows | Chosen later, in two steps. A file of 5 MiB on 8 servers has 6 shards instead of 24. The other groups come with the first large write after 64 MiB, which a checkpoint makes at its start. |
 
 The code must come first, because it decides the objects' copy count. The first version did not also raise the smallest write set:
 34 of 5,500 simulator seeds acknowledged a write of a file with two parities on two disks.

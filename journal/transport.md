@@ -28,10 +28,28 @@ Large reads were expected to gain much more than the 10% that they did.
 In a profile of the chosen variant, AES-GCM takes 12% of the CPU time, copies in user space 12%, copies in the
 kernel 9%, and two kernel functions of the scheduler and its locks 17%.
 
-A record layer of our own came later; see [write-path.md](write-path.md#what-was-kept). Not tried:
+Not tried:
 - Separate tasks for reading and writing one connection. A rustls session needs one lock for both, and data
   flows mostly one way, so parallelism comes from several connections instead.
 - The `ring` provider. The profile shows aws-lc using its AVX-512 code, and it builds with only a C compiler.
+
+## The record layer is rustls's
+
+A [record layer of our own](write-path.md#what-was-kept) encrypted from the caller's buffer and decrypted into it. We returned to rustls
+(`c1135cf`), because 3 to 11% do not pay for owning nonces and key updates. MiB/s and CPU s/GB on tmpfs, as the medians of three runs in
+random order, with 8 servers and 4 mounts on 8 cores, without LTO:
+
+| | Own layer | rustls | Read back, own layer | rustls |
+|---|--:|--:|--:|--:|
+| 512 writers of 1 MiB | 1,210 (1,201–1,275), 6.1 | 1,174 (1,174–1,244), 6.3 | 2,033, 3.9 | 1,853, 4.2 |
+| 64 writers of 1 MiB | 1,580 (1,388–1,618), 4.5 | 1,427 (1,295–1,493), 4.9 | 1,920, 3.8 | 1,791, 4.0 |
+| 64 writers of 47,008 B | 462 (401–519), 13.6 | 411 (342–487), 15.4 | 667, 9.9 | 523, 11.6 |
+| One writer of 1 MiB | 150 (140–205) | 191 (126–280) | 869 | 845 |
+
+- We use the unbuffered interface of 0.23, which copies each record twice in each direction. The buffered one copies as often in total, but
+  reads 4 KiB per call and holds its lock during system calls, so it was not built. 0.24 is a prerelease.
+- rustls authenticates a constant type and version in place of the received ones, so the test that changes each byte of a record failed. We compare those three bytes ourselves.
+- rustls needs an incomplete handshake message again in every call, also in those that send. So such a message is refused after the handshake.
 
 ## Liveness
 
