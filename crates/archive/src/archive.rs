@@ -11,7 +11,7 @@ use stripefs_protocol::archive::{ArchiveCopy, ArchiveError, ArchiveId, ChunkRun,
 use crate::blocks::{decode_blocks, encode_blocks, get_stored_length, get_stored_range};
 use crate::chunk::{Chunk, encode_content};
 use crate::manifest::{create_corruption_error, decode_document, encode_document};
-use crate::{CopyReader, Manifest, Result, Tier, get_chunk_range};
+use crate::{BackupDirectory, CopyReader, Manifest, Result, Tier, get_chunk_range};
 
 /// Copies are grouped by ID, which bounds the size of a directory and of its listing.
 pub const COPIES_PER_GROUP: u64 = 4096;
@@ -181,6 +181,11 @@ impl Archive {
     pub async fn delete_copy(&self, copy: ArchiveCopyId) -> Result<()> {
         self.check_presence().await?;
         self.tier.delete_directory(&self.get_directory(copy)).await
+    }
+
+    pub async fn open_backups(&self) -> Result<BackupDirectory> {
+        self.check_presence().await?;
+        Ok(BackupDirectory::new(self.tier.clone(), self.id.to_string()))
     }
 
     pub async fn list_groups(&self) -> Result<Vec<u64>> {

@@ -5,6 +5,7 @@
 //! of the deterministic simulator.
 
 mod archive;
+mod backups;
 mod blocks;
 mod chunk;
 mod manifest;
@@ -12,6 +13,7 @@ mod reader;
 mod tier;
 
 pub use archive::{Archive, COPIES_PER_GROUP};
+pub use backups::{Backup, BackupDirectory};
 pub use chunk::{MAX_CHUNK_SIZE, get_chunk_range};
 pub use manifest::Manifest;
 pub use reader::CopyReader;

@@ -6,6 +6,7 @@
 //! | [`record`] | The records, and the indexes that follow from them |
 //! | [`command`] | The changes of those records |
 //! | [`migration`] | The change of each migration phase |
+//! | [`restore`] | Rebuilds the records of a backup from what the targets hold |
 //!
 //! Each command is conditional on the state that it was planned from, so a repeated proposal or one from a
 //! deposed leader is harmless.
@@ -14,6 +15,7 @@ pub mod command;
 mod error;
 pub mod migration;
 pub mod record;
+pub mod restore;
 #[cfg(feature = "synthetic")]
 pub mod synthetic;
 #[cfg(test)]

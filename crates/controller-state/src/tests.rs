@@ -12,7 +12,7 @@ fn commands_and_rows_keep_their_encoding() {
         schema.add_root::<V>(format_args!("{table:?}"));
     }
     let mut schema = Schema::default();
-    schema.add_root::<Command>("command");
+    schema.add_root::<Command>("command").add_root::<crate::record::LayoutSummary>("file label on a target");
     macro_rules! add_tables {
         ($($table:ident)*) => { [$(add_table(&mut schema, tables::$table)),*].len() };
     }
@@ -21,7 +21,7 @@ fn commands_and_rows_keep_their_encoding() {
         RETIRED_REPLICAS MIGRATIONS QUEUED_MIGRATIONS RUNNING_MIGRATIONS ENDED_MIGRATIONS REVOKED_NAMES
         REBALANCE_STATUS REBALANCE_QUOTAS TIER ARCHIVE_COPIES RETIRED_COPIES ARCHIVE_COUNTERS UPLOADED_CHUNKS
         FAILED_RESTORES FREED_OBJECTS FREED_OBJECT_TIMES TARGET_LINEAGES TIMELINES LAST_MARK ROLLBACK_REASON
-        SKIPPED_IDS
+        SKIPPED_IDS LAST_RETAINED_REPLICA
     };
     assert_eq!(
         table_count,

@@ -9,10 +9,10 @@ use futures::future::{Either, select};
 use parking_lot::{Mutex, RwLock};
 use stripefs_consensus::{ConsensusError, ReplicatedStore, StoreError, View, decode_value};
 use stripefs_controller_state::command::Command;
-use stripefs_controller_state::record::FileRecord;
 use stripefs_controller_state::record::archive::TierRecord;
 use stripefs_controller_state::record::tables::{Counters, FILES, SERVERS, TARGET_LINEAGES, TARGETS, TIER};
-use stripefs_layout::{BootTime, FileId, Generation, ServerId, TargetId};
+use stripefs_controller_state::record::{FileOwner, FileRecord};
+use stripefs_layout::{BootTime, FileId, Generation, ServerId, TargetId, Timestamp};
 use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::space::Reservations;
 use stripefs_protocol::metadata::{FileError, MetadataError};
@@ -44,11 +44,15 @@ pub trait LayoutLocks: Send + Sync + 'static {
     fn recall_read_leases(&self, file: FileId) -> bool;
 }
 
+/// Returns the owner of a file and the change time of its inode, which only the namespace can read.
+pub type OwnerLookup = fn(&dyn View, FileId) -> Result<Option<(FileOwner, Timestamp)>, StoreError>;
+
 pub struct Controller {
     pub(crate) runtime: Runtime,
     pub(crate) transport: Arc<dyn Transport>,
     pub(crate) store: Arc<dyn ReplicatedStore>,
     pub(crate) locks: Arc<dyn LayoutLocks>,
+    pub(crate) get_owner: OwnerLookup,
     pub(crate) capability_key: CapabilityKey,
     pub(crate) options: ControllerOptions,
     pub(crate) cluster: RwLock<ClusterMap>,
@@ -97,6 +101,7 @@ impl Controller {
         transport: Arc<dyn Transport>,
         store: Arc<dyn ReplicatedStore>,
         locks: Arc<dyn LayoutLocks>,
+        get_owner: OwnerLookup,
         capability_key: CapabilityKey,
         options: ControllerOptions,
     ) -> Result<Arc<Self>, StoreError> {
@@ -106,6 +111,7 @@ impl Controller {
             transport,
             store,
             locks,
+            get_owner,
             capability_key,
             cluster: RwLock::new(
                 ClusterMap::new(options.repair_grace_period)

@@ -22,7 +22,7 @@ mod routes;
 mod scheduler;
 mod verification;
 
-pub use controller::{Controller, LayoutLocks};
+pub use controller::{Controller, LayoutLocks, OwnerLookup};
 pub use options::ControllerOptions;
 #[cfg(feature = "fault-injection")]
 pub use options::RollbackDefect;

@@ -8,6 +8,7 @@ use std::ops::Range;
 use stripefs_layout::{Generation, Sequence, intersect_ranges, subtract_ranges};
 use stripefs_protocol::coding::Content;
 use stripefs_protocol::history::{Data, Extent, ObjectAttributes};
+use stripefs_protocol::inventory::FileLabel;
 use stripefs_protocol::{Payload, VersionSet};
 use stripefs_replication::ReplicaState;
 
@@ -25,8 +26,10 @@ pub(crate) fn build_replica_info<D>(
     stored_bytes: u64,
     owned_bytes: u64,
     coded_bytes: u64,
+    file_label: &FileLabel,
 ) -> ReplicaInfo {
     ReplicaInfo {
+        file_label: file_label.clone(),
         committed: state.get_committed_prefix(),
         attributes: state.committed.attributes.clone(),
         covered: state.covered.clone(),

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use stripefs_layout::{ObjectId, ReplicaId, Sequence, intersect_ranges};
 use stripefs_protocol::coding::FragmentKey;
 use stripefs_protocol::history::{Data, Extent, Mutation};
+use stripefs_protocol::inventory::FileLabel;
 use stripefs_protocol::metadata::{DiskHealth, DiskIdentity, DiskLabel, TargetUsage};
 use stripefs_protocol::object::ObjectIdentity;
 use stripefs_protocol::storage::StoredReplica;
@@ -67,13 +68,22 @@ struct Replica {
     stored_bytes: u64,
     owned_bytes: u64,
     coded_bytes: u64,
+    file_label: FileLabel,
     shard: Option<Shard>,
 }
 
 impl Replica {
     fn new(identity: ObjectIdentity, shard: Option<Shard>) -> Self {
         let (state, extents) = (ReplicaState::new(identity), ExtentMap::default());
-        Self { state, extents, stored_bytes: 0, owned_bytes: 0, coded_bytes: 0, shard }
+        Self {
+            state,
+            extents,
+            stored_bytes: 0,
+            owned_bytes: 0,
+            coded_bytes: 0,
+            file_label: FileLabel::default(),
+            shard,
+        }
     }
 
     fn apply_record(&mut self, record: Record<StoredContent<Payload>>) -> Vec<OverwrittenCodeword> {
@@ -138,6 +148,9 @@ impl Replicas {
                 self.1.add_codewords(id, replica.apply_record(convert_record(record)));
             }
             Change::Delete => drop(self.0.remove(&id)),
+            Change::Label(label) => {
+                _ = self.0.get_mut(&id).map(|replica| replica.file_label.merge_label(label))
+            }
             Change::Shard(change) => self.apply_shard_change(id, change)?,
         }
         Ok(())
@@ -343,7 +356,13 @@ impl Store for MemoryStore {
     fn get_replica_info(&self, replica: ReplicaId) -> Result<ReplicaInfo, StoreError> {
         let state = self.0.lock();
         let replica = state.get_replica(replica)?;
-        Ok(build_replica_info(&replica.state, replica.stored_bytes, replica.owned_bytes, replica.coded_bytes))
+        Ok(build_replica_info(
+            &replica.state,
+            replica.stored_bytes,
+            replica.owned_bytes,
+            replica.coded_bytes,
+            &replica.file_label,
+        ))
     }
 
     fn read_range(&self, replica: ReplicaId, range: Range<u64>) -> Result<ReadOutput, StoreError> {

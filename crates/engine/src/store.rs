@@ -8,6 +8,7 @@ use stripefs_layout::{FileId, Generation, ObjectId, ReplicaId, Sequence};
 use stripefs_protocol::coding::FragmentKey;
 use stripefs_protocol::coding::ReferenceSlice;
 use stripefs_protocol::history::{CommittedPrefix, Extent, ObjectAttributes};
+use stripefs_protocol::inventory::FileLabel;
 use stripefs_protocol::metadata::{DiskHealth, DiskIdentity, DiskLabel, TargetUsage};
 use stripefs_protocol::object::ObjectIdentity;
 use stripefs_protocol::storage::StoredReplica;
@@ -41,6 +42,8 @@ pub enum Change {
     /// Does nothing if the replica or shard does not exist.
     Delete,
     Shard(ShardChange),
+    /// Does nothing if the replica does not exist, or has a newer label.
+    Label(FileLabel),
 }
 
 /// Called on any thread, with no lock of the store held, and never from within [`Store::submit_change`].
@@ -58,6 +61,7 @@ pub struct ReplicaInfo {
     pub owned_bytes: u64,
     /// The part of `owned_bytes` that references hold.
     pub coded_bytes: u64,
+    pub file_label: FileLabel,
 }
 
 /// One atomic snapshot of a range.

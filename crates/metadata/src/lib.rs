@@ -7,19 +7,21 @@
 //! | `state` | Commands, and the rows that they change on every replica |
 //! | `namespace` | The POSIX rules for those rows |
 //! | `quota` | Usage, limits, and the allowances of writers |
+//! | `restore` | Builds a new cluster's state from a backup |
 
 mod failure;
 mod limits;
 mod namespace;
 mod options;
 mod quota;
+pub mod restore;
 mod service;
 mod session;
 mod state;
 #[cfg(feature = "synthetic")]
 pub mod synthetic;
 
-pub use options::{LeaseDefect, MetadataOptions, RootDirectory};
+pub use options::{BackupSchedule, LeaseDefect, MetadataOptions, RootDirectory};
 pub use service::MetadataService;
 pub use state::MetadataStateMachine;
 pub use stripefs_controller::ControllerOptions;

@@ -13,6 +13,8 @@ pub struct MetadataOptions {
     /// The name in this replica's own credential.
     pub credential_name: String,
     pub controller: ControllerOptions,
+    /// `None` writes no backups to the archive tier.
+    pub backup_schedule: Option<BackupSchedule>,
     /// Has no effect without the feature `fault-injection`.
     pub lease_defect: Option<LeaseDefect>,
 }
@@ -37,4 +39,12 @@ impl Default for RootDirectory {
     fn default() -> Self {
         Self { uid: 0, gid: 0, mode: 0o755 }
     }
+}
+
+#[derive(Clone, Debug)]
+pub struct BackupSchedule {
+    pub interval: std::time::Duration,
+    pub retained_count: u32,
+    /// As in the cluster's credentials.
+    pub cluster_id: String,
 }

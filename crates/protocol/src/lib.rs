@@ -8,6 +8,7 @@
 
 pub mod archive;
 pub mod backing;
+pub mod backup;
 mod call;
 mod capability;
 mod codec;
@@ -15,6 +16,7 @@ pub mod coding;
 mod content;
 pub mod defect;
 pub mod history;
+pub mod inventory;
 pub mod metadata;
 pub mod object;
 pub mod page_lease;

@@ -102,6 +102,8 @@ pub struct SubscriptionHandover {
 pub struct PeerEnvelope {
     pub message: PeerMessage,
     pub handover: SubscriptionHandover,
+    /// Travels with activations and generation changes.
+    pub label: Option<crate::inventory::FileLabel>,
 }
 
 /// The bytes that an [`Operation`] changes, without its data.

@@ -13,12 +13,14 @@ use crate::archive::{
     AccessTier, ArchiveError, ChunkRun, ListChunks, ListCopies, ProbeTier, UploadChunk, UploadOutcome,
 };
 use crate::backing::{Backing, FillObject, FillStatus, MapReplica};
+use crate::backup::{AccessBackups, BackupId, FindNewestBackup};
 use crate::coding::ReferenceSlice;
 use crate::coding::{
     CodingGroup, FreeFragments, ListReferences, LocateFragments, PutFragment, ReadFragment, ReferencePage,
     ShardLoad, SyncShard, SyncStatus,
 };
 use crate::history::{CommittedPrefix, Data, Extent, ObjectAttributes, WriteId, WriteTable};
+use crate::inventory::FileLabel;
 use crate::object::{GenerationChange, ObjectConfiguration, ObjectIdentity, ReplicaLocation};
 use crate::page_lease::{
     CoordinatorId, HolderDigest, PollRecalls, PublishChange, Recalls, ReleasePageLease, SizeBound, Subscribe,
@@ -60,6 +62,8 @@ define_requests! {
         AccessTier => (),
         ListCopies => Vec<ArchiveCopyId>,
         ListChunks => Vec<ChunkRun>,
+        AccessBackups => (),
+        FindNewestBackup => Option<BackupId>,
         // From other storage servers.
         Fetch => FetchResponse,
         Forward => (),
@@ -323,6 +327,8 @@ pub struct Configure {
     pub is_frozen: bool,
     /// The cluster's last epoch, which the server keeps as evidence against older metadata.
     pub last_epoch: Epoch,
+    /// Each member stores it before the epoch and the generations.
+    pub label: FileLabel,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

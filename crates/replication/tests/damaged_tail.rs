@@ -62,6 +62,7 @@ fn activate_epoch(tails: [&[Payload]; 2]) -> Vec<Option<Payload>> {
             groups: Vec::new(),
             is_provisional: false,
             is_frozen: false,
+            label: Default::default(),
             last_epoch: Epoch::default(),
         },
     );

@@ -10,6 +10,7 @@ use stripefs_engine::StoreError;
 use stripefs_flow::Credit;
 use stripefs_layout::{BootTime, ReplicaId};
 use stripefs_protocol::coding::CodingGroup;
+use stripefs_protocol::inventory::FileLabel;
 use stripefs_protocol::storage::StorageError;
 use stripefs_replication::{Conditions, Output, Record, Replica, ReplicaOptions, ReplicaState};
 use stripefs_rpc::batch_sends;
@@ -36,6 +37,8 @@ pub(crate) struct Driver {
     pub backing: Option<Arc<BackedObject>>,
     /// From the last `Configure` since the replica was loaded.
     pub groups: Vec<CodingGroup>,
+    /// The newest one that has arrived since the replica was loaded.
+    pub label: FileLabel,
     /// The file data that has become durable since the replica was loaded.
     pub written_bytes: u64,
     pub target: Arc<Target>,
@@ -73,6 +76,7 @@ impl Driver {
             catch_up: None,
             backing: None,
             groups: Vec::new(),
+            label: FileLabel::default(),
             written_bytes: 0,
             target,
             records: RecordQueue::default(),
@@ -144,7 +148,8 @@ impl Driver {
                 }
                 Output::Send(message) => {
                     let handover = self.subscriptions.create_handover(&message, self.conditions.now);
-                    self.target.node.send_message(message, handover)
+                    let label = self.select_label(&message);
+                    self.target.node.send_message(message, handover, label)
                 }
                 Output::Reply(token, result) => token.finish_request(self, result),
                 Output::Report(epoch, problem) => {

@@ -13,6 +13,7 @@ mod damage;
 mod disk_meter;
 mod driver;
 mod holes;
+mod inventory;
 mod io_class;
 mod node;
 mod node_meter;

@@ -7,6 +7,7 @@ use stripefs_coding::ShardClient;
 use stripefs_flow::{CreditPool, Flow};
 use stripefs_layout::{BootTime, Epoch};
 use stripefs_protocol::Frame;
+use stripefs_protocol::inventory::FileLabel;
 use stripefs_protocol::page_lease::{PeerEnvelope, SubscriptionHandover};
 use stripefs_protocol::peer::{PeerBody, PeerMessage, PrimaryMessage};
 use stripefs_protocol::storage::ServerClock;
@@ -51,10 +52,16 @@ impl Node {
         ServerClock { registration: self.registration, time: self.runtime.get_boot_time() }
     }
 
-    pub fn send_message(&self, message: PeerMessage, handover: SubscriptionHandover) {
+    pub fn send_message(
+        &self,
+        message: PeerMessage,
+        handover: SubscriptionHandover,
+        label: Option<FileLabel>,
+    ) {
         let lane = if is_ordered(&message) { Lane::Data(message.from.replica.0) } else { Lane::Control };
         let flow = Flow::for_client(0, message.from.replica.0);
-        let (address, frame) = (message.to.address, Frame::encode(&PeerEnvelope { message, handover }));
+        let (address, frame) =
+            (message.to.address, Frame::encode(&PeerEnvelope { message, handover, label }));
         if lane == Lane::Control {
             return self.transport.send_frame(address, lane, frame);
         }

@@ -16,6 +16,7 @@ use stripefs_rpc::{CallError, MetadataClient};
 use stripefs_runtime::Runtime;
 
 use crate::StorageOptions;
+use crate::inventory::send_inventory;
 use crate::target::Target;
 
 /// A process that ends between labelling and registering leaves an entry that the leader does not know.
@@ -129,6 +130,12 @@ pub(crate) async fn register_server(
                     tracing::warn!("cannot register yet, because {suspension}");
                 }
                 runtime.sleep(HEARTBEAT_INTERVAL).await;
+            }
+            Err(CallError::Service(MetadataError::Suspended(Suspension::Restoring))) => {
+                if let Err(error) = send_inventory(runtime, metadata, incarnation, stores).await {
+                    tracing::warn!(%error, "cannot list the replicas for the restore of the metadata");
+                    runtime.sleep(HEARTBEAT_INTERVAL).await;
+                }
             }
             result => break result?,
         }

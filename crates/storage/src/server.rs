@@ -11,6 +11,7 @@ use stripefs_protocol::archive::UploadChunk;
 use stripefs_protocol::backing::{FillObject, MapReplica};
 use stripefs_protocol::coding::{Content, FreeFragments, LocateFragments, SyncShard};
 use stripefs_protocol::history::Entry;
+use stripefs_protocol::inventory::FileLabel;
 use stripefs_protocol::metadata::{MetadataError, ReportStop, Traffic};
 use stripefs_protocol::page_lease::{CoordinatorId, Footprint, PeerEnvelope, SubscriptionHandover};
 use stripefs_protocol::peer::{MemberMessage, PeerBody, PeerMessage, PrimaryMessage, Refusal};
@@ -199,6 +200,7 @@ impl StorageServer {
             Ok(target) => {
                 target.clone().run_action(primary.location.replica, creation, move |driver| match driver {
                     Ok(driver) => {
+                        driver.store_label(std::mem::take(&mut configure.label));
                         driver.update_backing(&target, &mut configure);
                         driver.groups = std::mem::take(&mut configure.groups);
                         driver.subscriptions.begin_epoch(&configure.configuration);
@@ -370,6 +372,12 @@ impl Service for StorageServer {
             StorageRequest::AccessTier(call) => {
                 archive::spawn_call(&self.node, call, responder, archive::access_tier)
             }
+            StorageRequest::AccessBackups(call) => {
+                archive::spawn_call(&self.node, call, responder, archive::access_backups)
+            }
+            StorageRequest::FindNewestBackup(call) => {
+                archive::spawn_call(&self.node, call, responder, archive::find_newest_backup)
+            }
             StorageRequest::ListChunks(call) => {
                 archive::spawn_call(&self.node, call, responder, archive::list_chunks)
             }
@@ -480,21 +488,26 @@ impl Service for StorageServer {
         let message = message.decode().ok().filter(|envelope: &PeerEnvelope| {
             peer.role == Role::Server && has_intact_data(&envelope.message)
         });
-        let Some(PeerEnvelope { message, handover }) = message else {
+        let Some(PeerEnvelope { message, handover, label }) = message else {
             return tracing::warn!(peer = %peer.address, "dropped a replication message that is malformed, corrupt or not from a server");
         };
         if is_ordered(&message) {
             let (server, flow) = (self.clone(), Flow::for_client(0, message.to.replica.0));
-            let deliver = move || server.deliver_message(message, handover);
+            let deliver = move || server.deliver_message(message, handover, label);
             self.node.link.queue_transfer(Direction::Receive, flow, size, deliver);
         } else {
-            self.deliver_message(message, handover);
+            self.deliver_message(message, handover, label);
         }
     }
 }
 
 impl StorageServer {
-    fn deliver_message(&self, message: PeerMessage, handover: SubscriptionHandover) {
+    fn deliver_message(
+        &self,
+        message: PeerMessage,
+        handover: SubscriptionHandover,
+        label: Option<FileLabel>,
+    ) {
         let creation = match &message.body {
             PeerBody::ToMember(PrimaryMessage::Fence { create, .. }) => {
                 create.map(|identity| (identity, message.epoch))
@@ -506,6 +519,7 @@ impl StorageServer {
                 let node = self.node.clone();
                 target.run_action(message.to.replica, creation, move |driver| match driver {
                     Ok(driver) => {
+                        label.into_iter().for_each(|label| driver.store_label(label));
                         driver.subscriptions.apply_handover(&message, handover, driver.conditions.now);
                         driver.replica.handle_message(driver.conditions, message)
                     }
@@ -538,6 +552,7 @@ fn refuse_message(node: &Node, message: &PeerMessage, error: &StorageError) {
         node.send_message(
             PeerMessage { from: message.to, to: message.from, epoch: message.epoch, body },
             SubscriptionHandover::default(),
+            None,
         );
     }
 }

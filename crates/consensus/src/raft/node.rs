@@ -18,6 +18,11 @@ use super::state::State;
 use super::{LeaderId, LogId, Membership, NodeId};
 use crate::StoreError;
 
+/// JSON numbers hold 53 bits.
+pub(super) fn generate_node_id() -> NodeId {
+    rand::random::<u64>() >> 11
+}
+
 pub(super) struct Storage {
     pub(super) log: Log,
     pub(super) state: Arc<State>,

@@ -16,7 +16,7 @@ use stripefs_rpc::{Service, Transport};
 use tokio::sync::watch;
 
 use super::leadership::{Proposal, get_lag, is_reachable, transfer_leadership_and_wait};
-use super::node::{Node, Storage};
+use super::node::{Node, Storage, generate_node_id};
 use super::replica::{Phase, Replica};
 use super::service::Router;
 use super::{Entry, LeaderId, LogId, MAX_COMMAND_SIZE, RaftOptions};
@@ -75,10 +75,7 @@ impl RaftStore {
                 .map_err(std::io::Error::from)??;
             // An empty log may have been rolled back from one that voted, so its ID is not reused.
             if storage.get_last_log_id().is_none() {
-                storage
-                    .log
-                    .update_hard_state(|state| state.node_id = Some(rand::random::<u64>() >> 11))
-                    .await?;
+                storage.log.update_hard_state(|state| state.node_id = Some(generate_node_id())).await?;
             }
             let id = storage.log.read_hard_state(|state| state.node_id);
             Ok((

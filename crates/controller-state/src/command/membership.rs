@@ -80,7 +80,9 @@ pub fn register_server(transaction: &mut dyn Transaction, register: Register) ->
         let known_id = targets.iter().find(|(_, target)| target.disk == disk).map(|(id, _)| *id);
         if known_id.is_none() && usage.replica_count > 0 {
             // Accepting the disk would delete all of its replicas as orphans.
-            return refuse_request(format!("disk {disk:032x} holds replicas of another cluster"));
+            return refuse_request(format!(
+                "disk {disk:032x} holds replicas of another cluster, or was absent from a restore of the metadata"
+            ));
         }
         let id = known_id.unwrap_or(TargetId(targets.len() as u32));
         let target = targets.entry(id).or_insert(TargetRecord {

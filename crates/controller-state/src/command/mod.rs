@@ -10,7 +10,7 @@ pub mod namespace;
 pub mod object;
 pub mod pause;
 pub mod rebalance;
-mod retirement;
+pub(crate) mod retirement;
 pub mod revocation;
 pub mod shard;
 pub mod tier;

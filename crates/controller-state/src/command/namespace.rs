@@ -3,7 +3,7 @@
 
 use stripefs_consensus::{StoreError, Transaction, View};
 use stripefs_layout::{FileId, Generation, MAX_FILE_SIZE, Placement, Striping, Timestamp};
-use stripefs_protocol::metadata::{FileError, MetadataError};
+use stripefs_protocol::metadata::{DELETED_FILE_REASON, FileError, MetadataError};
 
 use crate::UpdateError;
 use crate::migration::abort::abort_all_migrations;
@@ -126,6 +126,6 @@ pub fn delete_file(
     now: Timestamp,
 ) -> Result<(), UpdateError> {
     let mut update = FileUpdate::load(transaction, file)?;
-    abort_all_migrations(&mut update, now)?;
+    abort_all_migrations(&mut update, DELETED_FILE_REASON, now)?;
     Ok(update.delete_record()?)
 }

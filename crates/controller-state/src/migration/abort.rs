@@ -2,7 +2,7 @@
 
 use stripefs_consensus::{StoreError, Transaction};
 use stripefs_layout::{MigrationId, Timestamp};
-use stripefs_protocol::metadata::{DELETED_FILE_REASON, MetadataError, MigrationPhase};
+use stripefs_protocol::metadata::{MetadataError, MigrationPhase};
 
 use super::mirror::leave_mirror;
 use super::{end_migration, get_unswapped_migration};
@@ -54,9 +54,9 @@ pub fn cancel_migration(
     Ok(update.store_record()?)
 }
 
-/// Ends the migrations of a file that is being deleted.
-pub fn abort_all_migrations(update: &mut FileUpdate, now: Timestamp) -> Result<(), StoreError> {
-    let aborted = MigrationPhase::Aborted { reason: DELETED_FILE_REASON.into() };
+/// Ends the migrations of a file whose record is being deleted or replaced.
+pub fn abort_all_migrations(update: &mut FileUpdate, reason: &str, now: Timestamp) -> Result<(), StoreError> {
+    let aborted = MigrationPhase::Aborted { reason: reason.into() };
     let fill = update.record.get_fill().map(|fill| fill.id);
     for id in update.record.queued_migrations.clone().into_iter().chain(fill) {
         end_migration(update, id, aborted.clone(), now)?;

@@ -1,7 +1,7 @@
 //! Swaps a file's objects for backed ones, and removes the backing once they are filled.
 
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{MigrationId, ObjectId, Sequence, TargetId, Timestamp};
+use stripefs_layout::{Generation, MigrationId, ObjectId, Sequence, TargetId, Timestamp};
 use stripefs_protocol::metadata::MigrationPhase;
 use stripefs_protocol::object::GenerationChange;
 
@@ -107,12 +107,29 @@ pub(super) fn start_fill(
     components: Vec<(u16, Vec<Vec<TargetId>>)>,
     uses_draining_servers: bool,
 ) -> Result<(), UpdateError> {
+    allocate_components(update, components, uses_draining_servers)?;
+    let record = &mut update.record;
+    record.start_barrier(None, false);
+    let (generation, backing_length) =
+        (record.generation, record.backing.as_ref().map(|backing| backing.length));
+    record.pending_changes.push(GenerationChange {
+        generation,
+        backing_length,
+        ..GenerationChange::default()
+    });
+    register_fill(update, id, generation)
+}
+
+/// Makes the queued migration `id` the fill of the objects that `generation` has made backed.
+pub(crate) fn register_fill(
+    update: &mut FileUpdate,
+    id: MigrationId,
+    generation: Generation,
+) -> Result<(), UpdateError> {
     check_condition(dequeue_migration(update, id)?, "the migration is not queued")?;
     RUNNING_MIGRATIONS.put_row(update.transaction, &id, &update.file);
     update.counters.running_migration_count += 1;
-    allocate_components(update, components, uses_draining_servers)?;
-    update.record.start_barrier(None, false);
-    let (generation, moved_bytes) = (update.record.generation, update.record.get_backed_bytes());
+    let moved_bytes = update.record.get_backed_bytes();
     let report = update_report(update, id, |report| {
         (report.phase, report.new_generation, report.moved_bytes) =
             (MigrationPhase::Filling, Some(generation), moved_bytes);
@@ -125,12 +142,6 @@ pub(super) fn start_fill(
         intent: report.intent,
         retry_count: 0,
         swap_generation: Some(generation),
-    });
-    let backing_length = Some(backing.length);
-    record.pending_changes.push(GenerationChange {
-        generation,
-        backing_length,
-        ..GenerationChange::default()
     });
     Ok(())
 }

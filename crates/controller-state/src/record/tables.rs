@@ -58,6 +58,9 @@ pub const ROLLBACK_REASON: Table<(), String> = Table::new(173);
 /// The IDs that were skipped at the start of the most recent timelines.
 pub const SKIPPED_IDS: Table<(), Vec<crate::command::timeline::SkippedIds>> = Table::new(174);
 
+/// A restore has found replicas up to this ID. Only an administrator deletes those that no record references.
+pub const LAST_RETAINED_REPLICA: Table<(), ReplicaId> = Table::new(190);
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
     /// Numbers configurations, registrations and deletions.

@@ -3,6 +3,7 @@
 //! An archive or release job is a queued migration that runs as one task (`job`, `upload`, `verification`). A
 //! restore is the fill of backed objects, which the file's reconciler starts.
 
+mod backups;
 pub mod collection;
 pub mod job;
 pub mod requests;

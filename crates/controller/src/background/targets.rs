@@ -9,7 +9,7 @@ use stripefs_consensus::View;
 use stripefs_controller_state::command::Command;
 use stripefs_controller_state::record::TargetCheck;
 use stripefs_controller_state::record::tables::{
-    Counters, FILES, RETIRED_REPLICAS, TARGET_REPLICAS, TargetCounts,
+    Counters, FILES, LAST_RETAINED_REPLICA, RETIRED_REPLICAS, TARGET_REPLICAS, TargetCounts,
 };
 use stripefs_layout::{BootTime, Epoch, TargetId};
 use stripefs_planning::cluster::ClusterMap;
@@ -240,9 +240,10 @@ async fn collect_orphans(controller: &Arc<Controller>, target: TargetId) -> Resu
         let start_time = controller.runtime.get_boot_time();
         let replicas = controller
             .read_state_in_background(move |view, _| {
-                let mut orphans = Vec::new();
+                let (mut orphans, last_retained) = (Vec::new(), LAST_RETAINED_REPLICA.get_row(view, &())?);
                 for key in page.iter().map(|stored| (stored.identity.file, stored.replica)) {
-                    if TARGET_REPLICAS.get_row(view, &(target, key))?.is_none() {
+                    if Some(key.1) > last_retained && TARGET_REPLICAS.get_row(view, &(target, key))?.is_none()
+                    {
                         orphans.push(key);
                     }
                 }

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use stripefs_controller_state::command::object::ObjectChange;
-use stripefs_controller_state::record::{ObjectRecord, SealState, WriteSet};
+use stripefs_controller_state::record::{LayoutSummary, ObjectRecord, SealState, WriteSet};
 use stripefs_layout::{BootTime, Epoch, Generation, ReplicaId};
 use stripefs_planning::trust::assess_disk;
+use stripefs_protocol::inventory::FileLabel;
 use stripefs_protocol::object::{DiskTrust, Member, ObjectConfiguration, PriorWriteSet};
 use stripefs_protocol::storage::{Configure, ObjectStatus};
 use stripefs_rpc::Lane;
@@ -25,6 +26,8 @@ pub struct ConfigureState {
     backoff: Backoff,
     /// The primary may have lost the configuration, or its status is out of date.
     pub is_requested: bool,
+    /// The file's owner has changed since the last call was sent.
+    pub needs_label: bool,
     /// The complete replicas with which the current epoch was activated.
     activation: Option<Vec<ReplicaId>>,
     /// The last answer in any epoch, and the generation that was sent for it.
@@ -80,9 +83,14 @@ fn build_configuration(step: &Step, object: &ObjectRecord) -> ObjectConfiguratio
     }
 }
 
+fn build_label(step: &Step) -> FileLabel {
+    let (owner, change_time) = step.owner;
+    LayoutSummary::new(step.record, owner, step.cluster.servers.len() as u32).encode_label(change_time)
+}
+
 impl Reconciler {
     pub(super) fn start_configure_calls(&mut self, step: &mut Step) {
-        let record = step.record;
+        let (record, mut label) = (step.record, None);
         for object in &record.objects {
             let freed_generation = self.generation.freed_generation;
             let tracker = self.get_tracker(object);
@@ -94,12 +102,14 @@ impl Reconciler {
             let generation_changes = record.list_generation_changes(object);
             let generation = generation_changes.last().map_or(record.generation, |change| change.generation);
             let is_needed = state.is_requested
+                || state.needs_label
                 || (!object.is_activated && state.activation.is_none())
                 || (state.get_committed_generation() < generation
                     && (record.confirmed_generation < generation || record.seal_state == SealState::Sealing));
             let is_in_flight = state.call.is_some_and(|(sent_generation, _)| sent_generation >= generation);
             if is_needed && !is_in_flight && step.is_due(state.backoff.next_attempt) {
                 state.call = Some((generation, step.now));
+                state.is_requested |= std::mem::take(&mut state.needs_label);
                 let address = step.cluster.get_location(object.get_primary()).address;
                 let backing = describe_backing(step, object);
                 let server = &step.cluster.get_server(object.get_primary().target).record;
@@ -112,6 +122,7 @@ impl Reconciler {
                     is_provisional: object.write_set.is_read_only() && !record.is_immutable(),
                     is_frozen: object.freeze.is_some() && record.get_freeze_generation() == freed_generation,
                     last_epoch: if has_agreed { step.last_epoch } else { Epoch::default() },
+                    label: label.get_or_insert_with(|| build_label(step)).clone(),
                 };
                 let (object, epoch) = (object.id, object.get_epoch());
                 let reply = step.controller.call_storage(address, Lane::Control, call);

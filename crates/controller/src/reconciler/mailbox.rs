@@ -25,6 +25,8 @@ pub enum Demand {
     LastWriterLeft,
     /// A reader would cache the file if it were sealed.
     Seal,
+    /// The file's owner has changed, so the label on its targets must too.
+    Relabel,
     ResumeRestore,
     Restore {
         bandwidth_limit: Option<u64>,

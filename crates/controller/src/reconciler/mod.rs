@@ -37,8 +37,10 @@ use stripefs_controller_state::command::file::{FileChange, UpdateFile};
 use stripefs_controller_state::command::object::ObjectChange;
 use stripefs_controller_state::command::pause::find_pause;
 use stripefs_controller_state::record::tables::{FILES, MIGRATIONS};
-use stripefs_controller_state::record::{FileRecord, MigrationIntent, ObjectRecord};
-use stripefs_layout::{BootTime, Epoch, FileId, Generation, MigrationId, ObjectId, ReplicaId, ShardId};
+use stripefs_controller_state::record::{FileOwner, FileRecord, MigrationIntent, ObjectRecord};
+use stripefs_layout::{
+    BootTime, Epoch, FileId, Generation, MigrationId, ObjectId, ReplicaId, ShardId, Timestamp,
+};
 use stripefs_planning::cluster::{ClusterMap, TICK_INTERVAL};
 use stripefs_protocol::backing::FillStatus;
 use stripefs_protocol::coding::SyncStatus;
@@ -94,6 +96,8 @@ struct Step<'a> {
     cluster: &'a ClusterMap,
     file: FileId,
     record: &'a FileRecord,
+    /// With the change time of the inode.
+    owner: (FileOwner, Timestamp),
     /// The cluster's last epoch, in the snapshot that `record` is from.
     last_epoch: Epoch,
     /// `None` while it is paused.
@@ -253,9 +257,10 @@ impl Reconciler {
             };
             let first_queued = first_queued
                 .filter(|(_, intent)| find_pause(intent, counters.are_migrations_paused).is_none());
-            Ok(Some((record, counters, first_queued)))
+            let owner = (controller.get_owner)(view, file)?.unwrap_or_default();
+            Ok(Some((record, owner, counters, first_queued)))
         });
-        let (record, counters, first_queued_migration) = snapshot?.ok_or(FileError::StaleHandle)?;
+        let (record, owner, counters, first_queued_migration) = snapshot?.ok_or(FileError::StaleHandle)?;
         let now = controller.runtime.get_boot_time();
         self.track_epochs(&record);
         self.shards.track_syncs(&record);
@@ -271,6 +276,7 @@ impl Reconciler {
             cluster: &cluster,
             file,
             record: &record,
+            owner,
             last_epoch: counters.last_epoch,
             first_queued_migration,
             are_migrations_paused: counters.are_migrations_paused,
@@ -409,6 +415,9 @@ impl Reconciler {
             }
             Demand::Write(range) => self.generation.add_write_demand(range, now),
             Demand::Restore { bandwidth_limit } => self.restore.demand = Some(bandwidth_limit),
+            Demand::Relabel => {
+                self.objects.values_mut().for_each(|tracker| tracker.configure.needs_label = true)
+            }
             Demand::ResumeRestore => self.resume_restore(),
             Demand::LastWriterLeft => self.generation.restart_seal_delay(now),
             Demand::Seal => self.generation.add_seal_demand(now),

@@ -196,6 +196,12 @@ impl Controller {
         }
     }
 
+    pub fn notify_owner_changed(self: &Arc<Self>, file: FileId) {
+        if self.load_file(file).is_ok_and(|record| !record.objects.is_empty()) {
+            self.submit_demands(file, [Demand::Relabel], None);
+        }
+    }
+
     /// Call after a command of the namespace has changed or deleted the file, or queued a migration of it.
     pub fn notify_file_changed(self: &Arc<Self>, file: FileId) {
         let Ok(record) = self.load_file(file) else {

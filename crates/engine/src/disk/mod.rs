@@ -185,6 +185,7 @@ impl Store for DiskStore {
             Change::Create(identity) => Operation::Create(identity),
             Change::Apply(record) => Operation::Apply(convert_record(record)),
             Change::Delete => Operation::Delete,
+            Change::Label(label) => Operation::Label(label),
             Change::Shard(change) => Operation::Shard(change),
         };
         let mut data_bytes = 0;
@@ -212,7 +213,13 @@ impl Store for DiskStore {
     fn get_replica_info(&self, replica: ReplicaId) -> Result<ReplicaInfo, StoreError> {
         self.engine.inspect_replica(replica, |replica| {
             let row = &replica.row;
-            build_replica_info(&row.state, row.stored_bytes, row.owned_bytes, row.coded_bytes)
+            build_replica_info(
+                &row.state,
+                row.stored_bytes,
+                row.owned_bytes,
+                row.coded_bytes,
+                &row.file_label,
+            )
         })
     }
 

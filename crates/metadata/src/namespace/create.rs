@@ -17,7 +17,7 @@ use crate::state::tables::update_counters;
 const MAX_LINK_COUNT: u32 = 65_000;
 
 /// Allocates a file ID. The inode has no name yet, and is not saved.
-fn allocate_inode(
+pub(super) fn allocate_inode(
     transaction: &mut dyn Transaction,
     content: Content,
     (uid, gid): (u32, u32),

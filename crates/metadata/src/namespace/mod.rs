@@ -11,6 +11,7 @@ mod extended_attributes;
 mod find;
 pub(crate) mod inode;
 mod lease_queries;
+pub(crate) mod lost_files;
 mod permissions;
 mod queries;
 mod rename;

@@ -5,6 +5,7 @@ use std::time::SystemTime;
 use stripefs_consensus::View;
 use stripefs_layout::MigrationId;
 use stripefs_protocol::Frame;
+use stripefs_protocol::backup::{ReadBackupPart, StoreBackup};
 use stripefs_protocol::metadata::*;
 use stripefs_protocol::verification::VerifyCodewords;
 
@@ -114,6 +115,12 @@ impl Leader {
             }
             Request::ConfigureTier(request) => {
                 encode_response::<ConfigureTier>(controller.configure_tier(request).await?)
+            }
+            Request::ReadBackupPart(request) => {
+                encode_response::<ReadBackupPart>(self.read_backup_part(request).await?)
+            }
+            Request::StoreBackup(request) => {
+                encode_response::<StoreBackup>(controller.store_backup(request.0).await?)
             }
             Request::SetRevocation(request) => {
                 encode_response::<SetRevocation>(controller.set_revocation(request).await?)

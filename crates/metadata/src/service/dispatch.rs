@@ -302,6 +302,9 @@ impl Leader {
             ServerRequest::ScrubCodewords(request) => {
                 encode_response::<ScrubCodewords>(controller.verify_codewords(request.0).await?)
             }
+            ServerRequest::ReportInventory(_) => {
+                return Err(MetadataError::InvalidRequest("no restore is running".into()).into());
+            }
             ServerRequest::ReportStop(request) => {
                 controller.record_stop(&request);
                 encode_response::<ReportStop>(())
@@ -334,7 +337,14 @@ impl Leader {
         if changes_objects {
             self.barrier_pauses.wait_for_pause(&self.runtime, file).await;
         }
+        let mut old_inode = None;
+        if request.changes.uid.or(request.changes.gid).is_some() {
+            old_inode = self.read_applied_rows(move |view| namespace::get_inode(view, file)).await.ok();
+        }
         let committed: Attributes = self.commit_change(Change::SetAttributes(request)).await?;
+        if old_inode.is_some_and(|old| (old.uid, old.gid) != (committed.uid, committed.gid)) {
+            self.controller.notify_owner_changed(file);
+        }
         if !changes_objects || committed.kind != FileKind::Regular {
             return Ok(committed);
         }

@@ -6,17 +6,19 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use stripefs_consensus::{ReplicatedStore, View, decode_value};
+use stripefs_consensus::{ReplicatedStore, StoreError, View, decode_value};
 use stripefs_controller::{Controller, LayoutLocks};
 use stripefs_controller_state::command::copies::check_domain_count;
 use stripefs_controller_state::list_revoked_names;
+use stripefs_controller_state::record::FileOwner;
 use stripefs_flow::{CreditPool, Flow, Window};
-use stripefs_layout::{BootTime, Coding, DEFAULT_COPY_COUNT, FileId, Generation};
+use stripefs_layout::{BootTime, Coding, DEFAULT_COPY_COUNT, FileId, Generation, Timestamp};
 use stripefs_protocol::CapabilityKey;
 use stripefs_protocol::metadata::{Create, MetadataError, NewFile, SetStriping};
 use stripefs_runtime::Runtime;
 
 use super::Replica;
+use super::backups::Snapshots;
 use super::barrier_pauses::BarrierPauses;
 use super::deadlines::Deadlines;
 use super::leases::{Conflicts, Leases};
@@ -25,7 +27,7 @@ use super::quotas::Quotas;
 use super::removed_files::RemovedFiles;
 use crate::failure::{Failure, Result};
 use crate::session::{LockWaiters, ReportTable, SessionTable};
-use crate::state::tables::SESSIONS;
+use crate::state::tables::{INODES, SESSIONS};
 use crate::state::{Change, Command, Reply, check_schema};
 
 const LAZY_CONFIRMATION_MILLISECONDS: u64 = 25;
@@ -45,6 +47,7 @@ pub(super) struct Leader {
     pub leases: Arc<Leases>,
     pub deadlines: Deadlines,
     pub quotas: Quotas,
+    pub snapshots: Snapshots,
     pub removed_files: Mutex<RemovedFiles>,
     point_reads: PointReads,
     proposal_credits: Arc<CreditPool>,
@@ -94,7 +97,13 @@ async fn commit_command<T: DeserializeOwned>(store: &dyn ReplicatedStore, comman
     Ok(decode_value(&reply?)?)
 }
 
-fn generate_key(runtime: &Runtime) -> CapabilityKey {
+fn get_owner(view: &dyn View, file: FileId) -> Result<Option<(FileOwner, Timestamp)>, StoreError> {
+    Ok(INODES
+        .get_row(view, &file)?
+        .map(|inode| (FileOwner { uid: inode.uid, gid: inode.gid }, inode.change_time)))
+}
+
+pub(crate) fn generate_key(runtime: &Runtime) -> CapabilityKey {
     let mut key = [0; 32];
     key.as_chunks_mut().0.fill_with(|| runtime.get_random().to_le_bytes());
     CapabilityKey(key)
@@ -127,6 +136,7 @@ impl Leader {
             transport.clone(),
             store.clone(),
             sessions.clone(),
+            get_owner,
             key,
             options.controller.clone(),
         )?;
@@ -148,6 +158,7 @@ impl Leader {
             reports: Mutex::default(),
             leases,
             deadlines: Deadlines::default(),
+            snapshots: Snapshots::default(),
             removed_files: Mutex::default(),
             initial_revoked_names,
         }))

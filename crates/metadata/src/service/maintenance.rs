@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use futures::future::{join4, try_join_all};
+use futures::future::{join5, try_join_all};
 use stripefs_layout::FileId;
 use stripefs_protocol::metadata::MetadataError;
 
 use super::{Leader, RETRY_INTERVAL};
+use crate::BackupSchedule;
 use crate::failure::Result;
 use crate::state::Change;
 use crate::state::tables::ORPHANS;
@@ -18,9 +19,15 @@ const DELETION_BATCH_SIZE: usize = 256;
 
 impl Leader {
     /// Runs until it is dropped.
-    pub async fn run_maintenance(&self) {
-        join4(self.expire_sessions(), self.maintain_quotas(), self.delete_orphans(), self.sweep_clients())
-            .await;
+    pub async fn run_maintenance(&self, backup_schedule: Option<&BackupSchedule>) {
+        join5(
+            self.expire_sessions(),
+            self.maintain_quotas(),
+            self.delete_orphans(),
+            self.sweep_clients(),
+            self.run_periodic_backups(backup_schedule),
+        )
+        .await;
     }
 
     pub async fn retry_until_success<T, F: Future<Output = Result<T>>>(
@@ -44,6 +51,7 @@ impl Leader {
             let now = self.runtime.get_boot_time();
             self.lock_waiters.lock().remove_abandoned_waiters(now);
             self.leases.table.lock().remove_expired_entries(now);
+            self.snapshots.remove_expired_snapshots(now);
             let sessions = self.with_sessions(|table| table.advance_time(now));
             self.log_expired_sessions(&sessions).await?;
             let silences = self.with_sessions(|table| table.begin_silence_record());

@@ -2,6 +2,7 @@
 
 mod administration;
 mod admission;
+mod backups;
 mod barrier_pauses;
 mod deadlines;
 mod dispatch;
@@ -26,6 +27,7 @@ use std::time::Duration;
 
 use futures::future::{AbortHandle, abortable, select};
 use leader::Leader;
+pub(crate) use leader::generate_key;
 use parking_lot::Mutex;
 use stripefs_consensus::ReplicatedStore;
 use stripefs_protocol::Frame;
@@ -133,7 +135,8 @@ impl Replica {
             match result {
                 Ok(leader) => {
                     tracing::info!(term, "serving as the metadata leader");
-                    leader.controller.run_while_verified(leader.run_maintenance()).await;
+                    let maintenance = leader.run_maintenance(self.options.backup_schedule.as_ref());
+                    leader.controller.run_while_verified(maintenance).await;
                     return std::future::pending().await;
                 }
                 Err(MetadataError::NotLeader { .. }) => {}

@@ -2,7 +2,7 @@
 
 pub(crate) mod file_locks;
 mod replies;
-mod sessions;
+pub(crate) mod sessions;
 pub(crate) mod tables;
 
 use std::time::Duration;

@@ -1,6 +1,6 @@
 //! The tables of the configuration file, whose keys are also command-line flags.
 
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -79,6 +79,12 @@ define_settings!(MetadataSettings {
     /// A directory that is the archive tier until `tier configure` sets one; set it on all replicas
     #[arg(long, value_name = "DIR")]
     default_tier: Option<PathBuf>,
+    /// How often the leader writes a metadata backup to the archive tier; 0 is never [default: 3600]
+    #[arg(long = "backup-interval", value_name = "SECONDS")]
+    backup_interval_seconds: Option<u32>,
+    /// How many metadata backups the archive tier keeps [default: 24]
+    #[arg(long, value_name = "COUNT")]
+    backup_count: Option<NonZeroU32>,
 });
 
 define_settings!(ServerSettings {

@@ -12,7 +12,7 @@ use rustix::process::{getegid, geteuid};
 use stripefs_consensus::{RaftOptions, RaftStore, ReplicatedStore};
 use stripefs_layout::MetadataNodeId;
 use stripefs_metadata::{
-    MetadataOptions, MetadataService, MetadataStateMachine, RootDirectory, list_revoked_names,
+    BackupSchedule, MetadataOptions, MetadataService, MetadataStateMachine, RootDirectory, list_revoked_names,
 };
 use stripefs_protocol::Frame;
 use stripefs_protocol::archive::TierLocation;
@@ -40,8 +40,10 @@ const BUSY_MIGRATION_RATE_PER_THREAD: u32 = 100;
 const MAX_BUSY_MIGRATION_RATE: u32 = 800;
 /// Enough reads to keep a disk busy. Without a limit, a burst of requests starts 512 threads.
 const READ_THREAD_COUNT: usize = 32;
+const DEFAULT_BACKUP_INTERVAL_SECONDS: u32 = 3600;
+const DEFAULT_BACKUP_COUNT: u32 = 24;
 
-fn get_address(configuration: &Configuration) -> Result<SocketAddr> {
+pub(super) fn get_address(configuration: &Configuration) -> Result<SocketAddr> {
     let address =
         configuration.metadata.address.as_ref().context("--address or metadata.address is missing")?;
     resolve_own_address(address, configuration)
@@ -49,6 +51,15 @@ fn get_address(configuration: &Configuration) -> Result<SocketAddr> {
 
 fn get_directory(configuration: &Configuration) -> Result<&Path> {
     configuration.metadata.directory.as_deref().context("--directory or metadata.directory is missing")
+}
+
+pub(super) fn get_mounted_directory(configuration: &Configuration) -> Result<&Path> {
+    let directory = get_directory(configuration)?;
+    DiskRecord::load(configuration.get_directory())?
+        .check_mounted(directory)
+        .with_context(|| format!("cannot use directory {directory:?}"))?;
+    ensure!(directory.is_dir(), "directory {directory:?} does not exist");
+    Ok(directory)
 }
 
 /// Makes the directory one of a new cluster's initial replicas, which are `metadata_addresses` in order.
@@ -82,14 +93,15 @@ async fn maintain_replica_connections(runtime: Runtime, transport: Arc<TlsTransp
 }
 
 pub fn run_metadata_replica(configuration: &Configuration, override_startup_probe: bool) -> Result<()> {
-    let (address, directory) = (get_address(configuration)?, get_directory(configuration)?);
-    DiskRecord::load(configuration.get_directory())?
-        .check_mounted(directory)
-        .with_context(|| format!("cannot use directory {directory:?}"))?;
-    ensure!(directory.is_dir(), "directory {directory:?} does not exist");
+    let (address, directory) = (get_address(configuration)?, get_mounted_directory(configuration)?);
     let credential = load_server_credential(configuration)?;
     let seed_addresses = configuration.resolve_metadata_addresses()?;
-    let raft_options = RaftOptions { seed_addresses, override_startup_probe, ..RaftOptions::new(directory) };
+    let raft_options = RaftOptions {
+        address: Some(address),
+        seed_addresses,
+        override_startup_probe,
+        ..RaftOptions::new(directory)
+    };
     let squashes_root = configuration.metadata.squash_root.unwrap_or(true);
     let mut options = MetadataOptions {
         squashes_root,
@@ -112,6 +124,13 @@ pub fn run_metadata_replica(configuration: &Configuration, override_startup_prob
     if let Some(seconds) = configuration.metadata.repack_age_seconds {
         options.controller.repack_age = std::time::Duration::from_secs(seconds.into());
     }
+    let backup_seconds =
+        configuration.metadata.backup_interval_seconds.unwrap_or(DEFAULT_BACKUP_INTERVAL_SECONDS);
+    options.backup_schedule = (backup_seconds > 0).then(|| BackupSchedule {
+        interval: Duration::from_secs(backup_seconds.into()),
+        retained_count: configuration.metadata.backup_count.map_or(DEFAULT_BACKUP_COUNT, Into::into),
+        cluster_id: credential.get_cluster_id().into(),
+    });
     if let Some(path) = &configuration.metadata.default_tier {
         // Each replica's path must be the same. If the directory is missing, the storage servers report it.
         let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;

@@ -2,6 +2,7 @@
 
 mod counter_record;
 mod metadata;
+pub mod metadata_restore;
 mod mount;
 mod storage;
 

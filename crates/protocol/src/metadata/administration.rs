@@ -16,6 +16,7 @@ use super::monitoring::*;
 use super::quota::*;
 use super::scheduling::*;
 use super::{DiskHealth, MetadataError, MetadataRequest, RequestId, SetSlowdownBudget, TargetUsage};
+use crate::backup::{BackupPart, ReadBackupPart, StoreBackup};
 use crate::define_requests;
 use crate::metadata::archive::*;
 use crate::storage::CopyPriority;
@@ -56,6 +57,8 @@ define_requests! {
         ListUnreadableFiles => FilePage,
         SetQuota => (),
         ListQuotas => QuotaReport,
+        ReadBackupPart => BackupPart,
+        StoreBackup => (),
     }
 }
 

@@ -57,4 +57,7 @@ pub enum Suspension {
     Unverified,
     #[error("the metadata was rolled back: {0}")]
     RolledBack(String),
+    /// Asks a server that has not registered for its [`crate::inventory::ReportInventory`].
+    #[error("it is being restored from a backup")]
+    Restoring,
 }

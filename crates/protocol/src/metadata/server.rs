@@ -11,6 +11,7 @@ use super::{
     ReportNode,
 };
 use crate::archive::TierConfiguration;
+use crate::inventory::ReportInventory;
 use crate::object::{ObjectIdentity, ReplicaLocation};
 use crate::verification::{CodewordCheck, ScrubCodewords};
 use crate::{CapabilityKey, define_requests};
@@ -23,6 +24,7 @@ define_requests! {
         ReportStop => (),
         ReportNode => (),
         ScrubCodewords => Option<CodewordCheck>,
+        ReportInventory => (),
     }
 }
 

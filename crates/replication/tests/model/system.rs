@@ -105,6 +105,7 @@ impl System {
             groups: Vec::new(),
             is_provisional: false,
             is_frozen: false,
+            label: Default::default(),
             last_epoch: Epoch::default(),
         };
         let (primary, token) =

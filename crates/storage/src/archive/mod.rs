@@ -10,6 +10,7 @@ use stripefs_archive::{COPIES_PER_GROUP, Manifest};
 use stripefs_layout::ArchiveCopyId;
 use stripefs_protocol::Call;
 use stripefs_protocol::archive::{AccessTier, ChunkRun, ListChunks, ListCopies, ProbeTier, TierAction};
+use stripefs_protocol::backup::{AccessBackups, BackupId, FindNewestBackup};
 use stripefs_protocol::storage::StorageError;
 use stripefs_rpc::Responder;
 pub(crate) use upload::upload_chunk;
@@ -65,4 +66,16 @@ pub(crate) async fn list_copies(
         }
     }
     Ok(Vec::new())
+}
+
+pub(crate) async fn access_backups(node: Arc<Node>, call: AccessBackups) -> Result<(), StorageError> {
+    Ok(node.get_archive(call.tier_revision).await?.open_backups().await?.apply_action(call.action).await?)
+}
+
+pub(crate) async fn find_newest_backup(
+    node: Arc<Node>,
+    call: FindNewestBackup,
+) -> Result<Option<BackupId>, StorageError> {
+    let backups = node.get_archive(call.tier_revision).await?.open_backups().await?;
+    Ok(backups.find_newest_backup().await?.map(|(id, _)| id))
 }

@@ -32,7 +32,8 @@ fn list_files(directory: &Path) -> Vec<PathBuf> {
 
 /// Returns the objects of all copies.
 fn list_objects(tier: &Path) -> Vec<PathBuf> {
-    list_files(tier).into_iter().filter(|path| !path.ends_with("marker")).collect()
+    let is_backup = |path: &Path| path.to_string_lossy().contains("/metadata-backup-");
+    list_files(tier).into_iter().filter(|path| !path.ends_with("marker") && !is_backup(path)).collect()
 }
 
 fn get_attributes(file: &File) -> [i64; 6] {

@@ -10,6 +10,7 @@ mod fixture;
 mod fsck;
 mod lifecycle;
 mod machines;
+mod metadata_restore;
 mod migration;
 mod monitoring;
 mod old_state;

@@ -4,6 +4,7 @@ mod buffer;
 mod checkpoint;
 mod import;
 mod machine;
+mod restore;
 #[cfg(test)]
 mod tests;
 mod transfer;
@@ -19,12 +20,13 @@ pub(super) use self::checkpoint::{Checkpoint, Progress};
 use self::checkpoint::{PROGRESS_KEY, is_valid_key};
 pub use self::import::StateImport;
 pub(super) use self::machine::{SnapshotData, StateHandle};
+pub use self::restore::StateBuilder;
 pub(super) use self::transfer::{SnapshotChunk, SnapshotReceiver};
 use self::tree::Tree;
 use self::view::StateView;
 use super::Entry;
 use super::directory::Directory;
-use crate::overlay::Overlay;
+use crate::overlay::{Changes, Overlay};
 use crate::{StateMachine, StoreError};
 
 /// Changes that take this much memory start a checkpoint.
@@ -45,7 +47,11 @@ pub(super) struct State {
 
 impl State {
     pub(super) fn open(directory: Arc<Directory>) -> Result<Arc<Self>, StoreError> {
-        let checkpoint = Checkpoint::load(Tree::open_newest(&directory)?)?;
+        Self::from_tree(Tree::open_newest(&directory)?)
+    }
+
+    fn from_tree(tree: Arc<Tree>) -> Result<Arc<Self>, StoreError> {
+        let (directory, checkpoint) = (tree.directory.clone(), Checkpoint::load(tree)?);
         Ok(Arc::new(Self {
             view: RwLock::new(Arc::new(StateView::new(checkpoint))),
             update_lock: Mutex::default(),
@@ -94,7 +100,10 @@ impl State {
             let results = commands.iter().map(|command| overlay.apply_command(state_machine, command));
             replies.push(results.collect::<Result<_, _>>()?);
         }
-        let mut changes = overlay.into_changes();
+        self.buffer_changes(overlay.into_changes(), progress).map(|()| replies)
+    }
+
+    fn buffer_changes(&self, mut changes: Changes, progress: Progress) -> Result<(), StoreError> {
         changes.retain(|(key, value)| value.is_some() || is_valid_key(key));
         if let Some((key, _)) = changes.iter().find(|(key, _)| !is_valid_key(key)) {
             return Err(StoreError(format!("a command wrote an invalid key of {} bytes", key.len())));
@@ -104,7 +113,7 @@ impl State {
             view.version += 1;
             view.active_size += view.active.insert_changes(view.version, changes);
         });
-        Ok(replies)
+        Ok(())
     }
 
     /// Starts a checkpoint if the buffer is full. Waits only if it has reached `MAX_BUFFER_SIZE`.

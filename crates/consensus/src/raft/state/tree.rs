@@ -23,7 +23,7 @@ const MAX_OPEN_FILE_COUNT: usize = 512;
 const TABLE_SIZE: u64 = 32 << 20;
 /// Checkpoints wait while this many await compaction. Each slows reads, and the manifest holds only 255.
 pub(super) const MAX_UNCOMPACTED_RUN_COUNT: usize = 64;
-const COMPACTION_POLL_INTERVAL: Duration = Duration::from_millis(10);
+pub(super) const COMPACTION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 impl From<lsm_tree::Error> for StoreError {
     fn from(error: lsm_tree::Error) -> Self {

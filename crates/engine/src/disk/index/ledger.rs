@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
@@ -70,6 +71,7 @@ fn record_blob_owners(replica: ReplicaId, operation: &Operation<Blob>, usage: &m
         Operation::Apply(Record::Fence(_) | Record::Commit(_) | Record::Resolve(_))
         | Operation::Create(_)
         | Operation::Delete
+        | Operation::Label(_)
         | Operation::Shard(_)
         | Operation::AdvanceCopies { .. } => {}
     }
@@ -128,6 +130,9 @@ impl Ledger {
                 let overwritten = replica.apply_record(&index, record, &mut changes.usage)?;
                 engine.overwrites.lock().add_codewords(id, overwritten);
             }
+            (Operation::Label(label), Some(replica)) => {
+                Arc::make_mut(&mut replica.row).file_label.merge_label(label);
+            }
             (Operation::Relocate { source, origin, copy }, Some(replica)) => {
                 replica.relocate_blob(&index, source, origin, copy, &mut changes.usage)?;
             }
@@ -145,7 +150,8 @@ impl Ledger {
             (Operation::Apply(_) | Operation::Shard(_), None) => {
                 return Ok(Err(StoreError::MissingReplica(id)));
             }
-            (Operation::Create(_), Some(_)) | (Operation::Delete | Operation::Relocate { .. }, None) => {}
+            (Operation::Create(_), Some(_))
+            | (Operation::Delete | Operation::Label(_) | Operation::Relocate { .. }, None) => {}
         }
         totals.stored_bytes -= old_bytes;
         totals.stored_bytes += replica.as_ref().map_or(0, |replica| replica.row.stored_bytes);

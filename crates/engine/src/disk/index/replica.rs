@@ -6,6 +6,7 @@ use std::{io, iter, mem};
 
 use serde::{Deserialize, Deserializer, Serialize};
 use stripefs_protocol::history::{Entry, Mutation};
+use stripefs_protocol::inventory::FileLabel;
 use stripefs_protocol::object::ObjectIdentity;
 use stripefs_replication::{Record, ReplicaState};
 
@@ -27,13 +28,17 @@ pub struct ReplicaRow {
     pub stored_bytes: u64,
     pub owned_bytes: u64,
     pub state: ReplicaState<StoredContent<Blob>>,
-    #[serde(deserialize_with = "deserialize_appended_count")]
+    #[serde(deserialize_with = "deserialize_appended_field")]
     pub coded_bytes: u64,
+    #[serde(deserialize_with = "deserialize_appended_field")]
+    pub file_label: FileLabel,
 }
 
-/// A row of format version 1 ends before this field.
-fn deserialize_appended_count<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
-    Ok(u64::deserialize(deserializer).unwrap_or(0))
+/// A row of an earlier format version ends before this field.
+fn deserialize_appended_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 /// The runs are in three layers: `active`, `frozen` and the index. Each hides the bytes of those below,
@@ -97,6 +102,7 @@ impl Replica {
             stored_bytes: 0,
             owned_bytes: 0,
             coded_bytes: 0,
+            file_label: FileLabel::default(),
             state: ReplicaState::new(identity),
         })
     }

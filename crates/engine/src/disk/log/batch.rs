@@ -6,6 +6,7 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::ReplicaId;
 use stripefs_protocol::compute_checksum;
+use stripefs_protocol::inventory::FileLabel;
 use stripefs_protocol::object::ObjectIdentity;
 use stripefs_replication::Record;
 
@@ -41,6 +42,7 @@ pub enum Operation<D> {
         padding_bytes: u64,
     },
     Shard(ShardChange<D>),
+    Label(FileLabel),
 }
 
 impl<D> Operation<D> {
@@ -52,6 +54,7 @@ impl<D> Operation<D> {
                 Operation::Apply(record)
             }
             Self::Delete => Operation::Delete,
+            Self::Label(label) => Operation::Label(label),
             Self::Shard(change) => Operation::Shard(change.map_data(convert)),
             Self::Relocate { source, origin, copy } => Operation::Relocate { source, origin, copy },
             Self::AdvanceCopies { end, allocated_bytes, padding_bytes } => {

@@ -40,7 +40,7 @@ fn an_unknown_version_or_a_corrupt_superblock_is_refused() {
     disk.lock_state().image.flip_bit(SUPERBLOCK_NAME, 20);
     assert!(matches!(open_without_maintenance(&disk), Err(OpenError::Corrupt(_))));
     disk.lock_state().image.flip_bit(SUPERBLOCK_NAME, 8);
-    assert!(matches!(open_without_maintenance(&disk), Err(OpenError::UnsupportedVersion { version: 18 })));
+    assert!(matches!(open_without_maintenance(&disk), Err(OpenError::UnsupportedVersion { version: 19 })));
 }
 
 #[test]

@@ -11,6 +11,7 @@ use stripefs_protocol::metadata::{ChangeMetadataMembership, ListMetadataAddresse
 use stripefs_protocol::timing::{MEMBERSHIP_POLL_INTERVAL, SILENCE_TIMEOUT};
 use stripefs_terminal::output::print_line;
 
+use super::metadata_backup::{BackupArguments, RestoreArguments};
 use crate::commands::run_async;
 
 #[derive(Subcommand)]
@@ -44,6 +45,8 @@ pub enum MetadataCommand {
         /// The replica's ID or address, or meta-N in a local cluster
         replica: String,
     },
+    Backup(BackupArguments),
+    Restore(RestoreArguments),
 }
 
 /// Records the members in the administrator's directory, which passes them on with each new credential.
@@ -116,6 +119,8 @@ impl MetadataCommand {
                 configuration.process.apply_overrides(process);
                 run_metadata_replica(&configuration, override_startup_probe)
             }
+            Self::Backup(arguments) => run_async(arguments.run_command(selector)),
+            Self::Restore(arguments) => run_async(arguments.run_command(selector)),
             Self::Add { address } => run_async(add_replica(selector, address)),
             Self::Remove { replica } => run_async(remove_replica(selector, &replica)),
         }

@@ -1,6 +1,7 @@
 //! Commands that run, add and remove nodes.
 
 pub mod metadata;
+mod metadata_backup;
 pub mod mount;
 pub mod mount_helper;
 pub mod server;

@@ -14,7 +14,7 @@ use url::Url;
 pub struct TierArguments {
     /// A directory that all storage servers share, or s3://BUCKET/PREFIX
     #[arg(value_name = "TIER")]
-    tier: String,
+    pub tier: String,
     /// The URL of the S3 service
     #[arg(long, value_name = "URL", requires = "keys")]
     endpoint: Option<String>,
@@ -35,7 +35,7 @@ fn is_name(text: &str) -> bool {
         && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
 }
 
-fn load_keys(path: &Path) -> Result<AccessKeys> {
+pub fn load_keys(path: &Path) -> Result<AccessKeys> {
     let file = File::open(path)?;
     let mode = file.metadata()?.permissions().mode() & 0o777;
     ensure!(mode & 0o077 == 0, "its mode is {mode:04o}, which lets other users read it; expected 0600");

@@ -1,7 +1,7 @@
 //! `stripefs tier`.
 
 mod extract;
-mod location;
+pub mod location;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};

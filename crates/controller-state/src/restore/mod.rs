@@ -1,0 +1,13 @@
+//! Brings the records of a backup up to date with what the targets and the tier hold. It runs before the state is
+//! replicated, so no log has its changes.
+
+mod evidence;
+mod file;
+mod membership;
+mod objects;
+#[cfg(test)]
+mod tests;
+
+pub use evidence::{FileEvidence, FoundCopy, HighestIds};
+pub use file::{FileOutcome, restore_file};
+pub use membership::{AbsentServers, RestoredDisks, restore_membership};

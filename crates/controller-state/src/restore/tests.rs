@@ -1,0 +1,133 @@
+//! The cases that only a crash at one moment, or a server that was down, can leave on the targets.
+
+use std::sync::OnceLock;
+
+use stripefs_consensus::{MemoryView, StateMachine, StoreError, Transaction};
+use stripefs_layout::*;
+use stripefs_protocol::VersionSet;
+use stripefs_protocol::archive::{ArchiveCopy, FileDescription};
+use stripefs_protocol::history::CommittedPrefix;
+use stripefs_protocol::inventory::{InventoryContent, InventoryEntry, ObjectInventory};
+
+use super::*;
+use crate::record::archive::StoredCopy;
+use crate::record::tables::FILES;
+use crate::record::{ComponentObjects, FileOwner, FileRecord, LayoutSummary};
+
+const FILE: FileId = FileId(2);
+const COPY: ArchiveCopy = ArchiveCopy { id: ArchiveCopyId(7), size: 100, chunk_size: 4096 };
+const PLACEHOLDER_TARGET: TargetId = TargetId(99);
+const RESTORED_EPOCH: u64 = 1000;
+
+struct Restorer(FileEvidence, RestoredDisks, OnceLock<FileOutcome>);
+
+impl StateMachine for Restorer {
+    fn apply_command(&self, transaction: &mut dyn Transaction, _: &[u8]) -> Result<Vec<u8>, StoreError> {
+        let now = Timestamp::default();
+        crate::create_file(transaction, FILE, &Striping::default(), now).unwrap();
+        self.2.set(restore_file(transaction, FILE, &self.0, &self.1, now).unwrap()).unwrap();
+        Ok(Vec::new())
+    }
+}
+
+/// Returns the label of a file with the objects 1 to `object_count`.
+fn create_summary(object_count: u16, is_new: bool) -> LayoutSummary {
+    let striping = Striping::new(MIB, StripeCount::All);
+    let record = FileRecord { generation: Generation(5), ..FileRecord::new(&striping, Timestamp::default()) };
+    let component = ComponentObjects {
+        component_index: 0,
+        first_object: ObjectId(1),
+        object_count,
+        freeze_generation: None,
+        is_new,
+    };
+    LayoutSummary { components: vec![component], ..LayoutSummary::new(&record, FileOwner::default(), 0) }
+}
+
+/// Each of `replicas` belongs to object 1, and is its ID and target, its epoch, and that epoch's write set.
+fn restore_replicas(
+    summary: &LayoutSummary,
+    replicas: &[(u32, u64, [u32; 2])],
+    has_copy: bool,
+    lost_domain_count: usize,
+) -> (FileOutcome, FileRecord) {
+    let create_entry = |&(id, epoch, members): &(u32, u64, [u32; 2])| {
+        // Each epoch has committed one version. One after a restore has continued the first version.
+        let mut committed = CommittedPrefix::default();
+        for epoch in (1..=epoch).filter(|earlier| epoch < RESTORED_EPOCH || [1, epoch].contains(earlier)) {
+            committed.last = committed.last.get_next();
+            committed.epoch_starts.record_version(Version { epoch: Epoch(epoch), sequence: committed.last });
+        }
+        let content = InventoryContent::Object(Box::new(ObjectInventory {
+            object: ObjectId(1),
+            label: summary.encode_label(Timestamp::default()),
+            activated_epoch: Epoch(epoch),
+            write_set: members.map(|id| (ReplicaId(id.into()), TargetId(id))).to_vec(),
+            last_sequence: committed.last,
+            covered: VersionSet::from_prefix(committed.last),
+            committed,
+            is_complete: true,
+            ..ObjectInventory::default()
+        }));
+        (TargetId(id), InventoryEntry { file: FILE, replica: ReplicaId(id.into()), stored_bytes: 1, content })
+    };
+    let copy =
+        FoundCopy { id: COPY.id, data_bytes: COPY.size, manifest: Some((COPY, FileDescription::default())) };
+    let evidence = FileEvidence {
+        replicas: replicas.iter().map(create_entry).collect(),
+        copies: Vec::from_iter(has_copy.then_some(copy)),
+    };
+    let disks = RestoredDisks {
+        lost_domain_count,
+        placeholder_target: PLACEHOLDER_TARGET,
+        ..RestoredDisks::default()
+    };
+    let (restorer, mut view) = (Restorer(evidence, disks, OnceLock::new()), MemoryView::default());
+    view.apply_command(&restorer, &[]).unwrap();
+    (restorer.2.into_inner().unwrap(), FILES.get_row(&view, &FILE).unwrap().unwrap())
+}
+
+#[test]
+fn a_replica_of_an_earlier_epoch_is_kept_but_is_no_member() {
+    let replicas = [(1, 3, [1, 2]), (2, 4, [2, 3]), (3, 4, [2, 3])];
+    let (outcome, record) = restore_replicas(&create_summary(1, false), &replicas, true, 0);
+    assert_eq!(outcome, FileOutcome::Rebuilt);
+    assert_eq!(record.objects[0].write_set.members, [ReplicaId(2), ReplicaId(3)]);
+    assert!(record.objects[0].find_replica(ReplicaId(1)).unwrap().is_abandoned());
+    assert_eq!(record.archive.stored, Some(StoredCopy { copy: COPY, is_dirty: true }));
+}
+
+#[test]
+fn a_replica_whose_peer_is_gone_is_current_only_if_one_lost_domain_explains_that() {
+    let outcomes =
+        [0, 1, 2].map(|count| restore_replicas(&create_summary(1, false), &[(1, 3, [1, 2])], false, count).0);
+    assert_eq!(outcomes, [FileOutcome::Outdated, FileOutcome::Rebuilt, FileOutcome::Outdated]);
+}
+
+#[test]
+fn a_copy_replaces_a_leftover_replica_unless_the_label_has_it_as_dirty() {
+    let mut summary = create_summary(1, false);
+    let (outcome, record) = restore_replicas(&summary, &[(1, 3, [1, 2])], true, 0);
+    assert_eq!((outcome, record.is_released(), record.size), (FileOutcome::Rebuilt, true, COPY.size));
+    summary.record.archive.stored = Some(StoredCopy { copy: COPY, is_dirty: true });
+    let (outcome, record) = restore_replicas(&summary, &[(1, 3, [1, 2])], true, 0);
+    assert_eq!((outcome, record.is_released()), (FileOutcome::Outdated, false));
+}
+
+#[test]
+fn an_absent_object_is_a_hole_only_if_it_was_never_created() {
+    for (is_new, lost_domain_count, is_lost) in [(true, 0, false), (false, 0, true), (true, 2, true)] {
+        let replicas = [(1, 3, [1, 2]), (2, 3, [1, 2])];
+        let (outcome, record) =
+            restore_replicas(&create_summary(2, is_new), &replicas, false, lost_domain_count);
+        assert_eq!(outcome, if is_lost { FileOutcome::Damaged } else { FileOutcome::Rebuilt });
+        assert_eq!(record.objects[1].get_primary().target == PLACEHOLDER_TARGET, is_lost);
+    }
+}
+
+#[test]
+fn a_returned_replica_that_an_earlier_restore_has_bypassed_is_not_referenced_for_deletion() {
+    let replicas = [(2, 2, [2, 3]), (4, RESTORED_EPOCH, [4, 5]), (5, RESTORED_EPOCH, [4, 5])];
+    let (outcome, record) = restore_replicas(&create_summary(1, false), &replicas, false, 0);
+    assert_eq!((outcome, record.objects[0].find_replica(ReplicaId(2))), (FileOutcome::Outdated, None));
+}

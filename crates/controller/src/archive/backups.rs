@@ -1,0 +1,44 @@
+//! Reaches the metadata backups in the tier, which only storage servers can access.
+
+use stripefs_protocol::Call;
+use stripefs_protocol::backup::{AccessBackups, BackupAction, BackupId, FindNewestBackup};
+use stripefs_protocol::metadata::MetadataError;
+use stripefs_protocol::storage::StorageError;
+use stripefs_rpc::Lane;
+
+use super::TIER_CALL_TIMEOUT;
+use crate::Controller;
+
+impl Controller {
+    pub fn get_tier_revision(&self) -> Option<u64> {
+        Some(self.get_tier()?.revision)
+    }
+
+    /// Unlike other calls to the tier these carry data, so they stay off the control connection.
+    async fn call_backups<C: Call<Error = StorageError>>(
+        &self,
+        build_call: impl FnOnce(u64) -> C,
+    ) -> Result<C::Response, MetadataError> {
+        let refuse =
+            |reason: &str| MetadataError::InvalidRequest(format!("cannot use the archive tier: {reason}"));
+        let tier = self
+            .get_tier()
+            .ok_or_else(|| refuse("the cluster has none; `stripefs tier configure` sets one"))?;
+        let address = self.choose_server(None).ok_or_else(|| refuse("no storage server is up"))?;
+        let reply = self.call_storage_with_timeout(
+            address,
+            Lane::Background,
+            build_call(tier.revision),
+            TIER_CALL_TIMEOUT,
+        );
+        reply.await.map_err(|error| MetadataError::Unavailable(error.to_string()))
+    }
+
+    pub async fn store_backup(&self, action: BackupAction) -> Result<(), MetadataError> {
+        self.call_backups(|tier_revision| AccessBackups { tier_revision, action }).await
+    }
+
+    pub async fn find_newest_backup(&self) -> Result<Option<BackupId>, MetadataError> {
+        self.call_backups(|tier_revision| FindNewestBackup { tier_revision }).await
+    }
+}

@@ -1,0 +1,164 @@
+//! Builds a new cluster's state from a backup, and from what the targets and the tier hold now.
+//!
+//! The steps are [`Restore::import_part`] for each part, [`Restore::add_copies`] and [`InventoryService`] in any order,
+//! and [`Restore::finish_restore`]. All methods of [`Restore`] block on the disk.
+
+mod files;
+mod inventory;
+
+use std::net::SocketAddr;
+use std::path::Path;
+
+use bytes::Bytes;
+pub use files::RestoredFile;
+use files::{EVIDENCE, EvidenceRow, FileRestorer};
+pub use inventory::InventoryService;
+use parking_lot::Mutex;
+use stripefs_consensus::{StateBuilder, StoreError, Transaction, decode_row_page};
+use stripefs_controller_state::record::archive::ArchiveCounters;
+use stripefs_controller_state::record::tables::{ARCHIVE_COPIES, FILES, TIER};
+pub use stripefs_controller_state::restore::{AbsentServers, FileOutcome, FoundCopy};
+use stripefs_controller_state::restore::{HighestIds, restore_membership};
+use stripefs_layout::{ArchiveCopyId, FileId};
+use stripefs_protocol::CapabilityKey;
+use stripefs_protocol::archive::{TierConfiguration, TierLocation};
+use stripefs_protocol::metadata::{JoinCluster, MetadataError};
+use stripefs_runtime::Runtime;
+
+use crate::failure::{Failure, Result};
+use crate::quota::charge_changed_files;
+use crate::service::generate_key;
+use crate::state::check_schema;
+use crate::state::sessions::end_session;
+use crate::state::tables::{CAPABILITY_KEY, LEADER_TERM, SESSIONS, update_counters};
+
+/// A month of 25,000 allocations a second. A restore skips up to twice as many IDs, so that two restores differ.
+const MIN_SKIPPED_ID_COUNT: u64 = 1 << 36;
+
+pub struct Restore {
+    state: StateBuilder,
+    last_key: Bytes,
+    highest_ids: Mutex<HighestIds>,
+}
+
+/// The storage servers that have reported, and those that will not.
+pub struct ServerReports {
+    reports: Vec<JoinCluster>,
+    absent: AbsentServers,
+}
+
+impl ServerReports {
+    pub fn list_names(&self) -> impl Iterator<Item = &str> {
+        self.reports.iter().map(|report| report.server.name.as_str())
+    }
+}
+
+/// Ends every session. With the new `key`, no capability or position of the earlier cluster is valid.
+fn reset_clients(transaction: &mut dyn Transaction, key: &CapabilityKey) -> Result<()> {
+    CAPABILITY_KEY.put_row(transaction, &(), key);
+    let sessions = SESSIONS.scan_rows(transaction, &(), None, usize::MAX)?;
+    sessions.into_iter().try_for_each(|(session, _)| end_session(transaction, session).map(drop))
+}
+
+impl Restore {
+    /// Refuses a directory that is in use or holds a replica.
+    pub fn create(directory: &Path) -> Result<Self, StoreError> {
+        Ok(Self {
+            state: StateBuilder::create(directory)?,
+            last_key: Bytes::new(),
+            highest_ids: Mutex::default(),
+        })
+    }
+
+    /// The parts must be imported in order.
+    pub fn import_part(&mut self, part: &[u8]) -> Result<(), StoreError> {
+        let rows = decode_row_page(part, &mut self.last_key)?;
+        self.state.update_rows(|transaction| {
+            rows.into_iter().for_each(|(key, value)| transaction.put_value(key.into(), value.into()));
+            check_schema(transaction)
+        })
+    }
+
+    /// The access keys of an S3 tier are empty until [`Self::set_tier_location`].
+    pub fn get_tier(&self) -> Result<Option<TierConfiguration>, StoreError> {
+        Ok(TIER.get_row(&*self.state.get_view(), &())?.map(|record| record.configuration))
+    }
+
+    pub fn set_tier_location(&self, location: TierLocation) -> Result<(), StoreError> {
+        self.state.update_rows(|transaction| {
+            if let Some(mut record) = TIER.get_row(transaction, &())? {
+                record.configuration.location = location;
+                TIER.put_row(transaction, &(), &record);
+            }
+            Ok(())
+        })
+    }
+
+    /// Returns the file of which the backup has `copy` as a complete copy.
+    pub fn find_archived_file(&self, copy: ArchiveCopyId) -> Result<Option<FileId>, StoreError> {
+        let view = self.state.get_view();
+        let Some(file) = ARCHIVE_COPIES.get_row(&*view, &copy)? else { return Ok(None) };
+        let record = FILES.get_row(&*view, &file)?;
+        Ok(record
+            .filter(|record| record.archive.upload.is_none_or(|upload| upload.copy.id != copy))
+            .map(|_| file))
+    }
+
+    /// Records copies in the tier. One whose file is unknown is never deleted.
+    pub fn add_copies(&self, copies: Vec<(Option<FileId>, FoundCopy)>) -> Result<(), StoreError> {
+        self.state.update_rows(|transaction| {
+            let (last_copy, mut highest_ids) =
+                (ArchiveCounters::load(transaction)?.last_copy, self.highest_ids.lock());
+            for (file, copy) in copies {
+                highest_ids.copy = highest_ids.copy.max(copy.id);
+                highest_ids.file = highest_ids.file.max(file.unwrap_or_default());
+                let is_retired =
+                    copy.id <= last_copy && ARCHIVE_COPIES.get_row(transaction, &copy.id)?.is_none();
+                match file {
+                    _ if is_retired => {}
+                    Some(file) => EvidenceRow::Copy(copy).put_row(transaction, file),
+                    None => ARCHIVE_COPIES.put_row(transaction, &copy.id, &FileId::default()),
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Rebuilds every file and passes it to `report_file`. Then makes the directory that of the replica at
+    /// `address`, which the others join. Returns whether missing disks may have held all of a file's changes.
+    pub fn finish_restore(
+        self,
+        runtime: &Runtime,
+        ServerReports { reports, absent }: ServerReports,
+        (address, other_addresses): (SocketAddr, &[SocketAddr]),
+        mut report_file: impl FnMut(RestoredFile),
+    ) -> Result<bool, MetadataError> {
+        let (state, mut highest_ids, now) =
+            (self.state, self.highest_ids.into_inner(), runtime.get_wall_time());
+        let labels = reports.iter().flat_map(|report| &report.disks);
+        highest_ids.epoch = labels.map(|label| label.metadata.last_epoch).fold(highest_ids.epoch, Ord::max);
+        let skipped_count = MIN_SKIPPED_ID_COUNT + runtime.get_random() % MIN_SKIPPED_ID_COUNT;
+        let (mut restorer, term) = state.update_rows(|transaction| -> Result<_> {
+            let disks = restore_membership(transaction, &reports, &absent)?;
+            let restorer = FileRestorer::new(transaction, disks, now)?;
+            highest_ids.raise_counters(transaction, skipped_count)?;
+            update_counters(transaction, |counters| {
+                counters.last_file.0 =
+                    counters.last_file.max(highest_ids.file).0.saturating_add(skipped_count);
+                counters.last_session.0 = counters.last_session.0.saturating_add(skipped_count);
+            })?;
+            reset_clients(transaction, &generate_key(runtime))?;
+            // No cluster has had a leader for each second since 1970.
+            let term = LEADER_TERM.get_row(transaction, &())?.max(now.seconds.try_into().ok());
+            Ok((restorer, term.unwrap_or_default()))
+        })?;
+        while let (Some(files), _) = state.update_rows(|transaction| {
+            charge_changed_files(transaction, |transaction| restorer.restore_next_files(transaction))
+        })? {
+            files.into_iter().for_each(&mut report_file);
+        }
+        debug_assert!(EVIDENCE.scan_rows(&*state.get_view(), &(), None, 1).is_ok_and(|rows| rows.is_empty()));
+        state.found_cluster(address, other_addresses, term).map_err(Failure::from)?;
+        Ok(restorer.disks.can_hide_objects())
+    }
+}
