@@ -27,6 +27,10 @@ impl VersionSet {
         self.0.is_empty()
     }
 
+    pub fn count_versions(&self) -> u64 {
+        self.0.iter().map(|range| range.end.0.saturating_sub(range.start.0)).fold(0, u64::saturating_add)
+    }
+
     pub fn contains(&self, sequence: Sequence) -> bool {
         let index = self.0.partition_point(|interval| interval.end <= sequence);
         self.0.get(index).is_some_and(|interval| interval.contains(&sequence))

@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
 
 use stripefs_layout::{ObjectId, ReplicaId};
 use stripefs_protocol::Payload;
@@ -12,7 +11,8 @@ use super::Engine;
 use super::index::replica::Replica;
 use super::index::shard::Shard;
 use super::log::blob::{Blob, BlobReader};
-use super::read_ahead::ReadPlan;
+use super::planned_reads::MIN_PLANNED_READ_BYTES;
+use super::read_ahead::{ReadRequest, WindowSpace};
 use crate::assembly::assemble_payload;
 use crate::extent_map::Run;
 use crate::shard::{get_key_range, locate_fragment_range};
@@ -20,8 +20,6 @@ use crate::{StoreError, StoredFragment};
 
 /// A listing copies at most this many keys of each layer under the shard's lock at a time.
 const WINDOW_KEY_COUNT: usize = 256;
-/// Fragments are read many at a time, so shorter ones than inline extents keep the disk busy.
-const MIN_DIRECT_FRAGMENT_BYTES: u64 = 120 << 10;
 
 impl Engine {
     /// `inspect` must not read the disk.
@@ -80,39 +78,26 @@ impl Engine {
         offsets: Range<u64>,
         runs: &[Run<Blob>],
     ) -> Result<Payload, StoreError> {
-        let (mut reader, blob) =
-            (BlobReader(self.create_segment_reader()), runs.first().and_then(Run::get_bytes));
-        let is_uncached = || {
-            blob.is_some_and(|blob| reader.0.probe_cache_miss(blob.position.segment, blob.position.offset))
+        let mut reader = BlobReader(self.create_segment_reader());
+        let length = offsets.end - offsets.start;
+        let read = |reader: &mut BlobReader| {
+            reader.prefetch_parts(runs.iter().filter_map(Run::get_data_part));
+            assemble_payload(offsets, runs, |run, blob, buffer| reader.append_run(run, blob, buffer))
         };
-        // Held until the window is requested, so that no other read splits it.
-        let mut read_ahead = self.read_ahead.lock();
-        let plan = read_ahead.plan_read(
-            *map_id,
-            fragment.start,
-            offsets.end - offsets.start,
-            Instant::now(),
-            is_uncached,
-        );
-        if let (ReadPlan::Prefetch(window), Some(blob)) = (&plan, blob) {
+        let Some(blob) = runs.first().and_then(Run::get_bytes).filter(|_| length >= MIN_PLANNED_READ_BYTES)
+        else {
+            return read(&mut reader);
+        };
+        let prefetch = |reader: &mut BlobReader, window: Range<u64>| {
             let neighbours = self
                 .scan_runs(id, window.clone())
                 .map_while(Result::ok)
                 .filter(|run| window.contains(&run.origin));
             reader.prefetch_neighbours(blob, neighbours.filter_map(|run| run.get_bytes().copied()).collect());
-        }
-        drop(read_ahead);
-        reader.0.is_buffered = matches!(plan, ReadPlan::Prefetch(_) | ReadPlan::Buffered);
-        if !reader.0.is_buffered {
-            reader.0.min_direct_bytes = MIN_DIRECT_FRAGMENT_BYTES;
-        }
-        reader.prefetch_parts(runs.iter().filter_map(Run::get_data_part));
-        let result =
-            assemble_payload(offsets, runs, |run, blob, buffer| reader.append_run(run, blob, buffer));
-        if plan == ReadPlan::Measured {
-            self.read_ahead.lock().finish_measured_read(Instant::now());
-        }
-        result
+        };
+        let request =
+            ReadRequest { space: WindowSpace::Shard(*map_id), offset: fragment.start, is_dense_scan: false };
+        self.run_planned_read(&mut reader, (request, blob), prefetch, read)
     }
 
     /// See [`crate::Store::list_fragments`].

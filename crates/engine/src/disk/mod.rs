@@ -10,6 +10,7 @@ mod index;
 mod label;
 mod log;
 mod maintenance;
+mod planned_reads;
 mod read_ahead;
 mod reads;
 mod space;
@@ -39,12 +40,12 @@ use self::log::batch::Operation;
 use self::log::blob::{BlobData, BlobReader};
 use self::log::pipeline::QueuedOperation;
 use self::log::pipeline::STAGE_COUNT;
+use self::planned_reads::RunReader;
 use self::superblock::FORMAT_VERSION;
 use crate::assembly::{
     ReadState, assemble_read, build_replica_info, clip_read_range, collect_extents, collect_mapped_ranges,
     load_tail,
 };
-use crate::extent_map::Run;
 use crate::stored_content::convert_record;
 use crate::{
     Change, Completion, DamagedRanges, MappedRange, OverwrittenCodeword, ReadOutput, ReplicaInfo, ShardInfo,
@@ -235,13 +236,12 @@ impl Store for DiskStore {
         })?;
         let range = snapshot.range.clone();
         let runs: Vec<_> = engine.run_critical_io(|| snapshot.iterate_runs()?.collect())?;
-        let mut reader = self.create_blob_reader();
-        reader.prefetch_parts(runs.iter().filter_map(Run::get_data_part));
-        let mut previous_blob = None;
+        let mut reader = RunReader::for_runs(engine, &runs);
         assemble_read(range, state, &runs, |run, blob, buffer| {
+            let needs_seek = reader.needs_seek(blob);
             reader.append_run(run, blob, buffer)?;
             // Counted at once, because the concurrent reads of a fragmented file all end together.
-            if previous_blob.replace(*blob).is_none_or(|previous| !blob.is_adjacent_to(&previous)) {
+            if needs_seek {
                 engine.seek_count.fetch_add(1, Ordering::Relaxed);
             }
             Ok(())
@@ -257,7 +257,7 @@ impl Store for DiskStore {
     ) -> Result<(Vec<Extent>, u64), StoreError> {
         let _pin = self.engine.read_epoch.pin_segments();
         let runs = self.engine.scan_runs(replica, range.clone());
-        let mut reader = self.create_blob_reader();
+        let mut reader = RunReader::for_scan(&self.engine, versions.count_versions());
         collect_extents(versions, range.end, max_bytes, runs, |run, blob, buffer| {
             reader.append_run(run, blob, buffer)
         })

@@ -1,41 +1,62 @@
-//! Decides when the read of a fragment also reads its neighbours in the shard.
+//! Decides when a read also reads its neighbours in the log.
 //!
-//! A hard disk spends five times as long on a seek as on a fragment. Fragments that were written together are
-//! mostly read together, so such a disk reads a whole window of the shard into the page cache, in the order of the
-//! log. `journal/shard-reads.md` has the measurements.
+//! A hard disk spends 5 times as long on a seek as on a fragment, and 30 times as long as on a record of 47 KB. Data that
+//! was written together is mostly read together, so such a disk reads a whole window into the page cache.
+//! `journal/hard-disk-reads.md` has the measurements.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-const WINDOW_BYTES: u64 = 4 << 20;
-/// A smaller read is probably a random one.
-const MIN_READ_BYTES: u64 = 64 << 10;
+pub(super) const WINDOW_BYTES: u64 = 4 << 20;
 /// Virtual disks claim to be rotational, so a disk is bound by seeks if it is busy this long for two reads in three.
 /// One stall of the disk or the CPU would raise a mean.
 const MIN_SEEK_DURATION: Duration = Duration::from_millis(3);
 /// A busy flash disk has slow periods of a few reads.
 const READS_PER_SAMPLE: u32 = 48;
-const SAMPLE_LIFETIME: Duration = Duration::from_secs(30);
+const SLOW_SAMPLE_LIFETIME: Duration = Duration::from_secs(30);
+/// Short, because a hard disk's cached reads are fast too.
+const FAST_SAMPLE_LIFETIME: Duration = Duration::from_secs(1);
 /// The pages of a younger window may still be on their way.
 const PREFETCH_DURATION: Duration = Duration::from_secs(1);
-const MAX_WINDOW_COUNT: usize = 512;
+/// The page cache is assumed to hold this many windows for each disk.
+pub(super) const MAX_WINDOW_COUNT: usize = 512;
 /// A window takes about as long as this many further reads, which it must spare.
-const WINDOW_COST: f64 = 3.0;
-const MAX_DEBT: f64 = 12.0 * WINDOW_COST;
-/// Permits an occasional window while they spare nothing, which then costs 10%.
-const DEBT_DECREMENT_PER_READ: f64 = 0.1;
+pub(super) const WINDOW_COST: i32 = 3;
+/// Limits how long the previous access pattern decides.
+const MAX_BALANCE: i32 = 6 * WINDOW_COST;
+
+/// The address space that a window is a part of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum WindowSpace {
+    /// By extent map ID.
+    Shard(u64),
+    Segment(u64),
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct ReadRequest {
+    pub space: WindowSpace,
+    pub offset: u64,
+    /// The caller is going to read enough of the window to pay for it.
+    pub is_dense_scan: bool,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum ReadPlan {
-    /// Read only the requested bytes.
+    /// Read only the requested bytes, in the way that suits flash.
     Single,
-    /// The same, and then call [`ReadAhead::finish_measured_read`].
-    Measured,
-    /// First prefetch the fragments that start at these offsets.
-    Prefetch(Range<u64>),
     /// Read them through the page cache. It has them, or reads them with their checksums in one seek.
     Buffered,
+    /// The same, and then call [`ReadAhead::finish_measured_read`].
+    Measured,
+    /// First prefetch these offsets.
+    Prefetch(Range<u64>),
+}
+
+struct Window {
+    key: (WindowSpace, u64),
+    prefetch_time: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -45,47 +66,58 @@ pub(super) struct ReadAhead {
     slow_count: u32,
     finished_count: u32,
     seek_bound_until: Option<Instant>,
-    /// The extent map ID and the index of each recent window, with the time of its prefetch. The newest is first.
-    windows: VecDeque<((u64, u64), Instant)>,
-    /// The cost of the windows less the reads that they have spared.
-    debt: f64,
+    fast_until: Option<Instant>,
+    /// Those that recent reads were in, the newest first.
+    windows: VecDeque<Window>,
+    /// The reads that prefetching every window would have spared, less the cost of those windows.
+    balance: i32,
 }
 
 impl ReadAhead {
-    /// Plans a read of `size` bytes of the fragment at `offset` in the shard with the extent map `map_id`.
+    pub fn is_fast(&self, now: Instant) -> bool {
+        self.fast_until.is_some_and(|time| now < time)
+    }
+
+    pub fn is_seek_bound(&self, now: Instant) -> bool {
+        self.seek_bound_until.is_some_and(|time| now < time)
+    }
+
     pub fn plan_read(
         &mut self,
-        map_id: u64,
-        offset: u64,
-        size: u64,
+        request: ReadRequest,
         now: Instant,
         is_uncached: impl FnOnce() -> bool,
     ) -> ReadPlan {
-        if size < MIN_READ_BYTES {
+        if self.is_fast(now) {
             return ReadPlan::Single;
         }
-        let index = offset / WINDOW_BYTES;
-        if self.seek_bound_until.is_some_and(|time| now > time + SAMPLE_LIFETIME) {
-            (self.seek_bound_until, self.windows, self.debt) = Default::default();
+        let (index, is_seek_bound) = (request.offset / WINDOW_BYTES, self.is_seek_bound(now));
+        let position = self.windows.iter().position(|window| window.key == (request.space, index));
+        if !request.is_dense_scan {
+            self.balance =
+                (self.balance + position.map_or(-WINDOW_COST, |_| 1)).clamp(-MAX_BALANCE, MAX_BALANCE);
         }
-        let prefetch_time =
-            self.windows.iter().find_map(|(key, time)| (*key == (map_id, index)).then_some(*time));
-        if prefetch_time.is_some_and(|time| now < time + PREFETCH_DURATION || !is_uncached()) {
-            self.debt = (self.debt - 1.0).max(0.0);
-            return ReadPlan::Buffered;
+        if position.is_none() {
+            self.windows.truncate(MAX_WINDOW_COUNT - 1);
+            self.windows.push_front(Window { key: (request.space, index), prefetch_time: None });
         }
-        if self.seek_bound_until.is_none_or(|time| now > time) {
+        let window = &mut self.windows[position.unwrap_or(0)];
+        if let Some(time) = window.prefetch_time {
+            if now < time + PREFETCH_DURATION || !is_uncached() {
+                return ReadPlan::Buffered;
+            }
+            // The page cache has not kept the window until this read.
+            (window.prefetch_time, self.balance) = (None, self.balance - 1 - WINDOW_COST);
+        }
+        if !is_seek_bound {
             self.running.get_or_insert((0, now)).0 += 1;
-            return ReadPlan::Measured;
+            ReadPlan::Measured
+        } else if request.is_dense_scan || self.balance > 0 {
+            window.prefetch_time = Some(now);
+            ReadPlan::Prefetch(index * WINDOW_BYTES..(index + 1) * WINDOW_BYTES)
+        } else {
+            ReadPlan::Buffered
         }
-        if self.debt + WINDOW_COST > MAX_DEBT {
-            self.debt -= DEBT_DECREMENT_PER_READ;
-            return ReadPlan::Buffered;
-        }
-        self.debt += WINDOW_COST;
-        self.windows.truncate(MAX_WINDOW_COUNT - 1);
-        self.windows.push_front(((map_id, index), now));
-        ReadPlan::Prefetch(index * WINDOW_BYTES..(index + 1) * WINDOW_BYTES)
     }
 
     pub fn finish_measured_read(&mut self, now: Instant) {
@@ -95,7 +127,9 @@ impl ReadAhead {
         self.finished_count += 1;
         if self.finished_count == READS_PER_SAMPLE {
             if 3 * self.slow_count >= 2 * READS_PER_SAMPLE {
-                self.seek_bound_until = Some(now + SAMPLE_LIFETIME);
+                self.seek_bound_until = Some(now + SLOW_SAMPLE_LIFETIME);
+            } else if !self.is_seek_bound(now) {
+                self.fast_until = Some(now + FAST_SAMPLE_LIFETIME);
             }
             (self.slow_count, self.finished_count) = (0, 0);
         }
@@ -107,14 +141,19 @@ mod tests {
     use super::*;
 
     const FRAGMENT_BYTES: u64 = 256 << 10;
+    const SEEK_DURATION: Duration = Duration::from_millis(7);
 
-    /// Returns the number of windows that reads of `size` bytes at each multiple of `stride` prefetch.
-    fn count_windows(read_count: u64, stride: u64, size: u64, read_duration: Duration) -> usize {
+    fn create_request(offset: u64, is_dense_scan: bool) -> ReadRequest {
+        ReadRequest { space: WindowSpace::Shard(1), offset, is_dense_scan }
+    }
+
+    /// Returns the number of windows that reads at `offsets` prefetch. `get_duration` takes a read's index.
+    fn count_windows(offsets: impl Iterator<Item = u64>, get_duration: impl Fn(usize) -> Duration) -> usize {
         let (mut read_ahead, mut now, mut window_count) = (ReadAhead::default(), Instant::now(), 0);
-        for index in 0..read_count {
-            let plan = read_ahead.plan_read(1, index * stride, size, now, || false);
+        for (index, offset) in offsets.enumerate() {
+            let plan = read_ahead.plan_read(create_request(offset, false), now, || false);
             if plan == ReadPlan::Measured {
-                now += read_duration;
+                now += get_duration(index);
                 read_ahead.finish_measured_read(now);
             }
             window_count += usize::from(matches!(plan, ReadPlan::Prefetch(_)));
@@ -123,40 +162,32 @@ mod tests {
     }
 
     #[test]
-    fn only_large_reads_from_a_disk_with_seeks_prefetch_each_window_once() {
-        let [flash, hard_disk] = [1, 7].map(Duration::from_millis);
+    fn only_a_disk_with_seeks_prefetches_each_window_once() {
+        let offsets = (0..16_000).map(|index| index * FRAGMENT_BYTES);
         // The sample reads the first three of the 1,000 windows.
-        assert_eq!(count_windows(16_000, FRAGMENT_BYTES, FRAGMENT_BYTES, hard_disk), 997);
-        assert_eq!(count_windows(16_000, FRAGMENT_BYTES, FRAGMENT_BYTES, flash), 0);
-        assert_eq!(count_windows(16_000, FRAGMENT_BYTES, 4096, hard_disk), 0);
+        assert_eq!(count_windows(offsets.clone(), |_| SEEK_DURATION), 997);
+        let get_flash_duration = |index| Duration::from_millis(if index == 3 { 100 } else { 1 });
+        assert_eq!(count_windows(offsets, get_flash_duration), 0);
+    }
+
+    #[test]
+    fn a_window_is_prefetched_only_once_windows_would_have_spared_reads() {
+        let list_offsets =
+            |window_count: u64| (0..30_000).map(move |index| index % window_count * WINDOW_BYTES);
+        assert_eq!(count_windows(list_offsets(10_000), |_| SEEK_DURATION), 0);
+        // One reader of a file that many have written passes through the log once for each writer.
+        assert_eq!(count_windows(list_offsets(300), |_| SEEK_DURATION), 300);
     }
 
     #[test]
     fn an_evicted_window_is_prefetched_again() {
         let now = Instant::now();
         let mut read_ahead =
-            ReadAhead { seek_bound_until: Some(now + SAMPLE_LIFETIME), ..Default::default() };
+            ReadAhead { seek_bound_until: Some(now + SLOW_SAMPLE_LIFETIME), ..Default::default() };
         let prefetch = || ReadPlan::Prefetch(0..WINDOW_BYTES);
         let plans = [(0, true), (0, true), (2, false), (2, true)].map(|(seconds, is_uncached)| {
-            read_ahead.plan_read(1, 0, FRAGMENT_BYTES, now + Duration::from_secs(seconds), || is_uncached)
+            read_ahead.plan_read(create_request(0, true), now + Duration::from_secs(seconds), || is_uncached)
         });
         assert_eq!(plans, [prefetch(), ReadPlan::Buffered, ReadPlan::Buffered, prefetch()]);
-    }
-
-    #[test]
-    fn windows_that_spare_no_read_become_rare() {
-        let window_count = count_windows(30_000, WINDOW_BYTES, FRAGMENT_BYTES, Duration::from_millis(7));
-        assert!((950..1050).contains(&window_count), "{window_count}");
-    }
-
-    #[test]
-    fn one_stall_does_not_make_a_fast_disk_read_ahead() {
-        let (mut read_ahead, mut now) = (ReadAhead::default(), Instant::now());
-        for index in 0..4 * u64::from(READS_PER_SAMPLE) {
-            let plan = read_ahead.plan_read(1, index * MIN_READ_BYTES, MIN_READ_BYTES, now, || true);
-            assert_eq!(plan, ReadPlan::Measured);
-            now += Duration::from_millis(if index == 3 { 100 } else { 1 });
-            read_ahead.finish_measured_read(now);
-        }
     }
 }
