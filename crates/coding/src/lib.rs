@@ -61,14 +61,14 @@ impl ShardAccess<'_> {
 pub struct ShardClient {
     runtime: Runtime,
     transport: Arc<dyn Transport>,
-    loads: Mutex<LoadTable>,
+    loads: Arc<Mutex<LoadTable>>,
     /// The node's inline writes use them too.
     pub credits: SendCredits,
 }
 
 impl ShardClient {
     pub fn new(runtime: Runtime, transport: Arc<dyn Transport>) -> Self {
-        Self { credits: SendCredits::new(runtime.clone()), runtime, transport, loads: Mutex::default() }
+        Self { credits: SendCredits::new(runtime.clone()), runtime, transport, loads: Arc::default() }
     }
 
     /// Returns when `size` bytes may be transferred again, for a transfer that has run for `elapsed` where
@@ -77,7 +77,7 @@ impl ShardClient {
         let limit = (typical * LATENESS_FACTOR).max(typical + MIN_LATENESS);
         self.runtime.sleep(limit.saturating_sub(elapsed)).await;
         if !self.loads.lock().take_hedge_credit(size) {
-            self.runtime.sleep(MAX_HEDGE_DELAY).await;
+            self.runtime.sleep(MAX_HEDGE_DELAY.saturating_sub(elapsed.saturating_sub(limit))).await;
         }
     }
 }

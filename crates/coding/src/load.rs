@@ -1,44 +1,95 @@
 //! What this node knows about each target's load, and its budget for hedges.
 
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use stripefs_flow::Backoff;
+use stripefs_flow::{
+    BacklogThreshold, Backoff, Slowdown, SpeedMeter, compute_reference_rate, convert_latency, find_slowdown,
+};
 use stripefs_layout::{BootTime, TargetId};
 use stripefs_protocol::coding::{CodingGroup, ShardLoad, ShardRoute};
+use stripefs_protocol::metadata::Speed;
+use stripefs_runtime::Runtime;
 
 use crate::ShardClient;
 
 /// An older report says nothing about a queue, and must not keep a target from being tried.
 const REPORT_LIFETIME: Duration = Duration::from_millis(500);
-/// A target that is late this many times in a row is treated like one that fails.
-const MAX_LATE_COUNT: u32 = 3;
+/// Needs no confirmation, because another choice of shards costs far less than a failover.
+const BACKLOG_THRESHOLD: BacklogThreshold =
+    BacklogThreshold { delay: Duration::from_millis(300), duration: Duration::ZERO };
+/// Saturation alone can make a target's queue far longer than those of its peers, so that counts only from this age on.
+const MAX_QUEUE_AGE: Duration = Duration::from_millis(600);
+/// How often a waiting call checks whether one of its targets has become slow.
+pub(crate) const SPEED_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// A target that had no space gets no fragments for this long.
 const FULL_DURATION: Duration = Duration::from_millis(500);
 /// Within this time, a full target has freed the fragments of the codewords that were overwritten.
 pub(crate) const FREE_TIMEOUT: Duration = Duration::from_millis(1500);
-const AVOIDANCE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(8));
+const FAILURE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(8));
 /// Hedges add at most one byte in this many.
 const BYTES_PER_HEDGED_BYTE: u64 = 20;
 const MAX_HEDGE_CREDIT_BYTES: u64 = 64 << 20;
 /// The weight of the history in the mean latencies.
 const LATENCY_HISTORY_WEIGHT: u32 = 15;
 
+#[derive(Clone, Copy)]
+pub(crate) enum Direction {
+    Write,
+    Read,
+}
+
+/// This node's transfers to or from one target.
+struct Transfers {
+    meter: SpeedMeter,
+    /// Sent, and not answered.
+    pending_bytes: u64,
+}
+
+impl Default for Transfers {
+    fn default() -> Self {
+        Self { meter: SpeedMeter::new(BACKLOG_THRESHOLD), pending_bytes: 0 }
+    }
+}
+
+impl Transfers {
+    fn get_latency(&self, now: BootTime) -> Speed {
+        convert_latency(self.meter.get_queue_age(now), MAX_QUEUE_AGE)
+    }
+
+    fn get_bandwidth(&self, now: BootTime) -> Speed {
+        let mut speed = self.meter.get_speed(now);
+        // A slow target whose backlog has ended would otherwise get a full share until the first of it is overdue.
+        let compute_capacity = |rate| (rate as f64 * BACKLOG_THRESHOLD.delay.as_secs_f64()) as u64;
+        speed.is_backlogged |= speed.rate.is_some_and(|rate| self.pending_bytes > compute_capacity(rate));
+        speed
+    }
+}
+
 #[derive(Default)]
 struct TargetLoad {
-    /// Sent by this node, and not answered.
-    pending_bytes: u64,
+    /// By [`Direction`].
+    transfers: [Transfers; 2],
     /// What other nodes had queued at `report_time`.
     foreign_bytes: u64,
     report_time: BootTime,
-    /// Consecutive transfers that failed or were late.
+    /// Consecutive transfers that failed.
     failure_count: u32,
     avoidance_end: BootTime,
-    /// The avoidance is for lateness, so the target still takes the fragments that no other can.
-    is_only_late: bool,
     full_end: BootTime,
     /// The first refusal for lack of space since the last stored fragment.
     full_start: Option<BootTime>,
+}
+
+impl TargetLoad {
+    fn count_pending_bytes(&self) -> u64 {
+        self.transfers.iter().map(|transfers| transfers.pending_bytes).sum()
+    }
 }
 
 #[derive(Default)]
@@ -46,40 +97,56 @@ pub(crate) struct LoadTable {
     targets: FxHashMap<TargetId, TargetLoad>,
     hedge_credit_bytes: u64,
     last_full_end: BootTime,
-    pub read_latency: Duration,
-    write_latency: Duration,
+    /// By [`Direction`]: of one fragment's read, and of the write of a codeword's majority.
+    mean_latencies: [Option<Duration>; 2],
 }
 
 /// Lower is better.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Rank {
     pub is_avoided: bool,
     pub is_full: bool,
-    pub is_late: bool,
     pub queued_bytes: u64,
 }
 
 impl LoadTable {
-    pub fn get_rank(&self, route: &ShardRoute, now: BootTime) -> Rank {
-        let default_load = TargetLoad::default();
-        let load = self.targets.get(&route.location.target).unwrap_or(&default_load);
+    /// `route` is one of `group`'s.
+    pub fn get_rank(
+        &self,
+        group: &CodingGroup,
+        route: &ShardRoute,
+        direction: Direction,
+        now: BootTime,
+    ) -> Rank {
+        let is_avoided = route.is_avoided || route.is_lost;
+        let Some(load) = self.targets.get(&route.location.target) else {
+            return Rank { is_avoided, ..Rank::default() };
+        };
         let foreign_bytes = if now - load.report_time < REPORT_LIFETIME { load.foreign_bytes } else { 0 };
-        let is_late = now < load.avoidance_end;
         Rank {
-            is_avoided: (is_late && !load.is_only_late) || route.is_avoided || route.is_lost,
+            is_avoided: is_avoided || now < load.avoidance_end || self.is_slow(load, group, direction, now),
             is_full: now < load.full_end,
-            is_late,
-            queued_bytes: load.pending_bytes.saturating_add(foreign_bytes),
+            queued_bytes: load.count_pending_bytes().saturating_add(foreign_bytes),
         }
     }
 
-    pub fn record_failure(&mut self, target: TargetId, now: BootTime) {
-        self.start_avoidance(target, now);
-        self.targets.entry(target).or_default().is_only_late = false;
+    fn is_slow(&self, load: &TargetLoad, group: &CodingGroup, direction: Direction, now: BootTime) -> bool {
+        [Transfers::get_bandwidth, Transfers::get_latency].into_iter().any(|measure| {
+            let get_speed = |load: &TargetLoad| measure(&load.transfers[direction as usize], now);
+            let peers = group.shards.iter().filter_map(|route| self.targets.get(&route.location.target));
+            let (speed, rates) = (get_speed(load), peers.filter_map(|peer| get_speed(peer).rate));
+            speed.is_backlogged
+                && find_slowdown(speed, compute_reference_rate(rates)) == Some(Slowdown::Severe)
+        })
     }
 
-    pub fn record_lateness(&mut self, target: TargetId, now: BootTime) {
-        self.start_avoidance(target, now);
+    /// Avoids `target`, for twice as long if it has failed again right after its previous avoidance.
+    pub fn record_failure(&mut self, target: TargetId, now: BootTime) {
+        let load = self.targets.entry(target).or_default();
+        if now >= load.avoidance_end {
+            load.avoidance_end = now + FAILURE_BACKOFF.get_delay(load.failure_count);
+            load.failure_count = load.failure_count.saturating_add(1);
+        }
     }
 
     pub fn record_no_space(&mut self, target: TargetId, now: BootTime) {
@@ -100,16 +167,6 @@ impl LoadTable {
         now < self.last_full_end && groups.iter().filter(|group| !group.is_frozen).any(awaits_frees)
     }
 
-    /// Avoids `target`, for twice as long if it has failed again right after its previous avoidance.
-    fn start_avoidance(&mut self, target: TargetId, now: BootTime) {
-        let load = self.targets.entry(target).or_default();
-        if now >= load.avoidance_end {
-            load.avoidance_end = now + AVOIDANCE_BACKOFF.get_delay(load.failure_count);
-            load.failure_count = load.failure_count.saturating_add(1);
-            load.is_only_late = load.failure_count < MAX_LATE_COUNT;
-        }
-    }
-
     pub fn record_success(&mut self, target: TargetId, size: u64) {
         self.targets.entry(target).or_default().failure_count = 0;
         self.hedge_credit_bytes =
@@ -120,23 +177,18 @@ impl LoadTable {
         let load = self.targets.entry(target).or_default();
         load.full_start = None;
         (load.foreign_bytes, load.report_time) =
-            (report.queued_bytes.saturating_sub(load.pending_bytes), now);
+            (report.queued_bytes.saturating_sub(load.count_pending_bytes()), now);
     }
 
-    pub fn record_read_latency(&mut self, latency: Duration) {
-        self.read_latency = if self.read_latency.is_zero() {
-            latency
-        } else {
-            (self.read_latency * LATENCY_HISTORY_WEIGHT + latency) / (LATENCY_HISTORY_WEIGHT + 1)
-        };
+    /// Returns the new mean.
+    pub fn record_latency(&mut self, direction: Direction, latency: Duration) -> Duration {
+        let mean = self.mean_latencies[direction as usize].get_or_insert(latency);
+        *mean = (*mean * LATENCY_HISTORY_WEIGHT + latency) / (LATENCY_HISTORY_WEIGHT + 1);
+        *mean
     }
 
-    /// Records the time in which a majority of a codeword's fragments was stored, and returns the time to compare the
-    /// others with. That is at least the mean: if this node's own link is the limit, its connections differ by chance.
-    pub fn record_write_latency(&mut self, latency: Duration) -> Duration {
-        self.write_latency =
-            (self.write_latency * LATENCY_HISTORY_WEIGHT + latency) / (LATENCY_HISTORY_WEIGHT + 1);
-        self.write_latency.max(latency)
+    pub fn get_mean_latency(&self, direction: Direction) -> Option<Duration> {
+        self.mean_latencies[direction as usize]
     }
 
     pub fn take_hedge_credit(&mut self, size: u64) -> bool {
@@ -145,21 +197,68 @@ impl LoadTable {
 }
 
 /// Counts toward a target's load until it is dropped.
-pub(crate) struct PendingTransfer<'a> {
-    client: &'a ShardClient,
+pub(crate) struct PendingTransfer {
+    runtime: Runtime,
+    loads: Arc<Mutex<LoadTable>>,
     target: TargetId,
+    direction: Direction,
     size: u64,
+    request_number: u64,
 }
 
-impl<'a> PendingTransfer<'a> {
-    pub fn new(client: &'a ShardClient, target: TargetId, size: u64) -> Self {
-        client.loads.lock().targets.entry(target).or_default().pending_bytes += size;
-        Self { client, target, size }
+impl PendingTransfer {
+    pub fn new(client: &ShardClient, target: TargetId, direction: Direction, size: u64) -> Self {
+        let (now, mut loads) = (client.runtime.get_boot_time(), client.loads.lock());
+        let transfers = &mut loads.targets.entry(target).or_default().transfers[direction as usize];
+        transfers.pending_bytes += size;
+        let request_number = transfers.meter.start_request(now);
+        Self {
+            runtime: client.runtime.clone(),
+            loads: client.loads.clone(),
+            target,
+            direction,
+            size,
+            request_number,
+        }
+    }
+
+    /// Makes this last until `reply` is ready.
+    pub fn track_reply<T>(self, reply: impl Future<Output = T> + Send + 'static) -> TrackedReply<T> {
+        TrackedReply(Some((self, Box::pin(reply))))
     }
 }
 
-impl Drop for PendingTransfer<'_> {
+impl Drop for PendingTransfer {
     fn drop(&mut self) {
-        self.client.loads.lock().targets.entry(self.target).or_default().pending_bytes -= self.size;
+        let (now, mut loads) = (self.runtime.get_boot_time(), self.loads.lock());
+        let transfers = &mut loads.targets.entry(self.target).or_default().transfers[self.direction as usize];
+        transfers.pending_bytes -= self.size;
+        transfers.meter.finish_request(self.request_number, self.size, now);
+    }
+}
+
+/// Continues in a task if it is dropped. A transfer that a hedge has overtaken still occupies its target, which would
+/// otherwise seem to be the least loaded one.
+pub(crate) struct TrackedReply<T: 'static>(Option<(PendingTransfer, BoxFuture<'static, T>)>);
+
+impl<T> Future for TrackedReply<T> {
+    type Output = T;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
+        let Some((_, reply)) = &mut self.0 else { return Poll::Pending };
+        let output = ready!(reply.as_mut().poll(context));
+        self.0 = None;
+        Poll::Ready(output)
+    }
+}
+
+impl<T> Drop for TrackedReply<T> {
+    fn drop(&mut self) {
+        if let Some((transfer, reply)) = self.0.take() {
+            transfer.runtime.clone().spawn(async move {
+                reply.await;
+                drop(transfer);
+            });
+        }
     }
 }

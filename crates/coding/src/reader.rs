@@ -9,14 +9,15 @@ use futures::stream::FuturesUnordered;
 use stripefs_layout::Geometry;
 use stripefs_protocol::Payload;
 use stripefs_protocol::coding::{
-    CodewordId, FragmentKey, FragmentPlacement, ReadFragment, Reference, ReferenceSlice, ShardRoute,
+    CodewordId, CodingGroup, FragmentKey, FragmentPlacement, ReadFragment, Reference, ReferenceSlice,
+    ShardRoute,
 };
 use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::storage::{ReadResponse, StorageError};
 use stripefs_rpc::CallError;
 
 use crate::codec::decode_fragments;
-use crate::load::PendingTransfer;
+use crate::load::{Direction, PendingTransfer, SPEED_CHECK_INTERVAL};
 use crate::{MAX_HEDGE_DELAY, ShardAccess, ShardClient};
 
 /// The extent may have been overwritten and freed, or its shards may have moved. So a caller first gets the
@@ -46,7 +47,7 @@ fn concatenate_parts(mut parts: Vec<Bytes>) -> Bytes {
 struct Fragment<'a> {
     key: FragmentKey,
     placement: FragmentPlacement,
-    route: Option<&'a ShardRoute>,
+    route: Option<(&'a CodingGroup, &'a ShardRoute)>,
     is_avoided: bool,
     /// The range of the last request.
     requested: Option<Range<u32>>,
@@ -63,6 +64,10 @@ impl Fragment<'_> {
         let (received, data) =
             self.received.as_ref().filter(|(received, _)| covers_range(received, range))?;
         Some(data.slice((range.start - received.start) as usize..(range.end - received.start) as usize))
+    }
+
+    fn is_outstanding(&self) -> bool {
+        self.failure.is_none() && self.requested.as_ref().is_some_and(|range| self.get_bytes(range).is_none())
     }
 
     fn is_expected(&self, range: &Range<u32>) -> bool {
@@ -169,16 +174,30 @@ impl ShardClient {
     }
 
     fn list_fragments<'a>(&self, access: ShardAccess<'a>, reference: &Reference) -> Vec<Fragment<'a>> {
-        let (loads, now) = (self.loads.lock(), self.runtime.get_boot_time());
         let describe_fragment = |(key, placement): (FragmentKey, FragmentPlacement)| {
-            let mut routes = access.groups.iter().flat_map(|group| &group.shards);
-            let route = routes.find(|route| route.shard == placement.shard);
-            let is_avoided = route
-                .map(|route| loads.get_rank(route, now))
-                .is_none_or(|rank| rank.is_avoided || rank.is_late);
-            Fragment { key, placement, route, is_avoided, requested: None, received: None, failure: None }
+            let route = access.groups.iter().find_map(|group| {
+                Some((group, group.shards.iter().find(|route| route.shard == placement.shard)?))
+            });
+            Fragment {
+                key,
+                placement,
+                route,
+                is_avoided: false,
+                requested: None,
+                received: None,
+                failure: None,
+            }
         };
         reference.list_fragments(access.object).map(describe_fragment).collect()
+    }
+
+    fn mark_avoided_fragments(&self, fragments: &mut [Fragment]) {
+        let (loads, now) = (self.loads.lock(), self.runtime.get_boot_time());
+        for fragment in fragments {
+            fragment.is_avoided |= fragment
+                .route
+                .is_none_or(|(group, route)| loads.get_rank(group, route, Direction::Read, now).is_avoided);
+        }
     }
 
     /// Returns the bytes of each of `parts`, which are fragment indexes with ranges. `must_decode` leaves those
@@ -193,6 +212,7 @@ impl ShardClient {
         let (geometry, length) = (get_geometry(reference)?, reference.get_fragment_length());
         let (data_count, mut fragments) =
             (usize::from(geometry.data_count), self.list_fragments(access, reference));
+        self.mark_avoided_fragments(&mut fragments);
         // The range of each fragment that a decode needs.
         let window = if let [(_, range)] = parts { range.clone() } else { 0..length };
         let mut requests = Vec::new();
@@ -209,6 +229,7 @@ impl ShardClient {
             }
         }
         let (mut calls, mut hedge_time) = (FuturesUnordered::new(), self.runtime.get_boot_time());
+        let mut speed_check = self.runtime.sleep(SPEED_CHECK_INTERVAL);
         loop {
             let expected_count = fragments.iter().filter(|fragment| fragment.is_expected(&window)).count();
             let mut candidates: Vec<_> = (0..fragments.len())
@@ -230,9 +251,11 @@ impl ShardClient {
                 let read = self.read_fragment(access, &fragments[index], range.clone(), length);
                 calls.push(async move { (index, range, read.await) });
             }
-            let (typical, elapsed) =
-                (self.loads.lock().read_latency, self.runtime.get_boot_time() - hedge_time);
-            let typical = if typical.is_zero() { MAX_HEDGE_DELAY / 4 } else { typical };
+            let (typical, elapsed) = (
+                self.loads.lock().get_mean_latency(Direction::Read),
+                self.runtime.get_boot_time() - hedge_time,
+            );
+            let typical = typical.unwrap_or(MAX_HEDGE_DELAY / 4);
             let size =
                 u64::from(window.end - window.start) * (data_count.saturating_sub(expected_count) as u64 + 1);
             let hedge = (!candidates.is_empty()).then(|| self.wait_for_hedge(typical, elapsed, size));
@@ -246,6 +269,15 @@ impl ShardClient {
                 Some(()) = OptionFuture::from(hedge) => {
                     (source_count, hedge_time) = (source_count.max(data_count) + 1, self.runtime.get_boot_time());
                 }
+                () = &mut speed_check, if !candidates.is_empty() => {
+                    speed_check = self.runtime.sleep(SPEED_CHECK_INTERVAL);
+                    self.mark_avoided_fragments(&mut fragments);
+                    let is_delayed = |fragment: &&Fragment| fragment.is_avoided && fragment.is_outstanding();
+                    if fragments.iter().any(|fragment| is_delayed(&fragment)) {
+                        let delayed_sources = fragments.iter().filter(is_delayed).filter(|fragment| fragment.is_expected(&window));
+                        source_count = source_count.max(data_count + delayed_sources.count());
+                    }
+                }
                 else => return Err(classify_failures(fragments.iter().filter_map(|fragment| fragment.failure), geometry)),
             }
             if let Some(parts) =
@@ -255,25 +287,12 @@ impl ShardClient {
             }
             let sources: Vec<_> = fragments.iter().map(|fragment| fragment.get_bytes(&window)).collect();
             if sources.iter().flatten().count() >= data_count {
-                self.avoid_late_targets(&fragments, parts);
                 let decoded = decode_window(reference, sources, &window)?;
                 let get_part = |(index, range): &(usize, Range<u32>)| {
                     decoded[*index]
                         .slice((range.start - window.start) as usize..(range.end - window.start) as usize)
                 };
                 return Ok(parts.iter().map(get_part).collect());
-            }
-        }
-    }
-
-    /// Avoids the targets of the `parts` that a decode has overtaken.
-    fn avoid_late_targets(&self, fragments: &[Fragment], parts: &[(usize, Range<u32>)]) {
-        let (mut loads, now) = (self.loads.lock(), self.runtime.get_boot_time());
-        for (fragment, range) in parts.iter().map(|(index, range)| (&fragments[*index], range)) {
-            if let Some(route) =
-                fragment.route.filter(|_| fragment.is_expected(range) && fragment.received.is_none())
-            {
-                loads.record_lateness(route.location.target, now);
             }
         }
     }
@@ -290,7 +309,7 @@ impl ShardClient {
         let checksum = (range == (0..length)).then_some(fragment.placement.checksum);
         async move {
             // The layout is older than the reference.
-            let route = route.ok_or(ReadError::Unavailable)?;
+            let (_, route) = route.ok_or(ReadError::Unavailable)?;
             let locations = route.sources.iter().chain([&route.location]).filter(|_| !route.is_lost);
             let mut reads: FuturesUnordered<_> =
                 locations.map(|location| self.read_location(access, *location, key, range.clone())).collect();
@@ -316,19 +335,18 @@ impl ShardClient {
         range: Range<u32>,
     ) -> Result<Payload, ReadError> {
         let (size, start_time) = (range.len(), self.runtime.get_boot_time());
-        let transfer = PendingTransfer::new(self, location.target, size as u64);
+        let transfer = PendingTransfer::new(self, location.target, Direction::Read, size as u64);
         let call =
             ReadFragment { location, capability: access.capability, priority: access.priority, key, range };
-        let result =
-            self.transport.call(location.address, access.get_lane(self.runtime.get_random()), call).await;
-        drop(transfer);
+        let reply = self.transport.call(location.address, access.get_lane(self.runtime.get_random()), call);
+        let result = transfer.track_reply(reply).await;
         let result =
             result.map(|payload| (payload.data.len() == size && payload.is_intact()).then_some(payload));
         let (mut loads, now) = (self.loads.lock(), self.runtime.get_boot_time());
         match result {
             Ok(Some(payload)) => {
                 loads.record_success(location.target, size as u64);
-                loads.record_read_latency(now - start_time);
+                loads.record_latency(Direction::Read, now - start_time);
                 Ok(payload)
             }
             Err(CallError::Service(

@@ -33,6 +33,9 @@ struct TargetState {
     is_down: bool,
     fence: Generation,
     extra_delay: Duration,
+    /// Requests are served one at a time.
+    service_duration: Duration,
+    idle_time: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -65,7 +68,10 @@ impl Transport for Network {
             }
             request => panic!("unexpected {request:?}"),
         };
-        let delay = LATENCY + target.extra_delay;
+        let now = Instant::now();
+        let end_time = target.idle_time.map_or(now, |time| time.max(now)) + target.service_duration;
+        target.idle_time = Some(end_time);
+        let delay = LATENCY + target.extra_delay + (end_time - now);
         Box::pin(async move {
             sleep(delay).await;
             reply
@@ -190,7 +196,7 @@ async fn a_loss_is_reported_only_if_too_many_fragments_are_known_to_be_missing()
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_write_avoids_a_failed_or_stalled_shard_and_never_has_fewer_fragments() {
+async fn a_write_avoids_a_failed_or_stalled_shard_and_keeps_its_parity() {
     let faults: [fn(&mut TargetState); 2] =
         [|target| target.is_down = true, |target| target.extra_delay = STALL];
     for (fault, failed_count, group_count) in
@@ -200,10 +206,14 @@ async fn a_write_avoids_a_failed_or_stalled_shard_and_never_has_fewer_fragments(
         (0..failed_count).for_each(|number| fixture.change_target(ShardId(number), fault));
         let start_time = Instant::now();
         for slice in join_all((0..20).map(|_| fixture.write_data(&data))).await {
-            assert_eq!(slice.is_some(), failed_count == 1 || group_count == 2);
-            let Some(slice) = slice else { continue };
+            let (slice, expected_count) =
+                (slice.unwrap(), if failed_count == 1 || group_count == 2 { 5 } else { 4 });
+            assert_eq!(slice.reference.fragments.len(), usize::from(slice.reference.data_count) + 1);
             let shards = std::collections::BTreeSet::from_iter(list_shards(&slice));
-            assert!(shards.len() == 5 && shards.iter().all(|shard| shard.0 >= failed_count), "{shards:?}");
+            assert!(
+                shards.len() == expected_count && shards.iter().all(|shard| shard.0 >= failed_count),
+                "{shards:?}"
+            );
             assert_eq!(
                 fixture.client.verify_codeword(fixture.get_access(), &slice.reference).await,
                 Ok(Vec::new())
@@ -229,10 +239,12 @@ async fn a_fragment_that_is_sent_again_after_a_fence_is_hedged() {
     let first = fixture.client.store_data(fixture.get_access(), Generation(1), &data, &mut codeword).await;
     let used_shards = list_shards(&first.unwrap());
     let spare = (0..6).find(|number| !used_shards.contains(&ShardId(*number))).unwrap();
-    let _load = load::PendingTransfer::new(&fixture.client, TargetId(spare as u32), 1);
+    let load = load::PendingTransfer::new(&fixture.client, TargetId(spare as u32), load::Direction::Write, 1);
     fixture.change_target(used_shards[0], |target| target.extra_delay = STALL);
     fixture.groups[0].shards[used_shards[0].0 as usize].fence = Generation(2);
-    let second = fixture.client.store_data(fixture.get_access(), Generation(2), &data, &mut codeword).await;
+    let write = fixture.client.store_data(fixture.get_access(), Generation(2), &data, &mut codeword);
+    // The load only ranks the spare last. If it lasted, the spare would be slow too.
+    let (second, ()) = tokio::join!(biased; write, async { drop(load) });
     assert_eq!(list_shards(&second.unwrap())[0], ShardId(spare));
 }
 
@@ -243,8 +255,14 @@ async fn a_failed_hedge_is_replaced_without_another_hedge_delay() {
     for (fault, has_healthy_spare) in faults.into_iter().flat_map(|fault| [(fault, true), (fault, false)]) {
         let (fixture, data) = (Fixture::new(6, 1, 1), create_data(2 * FRAGMENT_LENGTH));
         // Ranks the shards by number: shards 0 to 2 get the fragments, and shard 7 is the last spare.
-        let create_load =
-            |number| load::PendingTransfer::new(&fixture.client, TargetId(number), number.into());
+        let create_load = |number| {
+            load::PendingTransfer::new(
+                &fixture.client,
+                TargetId(number),
+                load::Direction::Write,
+                number.into(),
+            )
+        };
         let _loads: Vec<_> = (0..8).map(create_load).collect();
         fixture.change_target(ShardId(0), |target| target.extra_delay = STALL);
         (3..8 - u64::from(has_healthy_spare))
@@ -254,6 +272,43 @@ async fn a_failed_hedge_is_replaced_without_another_hedge_delay() {
         let shard = fixture.write_data(&data).await.map(|slice| list_shards(&slice)[0]);
         assert_eq!(shard, has_healthy_spare.then_some(ShardId(7)));
         assert!(start_time.elapsed() < 2 * MAX_HEDGE_DELAY, "{:?}", start_time.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn saturating_calls_pass_a_slow_shard_even_without_a_spare() {
+    const CALLER_COUNT: usize = 200;
+    const LOAD_DURATION: Duration = Duration::from_secs(8);
+    for is_write in [true, false] {
+        let (mut fixture, data) = (Fixture::new(4, 1, 1), create_data(4000));
+        fixture.groups[0].shards.pop();
+        let slice = fixture.write_data(&data).await.unwrap();
+        for (shard, milliseconds) in list_shards(&slice).into_iter().zip([30, 2, 2, 2, 2]) {
+            fixture
+                .change_target(shard, |target| target.service_duration = Duration::from_millis(milliseconds));
+        }
+        let end_time = Instant::now() + LOAD_DURATION;
+        let run_caller = async |_| {
+            let mut durations = Vec::new();
+            while let start_time = Instant::now()
+                && start_time < end_time
+            {
+                if is_write {
+                    fixture.write_data(&data).await.unwrap();
+                } else {
+                    assert_eq!(fixture.read_range(&slice, 0..4000).await.unwrap(), data);
+                }
+                durations.push(start_time.elapsed());
+            }
+            durations
+        };
+        let durations = join_all((0..CALLER_COUNT).map(run_caller)).await.concat();
+        // The fast shards serve 4,000 calls in that time, and the slow one would hold each for 6 s.
+        let (call_count, slowest) = (durations.len(), durations.into_iter().max().unwrap());
+        assert!(
+            call_count > 3200 && slowest < Duration::from_millis(1500),
+            "is_write {is_write}: {call_count} calls, {slowest:?}"
+        );
     }
 }
 

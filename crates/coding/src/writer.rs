@@ -19,11 +19,11 @@ use stripefs_protocol::storage::StorageError;
 use stripefs_rpc::CallError;
 
 use crate::codec::encode_fragments;
-use crate::load::{FREE_TIMEOUT, PendingTransfer, Rank};
+use crate::load::{Direction, FREE_TIMEOUT, PendingTransfer, Rank, SPEED_CHECK_INTERVAL};
 use crate::{ShardAccess, ShardClient};
 
-/// A write that fails in this many groups stays inline.
-const MAX_TRIED_GROUP_COUNT: usize = 2;
+/// A write stays inline after this many codewords have failed.
+const MAX_FAILED_CODEWORD_COUNT: usize = 2;
 /// With one data fragment, a code would store as much as whole copies do.
 const MIN_DATA_COUNT: usize = 2;
 const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -110,16 +110,16 @@ impl ShardClient {
         data: &Bytes,
         codeword: &mut Option<Codeword>,
     ) -> Option<ReferenceSlice> {
-        let mut tried_groups = Vec::new();
+        let mut failed_codes = Vec::new();
         codeword.take_if(|codeword| codeword.object != access.object);
         let deadline = self.runtime.get_boot_time() + FREE_TIMEOUT;
         if codeword.is_none() {
             self.wait_for_frees(access.groups, deadline).await;
         }
-        while tried_groups.len() < MAX_TRIED_GROUP_COUNT {
+        while failed_codes.len() < MAX_FAILED_CODEWORD_COUNT {
             let current = match codeword {
                 Some(current) => current,
-                None => codeword.insert(self.encode_data(access, data, &tried_groups)?),
+                None => codeword.insert(self.encode_data(access, data, &failed_codes)?),
             };
             let mut open_groups = access.groups.iter().filter(|group| !group.is_frozen);
             if let Some(group) = open_groups.find(|group| get_first_shard(group) == Some(current.first_shard))
@@ -131,9 +131,9 @@ impl ShardClient {
             if current.is_fenced(stamp) && access.capability.is_some() {
                 return None;
             }
-            tried_groups.extend(codeword.take().map(|failed| failed.first_shard));
+            failed_codes.extend(codeword.take().map(|failed| (failed.first_shard, failed.geometry)));
             if self.wait_for_frees(access.groups, deadline).await {
-                tried_groups.clear();
+                failed_codes.clear();
             }
         }
         None
@@ -155,19 +155,26 @@ impl ShardClient {
 
     /// Encodes `data` for the less loaded of two random groups that have usable shards. A group with too few for
     /// its code gets a narrower one, which still costs less than whole copies.
-    fn encode_data(&self, access: ShardAccess, data: &Bytes, tried_groups: &[ShardId]) -> Option<Codeword> {
+    fn encode_data(
+        &self,
+        access: ShardAccess,
+        data: &Bytes,
+        failed_codes: &[(ShardId, Geometry)],
+    ) -> Option<Codeword> {
         let start = (self.runtime.get_random() as usize).checked_rem(access.groups.len())?;
         let (before, after) = access.groups.split_at(start);
-        let rate_group = |group| {
-            let first_shard = get_first_shard(group).filter(|shard| !tried_groups.contains(shard))?;
-            let (max_data_count, shards) = (get_data_count(group, data.len())?, self.rank_shards(group));
-            let data_count =
-                shards.len().checked_sub(group.geometry.parity_count.into())?.min(max_data_count);
-            let geometry = Geometry { data_count: data_count as u8, ..group.geometry };
-            // A write ends with its slowest fragment.
-            let (rank, _) = *shards[..geometry.get_fragment_count()].last()?;
-            (data_count >= MIN_DATA_COUNT).then_some(((Reverse(data_count), rank), first_shard, geometry))
-        };
+        let rate_group =
+            |group| {
+                let first_shard = get_first_shard(group)?;
+                let (max_data_count, shards) = (get_data_count(group, data.len())?, self.rank_shards(group));
+                let data_count =
+                    shards.len().checked_sub(group.geometry.parity_count.into())?.min(max_data_count);
+                let geometry = Geometry { data_count: data_count as u8, ..group.geometry };
+                // A write ends with its slowest fragment.
+                let (rank, _) = *shards[..geometry.get_fragment_count()].last()?;
+                (data_count >= MIN_DATA_COUNT && !failed_codes.contains(&(first_shard, geometry)))
+                    .then_some(((Reverse(data_count), rank), first_shard, geometry))
+            };
         let choices = after.iter().chain(before).filter_map(rate_group).take(2);
         let (_, first_shard, geometry) = choices.min_by_key(|choice| choice.0)?;
         let fragments: Vec<_> = encode_fragments(data, geometry)?.into_iter().map(Payload::new).collect();
@@ -189,7 +196,8 @@ impl ShardClient {
     /// Returns the usable shards with their ranks, the least loaded first.
     fn rank_shards<'a>(&self, group: &'a CodingGroup) -> Vec<(Rank, &'a ShardRoute)> {
         let (loads, now) = (self.loads.lock(), self.runtime.get_boot_time());
-        let ranks = group.shards.iter().map(|route| (loads.get_rank(route, now), route));
+        let ranks =
+            group.shards.iter().map(|route| (loads.get_rank(group, route, Direction::Write, now), route));
         let mut shards: Vec<_> = ranks.filter(|(rank, _)| !rank.is_avoided && !rank.is_full).collect();
         // Equally loaded shards take turns, so that each gets data and parity alike.
         let rotation = (self.runtime.get_random() as usize).checked_rem(shards.len()).unwrap_or(0);
@@ -227,8 +235,13 @@ impl ShardClient {
         // A failed hedge of a call to one of these is replaced at once, so that hedge delays do not add up.
         let mut late_shards = Vec::new();
         let (mut unsent, mut hedge_time) = (missing, start_time);
+        let mut speed_check = self.runtime.sleep(SPEED_CHECK_INTERVAL);
+        let has_other_groups = access.groups.iter().filter(|group| !group.is_frozen).count() > 1;
         loop {
             for index in unsent.drain(..) {
+                if unused.is_empty() && codeword.is_fenced(stamp) {
+                    continue;
+                }
                 let route = unused.pop()?;
                 running.push((index, route));
                 let key =
@@ -253,17 +266,27 @@ impl ShardClient {
                 }
                 return codeword.get_slice();
             }
+            // The next attempt continues with the fragments that the fence leaves valid, so they are worth waiting for.
+            if codeword.is_fenced(stamp)
+                && running.iter().all(|(_, route)| late_shards.contains(&route.shard))
+            {
+                return None;
+            }
             let now = self.runtime.get_boot_time();
             // Only the others' speed tells a slow shard from a saturated cluster.
             if 2 * stored_count > codeword.placements.len() {
-                codeword
-                    .typical_latency
-                    .get_or_insert_with(|| self.loads.lock().record_write_latency(now - start_time));
+                // At least the mean: if this node's own link is the limit, its connections differ by chance.
+                let latency = now - start_time;
+                codeword.typical_latency.get_or_insert_with(|| {
+                    self.loads.lock().record_latency(Direction::Write, latency).max(latency)
+                });
             }
             // Without a spare, a hedge writes the whole codeword again.
             let size = fragment_size * if unused.is_empty() { codeword.fragments.len() as u64 } else { 1 };
-            let hedge =
-                codeword.typical_latency.map(|typical| self.wait_for_hedge(typical, now - hedge_time, size));
+            let hedge = codeword
+                .typical_latency
+                .filter(|_| has_other_groups || !unused.is_empty())
+                .map(|typical| self.wait_for_hedge(typical, now - hedge_time, size));
             tokio::select! {
                 biased;
                 Some((index, shard, result)) = calls.next() => {
@@ -285,11 +308,23 @@ impl ShardClient {
                     let position = running.iter().position(|(index, _)| codeword.placements[*index].is_none())?;
                     let (index, route) = running.remove(position);
                     hedge_time = self.runtime.get_boot_time();
-                    self.loads.lock().record_lateness(route.location.target, hedge_time);
                     self.credits.record_hedge(size);
                     late_shards.push(route.shard);
                     running.push((index, route));
                     unsent.push(index);
+                }
+                () = &mut speed_check => {
+                    speed_check = self.runtime.sleep(SPEED_CHECK_INTERVAL);
+                    let (loads, now) = (self.loads.lock(), self.runtime.get_boot_time());
+                    let is_avoided = |route| loads.get_rank(group, route, Direction::Write, now).is_avoided;
+                    unused.retain(|route| !is_avoided(route));
+                    for &(index, route) in &running {
+                        if codeword.placements[index].is_none() && !late_shards.contains(&route.shard) && is_avoided(route) {
+                            self.credits.record_hedge(size);
+                            late_shards.push(route.shard);
+                            unsent.push(index);
+                        }
+                    }
                 }
             }
         }
@@ -304,13 +339,13 @@ impl ShardClient {
         data: Payload,
     ) -> impl Future<Output = Result<(), CallError<StorageError>>> + use<'_> {
         let (location, size) = (route.location, data.data.len() as u64);
-        let transfer = PendingTransfer::new(self, location.target, size);
+        let transfer = PendingTransfer::new(self, location.target, Direction::Write, size);
         let call =
             PutFragment { location, capability: access.capability, priority: access.priority, key, data };
         let reply = self.transport.call(location.address, access.get_lane(self.runtime.get_random()), call);
+        let reply = transfer.track_reply(reply);
         async move {
             let result = reply.await;
-            drop(transfer);
             let (mut loads, now) = (self.loads.lock(), self.runtime.get_boot_time());
             match result {
                 Ok(report) => {

@@ -14,6 +14,7 @@
 
 mod archive;
 mod background;
+mod barrier_pause;
 mod controller;
 mod options;
 mod reconciler;
@@ -22,6 +23,7 @@ mod routes;
 mod scheduler;
 mod verification;
 
+pub use barrier_pause::compute_barrier_pause;
 pub use controller::{Controller, LayoutLocks, OwnerLookup};
 pub use options::ControllerOptions;
 #[cfg(feature = "fault-injection")]

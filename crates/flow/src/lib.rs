@@ -8,6 +8,7 @@ mod class;
 mod credit_pool;
 mod fair_queue;
 mod send_credits;
+mod speed;
 mod token_bucket;
 mod window;
 
@@ -16,5 +17,8 @@ pub use class::{Class, Flow, MAX_SMALL_BYTES};
 pub use credit_pool::{Credit, CreditPool, PoolUsage};
 pub use fair_queue::FairQueue;
 pub use send_credits::{SendCredit, SendCredits};
+pub use speed::{
+    BacklogThreshold, Slowdown, SpeedMeter, compute_reference_rate, convert_latency, find_slowdown,
+};
 pub use token_bucket::TokenBucket;
 pub use window::Window;

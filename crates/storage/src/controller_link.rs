@@ -1,6 +1,7 @@
 //! What a storage server tells the controller: heartbeats and problems.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join;
 use parking_lot::Mutex;
@@ -13,7 +14,7 @@ use stripefs_rpc::MetadataClient;
 use tokio::sync::Notify;
 
 use crate::node::Node;
-use crate::node_meter::{DelayCause, NodeMeter, Progress};
+use crate::node_meter::{DelayCause, LinkState, NodeMeter, Progress};
 use crate::target::Target;
 
 /// Reports beyond this are dropped. A replica repeats its report while the problem lasts.
@@ -59,12 +60,12 @@ pub(crate) async fn send_heartbeats(
     targets: &[Arc<Target>],
 ) {
     let mut is_connected = true;
-    let get_progress = || {
-        let meters = targets.iter().flat_map(|target| [&target.write_meter, &target.read_meter]);
-        Progress {
-            time: node.runtime.get_boot_time(),
-            served_bytes: meters.map(|meter| meter.get_served_bytes()).sum(),
-        }
+    let get_progress = || Progress {
+        time: node.runtime.get_boot_time(),
+        served_bytes: [
+            targets.iter().map(|target| target.write_meter.get_served_bytes()).sum(),
+            targets.iter().map(|target| target.read_meter.get_served_bytes()).sum(),
+        ],
     };
     let (mut meter, mut is_late) = (NodeMeter::new(get_progress()), false);
     loop {
@@ -75,8 +76,8 @@ pub(crate) async fn send_heartbeats(
             usage: target.store.get_usage(),
             health: target.store.get_health(),
             damage: target.damage.get_state(),
-            write_speed: target.write_meter.get_speed(),
-            read_speed: target.read_meter.get_speed(),
+            write_speed: target.write_meter.get_speed(start_time),
+            read_speed: target.read_meter.get_speed(start_time),
         };
         let reports = targets.iter().map(create_heartbeat).collect();
         let tier_revision = node.archive.get_revision();
@@ -85,6 +86,7 @@ pub(crate) async fn send_heartbeats(
             registration: node.registration,
             targets: reports,
             node_speed: meter.get_speed(),
+            round_trip: meter.get_min_round_trip(),
             is_leader_slow: meter.is_delayed_by(DelayCause::Leader),
             tier_revision,
             evidence: node.seen_metadata.get_evidence(),
@@ -119,7 +121,15 @@ pub(crate) async fn send_heartbeats(
             true => DelayCause::Leader,
             false => DelayCause::ThisServer,
         };
-        let congestion = node.senders.lock().take_congestion(progress.time).then_some(DelayCause::ThisServer);
-        meter.record_heartbeat(progress, is_late.then_some(cause).or(congestion));
+        let link_state = node.senders.lock().take_link_state(progress.time);
+        let is_congested = node.link.take_congestion() || link_state == LinkState::Congested;
+        let congestion = is_congested.then_some(DelayCause::ThisServer);
+        let is_own_delay = has_reply && cause == DelayCause::ThisServer;
+        meter.record_round_trip(if is_own_delay { round_trip + timer_delay } else { Duration::ZERO });
+        meter.record_heartbeat(
+            progress,
+            is_late.then_some(cause).or(congestion),
+            link_state != LinkState::Idle,
+        );
     }
 }

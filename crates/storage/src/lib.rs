@@ -10,7 +10,6 @@ mod compare;
 mod controller_link;
 mod copy;
 mod damage;
-mod disk_meter;
 mod driver;
 mod holes;
 mod inventory;

@@ -6,9 +6,15 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use stripefs_flow::BacklogThreshold;
 use stripefs_layout::{BootTime, MIB};
-use stripefs_protocol::metadata::DiskSpeed as Speed;
+use stripefs_protocol::metadata::Speed;
 
+/// The delay is low, because one call can wait for several writes in turn: an activation, a generation and its data.
+pub(crate) const WRITE_BACKLOG_THRESHOLD: BacklogThreshold =
+    BacklogThreshold { delay: Duration::from_millis(300), duration: Duration::from_millis(800) };
+pub(crate) const READ_BACKLOG_THRESHOLD: BacklogThreshold =
+    BacklogThreshold { delay: Duration::from_millis(600), ..WRITE_BACKLOG_THRESHOLD };
 /// What any server is assumed to carry until it has shown more, or less. In bytes per second.
 const INITIAL_RATE: u64 = 16 * MIB;
 /// An election or a retransmission delays fewer consecutive heartbeats.
@@ -38,17 +44,30 @@ impl SenderTable {
         self.has_late_sample |= is_late;
     }
 
-    /// Returns whether this server's link has delayed file data since the last call. A single late sender may be slow
-    /// itself.
-    pub fn take_congestion(&mut self, now: BootTime) -> bool {
+    /// Returns how this server's link has delayed file data since the last call. A single late sender may be slow itself.
+    pub fn take_link_state(&mut self, now: BootTime) -> LinkState {
         let is_recent = |time: BootTime| now - time <= SENDER_TTL;
         self.senders.retain(|_, (time, _)| is_recent(*time));
         let late_count = self.senders.values().filter(|(_, time)| time.is_some_and(is_recent)).count();
-        std::mem::take(&mut self.has_late_sample)
-            && self.long_delay_time.is_some_and(is_recent)
-            && late_count >= 2
-            && 4 * late_count >= 3 * self.senders.len()
+        if !std::mem::take(&mut self.has_late_sample)
+            || late_count < 2
+            || 4 * late_count < 3 * self.senders.len()
+        {
+            LinkState::Idle
+        } else if self.long_delay_time.is_some_and(is_recent) {
+            LinkState::Congested
+        } else {
+            LinkState::Saturated
+        }
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LinkState {
+    Idle,
+    /// Its queue is short, but the current rate is its capacity.
+    Saturated,
+    Congested,
 }
 
 /// Whose link or CPU has delayed a heartbeat.
@@ -61,14 +80,19 @@ pub(crate) enum DelayCause {
 #[derive(Clone, Copy)]
 pub(crate) struct Progress {
     pub time: BootTime,
-    /// The sum over all disks since the start.
-    pub served_bytes: u64,
+    /// Of the writes and of the reads, each summed over all disks since the start.
+    pub served_bytes: [u64; 2],
 }
 
 impl Progress {
-    fn compute_rate_since(self, earlier: Self) -> u64 {
-        ((self.served_bytes - earlier.served_bytes) as f64 / (self.time - earlier.time).as_secs_f64()) as u64
+    fn compute_rates_since(self, earlier: Self) -> [u64; 2] {
+        let seconds = (self.time - earlier.time).as_secs_f64();
+        [0, 1].map(|index| ((self.served_bytes[index] - earlier.served_bytes[index]) as f64 / seconds) as u64)
     }
+}
+
+fn update_average(average: u64, sample: u64) -> u64 {
+    (average.saturating_mul(2) / 3).saturating_add(sample / 3)
 }
 
 pub(crate) struct NodeMeter {
@@ -77,27 +101,61 @@ pub(crate) struct NodeMeter {
     delay_cause: Option<DelayCause>,
     heartbeat_count: u32,
     series_start: Progress,
-    /// The moving average during the last backlog, or the highest since then.
-    rate: u64,
+    /// The moving averages of writes and of reads.
+    current_rates: [u64; 2],
+    /// While it mostly writes, and while it mostly reads, which can be several times as fast. Each is the average during the
+    /// last saturation, or the highest average since then.
+    capacities: [u64; 2],
+    /// Of the last heartbeats, which span about a second.
+    round_trips: [Duration; 4],
 }
 
 impl NodeMeter {
     pub fn new(start: Progress) -> Self {
-        Self { latest: start, delay_cause: None, heartbeat_count: 0, series_start: start, rate: INITIAL_RATE }
+        Self {
+            latest: start,
+            delay_cause: None,
+            heartbeat_count: 0,
+            series_start: start,
+            current_rates: [0; 2],
+            capacities: [INITIAL_RATE; 2],
+            round_trips: Default::default(),
+        }
     }
 
-    pub fn record_heartbeat(&mut self, progress: Progress, delay_cause: Option<DelayCause>) {
+    fn get_capacity_index(&self) -> usize {
+        usize::from(self.current_rates[1] > self.current_rates[0])
+    }
+
+    pub fn record_heartbeat(
+        &mut self,
+        progress: Progress,
+        delay_cause: Option<DelayCause>,
+        is_saturated: bool,
+    ) {
         let was_backlogged = self.is_delayed_by(DelayCause::ThisServer);
         let previous = std::mem::replace(&mut self.latest, progress);
         if std::mem::replace(&mut self.delay_cause, delay_cause) != delay_cause {
             (self.heartbeat_count, self.series_start) = (0, previous);
         }
         self.heartbeat_count = self.heartbeat_count.saturating_add(1);
-        self.rate = match self.is_delayed_by(DelayCause::ThisServer) {
-            true if was_backlogged => (self.rate * 2 + progress.compute_rate_since(previous)) / 3,
-            true => progress.compute_rate_since(self.series_start),
-            false => progress.compute_rate_since(previous).max(self.rate),
+        let rates = progress.compute_rates_since(previous);
+        self.current_rates = [0, 1].map(|index| update_average(self.current_rates[index], rates[index]));
+        let index = self.get_capacity_index();
+        self.capacities[index] = match self.is_delayed_by(DelayCause::ThisServer) {
+            true if !was_backlogged => progress.compute_rates_since(self.series_start).iter().sum(),
+            false if !is_saturated => self.capacities[index].max(self.current_rates[index]),
+            _ => update_average(self.capacities[index], rates.iter().sum()),
         };
+    }
+
+    pub fn record_round_trip(&mut self, duration: Duration) {
+        self.round_trips.rotate_right(1);
+        self.round_trips[0] = duration;
+    }
+
+    pub fn get_min_round_trip(&self) -> Duration {
+        self.round_trips.into_iter().min().unwrap_or_default()
     }
 
     pub fn is_delayed_by(&self, cause: DelayCause) -> bool {
@@ -107,7 +165,10 @@ impl NodeMeter {
     }
 
     pub fn get_speed(&self) -> Speed {
-        Speed { rate: Some(self.rate), is_backlogged: self.is_delayed_by(DelayCause::ThisServer) }
+        Speed {
+            rate: Some(self.capacities[self.get_capacity_index()]),
+            is_backlogged: self.is_delayed_by(DelayCause::ThisServer),
+        }
     }
 }
 
@@ -127,33 +188,67 @@ mod tests {
             for key in 0..sender_count {
                 table.record_delay(key, SHORT_TRANSIT_DELAY * u32::from(key < late_count), now);
             }
-            assert!(!table.take_congestion(now));
+            assert_eq!(
+                table.take_link_state(now),
+                if expected { LinkState::Saturated } else { LinkState::Idle }
+            );
             table.record_delay(0, LONG_TRANSIT_DELAY, now);
-            assert_eq!([table.take_congestion(now), table.take_congestion(now)], [expected, false]);
+            assert_eq!(
+                [(); 2].map(|()| table.take_link_state(now) == LinkState::Congested),
+                [expected, false]
+            );
         }
+    }
+
+    /// `rates` are those of writes and reads in MiB/s. Returns the speed, with its rate in MiB/s.
+    fn run_heartbeats(
+        meter: &mut NodeMeter,
+        count: u32,
+        rates: [u64; 2],
+        cause: Option<DelayCause>,
+        is_saturated: bool,
+    ) -> (u64, bool) {
+        for _ in 0..count {
+            let Progress { time, served_bytes } = meter.latest;
+            let served_bytes = [0, 1].map(|index| served_bytes[index] + rates[index] * MIB / 4);
+            meter.record_heartbeat(
+                Progress { time: time + HEARTBEAT_INTERVAL, served_bytes },
+                cause,
+                is_saturated,
+            );
+        }
+        let Speed { rate, is_backlogged } = meter.get_speed();
+        ((rate.unwrap() + MIB / 2) / MIB, is_backlogged)
+    }
+
+    fn create_meter() -> NodeMeter {
+        NodeMeter::new(Progress { time: BootTime::default(), served_bytes: [0; 2] })
     }
 
     #[test]
     fn the_rate_is_the_peak_until_consecutive_heartbeats_are_late() {
-        let mut progress = Progress { time: BootTime::default(), served_bytes: 0 };
-        let mut meter = NodeMeter::new(progress);
-        let late = Some(DelayCause::ThisServer);
-        for (heartbeat_count, rate, cause, expected_rate, is_backlogged) in [
-            (1, 200, None, 200, false),
-            (50, 0, None, 200, false),
-            (50, 0, Some(DelayCause::Leader), 200, false),
-            (3, 2, late, 200, false),
-            (1, 2, None, 200, false),
-            (4, 2, late, 2, true),
-            (50, 0, None, 2, false),
-            (4, 180, late, 180, true),
+        let (meter, late) = (&mut create_meter(), Some(DelayCause::ThisServer));
+        for (heartbeat_count, rate, cause, expected) in [
+            (20, 200, None, (200, false)),
+            (50, 0, None, (200, false)),
+            (50, 0, Some(DelayCause::Leader), (200, false)),
+            (3, 2, late, (200, false)),
+            (1, 2, None, (200, false)),
+            (4, 2, late, (2, true)),
+            (50, 0, None, (2, false)),
+            (4, 180, late, (180, true)),
         ] {
-            for _ in 0..heartbeat_count {
-                progress.time = progress.time + HEARTBEAT_INTERVAL;
-                progress.served_bytes += rate * MIB / 4;
-                meter.record_heartbeat(progress, cause);
-            }
-            assert_eq!(meter.get_speed(), Speed { rate: Some(expected_rate * MIB), is_backlogged });
+            assert_eq!(run_heartbeats(meter, heartbeat_count, [rate, 0], cause, false), expected);
+        }
+    }
+
+    #[test]
+    fn neither_fast_reads_nor_an_old_peak_set_the_rate_of_a_saturated_writer() {
+        let meter = &mut create_meter();
+        for (rates, is_saturated, expected_rate) in
+            [([0, 100], false, 100), ([60, 0], false, 60), ([35, 0], true, 35)]
+        {
+            assert_eq!(run_heartbeats(meter, 20, rates, None, is_saturated), (expected_rate, false));
         }
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 use stripefs_engine::{Change, ShardChange, Store, StoreError};
-use stripefs_flow::CreditPool;
+use stripefs_flow::{CreditPool, SpeedMeter};
 use stripefs_layout::{BootTime, Epoch, ReplicaId, TargetId};
 use stripefs_protocol::coding::ShardIdentity;
 use stripefs_protocol::metadata::{DiskHealth, TargetRegistration};
@@ -18,10 +18,10 @@ use stripefs_replication::{Conditions, ReplicaState, TICK_INTERVAL};
 use tokio::sync::oneshot;
 
 use crate::damage::DamageList;
-use crate::disk_meter::{DiskMeter, READ_DELAY_THRESHOLD, WRITE_DELAY_THRESHOLD};
 use crate::driver::Driver;
 use crate::io_class::{READ_WINDOW, WRITE_WINDOW};
 use crate::node::Node;
+use crate::node_meter::{READ_BACKLOG_THRESHOLD, WRITE_BACKLOG_THRESHOLD};
 use crate::read_queue::ReadQueue;
 use crate::shards::{CorruptFragments, SyncTable};
 use crate::space::{GrowthBudget, RepairReservations};
@@ -76,8 +76,8 @@ pub(crate) struct Target {
     pub damage: DamageList,
     pub corrupt_fragments: CorruptFragments,
     pub syncs: SyncTable,
-    pub write_meter: DiskMeter,
-    pub read_meter: DiskMeter,
+    pub write_meter: SpeedMeter,
+    pub read_meter: SpeedMeter,
     pub growth_budget: GrowthBudget,
     pub repairs: RepairReservations,
     /// Held while the label is written, so that older evidence cannot replace newer evidence.
@@ -106,8 +106,8 @@ impl Target {
             damage: DamageList::default(),
             corrupt_fragments: CorruptFragments::default(),
             syncs: SyncTable::default(),
-            write_meter: DiskMeter::new(WRITE_DELAY_THRESHOLD),
-            read_meter: DiskMeter::new(READ_DELAY_THRESHOLD),
+            write_meter: SpeedMeter::new(WRITE_BACKLOG_THRESHOLD),
+            read_meter: SpeedMeter::new(READ_BACKLOG_THRESHOLD),
             growth_budget: GrowthBudget::default(),
             repairs: RepairReservations::default(),
             table: RwLock::new(table),
@@ -398,9 +398,7 @@ impl Target {
                 }
             }
             let now = runtime.get_boot_time();
-            self.write_meter.handle_tick(now);
             self.read_meter.record_seeks(self.store.take_seek_count());
-            self.read_meter.handle_tick(now);
             self.repairs.expire_reservations(now);
             self.syncs.discard_abandoned_syncs(now);
             let mut idle_timeout = self.node.options.idle_timeout;

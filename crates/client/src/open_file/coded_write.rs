@@ -1,6 +1,7 @@
 //! Stores the data of a large write on the file's shards, so that its attempts carry only a reference.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use stripefs_coding::{Codeword, ShardAccess, get_data_count};
 use stripefs_layout::{Generation, ObjectId};
@@ -75,6 +76,15 @@ impl OpenFile {
         ShardAccess { object, groups: &view.groups, capability: Some(view.capability), priority: None }
     }
 
+    /// Returns false after a timeout.
+    pub(super) async fn wait_for_next_generation(self: &Arc<Self>, view: &LayoutView) -> bool {
+        if self.get_generation() == view.get_generation() {
+            self.request_refresh(None);
+        }
+        let refresh = self.wait_for_view(|current| current.get_generation() > view.get_generation());
+        self.context.runtime.run_with_timeout(SILENCE_TIMEOUT, refresh).await.is_ok()
+    }
+
     /// Returns the operation that replaces `operation` in one attempt with the capability of `view`, or `None` if
     /// that attempt carries the bytes or `view` is outdated.
     pub(super) async fn encode_write(
@@ -93,11 +103,8 @@ impl OpenFile {
             self.context.shards.store_data(access, generation, &data.data, &mut write.codeword).await
         else {
             if write.codeword.as_ref().is_some_and(|codeword| codeword.is_fenced(generation)) {
-                if self.get_generation() == generation {
-                    self.request_refresh(None);
-                }
-                let refresh = self.wait_for_view(|view| view.get_generation() > generation);
-                if self.context.runtime.run_with_timeout(SILENCE_TIMEOUT, refresh).await.is_ok() {
+                view.is_refused.store(true, Relaxed);
+                if self.wait_for_next_generation(view).await {
                     return None;
                 }
             }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use stripefs_flow::{Credit, Flow, SendCredit};
+use stripefs_flow::{Credit, Flow, MAX_SMALL_BYTES, SendCredit};
 use stripefs_layout::{Generation, ObjectId, Version};
 use stripefs_protocol::Capability;
 use stripefs_protocol::history::WriteId;
@@ -147,10 +147,12 @@ impl OpenFile {
             self.get_writable_view(0..0).await?;
         }
         let (overwritten_range, mut has_recalled_pages) = (mutation.operation.get_overwritten_range(), false);
-        let mut codeword_credit = None;
+        let (mut codeword_credit, mut unused_credit, mut has_timed_out) = (None, None, false);
         let (mut coded_write, mut was_sent) = (CodedWrite::default(), false);
         let is_out_of_space = self.is_out_of_space.load(Relaxed);
         loop {
+            // Nothing else may wait while it holds that credit.
+            let mut held_credit = unused_credit.take().filter(|_| self.get_view().is_writable(0..0));
             let view = match mutation.capability {
                 Some(_) => self.get_view(),
                 None => self.get_writable_view(0..0).await?,
@@ -168,12 +170,23 @@ impl OpenFile {
             let Ok(target) = view.get_object(object) else {
                 return Box::pin(self.find_freed_outcome(mutation, id)).await;
             };
+            // The queued writes would all send their data in vain while the next generation reaches the objects.
+            if pinned_capability.is_none()
+                && !has_timed_out
+                && view.is_refused.load(Relaxed)
+                && get_inline_size(&mutation.operation) > MAX_SMALL_BYTES
+            {
+                drop((codeword_credit.take(), held_credit));
+                has_timed_out = !Box::pin(self.wait_for_next_generation(&view)).await;
+                continue;
+            }
             // A reference is valid only in the generation whose fences its fragments were compared with.
             let mut reference = None;
             if !is_out_of_space
                 && capability == view.capability
                 && coded_write.is_possible(&view, object, &mutation.operation)
             {
+                held_credit = None;
                 let size = coded_write.count_unstored_bytes(&view, get_inline_size(&mutation.operation));
                 if size > 0 && codeword_credit.is_none() {
                     let flow = Flow::for_attempt(self.id.0, was_sent || coded_write.was_attempted());
@@ -199,7 +212,10 @@ impl OpenFile {
             let size = get_inline_size(&operation);
             let flow = Flow::for_attempt(self.id.0, was_sent || coded_write.was_attempted());
             let preparation = async {
-                let credit = self.acquire_send_credit(target, flow, size).await?;
+                let credit = match held_credit.filter(|(primary, _)| *primary == target.route.primary) {
+                    Some((_, credit)) => credit,
+                    None => self.acquire_send_credit(target, flow, size).await?,
+                };
                 Ok((
                     credit,
                     target.server.clock.fetch_sample(context, target.route.primary.address, lane).await?,
@@ -212,6 +228,14 @@ impl OpenFile {
                     continue;
                 }
             };
+            if credit.is_some()
+                && pinned_capability.is_none()
+                && (self.get_view().differs_for(&view, object)
+                    || (!has_timed_out && view.is_refused.load(Relaxed)))
+            {
+                unused_credit = Some((target.route.primary, credit));
+                continue;
+            }
             let Some(expiry) = self.get_expiry(mutation.lock_epoch, retry.get_attempt_lifetime())? else {
                 drop(credit);
                 self.wait_for_lease().await;

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use stripefs_layout::{Generation, Layout, ObjectId, Timestamp};
 use stripefs_protocol::coding::{CodingGroup, GroupThreshold, ShardRoute};
@@ -47,6 +47,8 @@ pub(super) struct LayoutView {
     pub(super) backed_bytes: u64,
     /// A size that the file has reached in this generation, within which it never shrinks.
     known_size: Arc<AtomicU64>,
+    /// An object or a shard has refused this generation.
+    pub(super) is_refused: Arc<AtomicBool>,
 }
 
 impl LayoutView {
@@ -83,6 +85,7 @@ impl LayoutView {
             modification_time: grant.modification_time,
             change_time: grant.change_time,
             known_size: peer.map(|peer| peer.known_size.clone()).unwrap_or_default(),
+            is_refused: peer.map(|peer| peer.is_refused.clone()).unwrap_or_default(),
         }
     }
 

@@ -23,9 +23,9 @@ use super::{Backoff, CallResult, Event, Reconciler, Step};
 /// Progress is reported, and limits apply, at this interval.
 const CALL_DURATION: Duration = Duration::from_millis(500);
 const MAX_DELAY_AFTER_CONFIGURE: Duration = Duration::from_millis(100);
-/// After this many failed calls in a row, the fill stops waiting for usable shards. They take 15 s, which outlasts
+/// After its calls have failed for this long, the fill stops waiting for usable shards. That outlasts
 /// a writer's avoidance of a target that has failed.
-const MAX_CODED_FAILURE_COUNT: u32 = 20;
+const CODED_FILL_TIMEOUT: Duration = Duration::from_secs(15);
 const INLINE_PERIOD: Duration = Duration::from_secs(60);
 /// Bounds the size of the command that frees objects.
 const MAX_RECORDED_ENTRY_COUNT: usize = 16_384;
@@ -42,6 +42,8 @@ pub struct FillState {
     is_outdated: bool,
     /// Until then the calls permit inline data.
     inline_end: BootTime,
+    /// The first of the consecutive failures.
+    failure_start: Option<BootTime>,
 }
 
 impl FillState {
@@ -52,6 +54,7 @@ impl FillState {
 
     pub fn forget_failures(&mut self) {
         (self.source_error, self.backoff, self.is_outdated) = (None, Backoff::default(), self.is_in_flight);
+        self.failure_start = None;
     }
 
     pub fn is_finished(&self) -> bool {
@@ -193,7 +196,7 @@ impl Reconciler {
                 continue;
             }
             state.is_in_flight = true;
-            if state.backoff.failure_count >= MAX_CODED_FAILURE_COUNT {
+            if state.failure_start.is_some_and(|start| step.now - start >= CODED_FILL_TIMEOUT) {
                 state.inline_end = step.now + INLINE_PERIOD;
             }
             let primary = step.cluster.get_location(object.get_primary());
@@ -226,6 +229,7 @@ impl Reconciler {
         if std::mem::take(&mut tracker.fill.is_outdated) && result.is_err() {
             return;
         }
+        tracker.fill.failure_start = result.is_err().then(|| tracker.fill.failure_start.unwrap_or(now));
         tracker.fill.source_error = match &result {
             Err(CallError::Service(
                 error @ (StorageError::BackingLost { .. } | StorageError::Archive(_)),

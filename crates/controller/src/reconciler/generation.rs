@@ -14,6 +14,7 @@ use stripefs_planning::hash::hash_pair;
 use stripefs_protocol::metadata::MetadataError;
 
 use super::{Reconciler, Step};
+use crate::barrier_pause::BarrierTimer;
 
 /// The time that writers get to report that they have closed the file.
 const SEAL_DEMAND_LIFETIME: Duration = Duration::from_millis(250);
@@ -27,6 +28,7 @@ pub struct GenerationState {
     /// Until then the file is sealed as soon as it has no writer.
     seal_demand_end: BootTime,
     revoked_generation: Generation,
+    pub(super) barriers: BarrierTimer,
     /// The earliest time at which the frozen objects are asked for their writes again.
     pub next_write_query_time: BootTime,
     /// The objects that this generation froze may be freed. Only then do they scan their indexes for holes.
@@ -70,6 +72,10 @@ impl Reconciler {
         let generations = self.objects.values().map(|tracker| tracker.configure.get_committed_generation());
         let committed = generations.min().unwrap_or_default().max(record.confirmed_generation);
         self.progress.committed_generation = self.progress.committed_generation.max(committed);
+        self.generation.barriers.record_state(
+            self.progress.committed_generation < record.generation,
+            self.controller.runtime.get_boot_time(),
+        );
         self.generation
             .write_ranges
             .retain(|range| !record.is_writable(range) || needs_groups(cluster, record, range));

@@ -78,7 +78,7 @@ impl Reconciler {
             .shards
             .next_sweep_time
             .insert(self.shards.next_sweep_time.map_or(next_time, |time| time.min(next_time)));
-        let is_due = step.is_due(*time);
+        let is_due = step.is_due(self.generation.barriers.postpone_start(*time));
         if is_due {
             *time = next_time;
         }

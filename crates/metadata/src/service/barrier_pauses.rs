@@ -1,19 +1,13 @@
 //! Lets a layout stay in effect between truncates whose barriers are slow.
-//!
-//! Objects refuse the calls of the previous generation. A call needs the same round trips as a barrier, and sometimes several
-//! in sequence, so it would never finish between truncates that follow each other at once.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use stripefs_controller::compute_barrier_pause;
 use stripefs_layout::{BootTime, FileId};
 use stripefs_runtime::Runtime;
 
-/// Shorter barriers cause no pause, which would slow the truncates of a healthy cluster.
-const MIN_SLOW_DURATION: Duration = Duration::from_millis(100);
-const PAUSE_FACTOR: u32 = 5;
-const MAX_PAUSE: Duration = Duration::from_millis(2500);
 /// Slow barriers that are further apart are unrelated.
 const MEMORY_DURATION: Duration = Duration::from_secs(5);
 
@@ -39,15 +33,15 @@ impl BarrierPauses {
 
     /// Only the second slow barrier in sequence causes a pause, so that none adds to the stall of a failover.
     pub fn record_barrier(&self, file: FileId, start_time: BootTime, end_time: BootTime) {
-        let duration = end_time - start_time;
-        if duration < MIN_SLOW_DURATION {
+        let pause = compute_barrier_pause(end_time - start_time);
+        if pause.is_zero() {
             return;
         }
         let mut barriers = self.0.lock();
         barriers.retain(|_, barrier| start_time < barrier.end_time + MEMORY_DURATION);
         let is_repeated =
             barriers.get(&file).is_some_and(|last| last.end_time <= start_time || !last.pause.is_zero());
-        let pause = if is_repeated { MAX_PAUSE.min(PAUSE_FACTOR * duration) } else { Duration::ZERO };
+        let pause = if is_repeated { pause } else { Duration::ZERO };
         barriers.insert(file, SlowBarrier { end_time, pause });
     }
 }

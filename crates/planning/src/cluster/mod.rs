@@ -4,7 +4,7 @@
 //! so it does not mistake its own delay for the silence of others.
 
 mod pools;
-mod slow_disks;
+mod slow_targets;
 mod spread;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,7 +20,7 @@ use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
 
 pub use self::pools::{Pool, SpaceDefect, USAGE_DELAY_TICKS};
-use self::slow_disks::SpeedState;
+use self::slow_targets::SpeedState;
 pub use self::spread::Spread;
 use crate::groups::CodingPolicy;
 use crate::hash::get_ring_position;
@@ -208,7 +208,7 @@ impl ClusterMap {
                 target.durable_counter = target.durable_counter.max(report.durable_counter);
                 (target.usage, target.health) = (report.usage, report.health);
                 target.damage = report.damage;
-                target.speed.speeds = [report.write_speed, report.read_speed, heartbeat.node_speed];
+                target.speed.record_heartbeat(heartbeat, report);
             }
         }
         self.has_unannounced_change |= has_changed;
@@ -261,7 +261,7 @@ impl ClusterMap {
         let tick = self.tick;
         self.failed_links.retain(|_, report_tick| tick - *report_tick < LINK_FAILURE_TTL_TICKS);
         let has_changed =
-            self.detect_silent_servers() | self.detect_stalled_disks() | self.detect_slow_disks();
+            self.detect_silent_servers() | self.detect_stalled_disks() | self.detect_slow_targets();
         self.has_unannounced_change |= has_changed;
         for target in self.targets.values_mut() {
             let server = &self.servers[&target.record.server];

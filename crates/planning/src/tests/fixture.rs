@@ -58,7 +58,7 @@ pub struct Fixture {
     pub silent_targets: Vec<TargetId>,
     pub stalled_targets: Vec<TargetId>,
     /// The speeds of writes and of reads that each target reports.
-    pub speeds: std::collections::BTreeMap<TargetId, [stripefs_protocol::metadata::DiskSpeed; 2]>,
+    pub speeds: std::collections::BTreeMap<TargetId, [stripefs_protocol::metadata::Speed; 2]>,
 }
 
 impl Fixture {
@@ -165,6 +165,7 @@ impl Fixture {
                 let [write_speed, read_speed] = self.speeds.get(&target).copied().unwrap_or_default();
                 self.cluster.record_heartbeat(&Heartbeat {
                     node_speed: Default::default(),
+                    round_trip: Default::default(),
                     is_leader_slow: false,
                     evidence: Default::default(),
                     tier_revision: 0,

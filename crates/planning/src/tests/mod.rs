@@ -9,4 +9,4 @@ mod membership;
 mod migration;
 mod placement;
 mod shard_moves;
-mod slow_disks;
+mod slow_targets;

@@ -111,9 +111,9 @@ pub enum DamageState {
     Damaged,
 }
 
-/// How fast a disk has recently served its reads or its writes, or a server all of them.
+/// How fast a disk, a link or a whole server has recently served its requests.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DiskSpeed {
+pub struct Speed {
     /// Bytes per second of the time in which a request was outstanding. `None` before the first request.
     pub rate: Option<u64>,
     /// Requests have been waiting for long.
@@ -127,8 +127,8 @@ pub struct TargetHeartbeat {
     pub usage: TargetUsage,
     pub health: DiskHealth,
     pub damage: DamageState,
-    pub write_speed: DiskSpeed,
-    pub read_speed: DiskSpeed,
+    pub write_speed: Speed,
+    pub read_speed: Speed,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -137,7 +137,9 @@ pub struct Heartbeat {
     pub registration: Epoch,
     pub targets: Vec<TargetHeartbeat>,
     /// Of the server's link and CPUs.
-    pub node_speed: DiskSpeed,
+    pub node_speed: Speed,
+    /// The shortest of the last heartbeats.
+    pub round_trip: std::time::Duration,
     /// The last heartbeats were late, while another metadata replica answered at once.
     pub is_leader_slow: bool,
     /// The revision of the archive tier's configuration that the server has, or zero.

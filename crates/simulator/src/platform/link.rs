@@ -18,6 +18,18 @@ pub(super) enum Direction {
     Receive,
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct LinkDelay {
+    pub queueing: Duration,
+    pub constant: Duration,
+}
+
+impl LinkDelay {
+    pub fn get_total(self) -> Duration {
+        self.queueing + self.constant
+    }
+}
+
 #[derive(Default)]
 pub(super) struct HostLink {
     /// In bytes per second.

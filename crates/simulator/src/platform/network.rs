@@ -15,7 +15,7 @@ use stripefs_protocol::timing::{POLL_QUIET_DURATION, SILENCE_TIMEOUT};
 use stripefs_rpc::{Lane, Peer, Responder, Role, RpcError, Service, Transport};
 use tokio::sync::mpsc;
 
-use super::link::{Direction, HostLink};
+use super::link::{Direction, HostLink, LinkDelay};
 use super::trace::{describe_message, describe_reply, describe_request};
 use super::{Executor, Process, Time};
 
@@ -159,7 +159,7 @@ impl Network {
         &self,
         route @ (source, destination, lane): (Host, Host, Lane),
         frame: Option<&Frame>,
-    ) -> Duration {
+    ) -> LinkDelay {
         let size =
             frame.filter(|_| lane != Lane::Control).map_or(0, |frame| frame.get_size() - frame.header.len());
         let (now, links) = (self.executor.get_time(), &mut self.state.lock().links);
@@ -167,7 +167,7 @@ impl Network {
             [(source, Direction::Send), (destination, Direction::Receive)].map(|(host, direction)| {
                 links.entry(host).or_default().queue_frame(direction, route, size as u64, now)
             });
-        sent.max(received) + links[&source].send_delay
+        LinkDelay { queueing: sent.max(received), constant: links[&source].send_delay }
     }
 
     /// Returns whether any client has a slow link now.
@@ -206,7 +206,7 @@ impl Network {
     fn transmit_frame(
         self: &Arc<Self>,
         route: (Host, Host, Lane),
-        link_delay: Duration,
+        link_delay: LinkDelay,
         on_arrival: impl FnOnce(bool) + Clone + Send + 'static,
     ) {
         let (random, now) = (&self.executor.random, self.executor.get_time());
@@ -214,7 +214,8 @@ impl Network {
         let mut state = self.state.lock();
         let faults = state.faults;
         let last_arrival = state.last_arrivals.entry(route).or_default();
-        let arrival = now + link_delay + random.draw_duration(0.05..self.max_latency_milliseconds);
+        let arrival =
+            now + link_delay.get_total() + random.draw_duration(0.05..self.max_latency_milliseconds);
         *last_arrival = arrival.max(*last_arrival + Duration::from_micros(1));
         let mut latency = *last_arrival - now + uplink_delay;
         drop(state);
@@ -346,7 +347,7 @@ impl Transport for Endpoint {
         let path = ReturnPath { network: self.network.clone(), route: (server, caller, lane), events };
         let reply = Box::pin(wait_for_reply(path.clone(), self.process.clone(), receiver, timeout));
         let link_delay = self.network.queue_on_links(route, Some(&request));
-        if !(link_delay + self.network.get_uplink_delay(route)).is_zero()
+        if !(link_delay.get_total() + self.network.get_uplink_delay(route)).is_zero()
             && let Some(listener) = self.network.find_listener(server)
         {
             let _ = path.events.send(CallEvent::Accepted(listener.process));
@@ -372,6 +373,7 @@ impl Transport for Endpoint {
                         let traced_request =
                             tracing::enabled!(tracing::Level::TRACE).then(|| request.clone());
                         let call = PendingCall { path, process, request: traced_request, reply: None };
+                        report_transit_delay(&*service, &peer, &request, link_delay);
                         service.handle_call(&peer, request, Responder::new(|reply| call.send_reply(reply)));
                     }));
                 }
@@ -387,18 +389,23 @@ impl Transport for Endpoint {
         let route @ (_, server, _) = self.get_route(address, lane);
         self.network.executor.update_digest(&message.header);
         let (network, peer) = (self.network.clone(), self.peer.clone());
-        self.network.transmit_frame(
-            route,
-            self.network.queue_on_links(route, Some(&message)),
-            move |has_arrived| {
-                if let Some(listener) = network.find_listener(server).filter(|_| has_arrived) {
-                    let _ = listener.inbox.send(Box::new(move |service| {
-                        tracing::trace!("message from {}: {}", peer.name, describe_message(&message));
-                        service.handle_message(&peer, message);
-                    }));
-                }
-            },
-        );
+        let link_delay = self.network.queue_on_links(route, Some(&message));
+        self.network.transmit_frame(route, link_delay, move |has_arrived| {
+            if let Some(listener) = network.find_listener(server).filter(|_| has_arrived) {
+                let _ = listener.inbox.send(Box::new(move |service| {
+                    tracing::trace!("message from {}: {}", peer.name, describe_message(&message));
+                    report_transit_delay(&*service, &peer, &message, link_delay);
+                    service.handle_message(&peer, message);
+                }));
+            }
+        });
+    }
+}
+
+/// The production transport cannot see a constant delay, because it does not compare clocks.
+fn report_transit_delay(service: &dyn Service, peer: &Peer, frame: &Frame, delay: LinkDelay) {
+    if !frame.attachments.is_empty() {
+        service.record_transit_delay(peer, delay.queueing);
     }
 }
 

@@ -5,15 +5,19 @@
 
 use std::num::NonZeroU64;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use stripefs_flow::{FairQueue, Flow, TokenBucket, Window};
+use stripefs_flow::{Class, FairQueue, Flow, TokenBucket, Window};
+use stripefs_layout::BootTime;
 use stripefs_protocol::Frame;
 use stripefs_rpc::Responder;
 use stripefs_runtime::Runtime;
 use tokio::sync::{Notify, oneshot};
+
+use crate::node_meter::WRITE_BACKLOG_THRESHOLD;
 
 /// Unused bandwidth is saved for this long, which covers the timer's resolution and a copy's round trip.
 const BURST_DURATION: Duration = Duration::from_millis(10);
@@ -28,6 +32,8 @@ pub(crate) enum Direction {
 
 struct Transfer {
     size: u64,
+    /// From then on the transfer shows congestion. `None` for a copy, which is meant to wait.
+    overdue_time: Option<BootTime>,
     action: Box<dyn FnOnce() + Send>,
 }
 
@@ -37,6 +43,7 @@ struct Shaper {
     rate: NonZeroU64,
     queue: Mutex<FairQueue<Transfer>>,
     transfer_queued: Notify,
+    has_overdue_transfer: AtomicBool,
 }
 
 impl Shaper {
@@ -46,6 +53,7 @@ impl Shaper {
             rate,
             queue: Mutex::default(),
             transfer_queued: Notify::new(),
+            has_overdue_transfer: AtomicBool::new(false),
         });
         runtime.spawn(shaper.clone().run_transfers(direction));
         shaper
@@ -55,10 +63,12 @@ impl Shaper {
         let mut bucket = TokenBucket::default();
         loop {
             let now = self.runtime.get_boot_time();
-            let Some(Transfer { size, action, .. }) = self.queue.lock().pop_item() else {
+            let Some(Transfer { size, overdue_time, action }) = self.queue.lock().pop_item() else {
                 self.transfer_queued.notified().await;
                 continue;
             };
+            self.has_overdue_transfer
+                .fetch_or(overdue_time.is_some_and(|time| time <= now), Ordering::Relaxed);
             bucket.charge_bytes(size, self.rate.get(), now, BURST_DURATION);
             let idle_time = bucket.get_ready_time();
             // The sender passes a frame on at its first byte and the receiver at its last, so two limited
@@ -90,6 +100,12 @@ impl Link {
     pub fn start(runtime: &Runtime, limit: Option<NonZeroU64>) -> Self {
         let directions = [Direction::Receive, Direction::Send];
         Self(limit.map(|rate| directions.map(|direction| Shaper::start(runtime, direction, rate))))
+    }
+
+    /// Returns whether the limit has delayed an application's data for long since the last call.
+    pub fn take_congestion(&self) -> bool {
+        let shapers = self.0.iter().flatten();
+        shapers.filter(|shaper| shaper.has_overdue_transfer.swap(false, Ordering::Relaxed)).count() > 0
     }
 
     /// Returns the bytes that pass in `duration`.
@@ -125,7 +141,9 @@ impl Link {
     ) {
         let Some(shapers) = &self.0 else { return action() };
         let shaper = &shapers[direction as usize];
-        shaper.queue.lock().push_item(flow, size, Transfer { size, action: Box::new(action) });
+        let overdue_time = (flow.class == Class::Application)
+            .then(|| shaper.runtime.get_boot_time() + WRITE_BACKLOG_THRESHOLD.delay);
+        shaper.queue.lock().push_item(flow, size, Transfer { size, overdue_time, action: Box::new(action) });
         shaper.transfer_queued.notify_one();
     }
 

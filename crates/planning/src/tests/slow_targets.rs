@@ -1,24 +1,24 @@
 use stripefs_layout::{MIB, TargetId};
-use stripefs_protocol::metadata::DiskSpeed;
+use stripefs_protocol::metadata::Speed;
 
 use super::fixture::*;
 use crate::allocation::plan_component;
 use crate::failover::ObjectFailures;
 
-const FAST: DiskSpeed = DiskSpeed { rate: Some(400 * MIB), is_backlogged: false };
-const SLOW: DiskSpeed = DiskSpeed { rate: Some(5 * MIB), is_backlogged: true };
+const FAST: Speed = Speed { rate: Some(400 * MIB), is_backlogged: false };
+const SLOW: Speed = Speed { rate: Some(5 * MIB), is_backlogged: true };
 
 /// Makes `targets` report `speeds` for writes and reads, and all other targets fast writes and no reads.
-fn report_speeds(fixture: &mut Fixture, targets: &[TargetId], speeds: [DiskSpeed; 2]) {
-    let get_speeds = |id| if targets.contains(id) { speeds } else { [FAST, DiskSpeed::default()] };
+fn report_speeds(fixture: &mut Fixture, targets: &[TargetId], speeds: [Speed; 2]) {
+    let get_speeds = |id| if targets.contains(id) { speeds } else { [FAST, Speed::default()] };
     fixture.speeds = fixture.cluster.targets.keys().map(|id| (*id, get_speeds(id))).collect();
     fixture.advance_ticks(5);
 }
 
 #[test]
 fn only_a_disk_that_alone_is_backlogged_and_far_slower_is_avoided() {
-    let saturated = DiskSpeed { rate: Some(150 * MIB), is_backlogged: true };
-    let unused = DiskSpeed { is_backlogged: false, ..SLOW };
+    let saturated = Speed { rate: Some(150 * MIB), is_backlogged: true };
+    let unused = Speed { is_backlogged: false, ..SLOW };
     for (count, speeds, expects_available) in [
         (1, [SLOW, FAST], false),
         (1, [FAST, SLOW], false),
@@ -34,11 +34,34 @@ fn only_a_disk_that_alone_is_backlogged_and_far_slower_is_avoided() {
 }
 
 #[test]
+fn a_disk_below_half_of_the_others_rate_is_avoided_later_and_without_a_cascade() {
+    for (rate, expects_available) in [(210, true), (190, false)] {
+        let (mut fixture, speeds) = (Fixture::new(6), [Speed { rate: Some(rate * MIB), ..SLOW }, FAST]);
+        report_speeds(&mut fixture, &[TargetId(0)], speeds);
+        assert!(fixture.cluster.is_available(TargetId(0)));
+        fixture.advance_ticks(10);
+        report_speeds(&mut fixture, &[TargetId(1)], speeds);
+        fixture.advance_ticks(60);
+        assert_eq!([0, 1].map(|id| fixture.cluster.is_available(TargetId(id))), [expects_available, true]);
+    }
+}
+
+#[test]
+fn a_brief_suspicion_of_other_disks_delays_the_avoidance_by_one_second() {
+    let mut fixture = Fixture::new(8);
+    report_speeds(&mut fixture, &[0, 1, 2].map(TargetId), [SLOW, FAST]);
+    report_speeds(&mut fixture, &[TargetId(0)], [SLOW, FAST]);
+    assert!(fixture.cluster.is_available(TargetId(0)));
+    fixture.advance_ticks(6);
+    assert!(!fixture.cluster.is_available(TargetId(0)));
+}
+
+#[test]
 fn a_disk_stays_out_of_use_for_longer_until_it_has_been_fast_again() {
     let (mut fixture, target) = (Fixture::new(4), TargetId(0));
     let measure_quarantine = |fixture: &mut Fixture| {
         report_speeds(fixture, &[target], [SLOW, FAST]);
-        report_speeds(fixture, &[target], [DiskSpeed { is_backlogged: false, ..SLOW }, FAST]);
+        report_speeds(fixture, &[target], [Speed { is_backlogged: false, ..SLOW }, FAST]);
         let mut seconds = 0;
         while !fixture.cluster.is_available(target) {
             fixture.advance_ticks(10);
