@@ -110,12 +110,22 @@ impl Thread {
         Some(is_in_lseek && ThreadStatus::read(self)?.find_state()? == 'D')
     }
 
+    fn find_cpu_time(self) -> Option<Duration> {
+        let line = std::fs::read_to_string(self.find_path("schedstat")?).ok()?;
+        // A kernel without these statistics reports 0.
+        line.split(' ').next()?.parse().ok().filter(|time| *time > 0).map(Duration::from_nanos)
+    }
+
     pub(crate) fn find_process(self) -> Option<Pid> {
         Pid::from_raw(ThreadStatus::read(self)?.find_process_id()?)
     }
 
     pub(crate) async fn is_in_ftruncate(self) -> Option<bool> {
         Some(SystemCall::read(self, SLEEP_TIMEOUT).await? == SystemCall::Truncate)
+    }
+
+    pub(crate) async fn is_in_splice(self) -> Option<bool> {
+        Some(SystemCall::read(self, SLEEP_TIMEOUT).await? == SystemCall::Splice)
     }
 
     /// Identifies the call of a write that may be an append. The thread of an append waits for the reply.

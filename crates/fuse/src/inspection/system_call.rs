@@ -12,6 +12,8 @@ use super::{Thread, Transfer, WriteCall};
 /// The caller sleeps right after it has queued its request, unless the thread that it woke has preempted it.
 const MAX_YIELD_COUNT: usize = 16;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// A thread that has run for less, or a mount that was paused, does not show that the caller will not sleep.
+const MIN_CPU_TIME: Duration = Duration::from_millis(10);
 /// The default of `fs.aio-max-nr`.
 const MAX_BATCH_LENGTH: u64 = 65_536;
 /// `IOCB_CMD_PWRITE` and `IOCB_CMD_PWRITEV`.
@@ -98,11 +100,18 @@ impl SystemCall {
     pub(super) async fn read(thread: Thread, timeout: Duration) -> Option<Self> {
         let path = thread.find_path("syscall")?;
         let (mut buffer, deadline) = ([0; 256], Instant::now() + timeout);
+        let mut first_cpu_time = None;
         for attempt_index in 0.. {
             let length = File::open(&path).ok()?.read(&mut buffer).ok()?;
             match str::from_utf8(&buffer[..length]).ok()? {
                 "running\n" if attempt_index < MAX_YIELD_COUNT => std::thread::yield_now(),
-                "running\n" if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
+                "running\n" if !timeout.is_zero() => {
+                    let cpu_time = thread.find_cpu_time();
+                    let is_starved = cpu_time
+                        .is_some_and(|time| time < *first_cpu_time.get_or_insert(time) + MIN_CPU_TIME);
+                    (is_starved || Instant::now() < deadline).then_some(())?;
+                    tokio::time::sleep(POLL_INTERVAL).await;
+                }
                 line => return Self::parse_line(line),
             }
         }

@@ -6,9 +6,10 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::KernelInode;
+use super::state::{CacheState, LOCK_TIMEOUT};
 
 const SIZE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -24,24 +25,31 @@ impl Drop for Growth<'_> {
 
 impl Growth<'_> {
     /// Runs `raise`, which sets the size to `size` and then waits for the last page. So the parked reads continue
-    /// as soon as the kernel shows that size.
-    pub(super) async fn run_raise<T>(self, size: u64, raise: impl Future<Output = T>) -> T {
+    /// as soon as the kernel shows that size. Returns `None` if the update must continue without the end of `raise`,
+    /// because a read may keep that page until then. The size has risen in that case, unless the update is obsolete.
+    pub(super) async fn run_raise<T>(self, size: u64, raise: impl Future<Output = T>) -> Option<T> {
         let inode = self.0;
         let release_reads = async move {
             inode.wait_for_pages(|pages| pages.has_parked_reads()).await;
-            while let Ok(call) = inode.build_passive_call().await
-                && let Ok(status) = inode.context.connection.query_cached_status(call).await
-                && status.stx_size < size
-            {
+            let mut send_time = Instant::now();
+            while inode.query_cached_size().await.is_some_and(|cached_size| cached_size < size) {
+                if !inode.state.lock().has_update() {
+                    return;
+                }
+                // A short read or a late forced reply may have lowered the size again.
+                if send_time.elapsed() >= LOCK_TIMEOUT {
+                    send_time = Instant::now();
+                    inode.detach_raise(size, inode.send_size(size));
+                }
                 tokio::time::sleep(SIZE_POLL_INTERVAL).await;
             }
             drop(self);
-            std::future::pending().await
+            _ = inode.wait_until(CacheState::has_deferred_size).await;
         };
         tokio::select! {
             biased;
-            result = raise => result,
-            result = release_reads => result,
+            result = raise => Some(result),
+            () = release_reads => None,
         }
     }
 }

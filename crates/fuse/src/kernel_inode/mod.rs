@@ -11,6 +11,7 @@ mod connection;
 mod growth;
 mod page_copies;
 mod pages;
+mod parking;
 mod state;
 mod table;
 mod truncation;
@@ -187,12 +188,22 @@ impl KernelInode {
         self.change_state(|state| state.record_request(thread_id));
     }
 
-    /// Precedes the reply to `GETATTR` or `LOOKUP`.
-    pub(crate) async fn prepare_reply(self: &Arc<Self>, attributes: &Attributes) -> Result<()> {
+    /// Precedes the reply to `GETATTR` or `LOOKUP`. The caller of a lookup in the root directory `may_lock_root`,
+    /// and so block the mount's own calls.
+    pub(crate) async fn prepare_reply(
+        self: &Arc<Self>,
+        attributes: &Attributes,
+        may_lock_root: bool,
+    ) -> Result<()> {
         *self.attributes.lock() = Some(attributes.clone());
         match self.change_state(|state| state.prepare_reply(attributes.size, attributes.into())) {
             ReplyCondition::None => return Ok(()),
             ReplyCondition::Displace => {}
+            // No call returns the size of a lookup, and the metadata service checks the permissions too.
+            ReplyCondition::Update(_) if may_lock_root => {
+                let refresh = self.wait_until(|state| !state.needs_refresh() || !state.has_handles());
+                tokio::time::timeout(LOCK_TIMEOUT, refresh).await.unwrap_or(Ok(()))?;
+            }
             ReplyCondition::Update(version) => self.wait_for_version(version).await?,
         }
         // It fails only if the kernel has no such inode, and so nothing to keep.
@@ -283,7 +294,7 @@ pub(crate) struct LockedRequest {
 impl LockedRequest {
     /// Precedes the reply to `lseek(SEEK_END)`, which returns the cached size and not that of the reply.
     pub(crate) async fn prepare_seek_reply(self, caller: Writer, attributes: &Attributes) -> Result<()> {
-        self.inode.prepare_reply(attributes).await?;
+        self.inode.prepare_reply(attributes, false).await?;
         self.inode.wait_for_true_size().await?;
         self.inode.change_state(|state| state.record_seek_reply(caller, Instant::now()));
         Ok(())
@@ -333,7 +344,7 @@ impl LockedRequest {
 
 impl Drop for LockedRequest {
     fn drop(&mut self) {
-        self.inode.change_state(|state| state.remove_lock_holder(self.holder));
+        self.inode.change_state(|state| state.remove_lock_holder(self.holder, Instant::now()));
     }
 }
 

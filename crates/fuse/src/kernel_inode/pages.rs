@@ -9,18 +9,15 @@ use stripefs_client::{Bytes, File, FileId, PageLeaseLevel};
 use stripefs_handover::Record;
 
 use super::page_copies::{PageCopies, PageCopy, get_copy_count};
-use super::state::{CacheState, INFLATED_SIZE};
+use super::state::INFLATED_SIZE;
 use super::{KernelInode, Result};
 use crate::convert::to_errno;
+use crate::inspection::Thread;
 
 /// The kernel does not report the pages that it drops, so their copies are limited to this part of the memory.
 const MEMORY_DIVISOR: usize = 8;
 /// The number of pages that one eviction drops. A file with fewer copies is not evicted.
 const EVICTION_PAGE_COUNT: usize = 4096;
-/// Bounds a read's wait for the size. A size change that has its reply keeps the kernel from applying a size, and
-/// may itself be waiting for the page.
-pub(super) const PARK_TIMEOUT: Duration = Duration::from_millis(500);
-const SIZE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Well below the time for which other mounts wait past the end of a lease.
 const LOST_LEASE_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -115,6 +112,15 @@ impl Drop for ListedRange<'_> {
     }
 }
 
+/// A page read that awaits its reply, with its start time.
+struct PendingRead<'a>(&'a KernelInode, Instant);
+
+impl Drop for PendingRead<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().end_page_read(self.1);
+    }
+}
+
 impl KernelInode {
     /// Counts an `O_RDWR` handle. Its open drops the pages that were filled without a copy.
     pub(crate) fn count_writable_mapping(&self, increment: isize) {
@@ -153,76 +159,40 @@ impl KernelInode {
         }
     }
 
-    /// Waits until the kernel's size ends the file within a short page, whose zeros would be data otherwise. Returns
-    /// false if the kernel cannot get a newer size before the read's reply. It waits without a timeout only for the
-    /// cluster and for requests that need no page.
-    async fn park_read(self: &Arc<Self>, range: Range<u64>) -> Result<bool> {
-        let is_read_ahead = range.end - range.start > rustix::param::page_size() as u64;
-        let _parked_range = self.park_range(range);
-        let is_current = |state: &CacheState| !state.may_be_inflated() && !state.has_deferred_size();
-        let mut deadline = None;
-        loop {
-            if self.state.lock().has_size_change() {
-                deadline = None;
-            }
-            self.wait_until(|state| is_current(state) || !state.has_size_change()).await?;
-            if let Ok(result) = tokio::time::timeout(SIZE_POLL_INTERVAL, self.wait_until(is_current)).await {
-                return result.map(|()| true);
-            }
-            // The update needs the same servers, so the timeout starts when they answer.
-            if deadline.is_none() {
-                self.context.client.get_attributes(self.file).await.map_err(to_errno)?;
-            }
-            let is_late = Instant::now() >= *deadline.get_or_insert_with(|| Instant::now() + PARK_TIMEOUT);
-            let forced_size = self.state.lock().find_forced_size();
-            if forced_size.is_none() && !is_late {
-                continue;
-            }
-            // A truncate sets the size and then waits for this page, so no request shows that it has done so.
-            let status = self.context.connection.query_cached_status(self.build_passive_call().await?).await;
-            let cached_size = status.ok().map(|status| status.stx_size);
-            if forced_size.is_some() && cached_size == forced_size {
-                return Ok(false);
-            }
-            if is_late {
-                // The kernel hides the failure of a read-ahead, and reads the page again after the size change.
-                let must_fail = is_read_ahead || cached_size.is_some_and(|size| size >= INFLATED_SIZE);
-                return if must_fail { Err(fuser::Errno::EIO) } else { Ok(false) };
-            }
-        }
-    }
-
     /// Reads into the page cache. The kernel fills a short page with zeros, and returns those up to its size.
     pub(crate) async fn read_pages(
         self: &Arc<Self>,
+        caller: Thread,
         file: &File,
         offset: u64,
         length: usize,
     ) -> Result<Bytes> {
         let range = offset..offset.saturating_add(length as u64);
         let _locked_range = self.lock_range(range.clone());
-        self.change_state(CacheState::record_page_read);
+        let start_time = Instant::now();
+        self.change_state(|state| state.begin_page_read(start_time));
+        let _read = PendingRead(self, start_time);
         let lease = self.lease.get().ok_or(fuser::Errno::EBADF)?;
-        let mut can_park = true;
+        let mut last_check = None;
         let data = loop {
             self.wait_for_growth(&range).await;
-            // A running inflation returns the lease.
-            let mut must_park = self.state.lock().may_be_inflated();
             let level = match self.pages.lock().writable_mapping_count {
                 0 => PageLeaseLevel::Pages,
                 _ => PageLeaseLevel::WritablePages,
             };
             let data = lease.read_pages(file, level, offset, length).await.map_err(to_errno)?;
-            if data.len() < length {
-                must_park |= self.change_state(|state| {
-                    state.record_end_of_file(offset + data.len() as u64);
-                    state.may_be_inflated() || state.has_deferred_size()
-                });
-            }
-            if !must_park || !can_park {
+            let (is_too_large, excess_count) = self.change_state(|state| {
+                if data.len() == length {
+                    return (state.may_be_inflated(), state.get_excess_count());
+                }
+                state.record_end_of_file(offset + data.len() as u64);
+                (state.may_be_too_large(), state.get_excess_count())
+            });
+            let check = (excess_count, data.len() == length);
+            if !is_too_large || last_check.replace(check) == Some(check) {
                 break data;
             }
-            can_park = self.park_read(range.clone()).await?;
+            self.park_read(caller, range.clone(), data.len()).await?;
         };
         let mut pages = self.pages.lock();
         if pages.writable_mapping_count > 0 {

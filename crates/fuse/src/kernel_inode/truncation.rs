@@ -12,8 +12,7 @@ use rustix::fs::Statx;
 
 use super::KernelInode;
 use super::connection::OwnCall;
-use super::pages::PARK_TIMEOUT;
-use super::state::CacheState;
+use super::state::{CacheState, LOCK_TIMEOUT, PARK_TIMEOUT};
 
 static NEXT_CALL_ID: AtomicU64 = AtomicU64::new(1);
 
@@ -34,6 +33,13 @@ impl KernelInode {
             status
         });
         async move { task.await? }
+    }
+
+    /// Returns whether no call can zero a byte before `end`. Such a call can wait for a parked read that waits for
+    /// the update, so a step's wait is bounded.
+    pub(super) async fn wait_for_truncations(&self, end: u64) -> bool {
+        let is_ready = |state: &CacheState| !state.has_truncation_before(end);
+        tokio::time::timeout(LOCK_TIMEOUT, self.wait_until(is_ready)).await.is_ok()
     }
 
     /// Runs `change` once no call can zero a byte before `end`.

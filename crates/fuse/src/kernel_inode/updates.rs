@@ -131,17 +131,29 @@ impl KernelInode {
     }
 
     async fn raise_size(self: &Arc<Self>, old_size: u64, size: u64) -> Result<()> {
-        self.run_after_truncations(size, |_| ()).await;
+        if !self.wait_for_truncations(size).await {
+            self.state.lock().restart_update();
+            return Ok(());
+        }
         let Some(growth) = self.begin_growth(old_size).await else { return Ok(()) };
+        // The kernel's size may be large enough, and then would not show whether the notification has run.
+        if self.state.lock().has_deferred_size() {
+            // It fails only if the kernel has no such inode.
+            _ = self.context.connection.displace_replies(self.file);
+            if self.query_cached_size().await >= Some(size) {
+                self.state.lock().record_raise(size, Instant::now());
+                return Ok(());
+            }
+        }
+        if !self.state.lock().has_update() {
+            return Ok(());
+        }
         let mut notification = Box::pin(self.send_size(size));
-        let Some(result) = self.run_unless_size_is_unknown(growth.run_raise(size, &mut notification)).await
+        let Some(result) =
+            self.run_unless_size_is_unknown(growth.run_raise(size, &mut notification)).await.flatten()
         else {
-            // Its thread may not have started yet, and then raises the size after the next update.
-            let inode = self.clone();
-            tokio::spawn(async move {
-                _ = notification.await;
-                inode.change_state(|state| state.record_overtaken_step(size));
-            });
+            self.state.lock().record_raise(size, Instant::now());
+            self.detach_raise(size, notification);
             return Ok(());
         };
         match result {
@@ -156,6 +168,15 @@ impl KernelInode {
         Ok(())
     }
 
+    /// The thread of `notification` may not have started yet, and then raises the size after the next update.
+    pub(super) fn detach_raise(self: &Arc<Self>, size: u64, notification: impl Future + Send + 'static) {
+        let inode = self.clone();
+        tokio::spawn(async move {
+            notification.await;
+            inode.change_state(|state| state.record_overtaken_step(size));
+        });
+    }
+
     async fn query_attributes(&self) -> Result<Attributes> {
         let attributes = self.context.client.get_attributes(self.file).await.map_err(to_errno)?;
         *self.attributes.lock() = Some(attributes.clone());
@@ -164,9 +185,24 @@ impl KernelInode {
 
     async fn refresh_attributes(self: &Arc<Self>) -> Result<()> {
         let attributes = self.query_attributes().await?;
-        self.run_after_truncations(attributes.size, |_| ()).await;
+        if self.wait_for_truncations(attributes.size).await {
+            self.apply_attributes(attributes).await;
+            return Ok(());
+        }
+        // The size was inflated again while an earlier refresh waits for a parked read. That refresh's size
+        // releases the read, and the next update raises it.
+        let has_parked_reads = self.pages.lock().has_parked_reads();
+        if has_parked_reads && self.state.lock().may_be_inflated() {
+            let size = self.state.lock().limit_to_truncations(attributes.size);
+            self.apply_attributes(Attributes { size, ..attributes }).await;
+        }
+        self.state.lock().restart_update();
+        Ok(())
+    }
+
+    async fn apply_attributes(self: &Arc<Self>, attributes: Attributes) {
         let old_size = self.state.lock().get_min_size().filter(|size| *size < attributes.size);
-        let _growth = OptionFuture::from(old_size.map(|size| self.begin_growth(size))).await;
+        let growth = OptionFuture::from(old_size.map(|size| self.begin_growth(size))).await;
         let refresh = Arc::new(());
         let call = OwnCall {
             id: 0,
@@ -191,6 +227,12 @@ impl KernelInode {
                     }
                     self.start_lock_call(&mut self.state.lock());
                     sleep(RETRY_INTERVAL).await;
+                    // A size change that makes the kernel refuse may wait for a read that the growth has parked.
+                    let parks_reads = growth.is_some() && self.pages.lock().has_parked_reads();
+                    let mut state = self.state.lock();
+                    if parks_reads && state.find_blocking_size_change().is_some() {
+                        state.restart_update();
+                    }
                 }
                 Ok(Some(Err(error))) => {
                     tracing::warn!(file = %self.file, "cannot refresh the kernel's attributes: {error}");
@@ -199,7 +241,6 @@ impl KernelInode {
                 Ok(None) | Err(_) => {}
             }
         }
-        Ok(())
     }
 
     pub(super) async fn build_passive_call(self: &Arc<Self>) -> Result<OwnCall> {
@@ -209,6 +250,12 @@ impl KernelInode {
             None => self.query_attributes().await?,
         };
         Ok(OwnCall { id: 0, inode: Arc::downgrade(self), attributes, refresh: Weak::new() })
+    }
+
+    /// Returns the kernel's size, unless the mount cannot call itself.
+    pub(super) async fn query_cached_size(self: &Arc<Self>) -> Option<u64> {
+        let call = self.build_passive_call().await.ok()?;
+        Some(self.context.connection.query_cached_status(call).await.ok()?.stx_size)
     }
 
     async fn inflate_size(self: &Arc<Self>) -> Result<()> {
@@ -222,11 +269,14 @@ impl KernelInode {
         };
         // No read can lock that page.
         let result = result.and_then(|()| connection.raise_size(self.file, INFLATED_SIZE));
+        let mut state = self.state.lock();
         match &result {
+            // A page read has begun during this step.
+            Ok(()) if state.has_pages() => {}
             Ok(()) => self.release_lease(),
             Err(error) => tracing::warn!(file = %self.file, "extending writes are serialized: {error}"),
         }
-        self.state.lock().record_inflation(result.is_ok());
+        state.record_inflation(result.is_ok());
         Ok(())
     }
 

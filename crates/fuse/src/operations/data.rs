@@ -37,7 +37,13 @@ impl FileSystem {
     ) -> Result<Bytes> {
         let open_file = self.files.get(handle)?;
         if fills_page_cache {
-            return Box::pin(open_file.inode.read_pages(&open_file.file, offset, length)).await;
+            return Box::pin(open_file.inode.read_pages(
+                caller.get_thread(),
+                &open_file.file,
+                offset,
+                length,
+            ))
+            .await;
         }
         let transfer = open_file.describe_transfer(Direction::Read, offset, length as u64);
         let location = self.locate_transfer(caller, &open_file, transfer).await?;
@@ -106,7 +112,7 @@ impl FileSystem {
         mode: FallocateFlags,
     ) -> Result<()> {
         let open_file = self.files.get(handle)?;
-        let request = open_file.inode.begin_locked_request(LockHolder::SizeChange);
+        let request = open_file.inode.begin_locked_request(LockHolder::Allocation);
         if caller.uid != 0 {
             self.clear_privileges(caller, &open_file).await?;
         }
@@ -146,7 +152,7 @@ impl FileSystem {
         length: u64,
     ) -> Result<u64> {
         let (source, destination) = (self.files.get(source)?, self.files.get(destination)?);
-        let request = destination.inode.begin_locked_request(LockHolder::SizeChange);
+        let request = destination.inode.begin_locked_request(LockHolder::Allocation);
         if caller.uid != 0 {
             self.clear_privileges(caller, &destination).await?;
         }

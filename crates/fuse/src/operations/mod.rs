@@ -112,12 +112,15 @@ impl FileSystem {
         &self,
         result: stripefs_client::Result<Attributes>,
     ) -> Result<FileAttr> {
-        let attributes = result.map_err(to_errno)?;
-        let inode = self.inodes.lock().record_attributes(&attributes);
+        self.prepare_reply(&result.map_err(to_errno)?, false).await
+    }
+
+    async fn prepare_reply(&self, attributes: &Attributes, may_lock_root: bool) -> Result<FileAttr> {
+        let inode = self.inodes.lock().record_attributes(attributes);
         if let Some(inode) = inode {
-            inode.prepare_reply(&attributes).await?;
+            inode.prepare_reply(attributes, may_lock_root).await?;
         }
-        Ok(to_fuse_attributes(&attributes))
+        Ok(to_fuse_attributes(attributes))
     }
 
     /// Answers the mount's own request for the kernel's inode lock.

@@ -27,7 +27,7 @@ impl FileSystem {
             Some(result) => result,
             None => self.client.look_up_name(&caller.get_user(), parent, name).await,
         };
-        self.report_attributes(result).await
+        self.prepare_reply(&result.map_err(to_errno)?, parent == FileId::ROOT).await
     }
 
     pub(crate) async fn set_attributes(
@@ -39,7 +39,7 @@ impl FileSystem {
     ) -> Result<FileAttr> {
         let open_file = handle.and_then(|handle| self.files.get(handle).ok());
         let inode = self.acquire_inode(file);
-        let holder = if changes.size.is_some() { LockHolder::SizeChange } else { LockHolder::SizeUser };
+        let holder = if changes.size.is_some() { LockHolder::Truncate } else { LockHolder::SizeUser };
         let request = inode.begin_locked_request(holder);
         if changes.size.is_some_and(|size| size > MAX_FILE_SIZE) {
             // This also ends the kernel's own truncate to an inflated size.

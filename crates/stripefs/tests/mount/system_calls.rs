@@ -196,10 +196,28 @@ impl Mapping {
         unsafe { std::slice::from_raw_parts(self.address, self.length) }
     }
 
+    /// The kernel hides the failure of a read-ahead.
+    pub fn disable_read_ahead(&self) {
+        // SAFETY: the range is the mapping.
+        unsafe { rustix::mm::madvise(self.address.cast(), self.length, rustix::mm::Advice::Random) }.unwrap();
+    }
+
     pub fn load_byte(&self, offset: usize) -> u8 {
         assert!(offset < self.length);
         // SAFETY: `offset` is within the mapping.
         unsafe { self.address.add(offset).read_volatile() }
+    }
+
+    /// Lets the kernel copy `range`, so that a failed page fault is an error instead of `SIGBUS`.
+    pub fn try_read(&self, range: Range<usize>) -> io::Result<Vec<u8>> {
+        assert!(range.end <= self.length && range.len() <= libc::PIPE_BUF);
+        let (mut reader, writer) = io::pipe()?;
+        // SAFETY: `range` is within the mapping.
+        let result =
+            unsafe { libc::write(writer.as_raw_fd(), self.address.add(range.start).cast(), range.len()) };
+        let mut data = vec![0; check_result(result as i64)?];
+        io::Read::read_exact(&mut reader, &mut data)?;
+        Ok(data)
     }
 
     pub fn store_byte(&self, offset: usize, byte: u8) {

@@ -13,6 +13,7 @@
 //!   from that thread or under that lock shows that a reply has been applied.
 
 mod append_offsets;
+mod page_reads;
 mod steps;
 mod writes;
 
@@ -24,6 +25,7 @@ use stripefs_handover::Record;
 
 use self::append_offsets::AppendOffsets;
 pub(crate) use self::append_offsets::AppendRecord;
+use self::page_reads::AnsweredSizeChange;
 pub(super) use self::steps::Step;
 use self::steps::Update;
 use self::writes::Write;
@@ -34,6 +36,8 @@ use super::users::{HandleUse, Users, Writer};
 pub(crate) const INFLATED_SIZE: u64 = (0x4aaa << 48) - 1;
 /// Bounds every wait for the inode lock, whose holder may be waiting for this mount or for another.
 pub(super) const LOCK_TIMEOUT: Duration = Duration::from_millis(100);
+/// After this time, a size change that has not returned is assumed to wait for this mount.
+pub(super) const PARK_TIMEOUT: Duration = Duration::from_millis(500);
 /// Bounds the time between a capability probe and its size change. `getcap` probes too.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -75,11 +79,18 @@ impl From<&Attributes> for Permissions {
 /// A request whose caller holds the inode lock exclusively.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LockHolder {
-    /// `truncate`, `fallocate` or `copy_file_range`.
-    SizeChange,
+    Truncate,
+    /// `fallocate` or `copy_file_range`: a size change whose reply cannot lower the size.
+    Allocation,
     /// `lseek(SEEK_END)`, `chmod`, `link` and the like, which read or replace the size.
     SizeUser,
     Other,
+}
+
+impl LockHolder {
+    fn is_size_change(self) -> bool {
+        matches!(self, Self::Truncate | Self::Allocation)
+    }
 }
 
 /// What the mount must do before an attribute reply.
@@ -136,6 +147,16 @@ pub(super) struct CacheState {
     /// Other mounts need not wait for it, although this mount's size change may delay its update.
     acknowledged_version: Version,
     applied_version: Version,
+    /// A version that was acknowledged without lowering the kernel's size.
+    deferred_version: Version,
+    /// Counts the events after which the kernel's size may exceed the file's.
+    excess_count: u64,
+    /// When an allocation first delayed the refresh that is due.
+    allocation_conflict_time: Option<Instant>,
+    /// The latest size change, from its reply until it is known to have returned.
+    answered_size_change: Option<AnsweredSizeChange>,
+    /// When each page read began that awaits its reply.
+    page_read_times: Vec<Instant>,
     update: Option<Update>,
     writes: Vec<(u64, Write)>,
     write_count: u64,
@@ -171,6 +192,11 @@ impl CacheState {
             requested_version: Version::default(),
             acknowledged_version: Version::default(),
             applied_version: Version::default(),
+            deferred_version: Version::default(),
+            excess_count: 0,
+            allocation_conflict_time: None,
+            answered_size_change: None,
+            page_read_times: Vec::new(),
             update: None,
             writes: Vec::new(),
             write_count: 0,
@@ -187,6 +213,7 @@ impl CacheState {
 
     /// Assumes the worst about what another process has told the kernel.
     pub(super) fn forget_kernel_state(&mut self, now: Instant) {
+        self.record_answered_size_change(now);
         (self.is_size_unknown, self.is_probe_cached, self.has_restored_handles) = (true, true, true);
         // Version 1 of the mount's state has no such record.
         if self.append_record.is_none() {
@@ -292,8 +319,10 @@ impl CacheState {
             && (self.has_pages() || !self.users.has_appenders())
             && !self.is_inflated
             && self.lock_holders.iter().all(|holder| *holder == LockHolder::Other)
+            && !self.may_size_change_wait_for_page(now)
             && !is_seeking;
         if inflates {
+            self.excess_count += 1;
             (self.is_size_unknown, self.update) = (true, None);
             self.request_update();
         }
@@ -302,24 +331,15 @@ impl CacheState {
 
     /// Returns whether a remote truncate has returned that this mount's size change keeps from the kernel.
     pub(super) fn has_deferred_size(&self) -> bool {
-        self.acknowledged_version > self.applied_version
+        self.deferred_version > self.applied_version
     }
 
     pub(super) fn has_size_change(&self) -> bool {
-        self.lock_holders.contains(&LockHolder::SizeChange)
+        self.lock_holders.iter().any(|holder| holder.is_size_change())
     }
 
-    /// Returns the size in an unapplied forced reply that includes every acknowledged change.
-    pub(super) fn find_forced_size(&self) -> Option<u64> {
-        match self.unapplied_reply?.kind {
-            ReplyKind::Forced { size, version } if version >= self.acknowledged_version => Some(size),
-            _ => None,
-        }
-    }
-
-    /// Records a read into the page cache, which must wait while [`Self::may_be_inflated`].
-    pub(super) fn record_page_read(&mut self) {
-        self.users.has_pages = true;
+    pub(super) fn needs_refresh(&self) -> bool {
+        self.needs_refresh
     }
 
     /// Records a short read into the page cache, with which the kernel may lower its size.
@@ -380,6 +400,10 @@ impl CacheState {
 
     pub(super) fn end_truncation(&mut self, call_id: u64) {
         self.truncations.retain(|(id, _)| *id != call_id);
+    }
+
+    pub(super) fn limit_to_truncations(&self, size: u64) -> u64 {
+        self.truncations.iter().map(|(_, size)| *size).fold(size, u64::min)
     }
 
     pub(super) fn has_truncation_before(&self, end: u64) -> bool {
@@ -464,16 +488,20 @@ impl CacheState {
 
     pub(super) fn add_lock_holder(&mut self, holder: LockHolder) {
         self.record_applied_reply();
+        self.answered_size_change = None;
         self.lock_holders.push(holder);
         self.mark_overtaken_writes();
         self.set_append_continuation(None);
         self.needs_lock = false;
-        if holder == LockHolder::SizeChange {
+        if holder.is_size_change() {
             self.probes = self.probes.map(|(count, time)| (count - 1, time)).filter(|(count, _)| *count > 0);
         }
     }
 
-    pub(super) fn remove_lock_holder(&mut self, holder: LockHolder) {
+    pub(super) fn remove_lock_holder(&mut self, holder: LockHolder, now: Instant) {
+        if holder.is_size_change() {
+            self.record_answered_size_change(now);
+        }
         if let Some(index) = self.lock_holders.iter().position(|other| *other == holder) {
             self.lock_holders.swap_remove(index);
         }
@@ -490,6 +518,7 @@ impl CacheState {
     /// Records a reply that may raise the size to any value.
     pub(super) fn record_unknown_size(&mut self, now: Instant) {
         (self.is_inflated, self.is_size_unknown, self.update) = (false, true, None);
+        self.excess_count += 1;
         self.record_reply(ReplyKind::Extension, None, now);
         self.request_update();
     }

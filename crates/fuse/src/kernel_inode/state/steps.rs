@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use super::{Bounds, CacheState, LOCK_TIMEOUT, LockHolder, Permissions, ReplyKind, Version};
+use super::{Bounds, CacheState, LOCK_TIMEOUT, LockHolder, PARK_TIMEOUT, Permissions, ReplyKind, Version};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Step {
@@ -79,12 +79,18 @@ impl CacheState {
             .map(|update| update.version)
     }
 
+    /// Ends the running update without a result, so that the next one queries the size again.
+    pub(crate) fn restart_update(&mut self) {
+        self.update = None;
+    }
+
     /// Returns whether the mount should take the inode lock, and report that with [`Self::add_lock_holder`].
     pub(crate) fn take_lock_request(&mut self) -> bool {
         std::mem::take(&mut self.needs_lock)
     }
 
     pub(super) fn complete_version(&mut self, version: Version) {
+        self.allocation_conflict_time = None;
         self.applied_version = self.applied_version.max(version);
         self.acknowledged_version = self.acknowledged_version.max(version);
     }
@@ -162,7 +168,17 @@ impl CacheState {
             }
             // The change may be waiting for the mount that waits for this update. `stat` waits in its place.
             Phase::Refreshing if self.has_size_change() => {
+                // An allocation could then wait for a page read that waits for the size, so it gets time to end.
+                if self.lock_holders.contains(&LockHolder::Allocation) {
+                    let deadline = *self.allocation_conflict_time.get_or_insert(now) + PARK_TIMEOUT;
+                    if now < deadline {
+                        self.needs_lock = true;
+                        return Some(Step::Wait(deadline));
+                    }
+                }
                 self.acknowledged_version = self.acknowledged_version.max(update.version);
+                self.deferred_version = update.version;
+                self.excess_count += 1;
                 self.needs_lock = true;
             }
             Phase::Refreshing => {
@@ -243,6 +259,7 @@ impl CacheState {
         if !has_permissions || !(size..=max_size).contains(&cached_size) {
             // Each write that completes displaces a reply, and the lock stops them.
             self.needs_lock = true;
+            self.answered_size_change.iter_mut().for_each(|change| change.record_refusal(now));
             return false;
         }
         (self.size, self.permissions) = (Bounds::new(max_size), Some(permissions));
@@ -259,6 +276,7 @@ impl CacheState {
 
     fn end_refresh(&mut self, now: Instant) {
         (self.is_size_unknown, self.needs_refresh, self.is_probe_cached) = (false, false, false);
+        self.deferred_version = Version::default();
         if let Some(update) = &mut self.update {
             update.phase = Phase::RetiringOffsets { deadline: now + LOCK_TIMEOUT };
         }

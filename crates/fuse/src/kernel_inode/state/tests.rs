@@ -57,7 +57,7 @@ impl Driver {
         assert!(self.state.take_lock_request());
         self.state.add_lock_holder(LockHolder::Other);
         let steps = self.run_steps();
-        self.state.remove_lock_holder(LockHolder::Other);
+        self.state.remove_lock_holder(LockHolder::Other, self.now);
         steps
     }
 
@@ -74,7 +74,7 @@ impl Driver {
         self.file_size = size;
         self.state.freeze();
         self.state.record_forced_reply((size, PERMISSIONS), self.state.get_version(), Some(WRITER), self.now);
-        self.state.remove_lock_holder(LockHolder::SizeChange);
+        self.state.remove_lock_holder(LockHolder::Truncate, self.now);
     }
 
     fn find_position(&mut self, offset: u64) -> WritePosition {
@@ -126,7 +126,7 @@ fn previous_size_is_an_append_offset_until_the_inode_lock_is_passed() {
 fn update_waits_for_a_forced_reply_and_is_repeated_if_it_could_not() {
     for is_late in [false, true] {
         let mut driver = Driver::open(HandleUse::Read, 4);
-        driver.state.add_lock_holder(LockHolder::SizeChange);
+        driver.state.add_lock_holder(LockHolder::Truncate);
         driver.reply_to_truncate(0);
         let version = driver.change_remotely(8);
         assert_eq!(driver.run_steps(), []);
@@ -142,13 +142,13 @@ fn update_waits_for_a_forced_reply_and_is_repeated_if_it_could_not() {
 #[test]
 fn concurrent_truncates_delay_stat_and_not_each_other() {
     let mut driver = Driver::open(HandleUse::Write, 4);
-    driver.state.add_lock_holder(LockHolder::SizeChange);
+    driver.state.add_lock_holder(LockHolder::Truncate);
     let version = driver.change_remotely(2);
     assert_eq!(driver.run_steps(), [Step::Query]);
     assert!(driver.state.is_acknowledged(version) && driver.state.has_deferred_size());
     driver.reply_to_truncate(1);
     assert!(!driver.state.is_applied(version));
-    driver.state.add_lock_holder(LockHolder::SizeChange);
+    driver.state.add_lock_holder(LockHolder::Truncate);
     assert!(driver.state.is_applied(version) && driver.state.has_size(1));
 }
 
@@ -188,7 +188,7 @@ fn lost_lease_inflates_the_size_for_readers_until_the_next_update() {
     assert_eq!(driver.run_steps(), [Step::Query, Step::Refresh]);
     driver.state.add_handle(HandleUse::Append, WRITER);
     assert!(!driver.state.begin_unleased_period(false, driver.now));
-    driver.state.record_page_read();
+    driver.state.begin_page_read(Instant::now());
     driver.state.add_lock_holder(LockHolder::Other);
     assert!(driver.state.begin_unleased_period(false, driver.now));
 }
@@ -198,7 +198,7 @@ fn every_user_of_the_size_ends_an_inflation() {
     let events: [fn(&mut CacheState); 5] = [
         |state| state.add_handle(HandleUse::Read, WRITER),
         |state| state.add_handle(HandleUse::Append, WRITER),
-        |state| state.record_page_read(),
+        |state| state.begin_page_read(Instant::now()),
         |state| state.add_lock_holder(LockHolder::SizeUser),
         |state| state.begin_probe(),
     ];
@@ -217,7 +217,7 @@ fn inflation_resumes_only_after_a_seek_has_returned() {
     driver.state.add_lock_holder(LockHolder::SizeUser);
     driver.run_steps();
     driver.state.record_seek_reply(WRITER, driver.now);
-    driver.state.remove_lock_holder(LockHolder::SizeUser);
+    driver.state.remove_lock_holder(LockHolder::SizeUser, driver.now);
     driver.now += 10 * LOCK_TIMEOUT;
     assert_eq!(driver.run_steps(), []);
     assert_eq!(driver.pass_inode_lock(), [Step::Inflate]);
@@ -289,4 +289,32 @@ fn append_that_waits_for_an_update_replaces_the_inode_lock() {
         // The third request of a long asynchronous append can follow the reply to its first.
         assert_eq!([driver.state.may_be_kernel_size(8), driver.state.take_lock_request()], [is_partial; 2]);
     }
+}
+
+#[test]
+fn lost_lease_inflates_no_size_while_a_truncate_may_wait_for_a_page_read() {
+    let mut driver = Driver::open(HandleUse::Write, 4);
+    let start_time = driver.now;
+    driver.state.begin_page_read(start_time);
+    driver.state.add_lock_holder(LockHolder::Truncate);
+    driver.reply_to_truncate(2);
+    driver.now += PROBE_TIMEOUT;
+    assert!(!driver.state.begin_unleased_period(true, driver.now));
+    driver.state.end_page_read(start_time);
+    driver.state.begin_page_read(driver.now);
+    assert!(driver.state.begin_unleased_period(true, driver.now));
+}
+
+#[test]
+fn page_read_ignores_a_deferred_size_that_is_within_the_file() {
+    let mut driver = Driver::open(HandleUse::Write, 4);
+    driver.state.add_lock_holder(LockHolder::Truncate);
+    driver.change_remotely(2);
+    driver.run_steps();
+    assert!(driver.state.may_be_too_large() && driver.state.find_blocking_size_change().is_none());
+    assert!(driver.state.stays_within_file(4, 8) && !driver.state.stays_within_file(4, 2));
+    let excess_count = driver.state.get_excess_count();
+    driver.change_remotely(1);
+    driver.run_steps();
+    assert_ne!(driver.state.get_excess_count(), excess_count);
 }

@@ -1,0 +1,80 @@
+//! Decides whether a page read may end the file.
+
+use std::time::Instant;
+
+use super::{CacheState, LOCK_TIMEOUT, ReplyKind};
+
+/// A size change that has its reply. Its caller drops the changed pages, and waits for those that are locked.
+#[derive(Clone, Copy)]
+pub(super) struct AnsweredSizeChange {
+    reply_time: Instant,
+    /// When the kernel first discarded a refresh, which made the mount request the inode lock.
+    refusal_time: Option<Instant>,
+}
+
+impl AnsweredSizeChange {
+    pub(super) fn record_refusal(&mut self, now: Instant) {
+        self.refusal_time.get_or_insert(now);
+    }
+}
+
+impl CacheState {
+    pub(super) fn record_answered_size_change(&mut self, reply_time: Instant) {
+        self.answered_size_change = Some(AnsweredSizeChange { reply_time, refusal_time: None });
+    }
+
+    pub(crate) fn begin_page_read(&mut self, now: Instant) {
+        self.users.has_pages = true;
+        self.page_read_times.push(now);
+    }
+
+    pub(crate) fn end_page_read(&mut self, start_time: Instant) {
+        self.page_read_times.extract_if(.., |time| *time == start_time).next();
+    }
+
+    pub(crate) fn may_be_too_large(&self) -> bool {
+        self.may_be_inflated() || self.has_deferred_size()
+    }
+
+    /// A result of [`Self::stays_within_file`] is valid until this count changes.
+    pub(crate) fn get_excess_count(&self) -> u64 {
+        self.excess_count
+    }
+
+    /// Returns whether a kernel that had `cached_size` shows no size that an acknowledged change has cut, now or
+    /// after the replies in flight. `file_size` is from a later query.
+    pub(crate) fn stays_within_file(&self, cached_size: u64, file_size: u64) -> bool {
+        !self.is_inflated
+            && match self.unapplied_reply.map(|reply| reply.kind) {
+                None | Some(ReplyKind::Seek) => cached_size <= file_size,
+                Some(ReplyKind::Forced { .. }) => {
+                    self.find_forced_size().is_some_and(|size| cached_size <= file_size.max(size))
+                }
+                Some(ReplyKind::Extension | ReplyKind::Unknown) => {
+                    !self.is_size_unknown && cached_size <= file_size
+                }
+            }
+    }
+
+    /// Returns the size in an unapplied forced reply that includes every deferred change.
+    pub(crate) fn find_forced_size(&self) -> Option<u64> {
+        match self.unapplied_reply?.kind {
+            ReplyKind::Forced { size, version } if version >= self.deferred_version => Some(size),
+            _ => None,
+        }
+    }
+
+    /// Returns since when the kernel has refused a lower size, if a size change that has its reply may be the cause.
+    pub(crate) fn find_blocking_size_change(&self) -> Option<Instant> {
+        self.answered_size_change?.refusal_time
+    }
+
+    /// Such a size change would keep an inflated size in the kernel for as long as the page read waits for the true one.
+    pub(super) fn may_size_change_wait_for_page(&self, now: Instant) -> bool {
+        let start_time = self.page_read_times.iter().copied().fold(now, Instant::min);
+        self.has_pages()
+            && self.answered_size_change.is_some_and(|change| {
+                change.refusal_time.is_some() || start_time < change.reply_time + LOCK_TIMEOUT
+            })
+    }
+}

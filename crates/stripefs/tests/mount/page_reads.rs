@@ -1,0 +1,116 @@
+//! Reads of a file's last page, which wait for the kernel's size while other calls wait for that page.
+
+use std::fs::File;
+use std::io::IoSlice;
+use std::os::unix::fs::FileExt;
+use std::thread;
+use std::time::Duration;
+
+use rustix::io::{ReadWriteFlags, pwritev2};
+use stripefs_protocol::timing::PAGE_LEASE_DURATION;
+
+use crate::support::*;
+use crate::system_calls::*;
+
+const PAGE_SIZE: usize = 4096;
+/// No call changes the bytes before this offset, which is within the second page.
+const MIN_SIZE: usize = PAGE_SIZE + 1000;
+
+fn create_file(path: &std::path::Path) -> File {
+    let file = open_file(path);
+    file.write_all_at(&generate_data(1, MIN_SIZE), 0).unwrap();
+    file
+}
+
+fn assert_mapped_content(mapping: &Mapping) {
+    let content = mapping.try_read(PAGE_SIZE..MIN_SIZE).expect("a page fault inside the file has failed");
+    assert!(content == generate_data(1, MIN_SIZE)[PAGE_SIZE..]);
+}
+
+/// After its reply, a truncate waits for the pages that are being read, and the kernel accepts no lower size meanwhile.
+#[test]
+fn page_read_succeeds_after_an_outage_beside_a_truncate() {
+    const FILE_COUNT: usize = 24;
+    let cluster = start_cluster(1);
+    let files =
+        Vec::from_iter((0..FILE_COUNT).map(|index| create_file(&cluster.get_path(0, index.to_string()))));
+    thread::scope(|scope| {
+        let outage = scope.spawn(|| {
+            thread::sleep(Duration::from_millis(500));
+            let _pause = pause_storage_servers(&cluster);
+            thread::sleep(PAGE_LEASE_DURATION);
+        });
+        run_in_parallel(2 * FILE_COUNT, |rank| {
+            let file = &files[rank / 2];
+            let mapping = Mapping::new(file, MIN_SIZE);
+            mapping.disable_read_ahead();
+            for round in (0..).take_while(|_| !outage.is_finished()) {
+                match rank % 4 {
+                    0 | 2 => file.set_len((MIN_SIZE + round % 2) as u64).unwrap(),
+                    1 => assert_mapped_content(&mapping),
+                    _ => {
+                        let length = read_with_sendfile(file, 0, 2 * PAGE_SIZE).len();
+                        assert!(
+                            (MIN_SIZE..=MIN_SIZE + 1).contains(&length),
+                            "sendfile copied {length} bytes"
+                        );
+                    }
+                }
+                thread::sleep(Duration::from_micros(200));
+            }
+        });
+    });
+}
+
+/// The read makes the mount restore the true size, and the reply to a running append inflates it again.
+#[test]
+fn page_read_succeeds_beside_appends_at_an_inflated_size() {
+    let directory = SharedDirectory::create();
+    run_in_parallel(4, |rank| {
+        for round in 0..30 {
+            let name = format!("{rank}-{round}");
+            let remote = create_file(&directory.get_path(1, &name));
+            // The opens of two threads inflate the size.
+            let open_locally = || open_file(&directory.get_path(0, &name));
+            let files =
+                [open_locally(), thread::scope(|scope| scope.spawn(open_locally).join().unwrap()), remote];
+            let mapping = Mapping::new(&files[0], MIN_SIZE);
+            mapping.disable_read_ahead();
+            run_in_parallel(files.len() + 1, |index| {
+                for _ in 0..3 {
+                    thread::sleep(Duration::from_micros((index as u64 + 1) * round * 37 % 1000));
+                    match files.get(index) {
+                        Some(file) => assert_eq!(
+                            pwritev2(file, &[IoSlice::new(b"tail")], 0, ReadWriteFlags::APPEND),
+                            Ok(4)
+                        ),
+                        None => assert_mapped_content(&mapping),
+                    }
+                }
+            });
+            assert_eq!(read_with_sendfile(&files[0], MIN_SIZE as u64, PAGE_SIZE), b"tail".repeat(9));
+        }
+    });
+}
+
+/// `O_CREAT` locks the root directory during its lookup, and the mount's first call on itself needs that lock.
+#[test]
+fn opens_in_the_root_directory_end_while_the_size_is_first_inflated() {
+    const FILE_COUNT: usize = 12;
+    let cluster = start_cluster(2);
+    let get_path =
+        |mount_index, index: usize| cluster.get_path(mount_index, (index % FILE_COUNT).to_string());
+    let _remote_files = Vec::from_iter((0..FILE_COUNT).map(|index| create_file(&get_path(1, index))));
+    // The opens queue at the directory's lock until the servers resume.
+    let pause = pause_storage_servers(&cluster);
+    let paths = (0..5 * FILE_COUNT).map(|index| get_path(0, index / 5));
+    let open_and_read = |path: std::path::PathBuf| {
+        let file = open_file(&path);
+        assert_mapped_content(&Mapping::new(&file, MIN_SIZE));
+        file
+    };
+    let openers = Vec::from_iter(paths.map(|path| thread::spawn(move || open_and_read(path))));
+    drop(pause);
+    wait_until("all opens have returned", || openers.iter().all(|opener| opener.is_finished()));
+    openers.into_iter().for_each(|opener| drop(opener.join().unwrap()));
+}
