@@ -1,6 +1,6 @@
 //! The state that the controller's tasks share during one leadership term.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -60,6 +60,8 @@ pub struct Controller {
     pub(crate) mailboxes: Mutex<BTreeMap<FileId, Arc<Mailbox>>>,
     /// Each file's part of `ClusterMap::reservations`. Lock it after the cluster map.
     pub(crate) file_reservations: Mutex<BTreeMap<FileId, Reservations>>,
+    /// The same for `ClusterMap::busy_targets`.
+    pub(crate) file_busy_targets: Mutex<BTreeMap<FileId, BTreeSet<TargetId>>>,
     pub(crate) slots: TargetSlots,
     pub(crate) pacer: Pacer,
     /// Why each server's drain last failed to move a replica, and when.
@@ -120,6 +122,7 @@ impl Controller {
             ),
             mailboxes: Mutex::default(),
             file_reservations: Mutex::default(),
+            file_busy_targets: Mutex::default(),
             slots: TargetSlots::new(options.target_slot_count),
             pacer: Pacer::new(options.busy_migration_rate),
             options,

@@ -194,6 +194,7 @@ pub fn plan_groups(
                     let penalty = (
                         !load.has_free_space(cluster, target, shard_bytes),
                         load.get_counts(cluster, target),
+                        cluster.busy_targets.contains_target(target),
                     );
                     candidates.is_listed(target).then_some(penalty)
                 })?;

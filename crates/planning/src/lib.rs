@@ -4,6 +4,7 @@
 pub mod allocation;
 pub mod availability;
 pub mod balance;
+pub mod busy_targets;
 pub mod capacity;
 pub mod cluster;
 pub mod copy_progress;

@@ -95,7 +95,8 @@ impl<'a> ShardPlanner<'a> {
                     || self.incoming_bytes.saturating_add(required_bytes)
                         <= cluster.get_pool(target).space.spare_bytes);
             awaits_space.set(awaits_space.get() || (!has_free_space && cluster.expects_release(target)));
-            has_free_space.then(|| (!is_source, self.load.get_counts(cluster, target)))
+            let is_busy = cluster.busy_targets.contains_target(target);
+            has_free_space.then(|| (!is_source, self.load.get_counts(cluster, target), is_busy))
         });
         self.awaits_space |= destination.is_none() && awaits_space.get();
         let destination = destination?;

@@ -6,6 +6,7 @@
 
 mod admission;
 mod archive;
+mod busy_targets;
 mod catch_up;
 mod configure;
 mod damage;
@@ -206,6 +207,7 @@ impl Reconciler {
                 }
                 self.in_flight.clear();
                 self.controller.release_reservations(self.file);
+                self.controller.replace_busy_targets(self.file, Default::default(), None);
                 self.controller.migration_end.notify_waiters();
                 None
             });
@@ -300,8 +302,10 @@ impl Reconciler {
         self.start_archive_job(&mut step);
         step.guard_drained_targets();
         let Step { mut changes, calls, wake_time, is_unsettled, .. } = step;
+        let busy_revision = cluster.busy_targets.revision;
         drop(cluster);
 
+        self.update_busy_targets(&record, has_writers, busy_revision, &mut changes);
         let wake_time = if self.update_reservations(&record, &mut changes) {
             wake_time
         } else {

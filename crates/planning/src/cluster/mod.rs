@@ -22,6 +22,7 @@ use stripefs_protocol::timing::SILENCE_TIMEOUT;
 pub use self::pools::{Pool, SpaceDefect, USAGE_DELAY_TICKS};
 use self::slow_targets::SpeedState;
 pub use self::spread::Spread;
+use crate::busy_targets::BusyTargets;
 use crate::groups::CodingPolicy;
 use crate::hash::get_ring_position;
 use crate::space::Reservations;
@@ -105,6 +106,7 @@ pub struct ClusterMap {
     pub ring: Vec<TargetId>,
     /// The sum of all files' reservations.
     pub reservations: Reservations,
+    pub busy_targets: BusyTargets,
     /// As of the last tick.
     pub pools: BTreeMap<Option<String>, Pool>,
     /// Of each named pool and, under `None`, of the whole cluster.

@@ -2,6 +2,7 @@
 
 mod fills;
 mod frees;
+mod placement;
 mod reads;
 mod repack;
 mod shard_sync;

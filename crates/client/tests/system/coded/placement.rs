@@ -1,0 +1,31 @@
+//! The servers of the groups of several files.
+
+use std::collections::BTreeSet;
+
+use futures::future::join_all;
+
+use super::*;
+
+#[tokio::test(start_paused = true)]
+async fn files_that_are_written_at_the_same_time_share_no_target() {
+    let CodedFile { cluster: _cluster, client, .. } = CodedFile::start(24, 1).await;
+    let write_file = async |name: u32| {
+        let coding = Coding::Fixed(Geometry { data_count: 4, parity_count: 1 });
+        let striping = Some(Striping { coding, ..Striping::new(UNIT, StripeCount::AtMost(3)) });
+        let options = OpenOptions { striping, ..OpenOptions::for_creating(0o644) };
+        let handle = client.open_path(ROOT, format!("/{name}"), &options).await.unwrap();
+        handle.write_at(0, create_pattern(0, UNIT)).await.unwrap();
+        let (file, mode) = (handle.get_id(), AccessMode::Read);
+        let call = GetLayout { session: None, file, mode, write_range: None, failures: Vec::new() };
+        let groups = client.get_administration().call(call).await.unwrap().groups;
+        let shards = groups.iter().flat_map(|group| &group.shards);
+        (handle, BTreeSet::from_iter(shards.map(|route| route.location.target)))
+    };
+    let mut files = join_all((0..4).map(write_file)).await;
+    assert_eq!(BTreeSet::from_iter(files.iter().flat_map(|(_, targets)| targets)).len(), 24);
+
+    let (closed_file, idle_targets) = files.swap_remove(0);
+    drop(closed_file);
+    sleep_seconds(10).await;
+    assert_eq!(write_file(4).await.1, idle_targets);
+}
