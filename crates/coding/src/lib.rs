@@ -19,12 +19,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 pub use reader::{ReadError, SliceError};
-use stripefs_flow::SendCredits;
+use stripefs_flow::{Class, Flow, SendCredits};
 use stripefs_layout::ObjectId;
 use stripefs_protocol::Capability;
 use stripefs_protocol::coding::CodingGroup;
 use stripefs_protocol::storage::CopyPriority;
-use stripefs_rpc::{Lane, Transport};
+use stripefs_rpc::{Lane, Transfer, Transport};
 use stripefs_runtime::Runtime;
 pub use writer::{Codeword, get_data_count};
 
@@ -49,10 +49,17 @@ pub struct ShardAccess<'a> {
 }
 
 impl ShardAccess<'_> {
-    fn get_lane(&self, key: u64) -> Lane {
-        match self.priority {
+    /// `key` selects a connection.
+    fn describe_transfer(&self, key: u64, reply_size: u64) -> Transfer {
+        let lane = match self.priority {
             None | Some(CopyPriority::Blocking) => Lane::Data(key),
             Some(_) => Lane::Background,
+        };
+        let file = self.capability.map_or(self.object.0, |capability| capability.file.0);
+        Transfer {
+            lane,
+            flow: Flow::new(self.priority.map_or(Class::Application, Class::from), file),
+            reply_size,
         }
     }
 }

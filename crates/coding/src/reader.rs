@@ -338,7 +338,8 @@ impl ShardClient {
         let transfer = PendingTransfer::new(self, location.target, Direction::Read, size as u64);
         let call =
             ReadFragment { location, capability: access.capability, priority: access.priority, key, range };
-        let reply = self.transport.call(location.address, access.get_lane(self.runtime.get_random()), call);
+        let options = access.describe_transfer(self.runtime.get_random(), size as u64);
+        let reply = self.transport.transfer_data(location.address, options, call);
         let result = transfer.track_reply(reply).await;
         let result =
             result.map(|payload| (payload.data.len() == size && payload.is_intact()).then_some(payload));

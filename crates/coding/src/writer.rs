@@ -330,7 +330,7 @@ impl ShardClient {
         }
     }
 
-    /// Sends the fragment before it returns. The result is ready once the fragment is durable.
+    /// Queues the fragment before it returns. The result is ready once the fragment is durable.
     fn put_fragment(
         &self,
         access: ShardAccess,
@@ -342,7 +342,8 @@ impl ShardClient {
         let transfer = PendingTransfer::new(self, location.target, Direction::Write, size);
         let call =
             PutFragment { location, capability: access.capability, priority: access.priority, key, data };
-        let reply = self.transport.call(location.address, access.get_lane(self.runtime.get_random()), call);
+        let options = access.describe_transfer(self.runtime.get_random(), 0);
+        let reply = self.transport.transfer_data(location.address, options, call);
         let reply = transfer.track_reply(reply);
         async move {
             let result = reply.await;

@@ -108,6 +108,12 @@ impl CreditPool {
         PoolUsage { queued_bytes: state.waiters.get_size(), queue_age: ages.max().unwrap_or_default() }
     }
 
+    pub(crate) fn record_sample(self: &Arc<Self>, sample: Sample, latency: Duration) {
+        let (now, mut state) = (self.runtime.get_boot_time(), self.state.lock());
+        state.account.window.record_completion(sample.size, sample.in_flight_bytes, latency);
+        self.admit_waiters(state, now);
+    }
+
     /// Takes credit even beyond the window, for a request that must not wait.
     pub fn force_credit(self: &Arc<Self>, class: Class, size: u64) -> Credit {
         let now = self.runtime.get_boot_time();
@@ -168,7 +174,7 @@ impl CreditPool {
         account.class_bytes[class as usize] += size;
         account.small_bytes += if is_small(class, size) { size } else { 0 };
         let in_flight_bytes = account.used_bytes;
-        Credit { pool: self.clone(), class, size, in_flight_bytes, start_time: now, is_complete: false }
+        Credit { pool: self.clone(), class, size, in_flight_bytes, start_time: Some(now), is_complete: false }
     }
 
     fn admit_waiters(self: &Arc<Self>, mut state: MutexGuard<State>, now: BootTime) {
@@ -191,11 +197,26 @@ pub struct Credit {
     class: Class,
     size: u64,
     in_flight_bytes: u64,
-    start_time: BootTime,
+    /// `None` if the holder measures the latency.
+    start_time: Option<BootTime>,
     is_complete: bool,
 }
 
+/// The load at the start of a request whose latency is not the lifetime of its credit.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Sample {
+    pub size: u64,
+    /// Includes `size`.
+    pub in_flight_bytes: u64,
+}
+
 impl Credit {
+    /// Leaves the window's adjustment to [`CreditPool::record_sample`].
+    pub(crate) fn take_sample(&mut self) -> Sample {
+        self.start_time = None;
+        Sample { size: self.size, in_flight_bytes: self.in_flight_bytes }
+    }
+
     pub fn get_size(&self) -> u64 {
         self.size
     }
@@ -209,7 +230,7 @@ impl Credit {
 
     /// Excludes the time so far from the request's latency, because it has not used the resource yet.
     pub fn restart_timer(&mut self) {
-        self.start_time = self.pool.runtime.get_boot_time();
+        self.start_time = Some(self.pool.runtime.get_boot_time());
     }
 
     /// Returns the credit of a request that the resource has served. Any other request can only shrink the window.
@@ -221,11 +242,13 @@ impl Credit {
 impl Drop for Credit {
     fn drop(&mut self) {
         let (now, mut state) = (self.pool.runtime.get_boot_time(), self.pool.state.lock());
-        let (account, latency) = (&mut state.account, now - self.start_time);
+        let account = &mut state.account;
         account.used_bytes -= self.size;
         account.class_bytes[self.class as usize] -= self.size;
         account.small_bytes -= if is_small(self.class, self.size) { self.size } else { 0 };
-        if self.is_complete || latency > account.window.target_latency {
+        if let Some(latency) = self.start_time.map(|time| now - time)
+            && (self.is_complete || latency > account.window.target_latency)
+        {
             account.window.record_completion(self.size, self.in_flight_bytes, latency);
         }
         self.pool.admit_waiters(state, now);

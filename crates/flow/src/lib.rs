@@ -7,6 +7,7 @@ mod backoff;
 mod class;
 mod credit_pool;
 mod fair_queue;
+mod link_credits;
 mod send_credits;
 mod speed;
 mod token_bucket;
@@ -16,6 +17,7 @@ pub use backoff::Backoff;
 pub use class::{Class, Flow, MAX_SMALL_BYTES};
 pub use credit_pool::{Credit, CreditPool, PoolUsage};
 pub use fair_queue::FairQueue;
+pub use link_credits::{LinkCredit, LinkCredits};
 pub use send_credits::{SendCredit, SendCredits};
 pub use speed::{
     BacklogThreshold, Slowdown, SpeedMeter, compute_reference_rate, convert_latency, find_slowdown,

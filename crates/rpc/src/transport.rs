@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use rustc_hash::FxBuildHasher;
+use stripefs_flow::Flow;
 use stripefs_protocol::{Call, DecodeError, Frame};
 
 /// Selects one of the connections to a peer, so that small messages never queue behind file data.
@@ -21,6 +22,15 @@ pub enum Lane {
     /// Application data. The transport maps each key to one of a bounded number of connections.
     Data(u64),
     Background,
+}
+
+/// How a call that may carry or fetch file data waits for the network.
+#[derive(Clone, Copy, Debug)]
+pub struct Transfer {
+    pub lane: Lane,
+    pub flow: Flow,
+    /// The file data that the reply is expected to have.
+    pub reply_size: u64,
 }
 
 /// What a certificate entitles its holder to.
@@ -80,11 +90,33 @@ pub trait Transport: Send + Sync + 'static {
         request: Frame,
     ) -> BoxFuture<'static, Result<Frame, RpcError>>;
 
+    /// Like [`Self::call_frame`], but a large transfer first waits for the credit of the network's links, so later
+    /// frames can pass it.
+    fn transfer_frame(
+        &self,
+        address: SocketAddr,
+        transfer: Transfer,
+        request: Frame,
+    ) -> BoxFuture<'static, Result<Frame, RpcError>> {
+        self.call_frame(address, transfer.lane, request)
+    }
+
     /// Queues a one-way message without blocking. It is dropped if the connection fails.
     fn send_frame(&self, address: SocketAddr, lane: Lane, message: Frame);
 }
 
 impl dyn Transport {
+    /// See [`Transport::transfer_frame`].
+    pub fn transfer_data<C: Call>(
+        &self,
+        address: SocketAddr,
+        transfer: Transfer,
+        call: C,
+    ) -> impl Future<Output = Result<C::Response, CallError<C::Error>>> + Send + use<C> {
+        let reply = self.transfer_frame(address, transfer, Frame::encode::<C::Request>(&call.into()));
+        async move { decode_reply::<C>(reply.await?) }
+    }
+
     pub fn call<C: Call>(
         &self,
         address: SocketAddr,

@@ -4,14 +4,14 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stripefs_flow::{Flow, MAX_SMALL_BYTES, SendCredit};
+use stripefs_flow::{Class, Flow, MAX_SMALL_BYTES, SendCredit};
 use stripefs_layout::{BootTime, Epoch, ObjectId};
 use stripefs_protocol::Call;
 use stripefs_protocol::archive::ArchiveError;
 use stripefs_protocol::metadata::{FileError, MetadataError, Route, RouteFailure};
 use stripefs_protocol::storage::{ObjectAccess, StatObject, StorageError};
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
-use stripefs_rpc::{CallError, Lane, RpcError};
+use stripefs_rpc::{CallError, Lane, RpcError, Transfer};
 
 use super::OpenFile;
 use super::view::{LayoutView, ObjectView};
@@ -62,18 +62,19 @@ impl OpenFile {
         lane: Lane,
         call: C,
     ) -> Result<C::Response, AttemptError> {
-        self.send_monitored_attempt(target, lane, call, || {}).await
+        self.send_monitored_attempt(target, (lane, 0), call, || {}).await
     }
 
-    /// Like [`Self::send_attempt`], with the `on_delay` of [`Self::wait_for_primary`].
+    /// Like [`Self::send_attempt`], with the `reply_size` of a [`Transfer`] and the `on_delay` of [`Self::wait_for_primary`].
     pub(super) async fn send_monitored_attempt<C: Call<Error = StorageError>>(
         self: &Arc<Self>,
         target: &ObjectView,
-        lane: Lane,
+        (lane, reply_size): (Lane, u64),
         call: C,
         on_delay: impl FnMut(),
     ) -> Result<C::Response, AttemptError> {
-        let reply = self.context.transport.call(target.route.primary.address, lane, call);
+        let transfer = Transfer { lane, flow: Flow::new(Class::Application, self.id.0), reply_size };
+        let reply = self.context.transport.transfer_data(target.route.primary.address, transfer, call);
         self.wait_for_primary(target, reply, on_delay).await.inspect(|_| target.server.record_reply())
     }
 
@@ -145,6 +146,18 @@ impl OpenFile {
         build_call: impl Fn(ObjectAccess) -> C,
         is_intact: fn(&C::Response) -> bool,
     ) -> Result<Option<C::Response>> {
+        self.query_data(view, object, (lane, 0), build_call, is_intact).await
+    }
+
+    /// Like [`Self::query_object`], with the `reply_size` of a [`Transfer`].
+    pub(super) async fn query_data<C: Call<Error = StorageError>>(
+        self: &Arc<Self>,
+        view: &LayoutView,
+        object: ObjectId,
+        (lane, reply_size): (Lane, u64),
+        build_call: impl Fn(ObjectAccess) -> C,
+        is_intact: fn(&C::Response) -> bool,
+    ) -> Result<Option<C::Response>> {
         let mut retry = self.context.start_retry();
         loop {
             let current = self.get_view();
@@ -153,7 +166,7 @@ impl OpenFile {
             }
             let target = current.get_object(object)?;
             let call = build_call(target.create_access(current.capability));
-            let error = match self.send_attempt(target, lane, call).await {
+            let error = match self.send_monitored_attempt(target, (lane, reply_size), call, || {}).await {
                 Ok(response) if is_intact(&response) => return Ok(Some(response)),
                 Ok(_) => CallError::Service(StorageError::ChecksumMismatch),
                 Err(error) => error,

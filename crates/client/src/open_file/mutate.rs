@@ -264,7 +264,7 @@ impl OpenFile {
             let mut extension =
                 DeadlineExtension::new(&call, mutation.lock_epoch, context.runtime.get_boot_time());
             let extend_deadline = || self.extend_deadline(target, &mut extension, &mut record_expiry);
-            let result = self.send_monitored_attempt(target, lane, call, extend_deadline).await;
+            let result = self.send_monitored_attempt(target, (lane, 0), call, extend_deadline).await;
             credit.filter(|_| result.is_ok()).into_iter().for_each(SendCredit::complete_request);
             let error = match result {
                 Ok(response) => {

@@ -162,9 +162,11 @@ impl OpenFile {
     ) -> Result<Option<ObjectData>> {
         let build_call = |access| Read { access, range: range.clone(), is_leased };
         let is_intact = |response: &ReadResponse| response.data.is_intact();
+        // The primary of a coded file mostly answers with references.
+        let reply_size = if view.groups.is_empty() { range.end - range.start } else { 0 };
         let mut failures = ReferenceFailures::default();
         while let Some(response) =
-            self.query_object(view, object, Lane::Data(object.0), build_call, is_intact).await?
+            self.query_data(view, object, (Lane::Data(object.0), reply_size), build_call, is_intact).await?
         {
             if response.references.is_empty() {
                 return Ok(Some(ObjectData { data: response.data.data, size: response.size }));

@@ -137,6 +137,18 @@ async fn a_slow_client_gets_its_link_and_causes_no_failover() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_new_generation_voids_only_the_writes_that_have_credit() {
+    let cluster = Cluster::start().await;
+    let job = Job::start(&cluster, 18).await;
+    let change_generation = async {
+        sleep_seconds(8).await;
+        job.file.set_size(4 * MIB).await.unwrap();
+    };
+    let (outcome, ()) = tokio::join!(job.run_writers(256), change_generation);
+    assert!(outcome.sent_bytes_per_byte > 1.0 && outcome.sent_bytes_per_byte <= 1.05, "{outcome:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_slow_server_leaves_its_client_credit_for_the_others() {
     let cluster = Cluster::start_with(MetadataOptions::default(), |host, options| {
         options.bandwidth_limit = NonZeroU64::new(if host == 4 { 10 } else { 100 } * MIB);

@@ -13,8 +13,10 @@ use futures::future::{BoxFuture, select_all};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use rustls::ClientConfig;
+use stripefs_flow::{LinkCredit, LinkCredits, MAX_SMALL_BYTES};
 use stripefs_protocol::Frame;
 use stripefs_protocol::timing::{POLL_QUIET_DURATION, SILENCE_TIMEOUT};
+use stripefs_runtime::Runtime;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, oneshot};
@@ -25,9 +27,10 @@ use super::descriptors::{SocketGuard, wait_for_eviction};
 use super::handshake::connect_tls;
 use super::outbox::Outbox;
 use super::socket::{Progress, SocketPair, TlsStream, split_socket};
+use super::transit::get_time_since;
 use super::wire::{self, Kind, MAX_FRAME_SIZE, Packet};
-use super::{TICK_INTERVAL, count_ticks, create_ticker, sleep_in_ticks};
-use crate::{Credential, Lane, Role, RpcError, Transport};
+use super::{TICK_INTERVAL, count_ticks, create_ticker};
+use crate::{Credential, Lane, Role, RpcError, Transfer, Transport};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(10);
 /// The kernel repeats a lost SYN only after `SILENCE_TIMEOUT`, so further sockets try meanwhile.
@@ -66,11 +69,30 @@ struct Shared {
     is_server: bool,
     runtime: tokio::runtime::Handle,
     bulk_queue: BulkQueue,
+    send_credits: LinkCredits,
+    receive_credits: LinkCredits,
     /// Packets are queued under this lock, so a task can remove its empty channel without a race.
     channels: RwLock<FxHashMap<(SocketAddr, Lane), Arc<Channel>>>,
 }
 
-type ReplySender = oneshot::Sender<Result<Frame, RpcError>>;
+struct PendingReply {
+    sender: oneshot::Sender<Result<Frame, RpcError>>,
+    /// With the `reply_size` of its [`Transfer`]. The connection holds it, because the caller may stop polling.
+    credit: Option<Box<(LinkCredit, u64)>>,
+}
+
+impl PendingReply {
+    /// `send_time` is that of the reply's packet.
+    fn deliver_result(self, result: Result<Frame, RpcError>, send_time: u32) {
+        // A refusal, or a read at the end of a file, says nothing about the link.
+        if let (Some((credit, reply_size)), Ok(reply)) = (self.credit.map(|credit| *credit), &result)
+            && 2 * reply.get_size() as u64 >= reply_size
+        {
+            credit.complete_transfer(get_time_since(send_time));
+        }
+        _ = self.sender.send(result);
+    }
+}
 
 /// The state of one lane to one peer, across reconnections.
 struct Channel {
@@ -84,8 +106,8 @@ struct Channel {
 
 #[derive(Default)]
 struct ChannelState {
-    calls: FxHashMap<u64, ReplySender>,
-    polls: FxHashMap<u64, ReplySender>,
+    calls: FxHashMap<u64, PendingReply>,
+    polls: FxHashMap<u64, PendingReply>,
     call_count: u64,
     message_count: u64,
     acknowledged_message_count: u64,
@@ -109,6 +131,7 @@ impl TlsTransport {
     }
 
     pub fn with_options(credential: &Credential, options: TransportOptions) -> Arc<Self> {
+        let runtime = Runtime::from_tokio(tokio::runtime::Handle::current());
         Arc::new(Self(Arc::new(Shared {
             config: credential.client_config.clone(),
             options,
@@ -116,6 +139,8 @@ impl TlsTransport {
             is_server: credential.get_role() == Role::Server,
             runtime: tokio::runtime::Handle::current(),
             bulk_queue: BulkQueue::new(&tokio::runtime::Handle::current()),
+            send_credits: LinkCredits::new(runtime.clone()),
+            receive_credits: LinkCredits::new(runtime),
             channels: RwLock::default(),
         })))
     }
@@ -125,13 +150,52 @@ impl TlsTransport {
         self.0.channels.read().len()
     }
 
+    fn start_call(
+        &self,
+        address: SocketAddr,
+        lane: Lane,
+        transfer: Option<Transfer>,
+        request: Frame,
+    ) -> BoxFuture<'static, Result<Frame, RpcError>> {
+        if let Err(error) = wire::check_frame(&request, self.0.request_limit) {
+            return Box::pin(std::future::ready(Err(RpcError::Refused {
+                address,
+                reason: error.to_string(),
+            })));
+        }
+        let (sender, receiver) = oneshot::channel();
+        let request_size = (request.get_size() - request.header.len()) as u64;
+        if let Some(Transfer { flow, reply_size, .. }) = transfer
+            && request_size.max(reply_size) > MAX_SMALL_BYTES
+        {
+            let transport = Self(self.0.clone());
+            let credits =
+                if reply_size > request_size { &self.0.receive_credits } else { &self.0.send_credits };
+            credits.admit_transfer(address, flow, request_size.max(reply_size), move |credit| {
+                if !sender.is_closed() {
+                    let reply = PendingReply { sender, credit: Some(Box::new((credit, reply_size))) };
+                    transport.queue_frame(address, lane, request, Some(reply)).outbox.start_writing();
+                }
+            });
+        } else {
+            self.queue_frame(address, lane, request, Some(PendingReply { sender, credit: None }))
+                .outbox
+                .start_writing();
+        }
+        Box::pin(async move {
+            receiver.await.unwrap_or_else(|_| {
+                Err(RpcError::ConnectionLost { address, reason: "the transport has stopped".to_owned() })
+            })
+        })
+    }
+
     /// The caller must start the result's outbox, which it can do without the lock of `channels`.
     fn queue_frame(
         &self,
         address: SocketAddr,
         lane: Lane,
         frame: Frame,
-        reply: Option<ReplySender>,
+        reply: Option<PendingReply>,
     ) -> Arc<Channel> {
         let kind = match (&reply, lane) {
             (None, _) => Kind::Message,
@@ -196,19 +260,16 @@ impl Transport for TlsTransport {
         lane: Lane,
         request: Frame,
     ) -> BoxFuture<'static, Result<Frame, RpcError>> {
-        if let Err(error) = wire::check_frame(&request, self.0.request_limit) {
-            return Box::pin(std::future::ready(Err(RpcError::Refused {
-                address,
-                reason: error.to_string(),
-            })));
-        }
-        let (sender, receiver) = oneshot::channel();
-        self.queue_frame(address, lane, request, Some(sender)).outbox.start_writing();
-        Box::pin(async move {
-            receiver.await.unwrap_or_else(|_| {
-                Err(RpcError::ConnectionLost { address, reason: "the transport has stopped".to_owned() })
-            })
-        })
+        self.start_call(address, lane, None, request)
+    }
+
+    fn transfer_frame(
+        &self,
+        address: SocketAddr,
+        transfer: Transfer,
+        request: Frame,
+    ) -> BoxFuture<'static, Result<Frame, RpcError>> {
+        self.start_call(address, transfer.lane, Some(transfer), request)
     }
 
     fn send_frame(&self, address: SocketAddr, lane: Lane, message: Frame) {
@@ -244,10 +305,14 @@ impl Shared {
     }
 
     async fn connect(&self, channel: &Channel, progress: &Arc<Progress>) -> io::Result<TlsStream> {
+        let is_expected = || {
+            channel.check_calls();
+            true
+        };
         let mut stream = tokio::select! {
             biased;
             stream = connect_socket(channel.address) => stream?,
-            () = sleep_in_ticks(SILENCE_TIMEOUT) => return Err(create_silence_error()),
+            _ = wait_for_silence(progress, is_expected, || 0) => return Err(create_silence_error()),
         };
         if self.is_server {
             stream.write_u8(SERVER_MARKER).await?;
@@ -257,7 +322,7 @@ impl Shared {
             tokio::select! {
                 biased;
                 stream = &mut handshake => return stream,
-                _ = wait_for_silence(progress, || true, || 0) => {}
+                _ = wait_for_silence(progress, is_expected, || 0) => {}
             }
             channel.fail_calls(&convert_connect_error(channel.address, &create_silence_error()));
         }
@@ -275,7 +340,7 @@ impl Shared {
 }
 
 impl Channel {
-    fn queue_frame(&self, kind: Kind, flow_key: u64, frame: Frame, reply: Option<ReplySender>) {
+    fn queue_frame(&self, kind: Kind, flow_key: u64, frame: Frame, reply: Option<PendingReply>) {
         let mut state = self.state.lock();
         let was_busy = state.is_busy();
         let id = match reply {
@@ -290,11 +355,19 @@ impl Channel {
                 0
             }
         };
-        self.outbox.push_packet(Packet { kind, id, frame }, flow_key, None);
+        self.outbox.push_packet(Packet::new(kind, id, frame), flow_key, None);
         drop(state);
         if !was_busy {
             self.became_busy.notify_one();
         }
+    }
+
+    /// Runs at each tick while the connection is busy or being opened, and returns whether it is still busy.
+    fn check_calls(&self) -> bool {
+        let mut state = self.state.lock();
+        let credits = state.calls.values_mut().filter_map(|call| call.credit.as_deref_mut());
+        credits.for_each(|(credit, _)| credit.release_if_overdue());
+        state.is_busy()
     }
 
     /// Fails every call and drops every queued message.
@@ -304,7 +377,7 @@ impl Channel {
         self.outbox.discard_packets();
         drop(state);
         for reply in calls.into_values().chain(polls.into_values()) {
-            let _ = reply.send(Err(error.clone()));
+            let _ = reply.sender.send(Err(error.clone()));
         }
     }
 
@@ -339,7 +412,8 @@ impl Channel {
         loop {
             let prefix = wire::read_prefix(&mut reader, MAX_FRAME_SIZE).await?;
             bulk_queue.wait_for_admission(prefix.attached_size).await;
-            let Packet { kind, id, frame } = prefix.read_frame(&mut reader).await?;
+            let send_time = prefix.send_time;
+            let Packet { kind, id, frame, .. } = prefix.read_frame(&mut reader).await?;
             self.received_packet_count.fetch_add(1, Ordering::Relaxed);
             let result = match kind {
                 Kind::Reply => Ok(frame),
@@ -363,7 +437,7 @@ impl Channel {
                 state.calls.remove(&id).or_else(|| state.polls.remove(&id))
             };
             if let Some(reply) = reply {
-                let _ = reply.send(result);
+                reply.deliver_result(result, send_time);
             }
         }
     }
@@ -376,7 +450,7 @@ impl Channel {
         ping_peer: impl Fn() -> u64,
     ) -> io::Result<()> {
         loop {
-            if wait_for_silence(progress, || self.state.lock().is_busy(), &ping_peer).await {
+            if wait_for_silence(progress, || self.check_calls(), &ping_peer).await {
                 return Err(create_silence_error());
             }
             let has_polls = !self.state.lock().polls.is_empty();

@@ -230,7 +230,10 @@ impl Connection {
             }
             bulk_queue.wait_for_admission(prefix.attached_size).await;
             self.is_receiving_call.store(credit.is_some(), Ordering::Relaxed);
-            let Packet { kind, id, frame } = prefix.read_frame(&mut reader).await?;
+            let read_time = get_milliseconds();
+            let Packet { kind, id, frame, .. } = prefix.read_frame(&mut reader).await?;
+            // The wait for credit is part of the time for which this side holds the call.
+            let time_offset = send_time.wrapping_sub((prefix_time + get_milliseconds() - read_time) as u32);
             self.is_receiving_call.store(false, Ordering::Relaxed);
             self.packet_count.fetch_add(1, Ordering::Relaxed);
             let has_data = !frame.attachments.is_empty();
@@ -246,7 +249,7 @@ impl Connection {
                     let poll_size = if kind == Kind::Poll { credit.get_size() } else { 0 };
                     self.poll_size.fetch_add(poll_size, Ordering::Relaxed);
                     let (connection, credit) = (Arc::downgrade(self), Some(credit));
-                    let call = PendingCall { connection, id, poll_size, reply: None, credit };
+                    let call = PendingCall { connection, id, time_offset, poll_size, reply: None, credit };
                     service.clone().handle_call(peer, frame, Responder::new(|reply| call.send_reply(reply)));
                 }
                 (Kind::Ping, _) => drop(self.message_count.fetch_add(1, Ordering::Relaxed)),
@@ -293,10 +296,7 @@ impl Connection {
             if (needs_keepalive || message_count > acknowledged_count) && !self.outbox.has_queued_keepalive()
             {
                 acknowledged_count = message_count;
-                self.queue_packet(
-                    Packet { kind: Kind::Keepalive, id: message_count, frame: Frame::default() },
-                    None,
-                );
+                self.queue_packet(Packet::new(Kind::Keepalive, message_count, Frame::default()), None);
             } else if !(has_received || has_sent || has_pending_reply) {
                 let wait = tokio::time::timeout(INACTIVITY_TIMEOUT, progress.received.wait_until_set());
                 tokio::select! {
@@ -325,6 +325,7 @@ impl Connection {
 struct PendingCall {
     connection: std::sync::Weak<Connection>,
     id: u64,
+    time_offset: u32,
     poll_size: u64,
     reply: Option<Frame>,
     credit: Option<CallCredit>,
@@ -350,6 +351,9 @@ impl Drop for PendingCall {
                 }
             },
         };
-        connection.queue_packet(Packet { kind, id: self.id, frame }, self.credit.take());
+        connection.queue_packet(
+            Packet { kind, id: self.id, frame, time_offset: self.time_offset },
+            self.credit.take(),
+        );
     }
 }

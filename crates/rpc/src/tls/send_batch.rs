@@ -93,7 +93,7 @@ mod tests {
         let mut task = Box::pin(outbox.run_writer(writer, &bulk_queue));
         assert!((&mut task).now_or_never().is_none());
         let send_packet = |id| {
-            outbox.push_packet(Packet { kind: Kind::Message, id, frame: Frame::default() }, 0, None);
+            outbox.push_packet(Packet::new(Kind::Message, id, Frame::default()), 0, None);
             outbox.start_writing();
         };
         batch_sends(|| {

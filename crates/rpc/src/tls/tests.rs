@@ -222,7 +222,7 @@ async fn a_mutated_packet_is_refused_or_within_the_size_limit() {
     const SIZE_LIMIT: usize = 1 << 20;
     let frame = Frame { header: "header".into(), attachments: vec!["first".into(), "second".into()] };
     let mut stream = Vec::new();
-    wire::write_packets(&mut stream, [wire::Packet { kind: wire::Kind::Call, id: 1, frame }]).await.unwrap();
+    wire::write_packets(&mut stream, [wire::Packet::new(wire::Kind::Call, 1, frame)]).await.unwrap();
     for seed in stripefs_fuzz::get_seeds(20_000) {
         let mutant = stripefs_fuzz::Mutator::new(seed).mutate_bytes(&stream);
         let result = wire::read_packet(&mut &mutant[..], SIZE_LIMIT).await;

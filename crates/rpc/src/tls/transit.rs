@@ -18,6 +18,11 @@ pub(super) fn get_milliseconds() -> u64 {
     START.elapsed().as_millis() as u64
 }
 
+/// `time` is on the clock of [`get_milliseconds`], modulo 2^32. Rounding can put it just after the present.
+pub(super) fn get_time_since(time: u32) -> Duration {
+    Duration::from_millis(((get_milliseconds() as u32).wrapping_sub(time) as i32).max(0) as u64)
+}
+
 /// Of one connection. A `send_time` is the sender's [`get_milliseconds`], modulo 2^32.
 #[derive(Default)]
 pub(super) struct TransitMeter {

@@ -4,7 +4,8 @@
 //! connecting side answers with its own. Both use the newest common one, so that a later release can serve this one.
 //!
 //! Each packet is `kind: u8, id: u64, header_size: u32, attachment_count: u32, send_time: u32`, one `u32` size per
-//! attachment, the header, and the attachments.
+//! attachment, the header, and the attachments. `send_time` is in milliseconds. That of a reply is the call's plus the
+//! time that the server has held the call, so the caller can compute the time in the network.
 
 use std::io;
 
@@ -61,6 +62,14 @@ pub(super) struct Packet {
     pub kind: Kind,
     pub id: u64,
     pub frame: Frame,
+    /// Added to the clock for the packet's `send_time`.
+    pub time_offset: u32,
+}
+
+impl Packet {
+    pub fn new(kind: Kind, id: u64, frame: Frame) -> Self {
+        Self { kind, id, frame, time_offset: 0 }
+    }
 }
 
 pub(super) fn create_protocol_error(reason: impl Into<String>) -> io::Error {
@@ -162,7 +171,7 @@ impl Prefix {
             attachments.push(read_bytes(stream, size).await?);
         }
         Counter::ReceivedMessages.add_count(1);
-        Ok(Packet { kind: self.kind, id: self.id, frame: Frame { header, attachments } })
+        Ok(Packet::new(self.kind, self.id, Frame { header, attachments }))
     }
 }
 
@@ -184,13 +193,13 @@ pub(super) async fn write_packets(
 ) -> io::Result<()> {
     let mut copied = Vec::with_capacity(INITIAL_COPY_CAPACITY);
     let send_time = get_milliseconds() as u32;
-    for Packet { kind, id, frame } in packets {
+    for Packet { kind, id, frame, time_offset } in packets {
         Counter::SentMessages.add_count(1);
         copied.put_u8(kind as u8);
         copied.put_u64(id);
         copied.put_u32(frame.header.len() as u32);
         copied.put_u32(frame.attachments.len() as u32);
-        copied.put_u32(send_time);
+        copied.put_u32(send_time.wrapping_add(time_offset));
         for attachment in &frame.attachments {
             copied.put_u32(attachment.len() as u32);
         }

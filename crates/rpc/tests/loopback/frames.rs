@@ -108,3 +108,28 @@ async fn connections_are_bounded_and_closed_when_idle() {
         wait_until(|| transport.get_connection_count() == 0).await;
     }
 }
+
+#[tokio::test]
+async fn transfers_wait_for_credit_that_a_stalled_server_and_an_idle_caller_cannot_keep() {
+    const TRANSFER_COUNT: usize = 8;
+    let mut server = Server::start();
+    let transport = server.create_transport();
+    let transfer =
+        Transfer { lane: Lane::Data(0), flow: stripefs_flow::Flow::for_client(0, 0), reply_size: 0 };
+    for (transfer, frame) in
+        [(transfer, create_large_frame(1)), (Transfer { reply_size: 1 << 20, ..transfer }, Frame::default())]
+    {
+        let replies =
+            [(); TRANSFER_COUNT].map(|()| transport.transfer_frame(server.address, transfer, frame.clone()));
+        // It takes the same connection, so it follows only the transfers that have credit.
+        transport.send_frame(server.address, transfer.lane, Frame::default());
+        let mut frames = Vec::new();
+        while frames.len() <= TRANSFER_COUNT {
+            frames.push(server.receive_frame().await);
+        }
+        assert_eq!(frames.iter().position(|frame| frame.responder.is_none()), Some(2));
+        let responders = frames.into_iter().filter_map(|frame| frame.responder);
+        responders.for_each(|responder| responder.respond_with_frame(Frame::default()));
+        assert!(join_all(replies).await.iter().all(Result::is_ok));
+    }
+}
