@@ -36,6 +36,46 @@ One mount with 128 writers of 1 MiB, coded 4+1 on 12 servers, in one network nam
 We blamed hedges first. The main cause was that a few lost packets silenced one of 48 connections for 1 s, which failed all of its calls.
 With the short queue, 76% of the link still misses the goal of 90%.
 
+## Link credits
+
+On real machines that client still got 41%. `ss` showed why: **45% of its packets were retransmitted.** The link's queue holds 50 ms, or 16
+packets of 60 KB, and each of 48 connections keeps at least four in flight. Many sat in retransmission timeouts of 1 to 4 s. A window with
+a target of 1 s cannot see that, and a lower target would count the disks' time too. Without any fault, 2 to 3% were retransmitted as well.
+
+So a reply now reports the server's time, and two more windows follow only the rest. Twelve servers; single runs unless two are listed:
+
+| Queue target: peer; node | 150 Mbit/s: MiB/s of 14.3 | 512 x 1 MiB: MiB/s | p99 of 4 KiB calls (ms) |
+|---|--:|--:|--:|
+| None | 5.9 | 1,300 | 368 |
+| 25 ms; 25 ms | 14.1, 13.8 | | |
+| 15 ms; 15 ms | 14.1, 14.1 | 1,047 | 95 |
+| 10 ms; 10 ms | | 1,099 | 67 |
+| None, in a second series | | 1,410, 1,313 | 135, 213 |
+| 5 ms and 128 KiB; 30 ms (chosen) | | 1,639, 1,382 | 81, 93 |
+| 5 ms and 256 KiB; 30 ms | | 1,382, 1,645 | 100, 94 |
+| 2 ms and 192 KiB; 60 ms | | 1,563, 1,653 | 90, 83 |
+
+On one machine with 4 cores and tmpfs, four cases with and without the windows differed by less than their noise of 15%.
+
+- **A delay alone starved the clients with noisier paths**, and a job ends with its slowest client: they took 5.3 to 11.7 s. A number of queued
+  bytes for each sender, as in TCP Vegas, gives equal rates.
+- **Scaling the whole window by target / delay oscillated** in a model with a server time of 80 ms, and used 74% of a link with a round trip
+  of 200 ms. Only the queued part is now adjusted.
+- **The caller's future held the credit at first.** A future that is no longer polled would have blocked all others, so the connection holds it.
+- Not built: a window on TCP's acknowledgements. It needs polling of each socket, and cannot limit the replies to a slow client's reads.
+
+## Deadline extensions in place of doubled lifetimes
+
+A write that queued for 10 s was sent six times, with lifetimes of 4 to 12 s, and a killed process could wait 64 s. Now the client sends
+a small extension every 1.5 s, which may overtake the data. Keeping an expired payload on the server was rejected, because the write
+would lose its position in the queue. A link that delays even small messages by over 2.3 s completes no change.
+
+## Memory
+
+One pool per role replaces the reply budget, whose reserve of one read per connection grew with the number of clients, and the connections'
+backlog. Replication messages were not counted at all. Their credit returns when the data is durable: the commit follows later messages on the
+same connection, so waiting for it would deadlock.
+
 ## Weights in place of feedback
 
 `migration_benchmark` over limited links: single runs of a development build at a load average of 110, against the published figures.
@@ -62,8 +102,6 @@ Large files are now coded, which changes the first row too.
 - **Classes in the engine.** The simulator replaces the engine, so it would not have run them.
 - The target latencies were chosen by reasoning, and not compared with others.
 
-Attempt lifetimes still double, for a link that cannot carry one write in 4 s. The limit of each connection remains too.
-
 ## Open
 
 `stripefs-simulator --overload --seeds 0..40` has 8 seeds with a call over 5 s, the slowest write taking 8.1 s, and no wrong result.
@@ -71,4 +109,4 @@ A ninth fails because `ok-to-stop` permits a stop after which a new leader canno
 
 There were 11 such stalls while fenced fragments led to an inline write, which was then refused too. Most of those were beside a throttled
 server, which the controller avoided in only one. In several traces, drains and sweeps raised a fence about once a second, and each voided
-much of the data in flight. A repeated attempt of a coded write takes no credit.
+much of the data in flight.

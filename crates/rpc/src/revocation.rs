@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::RwLock;
+use stripefs_flow::Credit;
 use stripefs_protocol::Frame;
 
 use crate::{Peer, Responder, Service};
@@ -54,6 +55,12 @@ impl Service for RevocationFilter {
 
     fn record_transit_delay(&self, peer: &Peer, delay: Duration) {
         self.service.record_transit_delay(peer, delay);
+    }
+
+    fn handle_data_message(self: Arc<Self>, peer: &Peer, message: Frame, credit: Credit) {
+        if !self.is_revoked(peer) {
+            self.service.clone().handle_data_message(peer, message, credit);
+        }
     }
 
     fn handle_message(self: Arc<Self>, peer: &Peer, message: Frame) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use rustc_hash::FxBuildHasher;
-use stripefs_flow::Flow;
+use stripefs_flow::{Credit, Flow};
 use stripefs_protocol::{Call, DecodeError, Frame};
 
 /// Selects one of the connections to a peer, so that small messages never queue behind file data.
@@ -154,6 +154,11 @@ impl Responder {
 pub trait Service: Send + Sync + 'static {
     fn handle_call(self: Arc<Self>, peer: &Peer, request: Frame, responder: Responder);
     fn handle_message(self: Arc<Self>, peer: &Peer, message: Frame);
+
+    /// Gets the messages with file data. `credit` limits the listener's memory, so keep it until that data is stored.
+    fn handle_data_message(self: Arc<Self>, peer: &Peer, message: Frame, _credit: Credit) {
+        self.handle_message(peer, message);
+    }
 
     /// Returns the most file data that the reply to `request` can have. The call waits until the listener has that memory.
     fn estimate_reply_size(&self, _request: &Frame) -> u64 {

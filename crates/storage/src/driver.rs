@@ -50,6 +50,8 @@ pub(crate) struct Driver {
     durable_count: u64,
     /// Each waits until `durable_count` reaches its number.
     flush_waiters: VecDeque<(u64, oneshot::Sender<()>)>,
+    /// Each is held until `durable_count` reaches its number.
+    message_credits: VecDeque<(u64, Credit)>,
     is_ticking: bool,
     last_use: BootTime,
 }
@@ -85,6 +87,7 @@ impl Driver {
             submitted_count: 0,
             durable_count: 0,
             flush_waiters: VecDeque::new(),
+            message_credits: VecDeque::new(),
             is_ticking: false,
             last_use: BootTime::default(),
         }
@@ -125,7 +128,15 @@ impl Driver {
         async move { receiver.await.map_err(|_| StorageError::MissingReplica(replica)) }
     }
 
+    /// Keeps `credit` until all records so far are durable. Their commit would be too late: it follows later messages.
+    pub fn hold_until_flushed(&mut self, credit: Credit) {
+        self.perform_outputs();
+        self.message_credits.push_back((self.submitted_count, credit));
+        self.wake_flush_waiters();
+    }
+
     fn wake_flush_waiters(&mut self) {
+        while self.message_credits.pop_front_if(|(count, _)| *count <= self.durable_count).is_some() {}
         while let Some((_, sender)) =
             self.flush_waiters.pop_front_if(|(count, _)| *count <= self.durable_count)
         {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use stripefs_coding::ShardClient;
 use stripefs_engine::Store;
-use stripefs_flow::{CreditPool, Flow, PoolUsage};
+use stripefs_flow::{Credit, CreditPool, Flow, PoolUsage};
 use stripefs_layout::{MAX_FILE_SIZE, MAX_STRIPE_SIZE, ServerId, TargetId};
 use stripefs_protocol::archive::UploadChunk;
 use stripefs_protocol::backing::{FillObject, MapReplica};
@@ -484,6 +484,16 @@ impl Service for StorageServer {
     }
 
     fn handle_message(self: Arc<Self>, peer: &Peer, message: Frame) {
+        self.receive_message(peer, message, None);
+    }
+
+    fn handle_data_message(self: Arc<Self>, peer: &Peer, message: Frame, credit: Credit) {
+        self.receive_message(peer, message, Some(credit));
+    }
+}
+
+impl StorageServer {
+    fn receive_message(self: Arc<Self>, peer: &Peer, message: Frame, credit: Option<Credit>) {
         let size = count_attached_bytes(&message);
         let message = message.decode().ok().filter(|envelope: &PeerEnvelope| {
             peer.role == Role::Server && has_intact_data(&envelope.message)
@@ -493,20 +503,19 @@ impl Service for StorageServer {
         };
         if is_ordered(&message) {
             let (server, flow) = (self.clone(), Flow::for_client(0, message.to.replica.0));
-            let deliver = move || server.deliver_message(message, handover, label);
+            let deliver = move || server.deliver_message(message, handover, label, credit);
             self.node.link.queue_transfer(Direction::Receive, flow, size, deliver);
         } else {
-            self.deliver_message(message, handover, label);
+            self.deliver_message(message, handover, label, credit);
         }
     }
-}
 
-impl StorageServer {
     fn deliver_message(
         &self,
         message: PeerMessage,
         handover: SubscriptionHandover,
         label: Option<FileLabel>,
+        credit: Option<Credit>,
     ) {
         let creation = match &message.body {
             PeerBody::ToMember(PrimaryMessage::Fence { create, .. }) => {
@@ -521,7 +530,8 @@ impl StorageServer {
                     Ok(driver) => {
                         label.into_iter().for_each(|label| driver.store_label(label));
                         driver.subscriptions.apply_handover(&message, handover, driver.conditions.now);
-                        driver.replica.handle_message(driver.conditions, message)
+                        driver.replica.handle_message(driver.conditions, message);
+                        credit.into_iter().for_each(|credit| driver.hold_until_flushed(credit));
                     }
                     Err(error) => refuse_message(&node, &message, &error),
                 });

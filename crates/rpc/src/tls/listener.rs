@@ -221,9 +221,8 @@ impl Connection {
             let prefix = wire::read_prefix(&mut reader, wire::get_request_limit(peer.role)).await?;
             let (send_time, prefix_time) = (prefix.send_time, get_milliseconds());
             transit.record_prefix(send_time, prefix_time);
-            // The calls that hold the memory wait for messages, so those must not wait for it.
             let mut credit = None;
-            if let Kind::Call | Kind::Poll = prefix.kind {
+            if matches!(prefix.kind, Kind::Call | Kind::Poll) || prefix.attached_size > 0 {
                 let credit = credit.insert(self.memory.admit_call(prefix.get_frame_size()).await);
                 self.memory.reserve_data(credit, prefix.attached_size as u64).await;
                 transit.record_pause(prefix_time, get_milliseconds());
@@ -241,7 +240,7 @@ impl Connection {
                 service.record_transit_delay(peer, delay);
             }
             match (kind, credit) {
-                (_, Some(mut credit)) => {
+                (Kind::Call | Kind::Poll, Some(mut credit)) => {
                     if !has_data {
                         self.memory.reserve_data(&mut credit, service.estimate_reply_size(&frame)).await;
                         transit.record_pause(prefix_time, get_milliseconds());
@@ -253,9 +252,12 @@ impl Connection {
                     service.clone().handle_call(peer, frame, Responder::new(|reply| call.send_reply(reply)));
                 }
                 (Kind::Ping, _) => drop(self.message_count.fetch_add(1, Ordering::Relaxed)),
-                (Kind::Message, _) => {
+                (Kind::Message, credit) => {
                     self.message_count.fetch_add(1, Ordering::Relaxed);
-                    service.clone().handle_message(peer, frame);
+                    match credit.and_then(CallCredit::into_data_credit) {
+                        Some(credit) => service.clone().handle_data_message(peer, frame, credit),
+                        None => service.clone().handle_message(peer, frame),
+                    }
                 }
                 _ => return Err(wire::create_protocol_error(format!("unexpected packet kind {kind:?}"))),
             }

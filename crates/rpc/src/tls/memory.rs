@@ -18,7 +18,7 @@ const CALL_OVERHEAD_BYTES: u64 = 32 << 10;
 pub(super) struct ListenerMemory {
     runtime: Runtime,
     clients: Arc<CreditPool>,
-    /// Separate, because the calls of clients wait for those of servers.
+    /// Separate, because the calls of clients wait for the calls and messages of servers.
     servers: Arc<CreditPool>,
 }
 
@@ -75,6 +75,10 @@ impl ConnectionMemory {
 }
 
 impl CallCredit {
+    pub fn into_data_credit(self) -> Option<Credit> {
+        self.shared
+    }
+
     pub fn get_size(&self) -> u64 {
         self.own.get_size()
     }

@@ -142,6 +142,10 @@ impl crate::Service for HoldingService {
         }
     }
 
+    fn handle_data_message(self: Arc<Self>, _: &crate::Peer, _: Frame, credit: stripefs_flow::Credit) {
+        _ = self.0.send(crate::Responder::new(|_| drop(credit)));
+    }
+
     fn handle_message(self: Arc<Self>, _: &crate::Peer, _: Frame) {}
 }
 
@@ -166,6 +170,24 @@ async fn clients_that_ignore_credits_share_one_memory_limit_and_get_keepalives()
         responders.recv().await.unwrap().respond_with_frame(Frame::default());
     }
     futures::future::try_join_all(replies).await.unwrap();
+}
+
+#[tokio::test]
+async fn messages_wait_for_memory_without_being_lost() {
+    const MESSAGE_SIZE: usize = 1 << 20;
+    let credential = Authority::generate().unwrap().issue_credential(Role::Server, "node").unwrap();
+    let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), &credential).unwrap();
+    listener.max_data_bytes = MESSAGE_SIZE as u64;
+    let (transport, (sender, mut messages)) =
+        (TlsTransport::new(&credential), tokio::sync::mpsc::unbounded_channel());
+    let message = Frame { attachments: vec![vec![1; MESSAGE_SIZE].into()], ..Frame::default() };
+    (0..2).for_each(|_| transport.send_frame(listener.get_address(), Lane::Data(0), message.clone()));
+    tokio::spawn(listener.serve(Arc::new(HoldingService(sender))));
+    let held = messages.recv().await;
+    tokio::time::sleep(2 * stripefs_protocol::timing::SILENCE_TIMEOUT).await;
+    assert!(messages.is_empty());
+    drop(held);
+    assert!(messages.recv().await.is_some());
 }
 
 /// Answers each call with `REPLY_SIZE` bytes, and passes the test a signal for each.
