@@ -133,7 +133,11 @@ impl File {
 
     fn get_writable_handle(&self) -> Result<Arc<Handle>> {
         let handle = self.get_handle()?;
-        if handle.layout_lock.mode == AccessMode::ReadWrite { Ok(handle) } else { Err(Error::NotWritable) }
+        if handle.layout_lock.mode != AccessMode::ReadWrite {
+            return Err(Error::NotWritable);
+        }
+        handle.file.record_change_call();
+        Ok(handle)
     }
 
     /// Remembers a failed write, because some I/O libraries check only the result of sync or close.
@@ -171,6 +175,12 @@ impl File {
             State::Open(handle) => handle.file.get_generation(),
             State::Closed(generation) => *generation,
         }
+    }
+
+    /// Returns whether the last layout showed so many writers that a page lease would slow them down.
+    #[doc(hidden)]
+    pub fn has_many_writers(&self) -> bool {
+        self.get_handle().is_ok_and(|handle| handle.file.has_many_writers())
     }
 
     /// Returns `length` bytes, or fewer at the end of the file.

@@ -30,7 +30,7 @@ const MAX_READ_AHEAD: u64 = 32 << 20;
 /// A longer read is parallel by itself, and would evict much of the cache.
 const MAX_CACHED_READ_SIZE: u64 = 16 << 20;
 const LEASE_REQUEST_INTERVAL: Duration = Duration::from_millis(250);
-/// The number of small or consecutive reads of an unsealed file after which a seal is worth its cost.
+/// The number of small, consecutive or repeated reads of an unsealed file after which a seal is worth its cost.
 const SEAL_REQUEST_READ_COUNT: u32 = 8;
 /// The interval doubles up to this, because a writer that keeps reopening the file has to undo each seal.
 const SEAL_REQUEST_BACKOFF: Backoff = Backoff::new(LEASE_REQUEST_INTERVAL, Duration::from_secs(16));
@@ -41,6 +41,10 @@ pub(super) struct LeaseRequests {
     next_seal_time: BootTime,
     seal_interval: Duration,
     uncached_read_count: u32,
+    uncached_byte_count: u64,
+    has_changed_file: bool,
+    /// The leader was told that this writer only reads.
+    is_idle_writer: bool,
     /// A lease's number, and the sealed generation that a read has confirmed under it.
     pub(super) confirmed_generation: Option<(u64, Generation)>,
     pub(super) pages: PageRequests,
@@ -108,7 +112,7 @@ impl OpenFile {
         }
         let read_ahead_end = pattern.record_read(&range);
         let Some((lease, extents, first_fetch)) = self.find_extents(&range, read_ahead_end) else {
-            self.request_lease(read_ahead_end > range.end || range.end - range.start < SMALL_READ_SIZE);
+            self.request_lease(range.end - range.start, read_ahead_end > range.end);
             return Ok(None);
         };
         let start_time = self.context.runtime.get_boot_time();
@@ -181,14 +185,11 @@ impl OpenFile {
     }
 
     /// Asks in the background, so that reads continue while the metadata service is down.
-    fn request_lease(self: &Arc<Self>, needs_cache: bool) {
-        let is_sealed = self.view.read().is_sealed;
-        if !is_sealed && !needs_cache {
-            return;
-        }
+    fn request_lease(self: &Arc<Self>, length: u64, is_consecutive: bool) {
+        let view = self.get_view();
         let (context, file, now) = (self.context.clone(), self.id, self.context.runtime.get_boot_time());
         let mut requests = self.lease_requests.lock();
-        if is_sealed {
+        if view.is_sealed {
             if now >= requests.next_lease_time {
                 requests.next_lease_time = now + LEASE_REQUEST_INTERVAL;
                 self.context
@@ -197,15 +198,35 @@ impl OpenFile {
             }
             return;
         }
+        requests.uncached_byte_count = requests.uncached_byte_count.saturating_add(length);
+        let is_repeated = requests.uncached_byte_count > view.get_known_size();
+        if !is_consecutive && !is_repeated && length >= SMALL_READ_SIZE {
+            return;
+        }
         requests.uncached_read_count = requests.uncached_read_count.saturating_add(1);
         if requests.uncached_read_count < SEAL_REQUEST_READ_COUNT || now < requests.next_seal_time {
             return;
         }
         requests.seal_interval = SEAL_REQUEST_BACKOFF.increase_delay(requests.seal_interval);
         (requests.next_seal_time, requests.uncached_read_count) = (now + requests.seal_interval, 0);
-        drop(requests);
-        if context.sessions.layout_locks.lock().get_mode(file) == AccessMode::Read {
-            self.context.runtime.spawn(async move { _ = context.call_metadata(RequestSeal { file }).await });
+        let is_writer = context.sessions.layout_locks.lock().get_mode(file) == AccessMode::ReadWrite;
+        // Fortran opens files for writing by default. A client that has written must not need the leader to continue.
+        if is_writer && requests.has_changed_file {
+            return;
+        }
+        requests.is_idle_writer |= is_writer;
+        let idle_writer = context.sessions.get_current().map(|session| session.id).filter(|_| is_writer);
+        self.context
+            .runtime
+            .spawn(async move { _ = context.call_metadata(RequestSeal { file, idle_writer }).await });
+    }
+
+    /// Precedes each call that changes the file. The refresh tells the leader that this writer is no longer idle.
+    pub(crate) fn record_change_call(self: &Arc<Self>) {
+        let mut requests = self.lease_requests.lock();
+        requests.has_changed_file = true;
+        if std::mem::take(&mut requests.is_idle_writer) {
+            self.request_refresh(None);
         }
     }
 }

@@ -148,6 +148,10 @@ impl OpenFile {
         self.view.read().get_generation()
     }
 
+    pub(crate) fn has_many_writers(&self) -> bool {
+        self.view.read().has_many_writers
+    }
+
     fn get_view(&self) -> Arc<LayoutView> {
         self.view.read().clone()
     }

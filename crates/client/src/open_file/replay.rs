@@ -37,6 +37,7 @@ impl OpenFile {
             backed_bytes: 0,
             has_page_lease: false,
             has_pending_page_recalls: false,
+            has_many_writers: false,
             quota_revision: Default::default(),
         };
         Self::attach(context, grant, context.create_grant_ticket())

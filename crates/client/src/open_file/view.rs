@@ -40,6 +40,7 @@ pub(super) struct LayoutView {
     pub(super) groups: Vec<CodingGroup>,
     group_threshold: Option<GroupThreshold>,
     pub(super) is_sealed: bool,
+    pub(super) has_many_writers: bool,
     pub(super) is_released: bool,
     pub(super) size: u64,
     pub(super) modification_time: Timestamp,
@@ -80,6 +81,7 @@ impl LayoutView {
             backed_bytes: grant.backed_bytes,
             group_threshold: grant.group_threshold,
             is_sealed: grant.is_sealed,
+            has_many_writers: grant.has_many_writers,
             is_released: grant.is_released,
             size: grant.size,
             modification_time: grant.modification_time,
@@ -177,6 +179,7 @@ mod tests {
             backed_bytes: 0,
             has_page_lease: false,
             has_pending_page_recalls: false,
+            has_many_writers: false,
             quota_revision: Default::default(),
         };
         LayoutView::new(grant, previous, |_| Arc::default())

@@ -239,6 +239,24 @@ async fn small_reads_of_a_file_that_was_just_closed_are_cached() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn repeated_reads_through_a_writable_handle_are_cached_until_it_writes() {
+    const LENGTH: usize = 32 << 10;
+    let cluster = Cluster::start().await;
+    let (writer, reader, link) = start_clients(&cluster).await;
+    let file = reader.open_path(ROOT, "/file", &OpenOptions::for_writing()).await.unwrap();
+    time_first_write(&writer).await;
+    let expected = file.read_at(0, LENGTH).await.unwrap();
+    let take_count = count_requests(&link);
+    for _ in 0..1000 {
+        assert_eq!(file.read_at(0, LENGTH).await.unwrap(), expected);
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    assert!(take_count() < 300);
+    file.write_at(0, create_data(7, 1)).await.unwrap();
+    assert_eq!(file.read_at(0, 1).await.unwrap(), create_data(7, 1));
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_the_first_read_under_each_lease_is_confirmed() {
     let cluster = Cluster::start().await;
     let (writer, reader, link) = start_clients(&cluster).await;

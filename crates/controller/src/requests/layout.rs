@@ -164,6 +164,7 @@ impl Controller {
             backed_bytes: record.get_backed_bytes(),
             has_page_lease: false,
             has_pending_page_recalls: false,
+            has_many_writers: false,
             quota_revision: Default::default(),
         }
     }

@@ -142,6 +142,9 @@ impl KernelInode {
                 state.persist_append_offsets(&self.context.store, self.file);
             }
             state.add_handle(usage, opener);
+            if usage == HandleUse::Write && file.has_many_writers() {
+                state.record_remote_writers(Instant::now());
+            }
         });
     }
 
@@ -228,8 +231,9 @@ impl KernelInode {
 
     /// Returns the answer to the attribute request with which the kernel ends an `open` that created the file.
     /// It belongs to the same call, so the attributes of the creation are recent enough.
-    pub(crate) async fn take_creation_attributes(&self, thread_id: u32) -> Option<Attributes> {
+    pub(crate) async fn take_creation_attributes(self: &Arc<Self>, thread_id: u32) -> Option<Attributes> {
         self.creator.lock().take_if(|creator| *creator == thread_id)?;
+        self.change_state(CacheState::record_applied_creation);
         self.wait_until_current().await.ok()?;
         let attributes = self.attributes.lock().clone()?;
         self.state.lock().has_size(attributes.size).then_some(attributes)

@@ -83,8 +83,8 @@ impl Leader {
             MetadataRequest::Lease(LeaseRequest::ChangeDirectory(request)) => {
                 self.change_directory(request).await.map(encode_response::<ChangeDirectory>)
             }
-            MetadataRequest::Lease(LeaseRequest::RequestSeal(RequestSeal { file })) => {
-                if self.with_sessions(|table| table.query_writers(file)) {
+            MetadataRequest::Lease(LeaseRequest::RequestSeal(RequestSeal { file, idle_writer })) => {
+                if self.with_sessions(|table| table.query_writers(file, idle_writer)) {
                     self.controller.request_seal(file);
                 }
                 Ok(encode_response::<RequestSeal>(()))

@@ -41,7 +41,8 @@ impl Leader {
                 Ok(grant)
             });
             table.locks.end_grant(file, pending_grant);
-            result
+            let has_many_writers = mode == AccessMode::ReadWrite && table.locks.has_many_writers(file);
+            result.map(|grant| LayoutGrant { has_many_writers, ..grant })
         })?;
         if mode == AccessMode::ReadWrite {
             self.begin_page_recalls(session, &mut grant);

@@ -76,7 +76,7 @@ impl LayoutLocks for SharedSessions {
 
     fn has_writers(&self, file: FileId) -> bool {
         let table = self.table.lock();
-        table.may_have_unknown_writers() || table.locks.has_writer(file)
+        table.may_have_unknown_writers() || table.locks.has_active_writer(file)
     }
 
     fn recall_read_leases(&self, file: FileId) -> bool {

@@ -22,6 +22,7 @@ impl Leader {
     pub fn add_page_lease(&self, session: SessionId, mut grant: LayoutGrant) -> LayoutGrant {
         let (file, generation) = (grant.capability.file, grant.capability.generation);
         grant.has_page_lease = (grant.is_sealed || grant.layout.list_objects().next().is_none())
+            && !grant.has_many_writers
             && self.with_sessions(|table| table.grant_page_lease(session, file, generation));
         grant
     }

@@ -7,6 +7,9 @@ use stripefs_layout::{BootTime, FileId, Generation, SessionId, Timestamp};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{FileError, LayoutLock, LayoutLockSummary};
 
+/// Each extending write waits for every holder of the size, so further writers should hold no lease.
+const MAX_LEASED_WRITER_COUNT: usize = 8;
+
 /// A request that may take a layout lock, numbered in order of arrival.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct GrantId(u64);
@@ -22,6 +25,8 @@ pub(super) enum Holder {
 struct LockedFile {
     locks: BTreeMap<Holder, LayoutLock>,
     writer_count: usize,
+    /// The writers that have only read since their last grant, and do not keep the file unsealed.
+    idle_writers: BTreeSet<Holder>,
     /// A lower bound of the layout's generation.
     generation: Generation,
     /// When a holder last acknowledged a revocation.
@@ -58,7 +63,10 @@ impl LayoutLockIndex {
             None => state.locks.remove(&holder),
         };
         state.writer_count = state.writer_count + count_writers(lock) - count_writers(previous);
-        if count_writers(previous) > state.writer_count {
+        if count_writers(lock) == 0 {
+            state.idle_writers.remove(&holder);
+        }
+        if count_writers(previous) > count_writers(lock) && state.writer_count == state.idle_writers.len() {
             self.files_without_writer.push(file);
         }
         if state.locks.is_empty() {
@@ -112,16 +120,38 @@ impl LayoutLockIndex {
         self.files.get(&file).is_some_and(|state| state.writer_count > 0)
     }
 
+    pub fn has_active_writer(&self, file: FileId) -> bool {
+        self.files.get(&file).is_some_and(|state| state.writer_count > state.idle_writers.len())
+    }
+
+    pub fn has_many_writers(&self, file: FileId) -> bool {
+        self.files.get(&file).is_some_and(|state| state.writer_count > MAX_LEASED_WRITER_COUNT)
+    }
+
+    pub(super) fn set_idle_writer(&mut self, file: FileId, session: SessionId, is_idle: bool) {
+        let (Some(state), holder) = (self.files.get_mut(&file), Holder::Session(session)) else { return };
+        if is_idle && count_writers(state.locks.get(&holder).copied()) > 0 {
+            state.idle_writers.insert(holder);
+        } else {
+            state.idle_writers.remove(&holder);
+        }
+    }
+
     /// Returns `None` if more than `limit` sessions and requests hold `file` for writing.
     pub(super) fn list_writers(&self, file: FileId, limit: usize) -> Option<Vec<SessionId>> {
         let Some(state) = self.files.get(&file).filter(|state| state.writer_count > 0) else {
             return Some(Vec::new());
         };
         let sessions = state.locks.iter().filter_map(|(holder, lock)| match holder {
-            Holder::Session(session) if lock.mode == AccessMode::ReadWrite => Some(*session),
+            Holder::Session(session)
+                if lock.mode == AccessMode::ReadWrite && !state.idle_writers.contains(holder) =>
+            {
+                Some(*session)
+            }
             _ => None,
         });
-        (state.writer_count <= limit).then(|| sessions.take(state.writer_count).collect())
+        let active_count = state.writer_count - state.idle_writers.len();
+        (active_count <= limit).then(|| sessions.take(active_count).collect())
     }
 
     pub fn get_oldest_generation(&self, file: FileId) -> Option<Generation> {

@@ -118,6 +118,8 @@ pub struct LayoutGrant {
     pub has_page_lease: bool,
     /// A change under this grant must be followed by [`WaitForPageRecalls`](super::WaitForPageRecalls).
     pub has_pending_page_recalls: bool,
+    /// So many sessions have the file open for writing that this one should avoid a lease on its size.
+    pub has_many_writers: bool,
     pub quota_revision: super::QuotaRevision,
 }
 

@@ -121,6 +121,8 @@ pub struct ChangedDirectory {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RequestSeal {
     pub file: FileId,
+    /// The caller's session, if it has the file open for writing but has only read it.
+    pub idle_writer: Option<SessionId>,
 }
 
 impl DirectoryChange {

@@ -334,3 +334,20 @@ fn lock_relative_to_the_end_ignores_the_inflated_size() {
         (lock.l_type, CONTENT.len() as i64 - 3, 5)
     );
 }
+
+#[test]
+fn writers_on_many_mounts_inflate_and_see_each_others_records() {
+    const MOUNT_COUNT: usize = 10;
+    let cluster = start_cluster(MOUNT_COUNT);
+    let files = Vec::from_iter((0..MOUNT_COUNT).map(|rank| open_file(&cluster.get_path(rank, "file"))));
+    assert!(!is_inflated(&files[1]) && is_inflated(&files[MOUNT_COUNT - 1]));
+    let expected = generate_data(1, MOUNT_COUNT);
+    run_in_parallel(MOUNT_COUNT, |rank| {
+        files[rank].write_all_at(&expected[rank..=rank], rank as u64).unwrap()
+    });
+    for file in &files {
+        assert_eq!(read_asynchronously(file, 0..4096), expected);
+        assert_eq!(file.metadata().unwrap().len(), MOUNT_COUNT as u64);
+        assert_eq!(read_with_sendfile(file, 0, MIB), expected);
+    }
+}

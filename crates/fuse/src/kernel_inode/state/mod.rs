@@ -13,6 +13,7 @@
 //!   from that thread or under that lock shows that a reply has been applied.
 
 mod append_offsets;
+mod opens;
 mod page_reads;
 mod steps;
 mod writes;
@@ -147,6 +148,10 @@ pub(super) struct CacheState {
     /// Other mounts need not wait for it, although this mount's size change may delay its update.
     acknowledged_version: Version,
     applied_version: Version,
+    /// The replies to `CREATE` that may be unapplied. Each would replace an inflated size.
+    pending_creation_count: usize,
+    /// Until then the first update waits for those replies, so that it can inflate instead of taking a lease.
+    inflation_deadline: Option<Instant>,
     /// A version that was acknowledged without lowering the kernel's size.
     deferred_version: Version,
     /// Counts the events after which the kernel's size may exceed the file's.
@@ -194,6 +199,8 @@ impl CacheState {
             applied_version: Version::default(),
             deferred_version: Version::default(),
             excess_count: 0,
+            pending_creation_count: 0,
+            inflation_deadline: None,
             allocation_conflict_time: None,
             answered_size_change: None,
             page_read_times: Vec::new(),
@@ -408,15 +415,6 @@ impl CacheState {
 
     pub(super) fn has_truncation_before(&self, end: u64) -> bool {
         self.truncations.iter().any(|(_, size)| *size < end)
-    }
-
-    /// Records the reply to `CREATE`, which is forced. Another name or thread may have opened the file before.
-    pub(super) fn record_creation(&mut self, size: u64) {
-        if self.has_handles() {
-            self.is_size_unknown |= std::mem::take(&mut self.is_inflated);
-            self.request_update();
-        }
-        self.widen_size(size);
     }
 
     /// Stops updates until the forced reply. Attributes from before `get_version` changed are too old for it.

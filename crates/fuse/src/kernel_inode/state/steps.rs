@@ -113,6 +113,9 @@ impl CacheState {
         if self.is_frozen {
             return Some(idle_wait);
         }
+        if let Some(deadline) = self.inflation_deadline.filter(|deadline| now < *deadline) {
+            return Some(Step::Wait(deadline));
+        }
         if self.wants_inflation() {
             if self.is_inflated {
                 self.complete_version(self.requested_version);

@@ -318,3 +318,16 @@ fn page_read_ignores_a_deferred_size_that_is_within_the_file() {
     driver.run_steps();
     assert_ne!(driver.state.get_excess_count(), excess_count);
 }
+
+#[test]
+fn open_beside_many_remote_writers_takes_no_lease_and_inflates_after_its_creation() {
+    let state = CacheState::new(Some(Bounds::new(0)), Some(PERMISSIONS));
+    let mut driver = Driver { state, now: Instant::now(), file_size: 0 };
+    driver.state.record_creation(0);
+    driver.state.add_handle(HandleUse::Write, WRITER);
+    driver.state.record_remote_writers(driver.now);
+    assert_eq!(driver.run_steps(), []);
+    driver.state.record_applied_creation();
+    assert_eq!(driver.run_steps(), [Step::Inflate]);
+    assert!(driver.state.is_applied(driver.state.get_version()));
+}

@@ -164,7 +164,8 @@ impl SessionTable {
     }
 
     /// Asks the writers of `file` whether they still have it open. Returns false if they are too many.
-    pub fn query_writers(&mut self, file: FileId) -> bool {
+    pub fn query_writers(&mut self, file: FileId, idle_writer: Option<SessionId>) -> bool {
+        idle_writer.inspect(|id| self.locks.set_idle_writer(file, *id, true));
         let Some(writers) = self.locks.list_writers(file, MAX_QUERIED_WRITER_COUNT) else { return false };
         writers
             .iter()
@@ -186,6 +187,7 @@ impl SessionTable {
         }
         let lock = held.map_or(granted, |held| merge_locks(held, granted));
         self.locks.set_lock(file, Holder::Session(id), Some(lock));
+        self.locks.set_idle_writer(file, id, false);
         session.locked_files.insert(file, Some(session.answered_number));
         if lock.generation < granted.generation {
             session.request_later_update(file);
