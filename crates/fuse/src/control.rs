@@ -122,7 +122,7 @@ pub fn find_files(
         (name.len() <= MAX_NAME_LENGTH).then_some(name)
     };
     // A search must not fail after its first page.
-    let longest_cursor = SearchCursor { directory: FileId(u64::MAX), after: u64::MAX };
+    let longest_cursor = SearchCursor { directory: FileId(u64::MAX), after: u64::MAX, last: u64::MAX };
     let name =
         build_name(Some(longest_cursor)).and(build_name(cursor)).ok_or(ControlError::FilterTooLarge)?;
     decode_value(&read_attribute(path, &name)?).ok_or_else(|| ControlError::UnknownFormat(path.into()))

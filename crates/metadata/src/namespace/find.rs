@@ -85,7 +85,7 @@ impl Search<'_> {
         self.entries.push(FoundEntry { depth, name, file, is_match, subtree: SubtreeStatus::Complete });
         let subtree = match kind {
             FileKind::Directory if is_reachable => {
-                self.search_directory(depth, SearchCursor { directory: file, after: 0 })?
+                self.search_directory(depth, SearchCursor::for_directory(file))?
             }
             FileKind::Directory => SubtreeStatus::AccessDenied,
             _ => SubtreeStatus::Complete,
@@ -112,7 +112,8 @@ impl Search<'_> {
         }
         let mut has_more_entries = directory.has_entries();
         while has_more_entries {
-            let entries = list_entries(self.view, cursor.directory, cursor.after, SCAN_ROW_COUNT)?;
+            let mut entries = list_entries(self.view, cursor.directory, cursor.after, SCAN_ROW_COUNT)?;
+            entries.retain(|entry| entry.cookie <= cursor.last);
             has_more_entries = entries.len() == SCAN_ROW_COUNT;
             for entry in entries {
                 if self.visited_count >= MAX_VISITED_COUNT || self.reply_bytes >= MAX_REPLY_BYTES {

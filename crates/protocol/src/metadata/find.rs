@@ -30,11 +30,24 @@ impl FileFilter {
     }
 }
 
-/// The entries of `directory` whose cookie is above `after`, and their trees.
+/// The entries of `directory` whose cookie is above `after` and at most `last`, and their trees.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SearchCursor {
     pub directory: FileId,
     pub after: u64,
+    pub last: u64,
+}
+
+impl SearchCursor {
+    pub fn for_directory(directory: FileId) -> Self {
+        Self { directory, after: 0, last: i64::MAX as u64 }
+    }
+
+    /// Cookies are hashes, so the halves have about equally many entries.
+    pub fn split_range(self) -> [Self; 2] {
+        let middle = self.after.midpoint(self.last);
+        [Self { last: middle, ..self }, Self { after: middle, ..self }]
+    }
 }
 
 /// Searches a bounded part of what `user` may list in the tree of `root`.

@@ -93,8 +93,7 @@ fn find_shows_only_what_the_user_may_list() {
     let owner_filter = FileFilter { uid: Some(0), ..FileFilter::default() };
     assert_eq!(list_matches(owner_filter, None), ("child-755 leaf-755".into(), 3));
     for path in ["700/child-700", "711/child-711"] {
-        let cursor =
-            SearchCursor { directory: FileId(fs::metadata(root.join(path)).unwrap().ino()), after: 0 };
+        let cursor = SearchCursor::for_directory(FileId(fs::metadata(root.join(path)).unwrap().ino()));
         assert_eq!(list_matches(FileFilter::default(), Some(cursor)), (String::new(), 1));
     }
 }

@@ -22,7 +22,7 @@ use stripefs_terminal::output::{escape_control_characters, escape_path, print_by
 use stripefs_terminal::size::parse_size;
 
 /// Bounds the threads of the metadata leader that one search occupies.
-const CONCURRENT_PAGE_COUNT: usize = 4;
+const CONCURRENT_PAGE_COUNT: usize = 8;
 const DAY_SECONDS: i64 = 86_400;
 const TIME_UNITS: [(char, i64); 6] =
     [('s', 1), ('m', 60), ('h', 3600), ('d', DAY_SECONDS), ('w', 7 * DAY_SECONDS), ('y', 365 * DAY_SECONDS)];
@@ -157,6 +157,12 @@ impl FindArguments {
                 }
                 match entry.subtree {
                     SubtreeStatus::Complete => {}
+                    // Otherwise the pages of one large directory would run one at a time.
+                    SubtreeStatus::Incomplete(cursor)
+                        if cursors.len() + pages.len() + 1 < CONCURRENT_PAGE_COUNT =>
+                    {
+                        cursors.extend(cursor.split_range().map(|half| (path.clone(), Some(half))));
+                    }
                     SubtreeStatus::Incomplete(cursor) => cursors.push((path.clone(), Some(cursor))),
                     SubtreeStatus::AccessDenied => {
                         let location = path.clone().into_os_string().into();
