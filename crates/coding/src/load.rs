@@ -25,6 +25,7 @@ const BACKLOG_THRESHOLD: BacklogThreshold =
     BacklogThreshold { delay: Duration::from_millis(300), duration: Duration::ZERO };
 /// Saturation alone can make a target's queue far longer than those of its peers, so that counts only from this age on.
 const MAX_QUEUE_AGE: Duration = Duration::from_millis(600);
+const STALL_DURATION: Duration = Duration::from_millis(1500);
 /// How often a waiting call checks whether one of its targets has become slow.
 pub(crate) const SPEED_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// A target that had no space gets no fragments for this long.
@@ -106,6 +107,9 @@ pub(crate) struct LoadTable {
 pub(crate) struct Rank {
     pub is_avoided: bool,
     pub is_full: bool,
+    pub is_slow: bool,
+    /// Waiting for it costs more than whole copies on other targets would.
+    pub is_stalled: bool,
     pub queued_bytes: u64,
 }
 
@@ -123,8 +127,12 @@ impl LoadTable {
             return Rank { is_avoided, ..Rank::default() };
         };
         let foreign_bytes = if now - load.report_time < REPORT_LIFETIME { load.foreign_bytes } else { 0 };
+        let is_slow = self.is_slow(load, group, direction, now);
         Rank {
-            is_avoided: is_avoided || now < load.avoidance_end || self.is_slow(load, group, direction, now),
+            is_avoided: is_avoided || now < load.avoidance_end,
+            is_slow,
+            is_stalled: is_slow
+                && load.transfers[direction as usize].meter.get_queue_age(now) > STALL_DURATION,
             is_full: now < load.full_end,
             queued_bytes: load.count_pending_bytes().saturating_add(foreign_bytes),
         }

@@ -196,7 +196,8 @@ impl ShardClient {
         for fragment in fragments {
             fragment.is_avoided |= fragment
                 .route
-                .is_none_or(|(group, route)| loads.get_rank(group, route, Direction::Read, now).is_avoided);
+                .map(|(group, route)| loads.get_rank(group, route, Direction::Read, now))
+                .is_none_or(|rank| rank.is_avoided || rank.is_slow);
         }
     }
 

@@ -198,11 +198,15 @@ impl ShardClient {
         let (loads, now) = (self.loads.lock(), self.runtime.get_boot_time());
         let ranks =
             group.shards.iter().map(|route| (loads.get_rank(group, route, Direction::Write, now), route));
-        let mut shards: Vec<_> = ranks.filter(|(rank, _)| !rank.is_avoided && !rank.is_full).collect();
+        let mut shards: Vec<_> =
+            ranks.filter(|(rank, _)| !rank.is_avoided && !rank.is_full && !rank.is_stalled).collect();
         // Equally loaded shards take turns, so that each gets data and parity alike.
         let rotation = (self.runtime.get_random() as usize).checked_rem(shards.len()).unwrap_or(0);
         shards.rotate_left(rotation);
         shards.sort_by_key(|(rank, _)| *rank);
+        // Whole copies would add to the saturation that may be all that makes a shard slow.
+        let min_count = MIN_DATA_COUNT + usize::from(group.geometry.parity_count);
+        shards.truncate(shards.partition_point(|(rank, _)| !rank.is_slow).max(min_count));
         shards
     }
 
@@ -315,8 +319,8 @@ impl ShardClient {
                 }
                 () = &mut speed_check => {
                     speed_check = self.runtime.sleep(SPEED_CHECK_INTERVAL);
-                    let (loads, now) = (self.loads.lock(), self.runtime.get_boot_time());
-                    let is_avoided = |route| loads.get_rank(group, route, Direction::Write, now).is_avoided;
+                    let usable = self.rank_shards(group);
+                    let is_avoided = |route: &ShardRoute| usable.iter().all(|(_, other)| other.shard != route.shard);
                     unused.retain(|route| !is_avoided(route));
                     for &(index, route) in &running {
                         if codeword.placements[index].is_none() && !late_shards.contains(&route.shard) && is_avoided(route) {

@@ -68,10 +68,10 @@ impl Flow {
         Self { class: class.into(), client: 0, file }
     }
 
-    /// Returns a flow of a client's own writes. Repeated attempts share the credit equally with first ones, so they do not
-    /// wait behind all of those again.
-    pub fn for_attempt(file: u64, is_repeated: bool) -> Self {
-        Self::for_client(is_repeated.into(), file)
+    /// Returns a flow of a client's own writes. Each number of earlier attempts gets an equal share of the credit, so a
+    /// write does not wait behind all others once for each attempt.
+    pub fn for_attempt(file: u64, attempt_count: u64) -> Self {
+        Self::for_client(attempt_count, file)
     }
 
     pub fn for_client(client: u64, file: u64) -> Self {

@@ -31,10 +31,6 @@ impl CodedWrite {
         self.codeword.as_ref().map_or(size, |codeword| codeword.count_unstored_bytes(&view.groups))
     }
 
-    pub(super) fn was_attempted(&self) -> bool {
-        self.codeword.is_some() || self.failure_count > 0
-    }
-
     /// Returns whether the next attempt of `operation` on `object` should carry a reference.
     pub(super) fn is_possible(&self, view: &LayoutView, object: ObjectId, operation: &Operation) -> bool {
         let (Operation::Write { data, .. } | Operation::WriteBack { data, read_version: None, .. }) =

@@ -148,7 +148,7 @@ impl OpenFile {
         }
         let (overwritten_range, mut has_recalled_pages) = (mutation.operation.get_overwritten_range(), false);
         let (mut codeword_credit, mut unused_credit, mut has_timed_out) = (None, None, false);
-        let (mut coded_write, mut was_sent) = (CodedWrite::default(), false);
+        let (mut coded_write, mut was_sent, mut transfer_count) = (CodedWrite::default(), false, 0);
         let is_out_of_space = self.is_out_of_space.load(Relaxed);
         loop {
             // Nothing else may wait while it holds that credit.
@@ -189,11 +189,12 @@ impl OpenFile {
                 held_credit = None;
                 let size = coded_write.count_unstored_bytes(&view, get_inline_size(&mutation.operation));
                 if size > 0 && codeword_credit.is_none() {
-                    let flow = Flow::for_attempt(self.id.0, was_sent || coded_write.was_attempted());
+                    let flow = Flow::for_attempt(self.id.0, transfer_count);
                     codeword_credit = Some(context.shards.credits.acquire_codeword_credit(flow, size).await);
                     // The layout may have changed during the wait.
                     continue;
                 }
+                transfer_count += u64::from(size > 0);
                 reference =
                     Box::pin(self.encode_write(&view, (object, &mutation.operation), &mut coded_write)).await;
                 codeword_credit
@@ -210,7 +211,7 @@ impl OpenFile {
             let operation = reference.unwrap_or_else(|| mutation.operation.clone());
             let lane = view.choose_lane(object, &operation);
             let size = get_inline_size(&operation);
-            let flow = Flow::for_attempt(self.id.0, was_sent || coded_write.was_attempted());
+            let flow = Flow::for_attempt(self.id.0, transfer_count);
             let preparation = async {
                 let credit = match held_credit.filter(|(primary, _)| *primary == target.route.primary) {
                     Some((_, credit)) => credit,
@@ -258,6 +259,7 @@ impl OpenFile {
             record_expiry(expiry)?;
             let is_generation_known =
                 *first_generation.get_or_insert(capability.generation) == capability.generation;
+            transfer_count += u64::from(size > 0);
             if std::mem::replace(&mut was_sent, true) {
                 context.shards.credits.record_resend(size);
             }
