@@ -9,6 +9,7 @@ thread_local! {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(feature = "fault-injection", derive(clap::ValueEnum))]
 pub enum CodingDefect {
     /// A reference is sent once k of its fragments are durable.
     SendReferenceEarly,

@@ -19,6 +19,7 @@ use stripefs_metadata::{
 };
 use stripefs_planning::cluster::SpaceDefect;
 use stripefs_protocol::archive::TierLocation;
+use stripefs_protocol::defect::CodingDefect;
 use stripefs_protocol::metadata::FinalCounter;
 use stripefs_rpc::MetadataClient;
 use stripefs_storage::{PageLeaseDefect, StorageOptions, StorageServer};
@@ -102,8 +103,8 @@ impl Cluster {
             clones: Mutex::default(),
             machines: Mutex::default(),
             controller_options: ControllerOptions {
-                // Files with whole copies would otherwise take writes on the two disks that are lost.
-                min_copies: max_lost_disk_count + 1,
+                min_copies: *random
+                    .choose_item(&[ControllerOptions::default().min_copies, max_lost_disk_count + 1]),
                 coding: draw_coding_policy(random),
                 sweep_interval: random.draw_duration(sweep_milliseconds),
                 repack_age: random.draw_duration(1000.0..600_000.0),
@@ -232,7 +233,9 @@ impl Cluster {
             scrub_interval: self.get_random().draw_duration(3000.0..30_000.0),
             free_delay: self.get_random().draw_duration(1.0..3000.0),
             defect: match self.defect {
-                Some(Defect::ListBeforeFence) => Some(stripefs_storage::Defect::ListBeforeFence),
+                Some(Defect::Coding(CodingDefect::ListBeforeFence)) => {
+                    Some(stripefs_storage::Defect::ListBeforeFence)
+                }
                 Some(Defect::SkipFence) => Some(stripefs_storage::Defect::SkipFence),
                 Some(Defect::SkipReadConfirmation) => Some(stripefs_storage::Defect::SkipReadConfirmation),
                 Some(Defect::AcknowledgeBeforeFlush) => {

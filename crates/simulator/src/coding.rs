@@ -20,9 +20,25 @@ pub(crate) fn draw_coding_policy(random: &Random) -> CodingPolicy {
 }
 
 impl Cluster {
+    /// With the default `min_copies`, a file of whole copies may take writes on the two disks that are then lost.
+    pub fn needs_explicit_codes(&self) -> bool {
+        self.controller_options.min_copies <= self.max_lost_disk_count
+    }
+
+    /// Returns `striping` with the least change that survives `max_lost_disk_count` lost disks.
+    pub fn protect_striping(&self, striping: Striping) -> Striping {
+        let coding = if self.needs_explicit_codes() { self.draw_protection().0 } else { striping.coding };
+        Striping { coding, copy_count: self.max_lost_disk_count + 1, ..striping }
+    }
+
     /// Returns a coding and a copy count that survive `max_lost_disk_count` lost disks.
     pub fn draw_protection(&self) -> (Coding, u8) {
         let random = self.get_random();
+        if self.needs_explicit_codes() {
+            // A drain or repair would convert a wider code to whole copies.
+            let data_count = random.draw_number(2..=self.storage_count as u8 - 4);
+            return (Coding::Fixed(Geometry { data_count, parity_count: 2 }), 3);
+        }
         // Drains and faults need spare servers.
         let has_two_parities = self.storage_count > 4 && random.draw_bool(0.2);
         let parity_count = if has_two_parities { 2 } else { self.max_lost_disk_count };

@@ -1,5 +1,7 @@
 //! The safety rules that a run can remove.
 
+use clap::ValueEnum;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use stripefs_protocol::defect::CodingDefect;
 
 /// A safety rule to remove from the production code, which a checker must then notice.
@@ -27,44 +29,21 @@ pub enum Defect {
     SkipPageRecallWait,
     SkipSubscriptionHandover,
     SkipChangeLog,
-    SendReferenceEarly,
-    KeepGeneration,
-    KeepFencedFragments,
-    AcceptFencedFill,
-    ListBeforeFence,
-    ListWhileIncomplete,
-    SweepAboveFence,
-    SkipSweep,
-    FinishPartialSync,
-    SkipFrozenObjects,
-    KeepSyncProgress,
-    SkipRestartSync,
-    AbortWithoutReturn,
-    FreeLiveCodeword,
-    ReadMissingAsHole,
-    FailReadAtOnce,
+    #[value(skip)]
+    Coding(CodingDefect),
 }
 
 impl Defect {
-    pub(crate) fn get_coding_defect(self) -> Option<CodingDefect> {
-        Some(match self {
-            Self::SendReferenceEarly => CodingDefect::SendReferenceEarly,
-            Self::KeepGeneration => CodingDefect::KeepGeneration,
-            Self::KeepFencedFragments => CodingDefect::KeepFencedFragments,
-            Self::AcceptFencedFill => CodingDefect::AcceptFencedFill,
-            Self::ListBeforeFence => CodingDefect::ListBeforeFence,
-            Self::ListWhileIncomplete => CodingDefect::ListWhileIncomplete,
-            Self::SweepAboveFence => CodingDefect::SweepAboveFence,
-            Self::SkipSweep => CodingDefect::SkipSweep,
-            Self::FinishPartialSync => CodingDefect::FinishPartialSync,
-            Self::SkipFrozenObjects => CodingDefect::SkipFrozenObjects,
-            Self::KeepSyncProgress => CodingDefect::KeepSyncProgress,
-            Self::SkipRestartSync => CodingDefect::SkipRestartSync,
-            Self::AbortWithoutReturn => CodingDefect::AbortWithoutReturn,
-            Self::FreeLiveCodeword => CodingDefect::FreeLiveCodeword,
-            Self::ReadMissingAsHole => CodingDefect::ReadMissingAsHole,
-            Self::FailReadAtOnce => CodingDefect::FailReadAtOnce,
-            _ => return None,
+    /// Also accepts the names of [`CodingDefect`].
+    pub fn create_parser() -> impl TypedValueParser<Value = Self> {
+        let own_names = Self::value_variants().iter().filter_map(Self::to_possible_value);
+        let coding_names = CodingDefect::value_variants().iter().filter_map(CodingDefect::to_possible_value);
+        PossibleValuesParser::new(own_names.chain(coding_names)).try_map(|name| {
+            Self::from_str(&name, false).or_else(|_| CodingDefect::from_str(&name, false).map(Self::Coding))
         })
+    }
+
+    pub(crate) fn get_coding_defect(self) -> Option<CodingDefect> {
+        if let Self::Coding(defect) = self { Some(defect) } else { None }
     }
 }

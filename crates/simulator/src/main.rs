@@ -25,7 +25,7 @@ struct Arguments {
     #[arg(long)]
     counters: bool,
     /// Removes a safety rule, to test the checkers
-    #[arg(long)]
+    #[arg(long, value_parser = Defect::create_parser())]
     defect: Option<Defect>,
     /// Sweeps coded files many times a second, so that fences overtake the writes in flight
     #[arg(long)]

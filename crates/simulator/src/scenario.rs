@@ -68,8 +68,7 @@ impl Scenario {
                 self.cluster.executor.sleep(POLL_INTERVAL).await;
             }
             if self.cluster.max_lost_disk_count > 1 {
-                let striping =
-                    Striping { copy_count: self.cluster.max_lost_disk_count + 1, ..Striping::default() };
+                let striping = self.cluster.protect_striping(Striping::default());
                 self.client.set_striping(&ROOT_USER, FileId::ROOT, Some(striping)).await?;
             }
             for _ in 0..random.draw_number(1..=3) {
@@ -150,6 +149,7 @@ impl Scenario {
             let concurrency = if is_single_fault { 1 } else { random.draw_number(1..=4) };
             try_join_all((0..concurrency).map(|_| injector.inject_faults(deadline))).await?;
             tracing::warn!("all faults have ended");
+            cluster.observer.record_spare_domain(false, cluster.executor.get_time());
             workload.is_stopping.store(true, Relaxed);
             Ok(())
         };

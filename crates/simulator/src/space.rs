@@ -91,7 +91,7 @@ impl Filler {
         let striping =
             Striping::new(STRIPE_SIZE, StripeCount::AtMost(cluster.get_random().draw_number(1..=4)));
         let handle = if has_default_code {
-            let striping = Striping { copy_count: cluster.max_lost_disk_count + 1, ..striping };
+            let striping = cluster.protect_striping(striping);
             client
                 .create_file(&ROOT_USER, FileId::ROOT, name.as_bytes(), 0o666, Some(striping), mode)
                 .await?

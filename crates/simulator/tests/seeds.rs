@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
+use stripefs_protocol::defect::CodingDefect;
 use stripefs_simulator::{Defect, Fault, Options, Violation, run_seed, run_seeds};
 
 #[test]
@@ -196,35 +197,39 @@ fn is_lost_fragment(violation: &Violation) -> bool {
 
 #[test]
 fn a_reference_that_precedes_its_fragments_is_found_when_the_write_returns() {
-    assert_defect_is_found(Defect::SendReferenceEarly, None, |violation| {
+    assert_defect_is_found(Defect::Coding(CodingDefect::SendReferenceEarly), None, |violation| {
         matches!(violation, Violation::NotDurable(_))
     });
 }
 
 #[test]
 fn a_fence_that_writers_do_not_obey_loses_fragments() {
-    assert_defect_is_found(Defect::KeepGeneration, None, is_lost_fragment);
-    assert_defect_is_found(Defect::KeepFencedFragments, None, is_lost_fragment);
+    assert_defect_is_found(Defect::Coding(CodingDefect::KeepGeneration), None, is_lost_fragment);
+    assert_defect_is_found(Defect::Coding(CodingDefect::KeepFencedFragments), None, is_lost_fragment);
 }
 
 #[test]
 fn a_listing_from_an_incomplete_primary_loses_fragments() {
-    assert_defect_is_found(Defect::ListWhileIncomplete, Some(Fault::Crash), is_lost_fragment);
+    assert_defect_is_found(
+        Defect::Coding(CodingDefect::ListWhileIncomplete),
+        Some(Fault::Crash),
+        is_lost_fragment,
+    );
 }
 
 #[test]
 fn a_sweep_or_a_free_that_deletes_too_much_loses_fragments() {
-    assert_defect_is_found(Defect::SweepAboveFence, None, is_lost_fragment);
-    assert_defect_is_found(Defect::FreeLiveCodeword, None, is_lost_fragment);
+    assert_defect_is_found(Defect::Coding(CodingDefect::SweepAboveFence), None, is_lost_fragment);
+    assert_defect_is_found(Defect::Coding(CodingDefect::FreeLiveCodeword), None, is_lost_fragment);
 }
 
 #[test]
 fn a_location_that_is_dropped_without_a_whole_sync_loses_fragments() {
     for defect in [
-        Defect::FinishPartialSync,
-        Defect::KeepSyncProgress,
-        Defect::SkipFrozenObjects,
-        Defect::AbortWithoutReturn,
+        Defect::Coding(CodingDefect::FinishPartialSync),
+        Defect::Coding(CodingDefect::KeepSyncProgress),
+        Defect::Coding(CodingDefect::SkipFrozenObjects),
+        Defect::Coding(CodingDefect::AbortWithoutReturn),
     ] {
         assert_defect_is_found(defect, None, is_lost_fragment);
     }
@@ -232,14 +237,14 @@ fn a_location_that_is_dropped_without_a_whole_sync_loses_fragments() {
 
 #[test]
 fn a_read_that_believes_a_missing_fragment_gives_zeros_or_an_error() {
-    assert_defect_is_found(Defect::ReadMissingAsHole, None, is_wrong_answer);
-    assert_defect_is_found(Defect::FailReadAtOnce, None, is_lost_fragment);
+    assert_defect_is_found(Defect::Coding(CodingDefect::ReadMissingAsHole), None, is_wrong_answer);
+    assert_defect_is_found(Defect::Coding(CodingDefect::FailReadAtOnce), None, is_lost_fragment);
 }
 
 #[test]
 fn a_sweep_that_deletes_nothing_leaves_garbage() {
     assert_defect_is_found(
-        Defect::SkipSweep,
+        Defect::Coding(CodingDefect::SkipSweep),
         None,
         |violation| matches!(violation, Violation::Divergence(reason) if reason.contains("garbage")),
     );
@@ -247,9 +252,10 @@ fn a_sweep_that_deletes_nothing_leaves_garbage() {
 
 #[test]
 fn a_fill_or_a_listing_that_ignores_the_fence_loses_fragments() {
-    for (defect, fault) in
-        [(Defect::AcceptFencedFill, Fault::SlowDisk), (Defect::ListBeforeFence, Fault::DelayedConfiguration)]
-    {
+    for (defect, fault) in [
+        (Defect::Coding(CodingDefect::AcceptFencedFill), Fault::SlowDisk),
+        (Defect::Coding(CodingDefect::ListBeforeFence), Fault::DelayedConfiguration),
+    ] {
         let options = Options { fault: Some(fault), sweeps_frequently: true, ..Options::default() };
         search_for_defect(defect, options, is_lost_fragment);
     }
@@ -257,7 +263,9 @@ fn a_fill_or_a_listing_that_ignores_the_fence_loses_fragments() {
 
 #[test]
 fn a_restart_without_a_sync_hides_lost_fragments_from_the_status() {
-    assert_defect_is_found(Defect::SkipRestartSync, Some(Fault::RolledBackDisk), |violation| {
-        matches!(violation, Violation::WrongStatus(_))
-    });
+    assert_defect_is_found(
+        Defect::Coding(CodingDefect::SkipRestartSync),
+        Some(Fault::RolledBackDisk),
+        |violation| matches!(violation, Violation::WrongStatus(_)),
+    );
 }

@@ -1,11 +1,12 @@
 //! Stops storage servers of an idle cluster, and compares the status with the layouts and the running processes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use stripefs_client::{Client, Error, FileId, StripingReport};
-use stripefs_layout::{Layout, ObjectId, ServerId};
+use stripefs_controller_state::record::FileRecord;
+use stripefs_layout::{Layout, ObjectId, ServerId, TargetId};
 use stripefs_protocol::metadata::{
     CheckServerStop, ClusterStatus, GroupReport, ListUnreadableFiles, ObjectReport, ReplicaReport,
     ReplicaRole, ServerState, ServerStatus, ShardReport, ShardState, UnreadableCause,
@@ -49,6 +50,51 @@ struct Outage {
     affected_groups: Vec<(FileId, Vec<ServerId>)>,
     /// The files that lack shards, or frozen objects. A finished restripe needs none of those.
     incomplete_files: BTreeSet<FileId>,
+}
+
+/// The metadata and the disks at one time, read without asking a server.
+struct Snapshot {
+    records: BTreeMap<FileId, FileRecord>,
+    undecodable_files: Vec<FileId>,
+}
+
+impl Snapshot {
+    fn new(cluster: &Cluster, stopped: &BTreeSet<SocketAddr>) -> Self {
+        let is_running = |host: Host| !stopped.contains(&host.get_address());
+        let undecodable =
+            cluster.list_coded_files().into_iter().filter(|file| !file.is_decodable(is_running));
+        Self {
+            records: cluster.list_file_records(),
+            undecodable_files: undecodable.map(|file| file.id).collect(),
+        }
+    }
+}
+
+/// Returns the stopped servers of each object and group of `record` that can make a read wait. `servers` has the stopped targets.
+fn list_affected_parts(
+    record: &FileRecord,
+    servers: &BTreeMap<TargetId, ServerId>,
+) -> impl Iterator<Item = Vec<ServerId>> {
+    let objects =
+        record.objects.iter().filter(|object| object.freeze.is_none() || record.are_frozen_objects_read());
+    let objects = objects.filter_map(|object| {
+        let holders = Vec::from_iter(
+            object.replicas.iter().filter_map(|replica| servers.get(&replica.target).copied()),
+        );
+        let has_running_copy =
+            object.list_members().any(|member| member.is_complete && !servers.contains_key(&member.target));
+        (!(holders.is_empty() || has_running_copy && object.is_activated)).then_some(holders)
+    });
+    let groups = record
+        .list_groups(false)
+        .chain(record.list_groups(true).filter(|_| record.are_frozen_objects_read()));
+    objects.chain(groups.filter_map(|group| {
+        let shards = group.shards.iter();
+        let holders = Vec::from_iter(shards.filter_map(|shard| {
+            shard.list_locations().find_map(|location| servers.get(&location.target).copied())
+        }));
+        (holders.len() > group.geometry.parity_count.into()).then_some(holders)
+    }))
 }
 
 fn convert_error(error: Error) -> Violation {
@@ -136,11 +182,7 @@ impl Outage {
                 }
             }
         }
-        let is_running = |host: Host| !stopped.contains(&host.get_address());
-        let undecodable =
-            cluster.list_coded_files().into_iter().filter(|file| !file.is_decodable(is_running));
-        let undecodable_files = undecodable.map(|file| file.id).collect();
-        let records = cluster.list_file_records();
+        let Snapshot { records, undecodable_files } = Snapshot::new(cluster, &stopped);
         let idle_layouts = layouts.iter().filter(|layout| !records[&layout.file].are_frozen_objects_read());
         let objects = idle_layouts
             .flat_map(|layout| &layout.layout.components)
@@ -149,14 +191,37 @@ impl Outage {
         Self { objects, stopped, unavailable_objects, undecodable_files, affected_groups, incomplete_files }
     }
 
-    /// Nothing is known about the objects of an automatic repack, so its file must be listed or else be readable.
-    fn forget_repacked_files(&mut self, cluster: &Cluster) {
-        for (file, record) in cluster.list_file_records() {
-            if record.list_current_objects().any(|object| !self.objects.contains(&object.id)) {
-                self.unavailable_objects.retain(|(other, _)| *other != file);
-                self.undecodable_files.retain(|other| *other != file);
-                self.affected_groups.push((file, Vec::new()));
-                self.incomplete_files.insert(file);
+    /// Derives the expectations for the files that an automatic repack has changed from `snapshots`, which are from before
+    /// and after the query of `status`. A file must be listed if both require it, and may be if either permits it.
+    fn update_repacked_files(&mut self, status: &ClusterStatus, snapshots: [Snapshot; 2]) {
+        let stopped = status.servers.iter().filter(|server| self.stopped.contains(&server.address));
+        let servers: BTreeMap<_, _> =
+            stopped.flat_map(|server| server.targets.iter().map(|target| (target.id, server.id))).collect();
+        for (&file, latest) in &snapshots[1].records {
+            if latest.list_current_objects().all(|object| self.objects.contains(&object.id)) {
+                continue;
+            }
+            self.incomplete_files.insert(file);
+            self.undecodable_files.retain(|other| *other != file);
+            let is_undecodable = snapshots.iter().all(|snapshot| snapshot.undecodable_files.contains(&file));
+            // A fill may have copied the references of a frozen object.
+            self.undecodable_files
+                .extend((is_undecodable && !latest.are_frozen_objects_read()).then_some(file));
+            self.unavailable_objects.retain(|(other, _)| *other != file);
+            self.affected_groups.retain(|(other, _)| *other != file);
+            for object in latest.list_current_objects() {
+                let holders: Option<Vec<_>> =
+                    object.replicas.iter().map(|replica| servers.get(&replica.target).copied()).collect();
+                let has_existed = snapshots[0]
+                    .records
+                    .get(&file)
+                    .is_some_and(|record| record.find_object(object.id).is_some());
+                self.unavailable_objects
+                    .extend(holders.filter(|_| has_existed).map(|holders| (file, holders)));
+            }
+            for record in snapshots.iter().filter_map(|snapshot| snapshot.records.get(&file)) {
+                self.affected_groups
+                    .extend(list_affected_parts(record, &servers).map(|holders| (file, holders)));
             }
         }
     }
@@ -221,8 +286,9 @@ impl Outage {
             };
             Ok((status, listed_files, layouts))
         };
+        let earlier = Snapshot::new(&workload.cluster, &self.stopped);
         let (status, listed_files, layouts) = queries.await.map_err(convert_error)?;
-        self.forget_repacked_files(&workload.cluster);
+        self.update_repacked_files(&status, [earlier, Snapshot::new(&workload.cluster, &self.stopped)]);
         let data = &status.data;
         let report = |expected: String| {
             Err(Violation::WrongStatus(format!(
