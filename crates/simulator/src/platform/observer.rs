@@ -40,14 +40,22 @@ fn has_distinct_servers(candidates: &[&BTreeSet<Server>], used: &[Server]) -> bo
         .any(|server| !used.contains(server) && has_distinct_servers(rest, &[used, &[*server]].concat()))
 }
 
+/// Returns the bytes of the fragment `index` that lie in the first word of a cell. Whole fragments would take gigabytes.
+fn extract_cell_bytes(index: u8, data: &[u8]) -> Vec<u8> {
+    let start = usize::from(index) * data.len();
+    let cell_offsets = (start - start % CELL_SIZE..start + data.len()).step_by(CELL_SIZE);
+    let offsets = cell_offsets.flat_map(|offset| offset..offset + size_of::<Cell>());
+    offsets.filter_map(|offset| data.get(offset.checked_sub(start)?).copied()).collect()
+}
+
 /// Everything that has ever been durable, with the servers on which it was.
 #[derive(Default)]
 struct DurableData {
     inline_cells: FxHashMap<Cell, BTreeSet<Host>>,
     coded_cells: FxHashMap<Cell, Vec<Arc<Reference>>>,
     references: FxHashMap<Arc<Reference>, BTreeSet<Host>>,
-    /// By codeword, index and stamp.
-    fragments: FxHashMap<(CodewordId, u8, Generation), (Bytes, BTreeSet<Server>)>,
+    /// By codeword, index and stamp, with the result of [`extract_cell_bytes`].
+    fragments: FxHashMap<(CodewordId, u8, Generation), (Vec<u8>, BTreeSet<Server>)>,
     /// A replacement is another server, in its own failure domain. This count distinguishes it in `fragments`.
     replacement_counts: BTreeMap<Host, u32>,
 }
@@ -60,11 +68,9 @@ impl DurableData {
             .map(|(index, placement)| self.fragments.get(&(reference.codeword, index, placement.stamp)))
             .collect::<Option<_>>()?;
         let servers: Vec<_> = fragments.iter().map(|(_, servers)| servers).collect();
-        let fragment_length = reference.get_fragment_length() as usize;
-        let get_byte = |offset: usize| fragments[offset / fragment_length].0[offset % fragment_length];
-        let offsets = (0..reference.length as usize / CELL_SIZE).map(|index| index * CELL_SIZE);
-        let cells =
-            offsets.map(|offset| Cell::from_le_bytes(std::array::from_fn(|index| get_byte(offset + index))));
+        let bytes: Vec<_> = fragments.iter().flat_map(|(bytes, _)| bytes).copied().collect();
+        let words = bytes.as_chunks().0.iter().take(reference.length as usize / CELL_SIZE);
+        let cells = words.map(|word| Cell::from_le_bytes(*word));
         has_distinct_servers(&servers, &[]).then(|| cells.collect())
     }
 
@@ -147,7 +153,7 @@ impl DiskObserver {
         let mut durable = self.durable.lock();
         let server = (host, durable.replacement_counts.get(&host).copied().unwrap_or(0));
         let entry = durable.fragments.entry((key.codeword, key.index, key.stamp));
-        entry.or_insert((data, BTreeSet::new())).1.insert(server);
+        entry.or_insert_with(|| (extract_cell_bytes(key.index, &data), BTreeSet::new())).1.insert(server);
     }
 
     /// Returns whether `cell` has been durable on two servers, or in all k + m fragments of a codeword whose
