@@ -84,7 +84,7 @@ impl ShardClient {
         let limit = (typical * LATENESS_FACTOR).max(typical + MIN_LATENESS);
         self.runtime.sleep(limit.saturating_sub(elapsed)).await;
         if !self.loads.lock().take_hedge_credit(size) {
-            self.runtime.sleep(MAX_HEDGE_DELAY.saturating_sub(elapsed.saturating_sub(limit))).await;
+            self.runtime.sleep((limit + MAX_HEDGE_DELAY).saturating_sub(elapsed.max(limit))).await;
         }
     }
 }

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use stripefs_flow::{
     BacklogThreshold, Backoff, Slowdown, SpeedMeter, compute_reference_rate, convert_latency, find_slowdown,
 };
-use stripefs_layout::{BootTime, TargetId};
+use stripefs_layout::{BootTime, ShardId, TargetId};
 use stripefs_protocol::coding::{CodingGroup, ShardLoad, ShardRoute};
 use stripefs_protocol::metadata::Speed;
 use stripefs_runtime::Runtime;
@@ -107,45 +107,58 @@ pub(crate) struct LoadTable {
 pub(crate) struct Rank {
     pub is_avoided: bool,
     pub is_full: bool,
-    pub is_slow: bool,
-    /// Waiting for it costs more than whole copies on other targets would.
-    pub is_stalled: bool,
     pub queued_bytes: u64,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct SlowShard {
+    pub shard: ShardId,
+    /// It has kept a transfer waiting for so long that passing it is worth any number of bytes.
+    pub is_stalled: bool,
+}
+
 impl LoadTable {
-    /// `route` is one of `group`'s.
-    pub fn get_rank(
-        &self,
-        group: &CodingGroup,
-        route: &ShardRoute,
-        direction: Direction,
-        now: BootTime,
-    ) -> Rank {
+    pub fn get_rank(&self, route: &ShardRoute, now: BootTime) -> Rank {
         let is_avoided = route.is_avoided || route.is_lost;
         let Some(load) = self.targets.get(&route.location.target) else {
             return Rank { is_avoided, ..Rank::default() };
         };
         let foreign_bytes = if now - load.report_time < REPORT_LIFETIME { load.foreign_bytes } else { 0 };
-        let is_slow = self.is_slow(load, group, direction, now);
         Rank {
             is_avoided: is_avoided || now < load.avoidance_end,
-            is_slow,
-            is_stalled: is_slow
-                && load.transfers[direction as usize].meter.get_queue_age(now) > STALL_DURATION,
             is_full: now < load.full_end,
             queued_bytes: load.count_pending_bytes().saturating_add(foreign_bytes),
         }
     }
 
-    fn is_slow(&self, load: &TargetLoad, group: &CodingGroup, direction: Direction, now: BootTime) -> bool {
-        [Transfers::get_bandwidth, Transfers::get_latency].into_iter().any(|measure| {
-            let get_speed = |load: &TargetLoad| measure(&load.transfers[direction as usize], now);
-            let peers = group.shards.iter().filter_map(|route| self.targets.get(&route.location.target));
-            let (speed, rates) = (get_speed(load), peers.filter_map(|peer| get_speed(peer).rate));
-            speed.is_backlogged
-                && find_slowdown(speed, compute_reference_rate(rates)) == Some(Slowdown::Severe)
+    /// Returns `None` if several are slow. This node sees only its share of a target, so those that others saturate seem
+    /// slow too, and passing all of them would multiply the bytes.
+    pub fn find_slow_shard(
+        &self,
+        group: &CodingGroup,
+        direction: Direction,
+        now: BootTime,
+    ) -> Option<SlowShard> {
+        let routes = group.shards.iter().filter(|route| !route.is_avoided);
+        let shards = routes.filter_map(|route| {
+            Some((route.shard, &self.targets.get(&route.location.target)?.transfers[direction as usize]))
+        });
+        [Transfers::get_bandwidth, Transfers::get_latency].into_iter().find_map(|get_speed| {
+            let speeds: Vec<_> = shards.clone().map(|(_, transfers)| get_speed(transfers, now)).collect();
+            speeds.iter().find(|speed| speed.is_backlogged)?;
+            let reference_rate = compute_reference_rate(speeds.iter().filter_map(|speed| speed.rate));
+            let mut slow = shards
+                .clone()
+                .zip(speeds)
+                .filter(|(_, speed)| find_slowdown(*speed, reference_rate) == Some(Slowdown::Severe));
+            let ((shard, transfers), _) = slow.next().filter(|_| slow.next().is_none())?;
+            Some(SlowShard { shard, is_stalled: transfers.meter.get_queue_age(now) > STALL_DURATION })
         })
+    }
+
+    /// Returns whether `size` bytes may be transferred again in order to pass `slow`.
+    pub fn permit_hedge(&mut self, slow: SlowShard, size: u64) -> bool {
+        self.take_hedge_credit(size) || slow.is_stalled
     }
 
     /// Avoids `target`, for twice as long if it has failed again right after its previous avoidance.

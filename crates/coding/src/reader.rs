@@ -191,13 +191,23 @@ impl ShardClient {
         reference.list_fragments(access.object).map(describe_fragment).collect()
     }
 
-    fn mark_avoided_fragments(&self, fragments: &mut [Fragment]) {
-        let (loads, now) = (self.loads.lock(), self.runtime.get_boot_time());
-        for fragment in fragments {
-            fragment.is_avoided |= fragment
-                .route
-                .map(|(group, route)| loads.get_rank(group, route, Direction::Read, now))
-                .is_none_or(|rank| rank.is_avoided || rank.is_slow);
+    /// Avoiding a slow shard reads `extra_bytes` more.
+    fn mark_avoided_fragments(
+        &self,
+        fragments: &mut [Fragment],
+        extra_bytes: u64,
+        is_needed: impl Fn(usize, &Fragment) -> bool,
+    ) {
+        let (mut loads, now) = (self.loads.lock(), self.runtime.get_boot_time());
+        let group = fragments.iter().find_map(|fragment| fragment.route);
+        let slow = group.and_then(|(group, _)| loads.find_slow_shard(group, Direction::Read, now));
+        for (index, fragment) in fragments.iter_mut().enumerate() {
+            let size = if is_needed(index, fragment) { extra_bytes } else { 0 };
+            fragment.is_avoided = fragment.is_avoided
+                || fragment.route.is_none_or(|(_, route)| loads.get_rank(route, now).is_avoided)
+                || slow.is_some_and(|slow| {
+                    slow.shard == fragment.placement.shard && loads.permit_hedge(slow, size)
+                });
         }
     }
 
@@ -213,9 +223,12 @@ impl ShardClient {
         let (geometry, length) = (get_geometry(reference)?, reference.get_fragment_length());
         let (data_count, mut fragments) =
             (usize::from(geometry.data_count), self.list_fragments(access, reference));
-        self.mark_avoided_fragments(&mut fragments);
         // The range of each fragment that a decode needs.
         let window = if let [(_, range)] = parts { range.clone() } else { 0..length };
+        let extra_bytes =
+            (window.len() * data_count).saturating_sub(parts.iter().map(|(_, range)| range.len()).sum());
+        let is_needed = |index, _: &Fragment| !must_decode && parts.iter().any(|part| part.0 == index);
+        self.mark_avoided_fragments(&mut fragments, extra_bytes as u64, is_needed);
         let mut requests = Vec::new();
         // How many fragments to get the window of. It stays zero while the parts arrive by themselves.
         let mut source_count = 0;
@@ -272,7 +285,7 @@ impl ShardClient {
                 }
                 () = &mut speed_check, if !candidates.is_empty() => {
                     speed_check = self.runtime.sleep(SPEED_CHECK_INTERVAL);
-                    self.mark_avoided_fragments(&mut fragments);
+                    self.mark_avoided_fragments(&mut fragments, size, |_, fragment| fragment.is_outstanding());
                     let is_delayed = |fragment: &&Fragment| fragment.is_avoided && fragment.is_outstanding();
                     if fragments.iter().any(|fragment| is_delayed(&fragment)) {
                         let delayed_sources = fragments.iter().filter(is_delayed).filter(|fragment| fragment.is_expected(&window));

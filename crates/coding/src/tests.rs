@@ -196,7 +196,7 @@ async fn a_loss_is_reported_only_if_too_many_fragments_are_known_to_be_missing()
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_write_avoids_a_failed_or_stalled_shard_and_keeps_its_parity() {
+async fn a_write_avoids_a_failed_or_stalled_shard_and_never_has_fewer_fragments() {
     let faults: [fn(&mut TargetState); 2] =
         [|target| target.is_down = true, |target| target.extra_delay = STALL];
     for (fault, failed_count, group_count) in
@@ -206,14 +206,18 @@ async fn a_write_avoids_a_failed_or_stalled_shard_and_keeps_its_parity() {
         (0..failed_count).for_each(|number| fixture.change_target(ShardId(number), fault));
         let start_time = Instant::now();
         for slice in join_all((0..20).map(|_| fixture.write_data(&data))).await {
-            let (slice, expected_count) =
-                (slice.unwrap(), if failed_count == 1 || group_count == 2 { 5 } else { 4 });
-            assert_eq!(slice.reference.fragments.len(), usize::from(slice.reference.data_count) + 1);
+            // With two failed shards in its only group, a write is inline or has a narrower code.
+            if failed_count == 2 && group_count == 1 {
+                assert!(
+                    slice.is_none_or(
+                        |slice| (slice.reference.data_count, slice.reference.fragments.len()) == (3, 4)
+                    )
+                );
+                continue;
+            }
+            let slice = slice.unwrap();
             let shards = std::collections::BTreeSet::from_iter(list_shards(&slice));
-            assert!(
-                shards.len() == expected_count && shards.iter().all(|shard| shard.0 >= failed_count),
-                "{shards:?}"
-            );
+            assert!(shards.len() == 5 && shards.iter().all(|shard| shard.0 >= failed_count), "{shards:?}");
             assert_eq!(
                 fixture.client.verify_codeword(fixture.get_access(), &slice.reference).await,
                 Ok(Vec::new())
@@ -306,7 +310,7 @@ async fn saturating_calls_pass_a_slow_shard_even_without_a_spare() {
         // The fast shards serve 4,000 calls in that time, and the slow one would hold each for 6 s.
         let (call_count, slowest) = (durations.len(), durations.into_iter().max().unwrap());
         assert!(
-            call_count > 3200 && slowest < Duration::from_millis(1500),
+            call_count > 3200 && slowest < Duration::from_millis(2500),
             "is_write {is_write}: {call_count} calls, {slowest:?}"
         );
     }

@@ -20,7 +20,7 @@ use stripefs_rpc::CallError;
 
 use crate::codec::encode_fragments;
 use crate::load::{Direction, FREE_TIMEOUT, PendingTransfer, Rank, SPEED_CHECK_INTERVAL};
-use crate::{ShardAccess, ShardClient};
+use crate::{MAX_HEDGE_DELAY, ShardAccess, ShardClient};
 
 /// A write stays inline after this many codewords have failed.
 const MAX_FAILED_CODEWORD_COUNT: usize = 2;
@@ -196,17 +196,19 @@ impl ShardClient {
     /// Returns the usable shards with their ranks, the least loaded first.
     fn rank_shards<'a>(&self, group: &'a CodingGroup) -> Vec<(Rank, &'a ShardRoute)> {
         let (loads, now) = (self.loads.lock(), self.runtime.get_boot_time());
-        let ranks =
-            group.shards.iter().map(|route| (loads.get_rank(group, route, Direction::Write, now), route));
-        let mut shards: Vec<_> =
-            ranks.filter(|(rank, _)| !rank.is_avoided && !rank.is_full && !rank.is_stalled).collect();
+        let ranks = group.shards.iter().map(|route| (loads.get_rank(route, now), route));
+        let mut shards: Vec<_> = ranks.filter(|(rank, _)| !rank.is_avoided && !rank.is_full).collect();
         // Equally loaded shards take turns, so that each gets data and parity alike.
         let rotation = (self.runtime.get_random() as usize).checked_rem(shards.len()).unwrap_or(0);
         shards.rotate_left(rotation);
         shards.sort_by_key(|(rank, _)| *rank);
-        // Whole copies would add to the saturation that may be all that makes a shard slow.
-        let min_count = MIN_DATA_COUNT + usize::from(group.geometry.parity_count);
-        shards.truncate(shards.partition_point(|(rank, _)| !rank.is_slow).max(min_count));
+        // Whole copies would add to the saturation that may be all that makes the shard slow.
+        let has_surplus = shards.len() > MIN_DATA_COUNT + usize::from(group.geometry.parity_count);
+        if let Some(slow) = loads.find_slow_shard(group, Direction::Write, now)
+            && (has_surplus || slow.is_stalled)
+        {
+            shards.retain(|(_, route)| route.shard != slow.shard);
+        }
         shards
     }
 
@@ -287,10 +289,12 @@ impl ShardClient {
             }
             // Without a spare, a hedge writes the whole codeword again.
             let size = fragment_size * if unused.is_empty() { codeword.fragments.len() as u64 } else { 1 };
+            // Without another group either, it writes whole copies, which is the last resort.
+            let min_typical =
+                if has_other_groups || !unused.is_empty() { Duration::ZERO } else { MAX_HEDGE_DELAY };
             let hedge = codeword
                 .typical_latency
-                .filter(|_| has_other_groups || !unused.is_empty())
-                .map(|typical| self.wait_for_hedge(typical, now - hedge_time, size));
+                .map(|typical| self.wait_for_hedge(typical.max(min_typical), now - hedge_time, size));
             tokio::select! {
                 biased;
                 Some((index, shard, result)) = calls.next() => {
@@ -319,15 +323,18 @@ impl ShardClient {
                 }
                 () = &mut speed_check => {
                     speed_check = self.runtime.sleep(SPEED_CHECK_INTERVAL);
-                    let usable = self.rank_shards(group);
-                    let is_avoided = |route: &ShardRoute| usable.iter().all(|(_, other)| other.shard != route.shard);
-                    unused.retain(|route| !is_avoided(route));
-                    for &(index, route) in &running {
-                        if codeword.placements[index].is_none() && !late_shards.contains(&route.shard) && is_avoided(route) {
-                            self.credits.record_hedge(size);
-                            late_shards.push(route.shard);
-                            unsent.push(index);
-                        }
+                    let mut loads = self.loads.lock();
+                    let has_alternative = !unused.is_empty() || has_other_groups || usize::from(codeword.geometry.data_count) > MIN_DATA_COUNT;
+                    if let Some(slow) = loads.find_slow_shard(group, Direction::Write, self.runtime.get_boot_time())
+                        && let Some(&(index, _)) = running.iter().find(|(_, route)| route.shard == slow.shard)
+                        && codeword.placements[index].is_none()
+                        && !late_shards.contains(&slow.shard)
+                        && (has_alternative || slow.is_stalled)
+                        && loads.permit_hedge(slow, size)
+                    {
+                        self.credits.record_hedge(size);
+                        late_shards.push(slow.shard);
+                        unsent.push(index);
                     }
                 }
             }
