@@ -34,7 +34,7 @@ const FULL_DURATION: Duration = Duration::from_millis(500);
 pub(crate) const FREE_TIMEOUT: Duration = Duration::from_millis(1500);
 const FAILURE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(8));
 /// Hedges add at most one byte in this many.
-const BYTES_PER_HEDGED_BYTE: u64 = 20;
+const BYTES_PER_HEDGED_BYTE: u64 = 25;
 const MAX_HEDGE_CREDIT_BYTES: u64 = 64 << 20;
 /// The weight of the history in the mean latencies.
 const LATENCY_HISTORY_WEIGHT: u32 = 15;

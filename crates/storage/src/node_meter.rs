@@ -17,6 +17,8 @@ pub(crate) const READ_BACKLOG_THRESHOLD: BacklogThreshold =
     BacklogThreshold { delay: Duration::from_millis(600), ..WRITE_BACKLOG_THRESHOLD };
 /// What any server is assumed to carry until it has shown more, or less. In bytes per second.
 const INITIAL_RATE: u64 = 16 * MIB;
+/// For each heartbeat, which gives a half-life of 2 s. A queue that drains shows low rates for up to a second.
+const CAPACITY_DECAY_DIVISOR: u64 = 12;
 /// An election or a retransmission delays fewer consecutive heartbeats.
 const BACKLOG_HEARTBEAT_COUNT: u32 = 3;
 const BACKLOG_DURATION: Duration = Duration::from_millis(900);
@@ -39,7 +41,9 @@ pub(crate) struct SenderTable {
 impl SenderTable {
     pub fn record_delay(&mut self, host_key: u64, delay: Duration, now: BootTime) {
         let (sender, is_late) = (self.senders.entry(host_key).or_default(), delay >= SHORT_TRANSIT_DELAY);
-        *sender = (now, is_late.then_some(now).or(sender.1));
+        // The later a packet is, the longer the next one may take.
+        let time = now + delay.min(SENDER_TTL);
+        *sender = (time, is_late.then_some(time).or(sender.1));
         self.long_delay_time = (delay >= LONG_TRANSIT_DELAY).then_some(now).or(self.long_delay_time);
         self.has_late_sample |= is_late;
     }
@@ -103,9 +107,9 @@ pub(crate) struct NodeMeter {
     series_start: Progress,
     /// The moving averages of writes and of reads.
     current_rates: [u64; 2],
-    /// While it mostly writes, and while it mostly reads, which can be several times as fast. Each is the average during the
-    /// last saturation, or the highest average since then.
+    /// The highest averages of writes and of reads, which can be several times as fast. Each decays during saturation.
     capacities: [u64; 2],
+    backlog_rate: Option<u64>,
     /// Of the last heartbeats, which span about a second.
     round_trips: [Duration; 4],
 }
@@ -119,6 +123,7 @@ impl NodeMeter {
             series_start: start,
             current_rates: [0; 2],
             capacities: [INITIAL_RATE; 2],
+            backlog_rate: None,
             round_trips: Default::default(),
         }
     }
@@ -133,7 +138,6 @@ impl NodeMeter {
         delay_cause: Option<DelayCause>,
         is_saturated: bool,
     ) {
-        let was_backlogged = self.is_delayed_by(DelayCause::ThisServer);
         let previous = std::mem::replace(&mut self.latest, progress);
         if std::mem::replace(&mut self.delay_cause, delay_cause) != delay_cause {
             (self.heartbeat_count, self.series_start) = (0, previous);
@@ -142,11 +146,16 @@ impl NodeMeter {
         let rates = progress.compute_rates_since(previous);
         self.current_rates = [0, 1].map(|index| update_average(self.current_rates[index], rates[index]));
         let index = self.get_capacity_index();
-        self.capacities[index] = match self.is_delayed_by(DelayCause::ThisServer) {
-            true if !was_backlogged => progress.compute_rates_since(self.series_start).iter().sum(),
-            false if !is_saturated => self.capacities[index].max(self.current_rates[index]),
-            _ => update_average(self.capacities[index], rates.iter().sum()),
-        };
+        let is_backlogged = self.is_delayed_by(DelayCause::ThisServer);
+        let capacity = &mut self.capacities[index];
+        if is_saturated || is_backlogged {
+            *capacity -= *capacity / CAPACITY_DECAY_DIVISOR;
+        }
+        *capacity = self.current_rates[index].max(*capacity);
+        self.backlog_rate = is_backlogged.then(|| match self.backlog_rate {
+            Some(rate) => rate.midpoint(rates.iter().sum()),
+            None => progress.compute_rates_since(self.series_start).iter().sum(),
+        });
     }
 
     pub fn record_round_trip(&mut self, duration: Duration) {
@@ -165,10 +174,8 @@ impl NodeMeter {
     }
 
     pub fn get_speed(&self) -> Speed {
-        Speed {
-            rate: Some(self.capacities[self.get_capacity_index()]),
-            is_backlogged: self.is_delayed_by(DelayCause::ThisServer),
-        }
+        let rate = self.backlog_rate.unwrap_or(self.capacities[self.get_capacity_index()]);
+        Speed { rate: Some(rate), is_backlogged: self.backlog_rate.is_some() }
     }
 }
 
@@ -235,6 +242,7 @@ mod tests {
             (3, 2, late, (200, false)),
             (1, 2, None, (200, false)),
             (4, 2, late, (2, true)),
+            (60, 2, late, (2, true)),
             (50, 0, None, (2, false)),
             (4, 180, late, (180, true)),
         ] {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use stripefs_controller_state::command::file::{FileChange, ObjectTotals};
 use stripefs_controller_state::command::shard::ShardChange;
-use stripefs_controller_state::record::{FileRecord, SealState};
+use stripefs_controller_state::record::{FileRecord, SealState, SyncReason};
 use stripefs_layout::{BootTime, Generation};
 use stripefs_planning::allocation;
 use stripefs_planning::cluster::TICK_INTERVAL;
@@ -72,8 +72,10 @@ impl Reconciler {
         let generations = self.objects.values().map(|tracker| tracker.configure.get_committed_generation());
         let committed = generations.min().unwrap_or_default().max(record.confirmed_generation);
         self.progress.committed_generation = self.progress.committed_generation.max(committed);
+        // A sweep also voids the fragments in flight, which wait in the same queues as its calls.
+        let is_sweeping = record.list_shards().any(|(_, shard)| shard.sync == Some(SyncReason::Sweep));
         self.generation.barriers.record_state(
-            self.progress.committed_generation < record.generation,
+            self.progress.committed_generation < record.generation || is_sweeping,
             self.controller.runtime.get_boot_time(),
         );
         self.generation
