@@ -31,6 +31,8 @@ pub(super) fn list_contents(change: &Change) -> Vec<Content> {
 
 /// A host, and how many servers it has had before.
 type Server = (Host, u32);
+/// A codeword, an index and a stamp.
+type FragmentId = (CodewordId, u8, Generation);
 
 /// Returns whether each of `candidates` can get a server of its own, apart from those in `used`.
 fn has_distinct_servers(candidates: &[&BTreeSet<Server>], used: &[Server]) -> bool {
@@ -54,8 +56,8 @@ struct DurableData {
     inline_cells: FxHashMap<Cell, BTreeSet<Host>>,
     coded_cells: FxHashMap<Cell, Vec<Arc<Reference>>>,
     references: FxHashMap<Arc<Reference>, BTreeSet<Host>>,
-    /// By codeword, index and stamp, with the result of [`extract_cell_bytes`].
-    fragments: FxHashMap<(CodewordId, u8, Generation), (Vec<u8>, BTreeSet<Server>)>,
+    /// Each with the result of [`extract_cell_bytes`].
+    fragments: FxHashMap<FragmentId, (Vec<u8>, BTreeSet<Server>)>,
     /// A replacement is another server, in its own failure domain. This count distinguishes it in `fragments`.
     replacement_counts: BTreeMap<Host, u32>,
 }
