@@ -30,6 +30,8 @@ pub fn start_cleaner(device: OwnedFd) -> io::Result<Child> {
 
 /// Exits after `CLEANUP_DURATION`, or when the connection ends.
 pub fn run_cleaner() -> ! {
+    // systemd logs this name when the cleaner outlives its unit, and it would be `exe`.
+    _ = std::ffi::CString::new(CLEANER_NAME).map(|name| rustix::thread::set_name(&name));
     _ = io::stdin().read_to_end(&mut Vec::new());
     std::thread::spawn(|| {
         std::thread::sleep(CLEANUP_DURATION);
