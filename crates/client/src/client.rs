@@ -156,7 +156,11 @@ impl Client {
                 self.context.call_in_session(build_call).await?
             }
         };
-        let file = File::new(OpenFile::attach(&self.context, grant, ticket), layout_lock, user.clone());
+        let open_file = OpenFile::attach(&self.context, grant, ticket);
+        if let Some(session) = self.context.sessions.get_current() {
+            self.context.retain_new_file(&open_file, session.id);
+        }
+        let file = File::new(open_file, layout_lock, user.clone());
         // A new file is empty, so its attributes are exact.
         Ok((file, Attributes { is_exact: true, ..created.attributes }))
     }
@@ -172,12 +176,10 @@ impl Client {
         if attributes.is_exact || attributes.kind != FileKind::Regular {
             return Ok(attributes);
         }
-        Box::pin(async {
-            OpenFile::fetch_for_query(&self.context, attributes.file)
-                .await?
-                .complete_attributes(attributes)
-                .await
-        })
-        .await
+        let file = attributes.file;
+        let query = async {
+            OpenFile::fetch_for_query(&self.context, file).await?.complete_attributes(attributes).await
+        };
+        Box::pin(self.context.get_exact_attributes(file, query)).await
     }
 }

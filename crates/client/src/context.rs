@@ -33,7 +33,7 @@ use crate::pending_changes::{Attempts, PendingChanges};
 use crate::retry::Retry;
 use crate::server::ServerView;
 use crate::session::{Session, Sessions, detect_expiry};
-use crate::{Error, Result, SessionOptions, WaitPolicy};
+use crate::{Client, Error, Result, SessionOptions, WaitPolicy};
 
 /// The metadata service keeps a bounded number of results above a client's watermark.
 const MAX_REQUEST_NUMBER_SPAN: u64 = 2048;
@@ -292,11 +292,17 @@ impl Context {
         lock_session: Option<Arc<Session>>,
     ) -> Result<Attributes> {
         let (user, changes_size) = (user.clone(), changes.size.is_some());
+        let modification_time = changes.modification_time;
         let session = lock_session.filter(|_| changes_size);
         let lock_session = session.as_ref().map(|session| session.id);
         let build_call = move |id| SetAttributes { id, user, file, changes, has_write_handle, lock_session };
         if !changes_size {
-            return self.change_file(ChangeKind::SetAttributes, file, build_call).await;
+            // Afterwards the objects would refuse this client's generation, and the query would take three requests.
+            if let Some(attributes) = modification_time.and_then(|_| self.find_cached_attributes(file)) {
+                Client { context: self.clone() }.complete_attributes(attributes).await?;
+            }
+            let (id, _in_flight) = self.allocate_change_id(ChangeKind::SetAttributes, file);
+            return self.set_leased_attributes(build_call(id)).await;
         }
         // Nothing is sent into an outage that has already begun, so that such a call can still be cancelled.
         if self.runtime.get_boot_time() - self.get_last_reply_time() > 2 * SESSION_POLL_INTERVAL {
@@ -381,6 +387,7 @@ impl Context {
         call: C,
         timeout: Option<Duration>,
     ) -> Result<C::Response> {
+        tracing::trace!(call = std::any::type_name::<C>());
         let response = self.metadata.call_on_lane(lane, call, timeout).await?;
         self.last_reply_time.store(self.runtime.get_boot_time().0, Ordering::Relaxed);
         Ok(response)

@@ -277,12 +277,7 @@ impl File {
 
     /// Returns the exact size. It asks at most the storage servers, unless the file has no objects.
     pub async fn get_size(&self) -> Result<u64> {
-        let handle = self.get_handle()?;
-        let lease = handle.file.context.lock_unexpired_cache().and_then(|state| state.get_lease(self.id));
-        match lease {
-            Some(lease) => Ok(lease.size),
-            None => handle.file.query_size().await,
-        }
+        self.get_handle()?.file.query_size().await
     }
 
     /// Returns the size and the modification time, cheaply enough to be polled. While the file has no writers

@@ -123,7 +123,7 @@ impl Client {
     async fn remove_entry(&self, user: &User, parent: FileId, name: &[u8], is_directory: bool) -> Result<()> {
         let (id, _in_flight) = self.context.allocate_change_id(ChangeKind::Unlink, parent);
         let request = Unlink { id, user: user.clone(), parent, name: name.into(), is_directory };
-        self.context.change_directory(DirectoryChange::Unlink(request)).await.map(drop)
+        self.context.change_leased_files(NamespaceChange::Unlink(request)).await.map(drop)
     }
 
     /// Renames an entry atomically.
@@ -137,8 +137,9 @@ impl Client {
         mode: RenameMode,
     ) -> Result<()> {
         let (user, old_name, new_name) = (user.clone(), old_name.into(), new_name.into());
-        let build_call = |id| Rename { id, user, old_parent, old_name, new_parent, new_name, mode };
-        self.context.change_file(ChangeKind::Rename, old_parent, build_call).await
+        let (id, _in_flight) = self.context.allocate_change_id(ChangeKind::Rename, old_parent);
+        let request = Rename { id, user, old_parent, old_name, new_parent, new_name, mode };
+        self.context.change_leased_files(NamespaceChange::Rename(request)).await.map(drop)
     }
 
     /// Returns the target of a symbolic link.

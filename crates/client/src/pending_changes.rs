@@ -55,6 +55,7 @@ pub(crate) struct Attempts<'a> {
 impl<'a> Attempts<'a> {
     pub(crate) fn new(context: &'a Context, file: Option<FileId>) -> Self {
         context.pending_changes.running_count.fetch_add(1, Ordering::SeqCst);
+        file.inspect(|&file| context.cache.begin_mutation(file));
         let (ambiguous_until, current_expiry) = Default::default();
         Self { context, file, ambiguous_until, current_expiry }
     }
@@ -91,6 +92,11 @@ impl Drop for Attempts<'_> {
         self.end_attempt(true);
         if self.ambiguous_until != BootTime::default() {
             self.context.record_dropped_change(self.file, End::Expiry(self.ambiguous_until));
+        }
+        if let Some(file) = self.file {
+            self.context
+                .cache
+                .end_mutation(file, self.ambiguous_until.max(self.context.runtime.get_boot_time()));
         }
         self.context.pending_changes.running_count.fetch_sub(1, Ordering::SeqCst);
     }

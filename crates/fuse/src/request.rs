@@ -135,6 +135,7 @@ impl RequestRunner {
         let task = Box::pin(async move {
             // Once the process is gone, its change must not land on its successor's data.
             let result = client.run_until_cancelled(operation, caller.wait_for_kill()).await;
+            tracing::trace!(request = std::any::type_name::<F>(), duration = ?start_time.elapsed());
             reply.respond(result.unwrap_or(Err(Errno::EINTR)));
             // Until now, the kernel could have resent the request.
             drop(journal);

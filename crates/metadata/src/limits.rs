@@ -47,6 +47,16 @@ fn check_striping(striping: Option<&Striping>) -> Result {
     check_placement(&striping.placement)
 }
 
+fn check_leased_change(request: &ChangeLeasedFiles) -> Result {
+    // A rename affects two directories and two files.
+    let file_count = request.kept_files.len() + request.removed_files.len();
+    check_limit("suspended file count", file_count, 4)?;
+    match &request.change {
+        NamespaceChange::Create(request) => check_create(request),
+        change => change.list_names().iter().try_for_each(|(_, name)| check_name(name)),
+    }
+}
+
 fn check_create(request: &Create) -> Result {
     check_name(&request.name).and(match &request.new_file {
         NewFile::Regular { striping } => check_striping(striping.as_ref()),
@@ -167,10 +177,7 @@ pub(crate) fn check_request_limits(request: &MetadataRequest) -> Result {
         Lease(LeaseRequest::LeaseFiles(LeaseFiles { query: LeaseQuery::Lookup(request), .. })) => {
             check_name(&request.name)
         }
-        Lease(LeaseRequest::ChangeDirectory(request)) => match &request.change {
-            DirectoryChange::Create(request) => check_create(request),
-            DirectoryChange::Unlink(request) => check_name(&request.name),
-        },
+        Lease(LeaseRequest::ChangeLeasedFiles(request)) => check_leased_change(request),
         Session(_) | Server(_) | Layout(_) | Lease(_) | Administration(_) | Relay(_) | Deadline(_) => Ok(()),
     }
 }

@@ -6,6 +6,7 @@ mod changes;
 mod extents;
 mod leases;
 mod listings;
+mod new_files;
 mod opens;
 mod queries;
 mod references;
@@ -18,6 +19,7 @@ use std::time::Duration;
 use extents::ExtentCache;
 pub(crate) use extents::{Extent, FetchKind};
 use listings::Listings;
+use new_files::OwnWrites;
 use opens::RetainedOpen;
 use parking_lot::{Mutex, MutexGuard};
 use references::ReferenceCache;
@@ -56,6 +58,10 @@ pub(crate) struct CacheState {
     name_count: usize,
     /// The files with a [`RetainedOpen`], and when it ends, in that order.
     retention_queue: VecDeque<(FileId, BootTime)>,
+    /// The number of running mutations of each file that has any.
+    mutation_counts: FxHashMap<FileId, usize>,
+    /// Like the `end_time` of [`OwnWrites`], for all files that have none.
+    unleased_mutation_end_time: BootTime,
     pub(crate) extents: ExtentCache,
     pub(crate) references: ReferenceCache,
 }
@@ -69,8 +75,10 @@ struct CachedFile {
     entry_count: Option<u64>,
     /// This client is changing the file, so nothing that is cached of it may be used.
     is_suspended: bool,
-    /// The value of `change_count` after this client's latest change of the directory.
+    /// The value of `change_count` after this client's latest change of the file.
     change_number: u64,
+    /// Set under the lease of a regular file's creator, which does not cover the data.
+    own_writes: Option<Box<OwnWrites>>,
     retained_open: Option<Box<RetainedOpen>>,
     listener: Option<Weak<dyn LeaseListener>>,
 }
@@ -169,16 +177,22 @@ impl CacheState {
             last_use_time: self.last_use_time,
             last_lease_number: self.last_lease_number,
             change_count: self.change_count,
+            mutation_counts: std::mem::take(&mut self.mutation_counts),
+            unleased_mutation_end_time: self.unleased_mutation_end_time,
             holder,
             ..Self::default()
         };
     }
 
-    fn remove_file(&mut self, file: FileId) {
+    fn remove_directory(&mut self, file: FileId) {
         self.name_count -= self
             .directories
             .remove(&file)
             .map_or(0, |directory| directory.names.len() + directory.page_entry_count);
+    }
+
+    fn remove_file(&mut self, file: FileId) {
+        self.remove_directory(file);
         if let Some(cached) = self.files.remove(&file) {
             self.extents.remove_extents(cached.lease_number);
             self.references.remove_pages(cached.lease_number);
@@ -196,6 +210,7 @@ impl CacheState {
 
     pub(crate) fn get_lease(&self, file: FileId) -> Option<FileLease> {
         self.get_file(file)
+            .filter(|cached| cached.own_writes.is_none())
             .map(|cached| FileLease { lease_number: cached.lease_number, size: cached.attributes.size })
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use stripefs_layout::{BootTime, FileId, SessionId};
 use stripefs_protocol::metadata::{Open, User};
 
-use super::{Cache, CacheState};
+use super::{Cache, CacheState, CachedFile};
 use crate::Result;
 use crate::context::Context;
 use crate::open_file::OpenFile;
@@ -26,6 +26,12 @@ pub(super) struct RetainedOpen {
     permits: Vec<(User, u8)>,
 }
 
+impl CachedFile {
+    pub(super) fn forget_open_permits(&mut self) {
+        self.retained_open.iter_mut().for_each(|retained| retained.permits.clear());
+    }
+}
+
 impl CacheState {
     fn release_oldest_open(&mut self) {
         if let Some(cached) = self.retention_queue.pop_front().and_then(|(file, _)| self.files.get_mut(&file))
@@ -34,17 +40,18 @@ impl CacheState {
         }
     }
 
-    fn retain_open(&mut self, lease_number: u64, request: Open, file: &Arc<OpenFile>, now: BootTime) {
+    fn retain_open(&mut self, lease_number: u64, open: RetainedOpen, now: BootTime) {
+        let RetainedOpen { file, session, permits } = open;
         let Some(cached) = self.files.get_mut(&file.id).filter(|cached| cached.lease_number == lease_number)
         else {
             return;
         };
         let retained = cached.retained_open.get_or_insert_with(|| {
             self.retention_queue.push_back((file.id, now + RETENTION_TIME));
-            Box::new(RetainedOpen { file: file.clone(), session: request.session, permits: Vec::new() })
+            Box::new(RetainedOpen { file, session, permits: Vec::new() })
         });
         retained.permits.truncate(MAX_PERMIT_COUNT - 1);
-        retained.permits.push((request.user, request.mask));
+        retained.permits.extend(permits);
         if self.retention_queue.len() > MAX_RETAINED_FILE_COUNT {
             self.release_oldest_open();
         }
@@ -62,6 +69,16 @@ impl Cache {
 }
 
 impl Context {
+    /// Keeps the layout and the page lease of a file that this client has created, for a `stat` or an open after its close.
+    pub(crate) fn retain_new_file(&self, file: &Arc<OpenFile>, session: SessionId) {
+        let mut state = self.cache.lock_state();
+        if let Some(cached) = state.get_file(file.id).filter(|_| self.check_open().is_ok()) {
+            let (lease_number, open) =
+                (cached.lease_number, RetainedOpen { file: file.clone(), session, permits: Vec::new() });
+            state.retain_open(lease_number, open, self.runtime.get_boot_time());
+        }
+    }
+
     /// The caller holds a reference to the file's layout lock. `mask` has no write bit.
     pub(crate) async fn open_for_reading(
         self: &Arc<Self>,
@@ -83,10 +100,10 @@ impl Context {
             {
                 return Ok(retained.file.clone());
             }
-            lease = state.holder.zip(Some(cached.lease_number));
+            lease = state.begin_query(self.runtime.get_boot_time()).zip(Some(cached.lease_number));
         }
-        let (holder, lease_number) = lease.unzip();
-        let holder = holder.filter(|_| !needs_quorum);
+        let (start, lease_number) = lease.unzip();
+        let holder = start.map(|start| start.holder).filter(|_| !needs_quorum);
         let build_call = |session| Open { user: user.clone(), session, file, mask, holder };
         let ticket = self.create_grant_ticket();
         let open_file =
@@ -94,8 +111,14 @@ impl Context {
         if let Some((lease_number, session)) = lease_number.zip(session) {
             let now = self.runtime.get_boot_time();
             let mut state = self.cache.lock_state();
-            if self.check_open().is_ok() {
-                state.retain_open(lease_number, build_call(session), &open_file, now);
+            // This client may have changed the permissions meanwhile, and kept its lease.
+            if self.check_open().is_ok() && start.is_some_and(|start| state.is_reply_current(start, file)) {
+                let permits = vec![(user.clone(), mask)];
+                state.retain_open(
+                    lease_number,
+                    RetainedOpen { file: open_file.clone(), session, permits },
+                    now,
+                );
             }
         }
         Ok(open_file)

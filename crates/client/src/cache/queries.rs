@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::MutexGuard;
-use stripefs_layout::FileId;
+use stripefs_layout::{BootTime, FileId};
 use stripefs_protocol::metadata::*;
 
 use super::{CacheState, CachedFile, is_entry_name};
@@ -17,9 +17,10 @@ const MAX_DIRECTORY_USER_COUNT: usize = 64;
 
 /// What had happened to the cache when a query was sent.
 #[derive(Clone, Copy)]
-struct QueryStart {
-    holder: LeaseHolder,
-    recall_count: u64,
+pub(super) struct QueryStart {
+    pub(super) holder: LeaseHolder,
+    pub(super) recall_count: u64,
+    pub(super) time: BootTime,
     change_count: u64,
 }
 
@@ -32,7 +33,7 @@ fn insert_user(users: &mut Vec<User>, user: &User) {
 
 impl CacheState {
     fn get_attributes(&self, file: FileId) -> Option<Attributes> {
-        self.get_file(file).map(|cached| cached.attributes.clone())
+        self.get_file(file).map(CachedFile::get_attributes)
     }
 
     fn look_up_name(
@@ -61,7 +62,7 @@ impl CacheState {
     }
 
     /// Returns false if a recall or a change by this client may have overtaken the reply to a query.
-    fn is_reply_current(&self, start: QueryStart, file: FileId) -> bool {
+    pub(super) fn is_reply_current(&self, start: QueryStart, file: FileId) -> bool {
         let is_unchanged =
             |cached: &CachedFile| !cached.is_suspended && cached.change_number <= start.change_count;
         self.holder == Some(start.holder)
@@ -71,21 +72,38 @@ impl CacheState {
                 .is_some_and(|index| self.recent_recalls.range(index..).all(|recalled| *recalled != file))
     }
 
+    pub(super) fn begin_query(&self, time: BootTime) -> Option<QueryStart> {
+        Some(QueryStart {
+            holder: self.holder?,
+            recall_count: self.recall_count,
+            time,
+            change_count: self.change_count,
+        })
+    }
+
+    /// Starts a lease. It may replace that of the file's creator.
+    pub(super) fn insert_file(&mut self, leased: &LeasedFile) -> &mut CachedFile {
+        self.last_lease_number += 1;
+        let cached = CachedFile {
+            attributes: leased.attributes.clone(),
+            has_extended_attributes: leased.has_extended_attributes,
+            access_acl: leased.access_acl.clone(),
+            lease_number: self.last_lease_number,
+            entry_count: leased.entry_count,
+            is_suspended: false,
+            change_number: self.files.get(&leased.attributes.file).map_or(0, |cached| cached.change_number),
+            own_writes: None,
+            retained_open: None,
+            listener: None,
+        };
+        self.files.entry(leased.attributes.file).insert_entry(cached).into_mut()
+    }
+
     fn insert_files(&mut self, start: QueryStart, query: &LeaseQuery, reply: &LeasedFiles) {
         for leased in &reply.files {
-            if leased.is_leased && self.is_reply_current(start, leased.attributes.file) {
-                self.last_lease_number += 1;
-                self.files.entry(leased.attributes.file).or_insert_with(|| CachedFile {
-                    attributes: leased.attributes.clone(),
-                    has_extended_attributes: leased.has_extended_attributes,
-                    access_acl: leased.access_acl.clone(),
-                    lease_number: self.last_lease_number,
-                    entry_count: leased.entry_count,
-                    is_suspended: false,
-                    change_number: 0,
-                    retained_open: None,
-                    listener: None,
-                });
+            let file = leased.attributes.file;
+            if leased.is_leased && self.is_reply_current(start, file) && self.get_lease(file).is_none() {
+                self.insert_file(leased);
             }
         }
         let is_current =
@@ -128,13 +146,8 @@ impl Context {
 
     /// Answers `query` and caches the result. Returns `None` if the client cannot take leases now.
     pub(crate) async fn lease_files(self: &Arc<Self>, query: LeaseQuery) -> Result<Option<LeasedFiles>> {
-        let start = self.lock_unexpired_cache().and_then(|state| {
-            Some(QueryStart {
-                holder: state.holder?,
-                recall_count: state.recall_count,
-                change_count: state.change_count,
-            })
-        });
+        let start =
+            self.lock_unexpired_cache().and_then(|state| state.begin_query(self.runtime.get_boot_time()));
         let Some(start) = start else {
             self.request_session();
             return Ok(None);
@@ -151,7 +164,7 @@ impl Context {
 
     /// Returns the attributes that the metadata service has, which may be inexact.
     pub(crate) async fn get_stored_attributes(self: &Arc<Self>, file: FileId) -> Result<Attributes> {
-        if let Some(attributes) = self.lock_unexpired_cache().and_then(|state| state.get_attributes(file)) {
+        if let Some(attributes) = self.find_cached_attributes(file) {
             return Ok(attributes);
         }
         // Boxed to keep a hit's future small.
@@ -205,7 +218,10 @@ impl Context {
         name: &[u8],
     ) -> Option<Result<Attributes>> {
         let name = name.into();
-        self.lock_unexpired_cache()?.look_up_name(parent, &name, |user| (user.uid, user.gid) == (uid, gid))
+        let result = self
+            .lock_unexpired_cache()?
+            .look_up_name(parent, &name, |user| (user.uid, user.gid) == (uid, gid));
+        result.filter(|result| !result.as_ref().is_ok_and(|attributes| !attributes.is_exact))
     }
 
     /// The attributes in the page may be inexact.

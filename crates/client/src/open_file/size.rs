@@ -94,7 +94,10 @@ impl OpenFile {
     }
 
     pub(crate) async fn query_size(self: &Arc<Self>) -> Result<u64> {
-        Ok(self.query_layout_and_size().await?.1)
+        match self.context.find_cached_attributes(self.id).filter(|attributes| attributes.is_exact) {
+            Some(attributes) => Ok(attributes.size),
+            None => Ok(self.query_layout_and_size().await?.1),
+        }
     }
 
     pub(crate) async fn poll_size_and_modification_time(self: &Arc<Self>) -> Result<(u64, Timestamp)> {

@@ -16,7 +16,7 @@ use crate::fixture::*;
 const UNIT_COUNT: u8 = 6;
 
 /// Returns a function that gives the number of requests since its last call, without renewals.
-fn count_requests(link: &Link) -> impl Fn() -> usize + use<> {
+pub fn count_requests(link: &Link) -> impl Fn() -> usize + use<> {
     let count = Arc::new(AtomicUsize::new(0));
     let counter = count.clone();
     link.set_interceptor(move |request| {
@@ -26,7 +26,7 @@ fn count_requests(link: &Link) -> impl Fn() -> usize + use<> {
                 | Request::Metadata(
                     MetadataRequest::Namespace(_)
                         | MetadataRequest::Lease(
-                            LeaseRequest::LeaseFiles(_) | LeaseRequest::ChangeDirectory(_)
+                            LeaseRequest::LeaseFiles(_) | LeaseRequest::ChangeLeasedFiles(_)
                         )
                 )
         );
@@ -37,7 +37,7 @@ fn count_requests(link: &Link) -> impl Fn() -> usize + use<> {
 }
 
 /// Writes `/file` through one client, and returns it and a caching client once the file is sealed.
-async fn start_clients(cluster: &Cluster) -> (Client, Client, Arc<Link>) {
+pub async fn start_clients(cluster: &Cluster) -> (Client, Client, Arc<Link>) {
     let ((writer, _), (reader, link)) =
         (cluster.start_client(WaitPolicy::Timeout), cluster.start_client(WaitPolicy::Timeout));
     let file = open_striped(&writer, 3).await;
@@ -188,7 +188,7 @@ async fn own_creates_and_unlinks_cost_one_request_each() {
             Err(FileError::NotFound.into())
         );
     }
-    assert_eq!(take_count(), 10, "one lookup and one unlink for each");
+    assert_eq!(take_count(), 5);
     writer.create_path(ROOT, "/directory/0", 0o700, NewFile::Directory).await.unwrap();
     assert_eq!(client.stat_path(ROOT, "/directory/0").await.unwrap().mode, 0o700);
 }
@@ -322,7 +322,7 @@ async fn a_create_that_is_repeated_in_a_new_session_does_not_cache_a_renamed_ent
     let mut faults = [Fault::LoseReply(Duration::ZERO), Fault::Delay(Duration::from_secs(50))].into_iter();
     let outage_end = Instant::now() + Duration::from_secs(40);
     link.set_interceptor(move |request| match request {
-        Request::Metadata(MetadataRequest::Lease(LeaseRequest::ChangeDirectory(_))) => {
+        Request::Metadata(MetadataRequest::Lease(LeaseRequest::ChangeLeasedFiles(_))) => {
             faults.next().unwrap_or(Fault::None)
         }
         Request::Metadata(MetadataRequest::Session(SessionRequest::RenewSession(_)))

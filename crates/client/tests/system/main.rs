@@ -19,6 +19,7 @@ mod frequent_truncates;
 mod hot_files;
 mod no_spare_domain;
 mod old_state;
+mod own_changes;
 mod page_leases;
 mod paths;
 mod restripe;

@@ -18,6 +18,14 @@ pub(crate) struct LeaseCandidate {
     pub may_be_restriped: bool,
 }
 
+impl LeaseCandidate {
+    /// Only the lease of a file's creator lasts while the file is unsealed.
+    pub fn can_be_leased(&self, is_creator: bool) -> bool {
+        let attributes = &self.file.attributes;
+        (attributes.is_exact || is_creator) && attributes.link_count > 0 && !self.may_be_restriped
+    }
+}
+
 pub(crate) fn read_candidate(view: &dyn View, name: Name, file: FileId) -> Result<LeaseCandidate> {
     let inode = get_inode(view, file)?;
     let summary = if inode.is_regular() { get_file_summary(view, file)? } else { None };

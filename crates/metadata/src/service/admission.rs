@@ -58,10 +58,12 @@ fn get_user(request: &mut MetadataRequest) -> Option<&mut User> {
             | LeaseQuery::Listing(ReadDirectory { user, .. }) => Some(user),
             LeaseQuery::Attributes(_) | LeaseQuery::Data(_) => None,
         },
-        MetadataRequest::Lease(LeaseRequest::ChangeDirectory(ChangeDirectory { change, .. })) => {
+        MetadataRequest::Lease(LeaseRequest::ChangeLeasedFiles(ChangeLeasedFiles { change, .. })) => {
             match change {
-                DirectoryChange::Create(Create { user, .. })
-                | DirectoryChange::Unlink(Unlink { user, .. }) => Some(user),
+                NamespaceChange::Create(Create { user, .. })
+                | NamespaceChange::Rename(Rename { user, .. })
+                | NamespaceChange::SetAttributes(SetAttributes { user, .. })
+                | NamespaceChange::Unlink(Unlink { user, .. }) => Some(user),
             }
         }
         MetadataRequest::Layout(LayoutRequest::SetStriping(SetStriping { user, .. })) => Some(user),

@@ -27,7 +27,7 @@ fn can_observe_changes(request: &MetadataRequest) -> bool {
         request,
         MetadataRequest::Namespace(_)
             | MetadataRequest::Layout(_)
-            | MetadataRequest::Lease(LeaseRequest::LeaseFiles(_) | LeaseRequest::ChangeDirectory(_))
+            | MetadataRequest::Lease(LeaseRequest::LeaseFiles(_) | LeaseRequest::ChangeLeasedFiles(_))
             | MetadataRequest::Session(SessionRequest::SetFileLock(_) | SessionRequest::TestFileLock(_))
     )
 }
@@ -64,7 +64,7 @@ impl Leader {
         if matches!(
             request,
             MetadataRequest::Namespace(_)
-                | MetadataRequest::Lease(LeaseRequest::LeaseFiles(_) | LeaseRequest::ChangeDirectory(_))
+                | MetadataRequest::Lease(LeaseRequest::LeaseFiles(_) | LeaseRequest::ChangeLeasedFiles(_))
         ) {
             self.controller.count_client_request();
         }
@@ -80,8 +80,8 @@ impl Leader {
             MetadataRequest::Lease(LeaseRequest::LeaseFiles(request)) => {
                 self.lease_files(request).await.map(encode_response::<LeaseFiles>)
             }
-            MetadataRequest::Lease(LeaseRequest::ChangeDirectory(request)) => {
-                self.change_directory(request).await.map(encode_response::<ChangeDirectory>)
+            MetadataRequest::Lease(LeaseRequest::ChangeLeasedFiles(request)) => {
+                self.change_leased_files(request).await.map(encode_response::<ChangeLeasedFiles>)
             }
             MetadataRequest::Lease(LeaseRequest::RequestSeal(RequestSeal { file, idle_writer })) => {
                 if self.with_sessions(|table| table.query_writers(file, idle_writer)) {
@@ -171,7 +171,7 @@ impl Leader {
                 let file_count = self.read_state(|view| Ok(get_counters(view)?.file_count)).await?;
                 encode_response::<GetCapacity>(Capacity { file_count, ..self.controller.get_capacity()? })
             }
-            Request::Create(request) => encode_response::<Create>(self.create_file(request).await?),
+            Request::Create(request) => encode_response::<Create>(self.create_file(request, |_| ()).await?),
             Request::Open(request) => encode_response::<Open>(self.open_file(request).await?),
             Request::Link(request) => {
                 encode_response::<Link>(self.commit_change(Change::Link(request)).await?)
@@ -179,12 +179,8 @@ impl Leader {
             Request::Unlink(request) => {
                 encode_response::<Unlink>(self.remove_name(Change::Unlink(request)).await?)
             }
-            Request::Rename(request) => {
-                self.measure_renamed_files(&request).await?;
-                encode_response::<Rename>(self.remove_name(Change::Rename(request)).await?)
-            }
+            Request::Rename(request) => encode_response::<Rename>(self.rename_entry(request).await?),
             Request::SetAttributes(request) => {
-                self.measure_transferred_file(&request).await?;
                 encode_response::<SetAttributes>(self.set_attributes(request).await?)
             }
             Request::SetExtendedAttribute(request) if namespace::is_acl_attribute(&request.name) => {
@@ -330,7 +326,13 @@ impl Leader {
         Ok(())
     }
 
-    async fn set_attributes(&self, request: SetAttributes) -> Result<Attributes> {
+    pub async fn rename_entry(&self, request: Rename) -> Result<()> {
+        self.measure_renamed_files(&request).await?;
+        self.remove_name(Change::Rename(request)).await
+    }
+
+    pub async fn set_attributes(&self, request: SetAttributes) -> Result<Attributes> {
+        self.measure_transferred_file(&request).await?;
         let file = request.file;
         let truncating_client = request.changes.size.map(|_| request.id.client);
         let changes_objects = request.changes.size.is_some() || request.changes.modification_time.is_some();

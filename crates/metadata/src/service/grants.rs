@@ -46,7 +46,7 @@ impl Leader {
         })?;
         if mode == AccessMode::ReadWrite {
             self.begin_page_recalls(session, &mut grant);
-            self.prepare_writer(&grant).await;
+            self.prepare_writer(session, &grant).await;
             grant.quota_revision = self.quotas.get_revision();
         }
         Ok(grant)
@@ -70,17 +70,18 @@ impl Leader {
         })
     }
 
-    pub async fn create_file(&self, request: Create) -> Result<Created> {
+    /// Calls `on_commit` before it grants the layout.
+    pub async fn create_file(&self, request: Create, on_commit: impl FnOnce(FileId)) -> Result<Created> {
         let Some((session, mode)) = request.open else {
-            return Ok(Created {
-                attributes: self.commit_change(Change::Create(request)).await?,
-                grant: None,
-            });
+            let attributes: Attributes = self.commit_change(Change::Create(request)).await?;
+            on_commit(attributes.file);
+            return Ok(Created { attributes, grant: None });
         };
         self.check_session(session).await?;
         let pending_create = self.with_sessions(|table| table.locks.begin_create());
         let result = async {
             let attributes: Attributes = self.commit_change(Change::Create(request)).await?;
+            on_commit(attributes.file);
             let grant = self.grant_layout(build_layout_request(session, attributes.file, mode)).await?;
             Ok(Created { attributes, grant: Some(self.add_page_lease(session, grant)) })
         };

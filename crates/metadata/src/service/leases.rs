@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 use serde::de::DeserializeOwned;
 use stripefs_consensus::View;
-use stripefs_layout::{BootTime, FileId};
+use stripefs_layout::{BootTime, FileId, SessionId};
 use stripefs_protocol::metadata::*;
 use stripefs_protocol::timing::{LEASE_DURATION, LEASE_POLL_INTERVAL};
 use tokio::sync::RwLock;
@@ -15,7 +15,7 @@ use tokio::sync::RwLock;
 use super::Leader;
 use crate::failure::{Failure, Result};
 use crate::namespace::{self, LeaseCandidate};
-use crate::session::LeaseTable;
+use crate::session::{Exemption, LeaseTable};
 use crate::state::Change;
 use crate::{LeaseDefect, MetadataOptions};
 
@@ -88,15 +88,11 @@ impl Conflicts {
             | Change::SweepClients { .. } => return None,
         };
         let files = file.into_iter().chain(names.iter().map(|(parent, _)| *parent)).collect();
-        let request = match change {
-            Change::Create(Create { id, .. }) | Change::Unlink(Unlink { id, .. }) => Some(*id),
-            _ => None,
-        };
         Some(Self {
             files,
             names,
             removes_names: matches!(change, Change::Unlink(_) | Change::Rename(_)),
-            request,
+            request: change.get_request_id(),
         })
     }
 }
@@ -178,38 +174,6 @@ impl Leader {
         }
     }
 
-    pub async fn change_directory(&self, request: ChangeDirectory) -> Result<ChangedDirectory> {
-        let ChangeDirectory { holder, recall_count, keeps_directory, removed_file, change } = request;
-        let (id, directory, name) = change.get_subject();
-        let name = name.clone();
-        let kept_directory = keeps_directory.then_some(directory);
-        {
-            let mut table = self.leases.table.lock();
-            for file in kept_directory.into_iter().chain(removed_file) {
-                table.suspend_lease(holder, recall_count, file, id);
-            }
-            removed_file.inspect(|&file| table.recall_holder_lease(holder, file));
-        }
-        let result = async {
-            let created = match change {
-                DirectoryChange::Create(request) => Some(self.create_file(request).await?),
-                DirectoryChange::Unlink(request) => {
-                    self.remove_name(Change::Unlink(request)).await.map(|()| None)?
-                }
-            };
-            let file = created.as_ref().map(|created| created.attributes.file);
-            let directory = kept_directory.and_then(|directory| {
-                read_changed_directory(&*self.store.get_view(), directory, &name, file)
-            });
-            Ok(ChangedDirectory { created, directory })
-        };
-        let result = result.await;
-        if keeps_directory && !result.as_ref().is_ok_and(|changed| changed.directory.is_some()) {
-            self.leases.table.lock().recall_holder_lease(holder, directory);
-        }
-        result
-    }
-
     /// Waits until no lease of an earlier leader can be used.
     async fn wait_for_grace_period(&self) {
         while self.runtime.get_boot_time() < self.leases.grace_end
@@ -220,11 +184,11 @@ impl Leader {
         }
     }
 
-    async fn wait_for_recalls(&self, files: &[FileId], request: Option<RequestId>) {
+    async fn wait_for_recalls(&self, files: &[FileId], exemption: Option<Exemption>) {
         loop {
             let (timeout, release) = {
                 let mut table = self.leases.table.lock();
-                let timeout = table.recall_leases(files, request) - self.runtime.get_boot_time();
+                let timeout = table.recall_leases(files, exemption) - self.runtime.get_boot_time();
                 if timeout.is_zero() || self.leases.defect == Some(LeaseDefect::SkipRecallWait) {
                     return;
                 }
@@ -236,14 +200,14 @@ impl Leader {
 
     /// Precedes the reply with `grant`. Nobody writes without a capability for an unsealed generation, so the
     /// unseal itself need not wait for a client.
-    pub async fn prepare_writer(&self, grant: &LayoutGrant) {
+    pub async fn prepare_writer(&self, session: SessionId, grant: &LayoutGrant) {
         let files = [grant.capability.file];
         self.leases.table.lock().begin_change(&files);
         // The writer's first write would recall a new lease.
         self.leases.table.lock().require_cooldown(grant.capability.file);
         if !grant.is_sealed {
             self.wait_for_grace_period().await;
-            self.wait_for_recalls(&files, None).await;
+            self.wait_for_recalls(&files, Some(Exemption::Writer(session))).await;
         }
         self.leases.table.lock().end_change(&files, self.runtime.get_boot_time());
     }
@@ -272,7 +236,7 @@ impl Leader {
             files.extend(find_named_files(&*self.store.get_view(), &names)?);
         }
         self.leases.table.lock().begin_change(&files);
-        self.wait_for_recalls(&files, request).await;
+        self.wait_for_recalls(&files, request.map(Exemption::Request)).await;
         let remembered_file = match &change {
             Change::Rename(Rename { new_parent, new_name, .. }) => {
                 self.remember_replaced_file(*new_parent, new_name)
@@ -295,22 +259,8 @@ impl Leader {
     }
 }
 
-/// Returns `None` unless `name` now refers to `file`, which the client would cache. A repeated request gets its
-/// first result, and another client may have changed the entry or removed `directory` since.
-fn read_changed_directory(
-    view: &dyn View,
-    directory: FileId,
-    name: &Name,
-    file: Option<FileId>,
-) -> Option<LeasedFile> {
-    let entry = namespace::find_entry(view, directory, name).ok()?;
-    let candidate = namespace::read_candidate(view, Name::default(), directory).ok()?;
-    (entry.map(|entry| entry.file) == file).then_some(candidate.file)
-}
-
 fn grant_candidate(candidate: LeaseCandidate, grant_lease: impl FnOnce(FileId) -> bool) -> LeasedFile {
-    let Attributes { file, is_exact, link_count, .. } = candidate.file.attributes;
-    let is_leased = is_exact && link_count > 0 && !candidate.may_be_restriped && grant_lease(file);
+    let is_leased = candidate.can_be_leased(false) && grant_lease(candidate.file.attributes.file);
     LeasedFile { is_leased, ..candidate.file }
 }
 

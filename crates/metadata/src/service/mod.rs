@@ -12,6 +12,7 @@ mod leader;
 mod leases;
 mod maintenance;
 mod monitoring;
+mod own_changes;
 mod ownership;
 mod page_leases;
 mod point_reads;

@@ -28,9 +28,10 @@ fn get_actors(request: &MetadataRequest) -> (Option<SessionId>, Option<LeaseHold
         ) => (Some(*session), None),
         Lease(LeaseRequest::RenewLeases(request)) => (Some(request.session), request.holder),
         Lease(LeaseRequest::LeaseFiles(request)) => (None, Some(request.holder)),
-        Lease(LeaseRequest::ChangeDirectory(ChangeDirectory { holder, change, .. })) => match change {
-            DirectoryChange::Create(create) => (get_opening_session(create), Some(*holder)),
-            DirectoryChange::Unlink(_) => (None, Some(*holder)),
+        Lease(LeaseRequest::ChangeLeasedFiles(ChangeLeasedFiles { holder, change, .. })) => match change {
+            NamespaceChange::Create(create) => (get_opening_session(create), Some(*holder)),
+            NamespaceChange::SetAttributes(request) => (request.lock_session, Some(*holder)),
+            NamespaceChange::Unlink(_) | NamespaceChange::Rename(_) => (None, Some(*holder)),
         },
         Namespace(_) | Layout(_) | Session(_) | Lease(_) | Server(_) | Administration(_) | Relay(_)
         | Deadline(_) => (None, None),

@@ -28,23 +28,45 @@ struct Holder {
     /// The recalls after the first `acknowledged_count`.
     recalls: VecDeque<FileId>,
     acknowledged_count: u64,
+    /// A renewal is answered at once until this many recalls are acknowledged.
+    awaited_count: u64,
     signal: Arc<Notify>,
 }
 
 impl Holder {
     /// Every later renewal carries the recall, so the lease cannot be used after the current expiry.
-    fn recall_lease(&mut self, file: FileId, lease: &mut Lease) -> BootTime {
-        *lease.recall_deadline.get_or_insert_with(|| {
+    fn queue_recall(&mut self, file: FileId, lease: &mut Lease) {
+        if lease.recall_deadline.is_none() {
             self.recalls.push_back(file);
-            self.signal.notify_waiters();
-            self.expiry
-        })
+            lease.recall_deadline = Some(self.expiry);
+        }
     }
+
+    /// Also ends the wait of the holder's renewal.
+    fn recall_lease(&mut self, file: FileId, lease: &mut Lease) {
+        self.queue_recall(file, lease);
+        lease.is_awaited = true;
+        self.awaited_count = self.acknowledged_count + self.recalls.len() as u64;
+        self.signal.notify_waiters();
+    }
+}
+
+/// Selects the leases that a change does not recall.
+#[derive(Clone, Copy)]
+pub(crate) enum Exemption {
+    /// Those that are suspended for this request.
+    Request(RequestId),
+    /// That of the file's creator, if this session writes.
+    Writer(SessionId),
 }
 
 struct Lease {
     holder: u64,
     recall_deadline: Option<BootTime>,
+    /// The recall counts in the holder's `awaited_count`.
+    is_awaited: bool,
+    /// The session that has created the file, and has been its only writer.
+    creator: Option<SessionId>,
     /// The holder's `acknowledged_count` at the grant.
     grant_count: u64,
     /// The holder's latest change for which it has suspended this lease: its client and its number.
@@ -114,12 +136,12 @@ impl LeaseTable {
             .retain(|_, changes| changes.running_count > 0 || now - changes.end_time < CHANGE_COOLDOWN);
     }
 
-    /// Returns whether the holder had any recalls.
+    /// Returns whether the holder had recalls that a change may wait for.
     pub fn acknowledge_recalls(&mut self, request: &RenewLeases) -> bool {
         let Some((id, holder)) = request.holder.and_then(|id| Some((id, self.get_holder(id)?))) else {
             return false;
         };
-        let has_recalls = !holder.recalls.is_empty();
+        let has_recalls = holder.awaited_count > holder.acknowledged_count;
         let count =
             request.recall_count.saturating_sub(holder.acknowledged_count).min(holder.recalls.len() as u64);
         if count > 0 {
@@ -153,6 +175,7 @@ impl LeaseTable {
             files,
             recalls,
             acknowledged_count,
+            awaited_count: 0,
             signal,
         };
         self.holders.insert(self.last_holder, holder);
@@ -161,7 +184,8 @@ impl LeaseTable {
 
     /// Returns a future that completes at the holder's next recall, or `None` if it has one already.
     pub fn wait_for_recall(&mut self, id: LeaseHolder) -> Option<impl Future<Output = ()> + use<>> {
-        let holder = self.get_holder(id).filter(|holder| holder.recalls.is_empty())?;
+        let holder =
+            self.get_holder(id).filter(|holder| holder.awaited_count <= holder.acknowledged_count)?;
         Some(holder.signal.clone().notified_owned())
     }
 
@@ -209,13 +233,42 @@ impl LeaseTable {
         }
     }
 
+    fn get_holder_and_lease(&mut self, id: LeaseHolder, file: FileId) -> Option<(&mut Holder, &mut Lease)> {
+        let holder = self.holders.get_mut(&id.number).filter(|_| id.leader_term == self.term);
+        holder.zip(find_lease(&mut self.leases, file, id.number))
+    }
+
     pub fn recall_holder_lease(&mut self, id: LeaseHolder, file: FileId) {
-        if id.leader_term == self.term
-            && let Some((holder, lease)) =
-                self.holders.get_mut(&id.number).zip(find_lease(&mut self.leases, file, id.number))
-        {
+        if let Some((holder, lease)) = self.get_holder_and_lease(id, file) {
             holder.recall_lease(file, lease);
         }
+    }
+
+    /// Recalls a lease that its holder no longer uses. Such recalls share a renewal, unless a change waits for one.
+    pub fn defer_recall(&mut self, id: LeaseHolder, file: FileId) {
+        if let Some((holder, lease)) = self.get_holder_and_lease(id, file) {
+            holder.queue_recall(file, lease);
+        }
+    }
+
+    pub fn has_creator_lease(&mut self, id: LeaseHolder, file: FileId) -> bool {
+        self.get_lease(id, file).is_some_and(|lease| lease.creator.is_some())
+    }
+
+    /// Like [`Self::grant_lease`], but the writes of the holder's session do not recall it.
+    pub fn grant_creator_lease(
+        &mut self,
+        id: LeaseHolder,
+        file: FileId,
+        start_time: BootTime,
+        now: BootTime,
+    ) -> bool {
+        // An existing lease may cover the file's data.
+        let is_granted = self.get_lease(id, file).is_none() && self.grant_lease(id, file, start_time, now);
+        if let Some((holder, lease)) = self.get_holder_and_lease(id, file).filter(|_| is_granted) {
+            lease.creator = Some(holder.session);
+        }
+        is_granted
     }
 
     /// Returns whether `id` now has a lease on what was read of `file` after `start_time`.
@@ -236,12 +289,14 @@ impl LeaseTable {
             return false;
         };
         if let Some(lease) = find_lease(&mut self.leases, file, id.number) {
+            lease.creator = None;
             return lease.recall_deadline.is_none();
         } else if holder.files.len() >= limit.min(MAX_HOLDER_LEASE_COUNT) {
-            if holder.recalls.is_empty() {
+            if holder.awaited_count <= holder.acknowledged_count {
                 for file in holder.files.iter().copied().collect::<Vec<_>>() {
-                    find_lease(&mut self.leases, file, id.number)
-                        .map(|lease| holder.recall_lease(file, lease));
+                    if let Some(lease) = find_lease(&mut self.leases, file, id.number) {
+                        holder.recall_lease(file, lease);
+                    }
                 }
             }
             return false;
@@ -254,6 +309,8 @@ impl LeaseTable {
             Lease {
                 holder: id.number,
                 recall_deadline: None,
+                is_awaited: false,
+                creator: None,
                 grant_count: holder.acknowledged_count,
                 suspension: None,
             },
@@ -278,19 +335,24 @@ impl LeaseTable {
         }
     }
 
-    /// Recalls the leases on `files` that are not suspended for `request`. Returns the time after which none
-    /// of those that remain can be used.
-    pub fn recall_leases(&mut self, files: &[FileId], request: Option<RequestId>) -> BootTime {
-        let (mut deadline, request) = (BootTime::default(), request.map(|id| (id.client, id.number)));
+    /// Recalls the leases on `files`. Returns the time after which none of the recalled ones can be used.
+    pub fn recall_leases(&mut self, files: &[FileId], exemption: Option<Exemption>) -> BootTime {
+        let mut deadline = BootTime::default();
+        let is_exempt = |lease: &Lease| match exemption {
+            Some(Exemption::Request(id)) => lease.suspension == Some((id.client, id.number)),
+            Some(Exemption::Writer(session)) => lease.creator == Some(session),
+            None => false,
+        };
         for &file in files {
             let mut has_recalled = false;
-            let leases = self.leases.get_mut(&file).into_iter().flatten();
-            for lease in leases.filter(|lease| request.is_none() || lease.suspension != request) {
+            for lease in self.leases.get_mut(&file).into_iter().flatten().filter(|lease| !is_exempt(lease)) {
                 // Every waiting change repeats this loop, so a recalled lease costs no lookup.
-                let lease_deadline = lease
-                    .recall_deadline
-                    .or_else(|| Some(self.holders.get_mut(&lease.holder)?.recall_lease(file, lease)));
-                if let Some(lease_deadline) = lease_deadline {
+                if !lease.is_awaited
+                    && let Some(holder) = self.holders.get_mut(&lease.holder)
+                {
+                    holder.recall_lease(file, lease);
+                }
+                if let Some(lease_deadline) = lease.recall_deadline {
                     deadline = deadline.max(lease_deadline);
                     has_recalled = true;
                 }
@@ -371,7 +433,7 @@ mod tests {
         let request = RequestId { client: ClientId(1), number: 5, watermark: 0 };
         let run_change = |table: &mut LeaseTable, request| {
             table.begin_change(&[FILE]);
-            let waits = table.recall_leases(&[FILE], Some(request)) > START_TIME;
+            let waits = table.recall_leases(&[FILE], Some(Exemption::Request(request))) > START_TIME;
             table.end_change(&[FILE], START_TIME);
             (waits, table.is_in_cooldown(FILE, START_TIME))
         };

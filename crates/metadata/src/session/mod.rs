@@ -6,7 +6,7 @@ mod lock_waiters;
 mod reports;
 mod table;
 
-pub(crate) use leases::LeaseTable;
+pub(crate) use leases::{Exemption, LeaseTable};
 pub(crate) use lock_waiters::{LockWaiters, WaiterId};
 pub(crate) use reports::{ReportTable, summarize_activity};
 pub(crate) use table::{SessionTable, WriteAccess};

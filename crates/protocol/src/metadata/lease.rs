@@ -6,7 +6,7 @@ use stripefs_layout::{FileId, SessionId};
 
 use super::{
     Attributes, Create, Created, DirectoryPage, GetAttributes, Lookup, MetadataError, MetadataRequest, Name,
-    ReadDirectory, RequestId, Unlink,
+    ReadDirectory, Rename, RequestId, SetAttributes, Unlink,
 };
 use crate::define_requests;
 
@@ -14,7 +14,7 @@ define_requests! {
     LeaseRequest within MetadataRequest::Lease, MetadataError {
         RenewLeases => LeaseRenewal,
         LeaseFiles => LeasedFiles,
-        ChangeDirectory => ChangedDirectory,
+        ChangeLeasedFiles => ChangedFiles,
         RequestSeal => (),
     }
 }
@@ -92,29 +92,37 @@ pub struct LeasedFiles {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum DirectoryChange {
+pub enum NamespaceChange {
     Create(Create),
     Unlink(Unlink),
+    Rename(Rename),
+    SetAttributes(SetAttributes),
 }
 
 /// Makes `change` without waiting for the sender's own leases, which it has suspended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ChangeDirectory {
+pub struct ChangeLeasedFiles {
     pub holder: LeaseHolder,
     /// The recalls that the client had applied when it suspended the leases. Later leases are not suspended.
     pub recall_count: u64,
-    /// The lease on the directory is suspended until the reply. If the change fails, it is recalled.
-    pub keeps_directory: bool,
-    /// The file that the name probably has. Its lease is suspended until the recall that this request causes.
-    pub removed_file: Option<FileId>,
-    pub change: DirectoryChange,
+    /// Their leases are suspended until the reply. Those that it omits are recalled, and all if the change fails.
+    pub kept_files: Vec<FileId>,
+    /// Their leases are suspended until the recall that this request causes.
+    pub removed_files: Vec<FileId>,
+    pub change: NamespaceChange,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ChangedDirectory {
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ChangedFiles {
+    /// The response to [`Create`].
     pub created: Option<Created>,
-    /// The directory after the change, if the client keeps its lease.
-    pub directory: Option<LeasedFile>,
+    /// The response to [`SetAttributes`].
+    pub attributes: Option<Attributes>,
+    /// The created file, if it is leased. The grants for writing of the holder's session do not recall that lease.
+    pub new_file: Option<LeasedFile>,
+    pub kept_files: Vec<LeasedFile>,
+    /// The file that each of [`NamespaceChange::list_names`] has now.
+    pub entries: Vec<Option<FileId>>,
 }
 
 /// Asks that `file` be sealed as soon as it has no writer, so that a reader can cache it. It is only a hint.
@@ -125,13 +133,26 @@ pub struct RequestSeal {
     pub idle_writer: Option<SessionId>,
 }
 
-impl DirectoryChange {
-    /// Returns the request's ID, its directory and its name.
-    pub fn get_subject(&self) -> (RequestId, FileId, &Name) {
+impl NamespaceChange {
+    pub fn get_id(&self) -> RequestId {
         match self {
-            Self::Create(Create { id, parent, name, .. }) | Self::Unlink(Unlink { id, parent, name, .. }) => {
-                (*id, *parent, name)
+            Self::Create(Create { id, .. })
+            | Self::Unlink(Unlink { id, .. })
+            | Self::Rename(Rename { id, .. })
+            | Self::SetAttributes(SetAttributes { id, .. }) => *id,
+        }
+    }
+
+    /// Returns the directory and the name of each entry that it changes, a rename's old one first.
+    pub fn list_names(&self) -> Vec<(FileId, Name)> {
+        match self {
+            Self::Create(Create { parent, name, .. }) | Self::Unlink(Unlink { parent, name, .. }) => {
+                vec![(*parent, name.clone())]
             }
+            Self::Rename(Rename { old_parent, old_name, new_parent, new_name, .. }) => {
+                vec![(*old_parent, old_name.clone()), (*new_parent, new_name.clone())]
+            }
+            Self::SetAttributes(_) => Vec::new(),
         }
     }
 }
