@@ -95,7 +95,7 @@ impl Admission {
                 }
             };
             if priority >= CopyPriority::Drain {
-                controller.pacer.wait_for_admission(runtime).await;
+                controller.pacer.wait_for_admission(runtime, priority).await;
             }
             Some(permit)
         });
