@@ -26,6 +26,8 @@ const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 struct Balance {
     revision: QuotaRevision,
     remaining_bytes: u64,
+    /// Below this, one write asks for the next allowance while the others use the rest.
+    renewal_threshold_bytes: u64,
     /// The allowance ends once the lease of the session reaches beyond this.
     max_lease_end: BootTime,
     written_bytes: u64,
@@ -51,34 +53,44 @@ impl OpenFile {
             return Ok(());
         }
         let lease_end = self.get_lease_end();
-        {
+        let renewal_guard = {
             let mut balance = self.allowance.balance.lock();
             balance.written_bytes = balance.written_bytes.saturating_add(write_bytes);
-            if balance.revision == revision
-                && balance.remaining_bytes >= write_bytes
-                && lease_end <= balance.max_lease_end
-            {
+            if balance.revision != revision || lease_end > balance.max_lease_end {
+                balance.remaining_bytes = 0;
+            }
+            let is_low = balance.remaining_bytes < balance.renewal_threshold_bytes + write_bytes;
+            let renewal_guard = is_low.then(|| self.allowance.renewal_lock.try_lock().ok()).flatten();
+            if renewal_guard.is_some() {
+                balance.remaining_bytes = balance.remaining_bytes.min(balance.renewal_threshold_bytes);
+            } else if balance.remaining_bytes >= write_bytes {
                 balance.remaining_bytes -= write_bytes;
                 return Ok(());
             }
-        }
+            renewal_guard
+        };
         // A predecessor has charged the call, and may have stored a part of it.
         if Journal::is_repeated_append(self.id).is_some() {
             return Ok(());
         }
         // Boxed to keep this rare path out of every write's future.
-        Box::pin(self.wait_for_permission(write_bytes, ranges)).await
+        Box::pin(self.wait_for_permission(write_bytes, ranges, renewal_guard.is_some())).await
     }
 
     fn get_lease_end(&self) -> BootTime {
         self.context.sessions.get_current().map(|session| session.get_lease_end()).unwrap_or_default()
     }
 
-    async fn wait_for_permission(self: &Arc<Self>, write_bytes: u64, ranges: &[Range<u64>]) -> Result<()> {
+    async fn wait_for_permission(
+        self: &Arc<Self>,
+        write_bytes: u64,
+        ranges: &[Range<u64>],
+        is_renewal: bool,
+    ) -> Result<()> {
         let runtime = &self.context.runtime;
         let deadline = runtime.get_boot_time() + DELETION_TIMEOUT;
         loop {
-            match self.request_allowance(write_bytes).await? {
+            match self.request_allowance(write_bytes, is_renewal).await? {
                 QuotaDecision::Granted { .. } => return Ok(()),
                 _ if self.is_overwrite(ranges).await? => return Ok(()),
                 QuotaDecision::AwaitingDeletion if runtime.get_boot_time() < deadline => {
@@ -89,15 +101,13 @@ impl OpenFile {
         }
     }
 
-    async fn request_allowance(&self, write_bytes: u64) -> Result<QuotaDecision> {
+    async fn request_allowance(&self, write_bytes: u64, is_renewal: bool) -> Result<QuotaDecision> {
         let revision = self.context.sessions.get_quota_revision();
         let max_lease_end = self.context.runtime.get_boot_time()
             + shorten_by_rate_error(SESSION_TIMEOUT)
             + ALLOWANCE_DURATION;
-        let renewal_guard = self.allowance.renewal_lock.try_lock();
-        let allowance_bytes = renewal_guard.is_ok().then(|| {
-            let mut balance = self.allowance.balance.lock();
-            balance.remaining_bytes = 0;
+        let allowance_bytes = is_renewal.then(|| {
+            let balance = self.allowance.balance.lock();
             balance
                 .written_bytes
                 .saturating_mul(ALLOWANCE_GROWTH_FACTOR)
@@ -105,9 +115,12 @@ impl OpenFile {
         });
         let build_call = |session| RequestAllowance { session, file: self.id, write_bytes, allowance_bytes };
         let decision = self.context.call_in_session(build_call).await?;
-        if let (Ok(_), QuotaDecision::Granted { allowance_bytes }) = (&renewal_guard, decision) {
+        if is_renewal {
+            let allowance_bytes =
+                if let QuotaDecision::Granted { allowance_bytes } = decision { allowance_bytes } else { 0 };
             let mut balance = self.allowance.balance.lock();
             (balance.revision, balance.remaining_bytes) = (revision, allowance_bytes);
+            balance.renewal_threshold_bytes = allowance_bytes / 3;
             balance.max_lease_end =
                 if allowance_bytes == u64::MAX { BootTime(u64::MAX) } else { max_lease_end };
         }

@@ -8,8 +8,9 @@ use stripefs_protocol::metadata::{QuotaSubject, RequestAllowance};
 use super::QuotaRecord;
 
 /// The allowances of a subject add up to at most its limit divided by this. They are not recalled when the
-/// limit is reached, so this bounds the overshoot.
-const LIMIT_TO_ALLOWANCE_RATIO: u64 = 32;
+/// limit is reached, and a client uses the last third of one while it asks for the next.
+/// So the overshoot is at most 1/32 of the limit.
+const LIMIT_TO_ALLOWANCE_RATIO: u64 = 43;
 
 #[derive(Default)]
 struct WrittenFile {
