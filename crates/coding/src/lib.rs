@@ -26,7 +26,7 @@ use stripefs_protocol::coding::CodingGroup;
 use stripefs_protocol::storage::CopyPriority;
 use stripefs_rpc::{Lane, Transfer, Transport};
 use stripefs_runtime::Runtime;
-pub use writer::{Codeword, get_data_count};
+pub use writer::{Codeword, get_data_count, is_referable};
 
 use crate::load::LoadTable;
 

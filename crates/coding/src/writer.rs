@@ -12,7 +12,7 @@ use stripefs_layout::{BootTime, Generation, Geometry, ObjectId, ShardId};
 use stripefs_protocol::Payload;
 use stripefs_protocol::coding::{
     CodewordId, CodingGroup, FragmentKey, FragmentPlacement, PutFragment, Reference, ReferenceSlice,
-    ShardRoute,
+    SHARED_OWNER, ShardRoute,
 };
 use stripefs_protocol::defect::CodingDefect;
 use stripefs_protocol::storage::StorageError;
@@ -68,6 +68,7 @@ impl Codeword {
         let fragments = self.placements.iter().copied().collect::<Option<_>>()?;
         let reference = Reference {
             codeword: self.id,
+            is_shared: self.object == SHARED_OWNER,
             data_count: self.geometry.data_count,
             length: self.length,
             fragments,
@@ -95,6 +96,12 @@ fn get_first_shard(group: &CodingGroup) -> Option<ShardId> {
 fn is_valid_in(group: &CodingGroup, placement: &FragmentPlacement) -> bool {
     let mut routes = group.shards.iter();
     routes.any(|route| route.shard == placement.shard && route.fence <= placement.stamp && !route.is_lost)
+}
+
+/// Returns whether an object may take `reference` in the generation of `groups`.
+pub fn is_referable(groups: &[CodingGroup], reference: &Reference) -> bool {
+    let holds_fragments = |group| reference.fragments.iter().all(|placement| is_valid_in(group, placement));
+    groups.iter().filter(|group| !group.is_frozen).any(holds_fragments)
 }
 
 impl ShardClient {

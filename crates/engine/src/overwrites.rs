@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use stripefs_layout::{ReplicaId, Sequence};
 use stripefs_protocol::coding::Reference;
+use stripefs_protocol::history::Data;
 
 use crate::extent_map::Run;
 use crate::stored_content::StoredContent;
@@ -17,17 +18,28 @@ const MAX_CODEWORD_COUNT: usize = 1 << 17;
 pub struct OverwrittenCodeword {
     /// The version that stored the reference.
     pub sequence: Sequence,
-    /// The file range that contains all of its bytes.
+    /// The file range that contains all bytes of `part`.
     pub range: Range<u64>,
+    /// The hidden bytes of a shared codeword, and all bytes of any other.
+    pub part: Range<u32>,
     pub reference: Arc<Reference>,
 }
 
 impl OverwrittenCodeword {
-    pub(crate) fn from_run<D>(run: &Run<D>) -> Option<Self> {
+    pub(crate) fn from_run<D: Data + Clone>(run: &Run<D>) -> Option<Self> {
         let Some(StoredContent::Reference(slice)) = &run.data else { return None };
+        let (sequence, reference) = (run.sequence, slice.reference.clone());
+        if reference.is_shared {
+            return Some(Self {
+                sequence,
+                range: run.range.clone(),
+                part: run.get_slice()?.range,
+                reference,
+            });
+        }
         let start = run.origin.saturating_sub(slice.range.start.into());
         let end = run.origin.saturating_add(slice.reference.length.saturating_sub(slice.range.start).into());
-        Some(Self { sequence: run.sequence, range: start..end, reference: slice.reference.clone() })
+        Some(Self { sequence, range: start..end, part: 0..reference.length, reference })
     }
 }
 

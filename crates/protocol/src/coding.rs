@@ -17,6 +17,9 @@ use crate::{Capability, Payload};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CodewordId(pub [u8; 16]);
 
+/// Takes the place of the object in the fragment keys of a shared codeword.
+pub const SHARED_OWNER: ObjectId = ObjectId(u64::MAX);
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FragmentKey {
     pub object: ObjectId,
@@ -37,9 +40,11 @@ pub struct FragmentPlacement {
 
 /// Where one codeword is. Each fragment has [`Self::get_fragment_length`] bytes; the last data fragments end
 /// in zeros.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Reference {
     pub codeword: CodewordId,
+    /// Several mutations, of any objects of the file, each refer to their own part of the codeword.
+    pub is_shared: bool,
     pub data_count: u8,
     /// The length of the data.
     pub length: u32,
@@ -59,6 +64,7 @@ impl Reference {
 
     /// Returns each fragment's key and placement, given the object that stores this reference.
     pub fn list_fragments(&self, object: ObjectId) -> impl Iterator<Item = (FragmentKey, FragmentPlacement)> {
+        let object = if self.is_shared { SHARED_OWNER } else { object };
         (0..=u8::MAX).zip(&self.fragments).map(move |(index, placement)| {
             (FragmentKey { object, codeword: self.codeword, index, stamp: placement.stamp }, *placement)
         })
@@ -108,7 +114,7 @@ pub struct CodingGroup {
     pub is_frozen: bool,
 }
 
-/// Which writes give a file its groups. Small files and files of small records never pay for shards.
+/// Which writes give a file its groups. Small files never pay for shards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupThreshold {
     pub inline_length: u64,
@@ -188,6 +194,16 @@ pub struct ReferencePage {
 pub struct FreeFragments {
     pub location: ReplicaLocation,
     pub keys: Vec<FragmentKey>,
+    /// The shard deletes each of these fragments once such parts cover its codeword.
+    pub parts: Vec<DeadPart>,
+}
+
+/// Bytes of a shared codeword to which no committed extent refers, and none ever will.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeadPart {
+    pub key: FragmentKey,
+    pub range: Range<u32>,
+    pub codeword_length: u32,
 }
 
 /// Makes a shard's location hold exactly the fragments below its fence that `objects` refer to. It copies those
@@ -206,6 +222,8 @@ pub struct SyncShard {
     pub capability: Capability,
     /// The objects that are not yet synced for this fence.
     pub objects: Vec<Route>,
+    /// Every object that may refer to fragments of the shard.
+    pub referring_objects: Vec<ObjectId>,
     pub priority: CopyPriority,
     /// Bytes per second.
     pub bandwidth_limit: Option<u64>,
@@ -218,6 +236,8 @@ pub struct SyncStatus {
     pub registration: Epoch,
     /// Every fragment that these objects refer to is durable at the location, apart from `lost_ranges`.
     pub synced_objects: Vec<ObjectId>,
+    /// The location has shared codewords, and lacks the listing of some object to sweep them.
+    pub lacks_listings: bool,
     /// Objects whose listing failed, so that the controller should configure them.
     pub unavailable_objects: Vec<ObjectId>,
     /// File bytes whose codeword has too few fragments, although every shard that is not lost has answered.

@@ -178,8 +178,13 @@ mod tests {
             checksum: !0,
         };
         let fragments = (0..3).map(create_placement).collect();
-        let reference =
-            Reference { codeword: CodewordId([7; 16]), data_count: 2, length: u32::MAX, fragments };
+        let reference = Reference {
+            codeword: CodewordId([7; 16]),
+            is_shared: false,
+            data_count: 2,
+            length: u32::MAX,
+            fragments,
+        };
         ReferenceSlice { reference: Arc::new(reference), range }
     }
 

@@ -38,6 +38,10 @@ pub enum CodingDefect {
     AbortWithoutReturn,
     /// An overwrite of any part of a codeword frees it.
     FreeLiveCodeword,
+    /// The first dead part of a shared codeword frees it.
+    FreeSharedCodeword,
+    /// The listing of one object decides which shared codewords are garbage.
+    SweepSharedCodeword,
     ReadMissingAsHole,
     /// A read that lacks fragments fails without asking for newer references.
     FailReadAtOnce,

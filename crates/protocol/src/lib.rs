@@ -23,6 +23,7 @@ pub mod page_lease;
 mod payload;
 pub mod peer;
 mod placeholder;
+mod reference_encoding;
 pub mod storage;
 pub mod timing;
 pub mod verification;

@@ -252,6 +252,8 @@ pub struct MutateResponse {
     /// The offset at which the mutation took effect.
     pub offset: u64,
     pub clock: ServerClock,
+    /// Parts of shared codewords were recently overwritten in the object.
+    pub has_shared_overwrites: bool,
     /// The writer publishes the change to these before it returns.
     pub subscriptions: Vec<Subscription>,
 }

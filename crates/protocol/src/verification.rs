@@ -15,6 +15,8 @@ pub enum VerificationDepth {
     Existence,
     /// Also reads every fragment, and checks the parity against the data.
     Content,
+    /// Like `Content`, but only the object with the first byte of a shared codeword reads it.
+    ContentOnce,
 }
 
 /// Verifies the next codewords of an object from `offset`, and starts the repair of their defects. The answer is

@@ -16,8 +16,8 @@ pub use membership::{AddressFile, follow_membership};
 pub use metadata_client::MetadataClient;
 pub use revocation::RevocationFilter;
 pub use tls::{
-    Listener, MAX_CLIENT_FRAME_SIZE, MAX_FRAME_SIZE, MAX_HEADER_SIZE, TlsTransport, TransportOptions,
-    batch_sends, get_network_usage,
+    Listener, MAX_CLIENT_FRAME_SIZE, MAX_FRAME_SIZE, MAX_HEADER_SIZE, SendGroup, TlsTransport,
+    TransportOptions, batch_sends, get_network_usage,
 };
 pub use transport::{
     CallError, EchoService, Lane, Peer, Responder, Role, RpcError, Service, Transfer, Transport,

@@ -204,7 +204,9 @@ impl Token {
                     driver.subscriptions.record_change(client, footprint.get_effect(offset).0, now);
                 }
                 let clock = target.node.get_clock();
-                return responder.respond::<Mutate>(Ok(MutateResponse { offset, clock, subscriptions }));
+                let has_shared_overwrites = now < driver.overwrite_report_end;
+                let response = MutateResponse { offset, clock, has_shared_overwrites, subscriptions };
+                return responder.respond::<Mutate>(Ok(response));
             }
             (Continuation::Subscribe(call), Ok(Reply::Readable { attributes, .. })) => {
                 let epoch = driver.replica.get_state().activated_epoch;

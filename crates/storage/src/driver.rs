@@ -39,6 +39,8 @@ pub(crate) struct Driver {
     pub groups: Vec<CodingGroup>,
     /// The newest one that has arrived since the replica was loaded.
     pub label: FileLabel,
+    /// Until then, replies report that shared codewords were overwritten.
+    pub overwrite_report_end: BootTime,
     /// The file data that has become durable since the replica was loaded.
     pub written_bytes: u64,
     pub target: Arc<Target>,
@@ -79,6 +81,7 @@ impl Driver {
             backing: None,
             groups: Vec::new(),
             label: FileLabel::default(),
+            overwrite_report_end: BootTime::default(),
             written_bytes: 0,
             target,
             records: RecordQueue::default(),

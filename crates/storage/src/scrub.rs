@@ -136,7 +136,7 @@ async fn scrub_codewords(target: &Target, metadata: &MetadataClient, replica: Re
         let (file, object, start_time) =
             (identity.file, identity.object, target.node.runtime.get_boot_time());
         let request =
-            ScrubCodewords(VerifyCodewords { file, object, offset, depth: VerificationDepth::Content });
+            ScrubCodewords(VerifyCodewords { file, object, offset, depth: VerificationDepth::ContentOnce });
         let check = metadata.call(request, Some(VERIFICATION_TIMEOUT)).await.ok()??;
         if let Some((range, defect)) = check.defects.first() {
             tracing::warn!(%file, %object, ?range, %defect, defect_count = check.defects.len(), "a codeword is damaged");

@@ -23,7 +23,7 @@ use crate::io_class::{READ_WINDOW, WRITE_WINDOW};
 use crate::node::Node;
 use crate::node_meter::{READ_BACKLOG_THRESHOLD, WRITE_BACKLOG_THRESHOLD};
 use crate::read_queue::ReadQueue;
-use crate::shards::{CorruptFragments, SyncTable};
+use crate::shards::{CorruptFragments, DeadParts, SyncTable};
 use crate::space::{GrowthBudget, RepairReservations};
 use crate::traffic::TrafficCounters;
 
@@ -75,6 +75,7 @@ pub(crate) struct Target {
     pub traffic: TrafficCounters,
     pub damage: DamageList,
     pub corrupt_fragments: CorruptFragments,
+    pub dead_parts: DeadParts,
     pub syncs: SyncTable,
     pub write_meter: SpeedMeter,
     pub read_meter: SpeedMeter,
@@ -105,6 +106,7 @@ impl Target {
             traffic: TrafficCounters::default(),
             damage: DamageList::default(),
             corrupt_fragments: CorruptFragments::default(),
+            dead_parts: DeadParts::default(),
             syncs: SyncTable::default(),
             write_meter: SpeedMeter::new(WRITE_BACKLOG_THRESHOLD),
             read_meter: SpeedMeter::new(READ_BACKLOG_THRESHOLD),

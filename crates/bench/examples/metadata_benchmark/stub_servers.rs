@@ -59,6 +59,7 @@ impl Service for StubService {
         match request.decode() {
             Ok(StorageRequest::ReadClock(_)) => responder.respond::<ReadClock>(Ok(clock)),
             Ok(StorageRequest::Mutate(_)) => responder.respond::<Mutate>(Ok(MutateResponse {
+                has_shared_overwrites: false,
                 offset: 0,
                 clock,
                 subscriptions: Vec::new(),

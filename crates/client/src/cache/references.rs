@@ -89,8 +89,13 @@ mod tests {
 
     /// Each slice has 10 bytes.
     fn create_page(offsets: impl IntoIterator<Item = u64>, next_offset: Option<u64>) -> ReferencePage {
-        let reference =
-            Reference { codeword: CodewordId::default(), data_count: 2, length: 20, fragments: Vec::new() };
+        let reference = Reference {
+            codeword: CodewordId::default(),
+            is_shared: false,
+            data_count: 2,
+            length: 20,
+            fragments: Vec::new(),
+        };
         let slice = ReferenceSlice { reference: Arc::new(reference), range: 5..15 };
         ReferencePage {
             slices: offsets.into_iter().map(|offset| (offset, slice.clone())).collect(),

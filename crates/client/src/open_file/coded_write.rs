@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use stripefs_coding::{Codeword, ShardAccess, get_data_count};
+use stripefs_coding::{Codeword, ShardAccess, get_data_count, is_referable};
 use stripefs_layout::{Generation, ObjectId};
+use stripefs_protocol::coding::ReferenceSlice;
 use stripefs_protocol::storage::Operation;
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
 use stripefs_rpc::Lane;
@@ -21,11 +22,31 @@ const MAX_CONTROL_WRITE_SIZE: usize = 4096;
 #[derive(Default)]
 pub(super) struct CodedWrite {
     codeword: Option<Codeword>,
+    /// The write's part of a shared codeword. If a fence voids it, the write continues inline.
+    shared_slice: Option<ReferenceSlice>,
     failed_generation: Option<Generation>,
     failure_count: u32,
 }
 
 impl CodedWrite {
+    pub(super) fn from_shared_slice(shared_slice: Option<ReferenceSlice>) -> Self {
+        Self { shared_slice, ..Self::default() }
+    }
+
+    /// Returns the operation that replaces `operation` in one attempt with the capability of `view`.
+    pub(super) fn refer_to_shared_slice(
+        &self,
+        view: &LayoutView,
+        operation: &Operation,
+    ) -> Option<Operation> {
+        let slice = self.shared_slice.clone().filter(|slice| is_referable(&view.groups, &slice.reference))?;
+        Some(Operation::WriteReference {
+            offset: operation.get_overwritten_range()?.start,
+            slice,
+            is_write_back: false,
+        })
+    }
+
     /// Returns the part of the write's `size` bytes that an attempt under `view` must send.
     pub(super) fn count_unstored_bytes(&self, view: &LayoutView, size: u64) -> u64 {
         self.codeword.as_ref().map_or(size, |codeword| codeword.count_unstored_bytes(&view.groups))

@@ -8,6 +8,7 @@ mod coded_read;
 mod coded_write;
 mod deadline;
 mod departure;
+mod group_commit;
 mod lease_holder;
 mod leased_references;
 mod locks;
@@ -89,6 +90,7 @@ pub(crate) struct OpenFile {
     pub(crate) lease_changed: Notify,
     publications: Mutex<Publications>,
     batch_finished: Notify,
+    batcher: Mutex<group_commit::WriteBatcher>,
     /// The last write was refused for lack of space. The next stays inline, because a refused reference leaves its
     /// fragments in the pool's headroom until a sweep.
     is_out_of_space: std::sync::atomic::AtomicBool,
@@ -117,6 +119,7 @@ impl OpenFile {
             lease_changed: Notify::new(),
             publications: Mutex::default(),
             batch_finished: Notify::new(),
+            batcher: Mutex::default(),
             is_out_of_space: Default::default(),
         })
     }

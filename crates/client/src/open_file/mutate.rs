@@ -83,8 +83,17 @@ fn is_ambiguous(error: &AttemptError, was_extended: bool) -> bool {
 impl OpenFile {
     /// An error means that the mutation was applied earlier or never is.
     pub(super) async fn apply_mutation(self: &Arc<Self>, mutation: Mutation) -> Result<Outcome> {
+        self.apply_coded_mutation(mutation, CodedWrite::default()).await
+    }
+
+    /// Like [`Self::apply_mutation`], with the fragments that `coded_write` has stored.
+    pub(super) async fn apply_coded_mutation(
+        self: &Arc<Self>,
+        mutation: Mutation,
+        coded_write: CodedWrite,
+    ) -> Result<Outcome> {
         let step = MutationStep::begin(mutation.object, &mutation.operation, mutation.capability);
-        self.run_step(mutation, step).await
+        self.run_step(mutation, step, coded_write).await
     }
 
     /// Applies `mutation`, as a repetition if a predecessor has begun `step`.
@@ -92,6 +101,7 @@ impl OpenFile {
         self: &Arc<Self>,
         mutation: Mutation,
         mut step: MutationStep,
+        mut coded_write: CodedWrite,
     ) -> Result<Outcome> {
         let mut attempts = Attempts::new(&self.context, Some(self.id));
         let (id, _in_flight) = if let Some(record) = step.get_record() {
@@ -109,7 +119,7 @@ impl OpenFile {
             let InFlightNumber { number, watermark, .. } = in_flight;
             (WriteId { client: self.context.id, number, watermark }, Some(in_flight))
         };
-        let result = self.send_attempts(&mutation, id, &mut attempts, &mut step).await;
+        let result = self.send_attempts(&mutation, id, &mut attempts, &mut step, &mut coded_write).await;
         match result {
             Ok(Outcome::Applied { offset }) => step.record_outcome(Some(offset)),
             Ok(Outcome::Refused | Outcome::Conflict(_)) => step.record_outcome(None),
@@ -132,6 +142,7 @@ impl OpenFile {
         id: WriteId,
         attempts: &mut Attempts<'_>,
         step: &mut MutationStep,
+        coded_write: &mut CodedWrite,
     ) -> Result<Outcome> {
         let (context, object) = (&*self.context, mutation.object);
         // Without an answer, its caller could not copy the overflow.
@@ -148,7 +159,7 @@ impl OpenFile {
         }
         let (overwritten_range, mut has_recalled_pages) = (mutation.operation.get_overwritten_range(), false);
         let (mut codeword_credit, mut unused_credit, mut has_timed_out) = (None, None, false);
-        let (mut coded_write, mut was_sent, mut transfer_count) = (CodedWrite::default(), false, 0);
+        let (mut was_sent, mut transfer_count) = (false, 0);
         let is_out_of_space = self.is_out_of_space.load(Relaxed);
         loop {
             // Nothing else may wait while it holds that credit.
@@ -181,7 +192,9 @@ impl OpenFile {
                 continue;
             }
             // A reference is valid only in the generation whose fences its fragments were compared with.
-            let mut reference = None;
+            let mut reference = coded_write
+                .refer_to_shared_slice(&view, &mutation.operation)
+                .filter(|_| pinned_capability.is_none());
             if !is_out_of_space
                 && capability == view.capability
                 && coded_write.is_possible(&view, object, &mutation.operation)
@@ -196,7 +209,7 @@ impl OpenFile {
                 }
                 transfer_count += u64::from(size > 0);
                 reference =
-                    Box::pin(self.encode_write(&view, (object, &mutation.operation), &mut coded_write)).await;
+                    Box::pin(self.encode_write(&view, (object, &mutation.operation), coded_write)).await;
                 codeword_credit
                     .take()
                     .filter(|_| reference.is_some())
@@ -272,6 +285,9 @@ impl OpenFile {
                 Ok(response) => {
                     if is_out_of_space {
                         self.is_out_of_space.store(false, Relaxed);
+                    }
+                    if response.has_shared_overwrites {
+                        self.pause_batching();
                     }
                     target.server.clock.record_sample(response.clock, context.runtime.get_boot_time());
                     let (range, size) = Footprint::new(&mutation.operation).get_effect(response.offset);

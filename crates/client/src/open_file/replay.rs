@@ -136,7 +136,10 @@ impl OpenFile {
         let mutation = Mutation { object, operation, capability: None, lock_epoch: self.get_lock_epoch() };
         // After an error, this too waits for the predecessor's attempts to expire.
         _ = runtime
-            .run_with_timeout(timeout, self.run_step(mutation, MutationStep::from_record(record)))
+            .run_with_timeout(
+                timeout,
+                self.run_step(mutation, MutationStep::from_record(record), Default::default()),
+            )
             .await;
     }
 }

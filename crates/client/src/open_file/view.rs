@@ -38,7 +38,7 @@ pub(super) struct LayoutView {
     /// The objects that a restripe has replaced, sorted by object ID.
     pub(super) frozen_objects: Vec<ObjectView>,
     pub(super) groups: Vec<CodingGroup>,
-    group_threshold: Option<GroupThreshold>,
+    pub(super) group_threshold: Option<GroupThreshold>,
     pub(super) is_sealed: bool,
     pub(super) has_many_writers: bool,
     pub(super) is_released: bool,

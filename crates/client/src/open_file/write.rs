@@ -1,16 +1,22 @@
 //! Writes and allocation.
 
+use std::future::poll_fn;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use stripefs_layout::{ObjectId, Stripe};
 use stripefs_protocol::Payload;
+use stripefs_protocol::coding::ReferenceSlice;
 use stripefs_protocol::metadata::FileError;
 use stripefs_protocol::storage::Operation;
 
+use super::coded_write::CodedWrite;
+use super::group_commit::Admission;
 use super::mutate::{Mutation, Outcome};
 use super::{LockEpoch, MAX_CONCURRENT_PIECE_COUNT, OpenFile};
 use crate::Result;
@@ -51,6 +57,20 @@ impl OpenFile {
             return Box::pin(self.repeat_write(&view.layout, (offset, data), recovered_pieces, lock_epoch))
                 .await;
         }
+        if let Some(unit) = view.layout.get_unit(offset).filter(|unit| range.end <= unit.range.end) {
+            let operation = Operation::Write { offset, data: Payload::new(data.clone()) };
+            let Admission { running: _running, slice, sends } = self.admit_write(&view, &range, &data).await;
+            let mut write =
+                pin!(self.apply_operation(ObjectOperation::new(unit.object, operation), slice, lock_epoch));
+            if let Some(sends) = sends
+                && let Poll::Ready(result) =
+                    poll_fn(|context| Poll::Ready(sends.collect_frames(|| write.as_mut().poll(context))))
+                        .await
+            {
+                return result;
+            }
+            return write.await;
+        }
         let operations = view.layout.split_range(range).map(|piece| {
             let data = slice_payload(&data, offset, &piece.range);
             ObjectOperation::new(piece.object, Operation::Write { offset: piece.range.start, data })
@@ -71,17 +91,18 @@ impl OpenFile {
             return Ok(());
         }
         let object = self.find_recovered_extension(size).or_else(|| view.layout.get_unit(size - 1)?.object);
-        self.apply_operation(ObjectOperation::new(object, Operation::Extend { size }), lock_epoch).await
+        self.apply_operation(ObjectOperation::new(object, Operation::Extend { size }), None, lock_epoch).await
     }
 
     async fn apply_operation(
         self: &Arc<Self>,
         ObjectOperation { object, stripe, operation }: ObjectOperation,
+        shared_slice: Option<ReferenceSlice>,
         lock_epoch: LockEpoch,
     ) -> Result<()> {
         let object = object.ok_or(FileError::StaleHandle)?;
         let mutation = Mutation { object, operation: operation.clone(), capability: None, lock_epoch };
-        match self.apply_mutation(mutation).await? {
+        match self.apply_coded_mutation(mutation, CodedWrite::from_shared_slice(shared_slice)).await? {
             Outcome::Applied { .. } => Ok(()),
             Outcome::Refused | Outcome::Conflict(_) => self.split_again(stripe, operation, lock_epoch).await,
         }
@@ -96,11 +117,11 @@ impl OpenFile {
     ) -> Result<()> {
         let Some(first) = operations.next() else { return Ok(()) };
         let Some(second) = operations.next() else {
-            return self.apply_operation(first, lock_epoch).await;
+            return self.apply_operation(first, None, lock_epoch).await;
         };
         let mut running: FuturesUnordered<_> = [first, second]
             .into_iter()
-            .map(|operation| self.apply_operation(operation, lock_epoch))
+            .map(|operation| self.apply_operation(operation, None, lock_epoch))
             .collect();
         let mut result = Ok(());
         loop {
@@ -108,7 +129,7 @@ impl OpenFile {
                 && running.len() < MAX_CONCURRENT_PIECE_COUNT
                 && let Some(operation) = operations.next()
             {
-                running.push(self.apply_operation(operation, lock_epoch));
+                running.push(self.apply_operation(operation, None, lock_epoch));
             }
             match running.next().await {
                 Some(piece_result) => result = result.and(piece_result),

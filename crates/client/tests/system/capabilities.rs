@@ -89,8 +89,13 @@ async fn a_reference_without_parity_is_refused() {
     let place_fragment =
         |shard| FragmentPlacement { shard: ShardId(shard), stamp: Generation(1), checksum: 0 };
     let fragments = (0..2).map(place_fragment).collect();
-    let reference =
-        Arc::new(Reference { codeword: CodewordId([1; 16]), data_count: 2, length: 10, fragments });
+    let reference = Arc::new(Reference {
+        codeword: CodewordId([1; 16]),
+        is_shared: false,
+        data_count: 2,
+        length: 10,
+        fragments,
+    });
     let mut write = writes.try_iter().last().unwrap();
     write.id.number += 1;
     write.operation = Operation::WriteReference {

@@ -137,9 +137,13 @@ async fn fragments_are_stored_read_freed_and_deleted_with_their_shard() {
     let copy = ReadFragment { capability: None, priority, ..test.build_read(1, 0..5000) };
     assert_eq!(test.call_as_server(copy).await.unwrap().data, create_data(1, 5000));
 
-    test.call_as_server(FreeFragments { location, keys: vec![test.get_key(1), test.get_key(9)] })
-        .await
-        .unwrap();
+    test.call_as_server(FreeFragments {
+        parts: Vec::new(),
+        location,
+        keys: vec![test.get_key(1), test.get_key(9)],
+    })
+    .await
+    .unwrap();
     assert_eq!(test.call_as_client(test.build_read(1, 0..1)).await, Err(StorageError::MissingFragment));
     let (target, replicas) = (location.target, vec![location.replica]);
     let search = FindAbsentReplicas { target, replicas: replicas.clone() };
@@ -178,7 +182,7 @@ async fn calls_without_the_right_capability_or_role_are_denied() {
     {
         assert_eq!(test.call_as_client(put).await.map(drop), denied);
     }
-    let free = FreeFragments { location: test.location, keys: vec![test.get_key(1)] };
+    let free = FreeFragments { parts: Vec::new(), location: test.location, keys: vec![test.get_key(1)] };
     assert_eq!(test.call_as_client(free).await, denied);
     assert_eq!(test.disk.get_shard_info(test.location.replica).unwrap().stored_bytes, 10);
 }

@@ -247,6 +247,7 @@ impl Reconciler {
                     AccessMode::Read,
                 ),
                 objects: objects.map(|object| build_route(cluster, object)).collect(),
+                referring_objects: record.list_referring_objects(group).map(|object| object.id).collect(),
                 priority,
                 bandwidth_limit: compute_bandwidth_share(record, group, shard),
                 duration: if is_first { Duration::ZERO } else { CALL_DURATION },
@@ -269,7 +270,7 @@ impl Reconciler {
         let Some(tracker) = self.shards.trackers.get_mut(&id).filter(|tracker| tracker.id == sync) else {
             return;
         };
-        let Some((_, shard)) = record.find_shard(id) else { return };
+        let Some((group, shard)) = record.find_shard(id) else { return };
         let call_time = tracker.call_time.take().unwrap_or(now);
         let mut status = match result {
             Ok(status) => status,
@@ -299,6 +300,12 @@ impl Reconciler {
         } else if now - call_time < CALL_DURATION / 2 {
             // A long listing or a limited copy may report nothing either, but it uses the whole duration.
             tracker.backoff.record_failure(now);
+        }
+        // The location has forgotten earlier listings, during a long pause or with a reply that was lost.
+        if status.lacks_listings
+            && record.list_referring_objects(group).all(|object| tracker.synced_objects.contains(&object.id))
+        {
+            tracker.synced_objects.clear();
         }
         for object in status.unavailable_objects.drain(..) {
             self.objects.entry(object).and_modify(|tracker| tracker.configure.is_requested = true);

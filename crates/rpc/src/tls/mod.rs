@@ -25,7 +25,7 @@ use std::time::Duration;
 
 pub use connector::{TlsTransport, TransportOptions};
 pub use listener::Listener;
-pub use send_batch::batch_sends;
+pub use send_batch::{SendGroup, batch_sends};
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 pub use usage::get_network_usage;
 pub use wire::{MAX_CLIENT_FRAME_SIZE, MAX_FRAME_SIZE, MAX_HEADER_SIZE};

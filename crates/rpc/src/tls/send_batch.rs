@@ -5,6 +5,8 @@ use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
+
 use super::outbox::{MAX_DIRECT_SIZE, Outbox};
 
 /// A reader writes less than this itself. The task of the other connection would wait behind it on its thread.
@@ -41,6 +43,41 @@ impl Drop for BatchGuard {
             BATCH.with_borrow_mut(|batch| batch.is_open = false);
             write_batch(MAX_DIRECT_SIZE);
         }
+    }
+}
+
+/// A batch that spans threads. Its frames are written when it is dropped, unless other frames take them along earlier.
+pub struct SendGroup(Mutex<Option<Vec<Arc<Outbox>>>>);
+
+impl Default for SendGroup {
+    fn default() -> Self {
+        Self(Mutex::new(Some(Vec::new())))
+    }
+}
+
+impl SendGroup {
+    /// Runs `work`, and adds the frames that it has sent to the group.
+    pub fn collect_frames<T>(&self, work: impl FnOnce() -> T) -> T {
+        batch_sends(|| {
+            let earlier_count = BATCH.with_borrow(|batch| batch.outboxes.len());
+            let output = work();
+            if let Some(outboxes) = &mut *self.0.lock() {
+                BATCH.with_borrow_mut(|batch| outboxes.extend(batch.outboxes.drain(earlier_count..)));
+            }
+            output
+        })
+    }
+
+    /// Ends the group. Later frames are written at once.
+    pub fn write_frames(&self) {
+        let outboxes = self.0.lock().take();
+        outboxes.iter().flatten().for_each(|outbox| outbox.write_directly(MAX_DIRECT_SIZE));
+    }
+}
+
+impl Drop for SendGroup {
+    fn drop(&mut self) {
+        self.write_frames();
     }
 }
 

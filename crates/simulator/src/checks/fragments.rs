@@ -92,7 +92,11 @@ impl CodedFile {
 
     /// Fails if the live codewords code over 10% more than their live bytes.
     pub fn check_packing(&self) -> Result<(), String> {
-        let coded_bytes: u64 = self.references.values().map(|reference| u64::from(reference.length)).sum();
+        // Several objects list a shared codeword.
+        let codewords = BTreeSet::from_iter(
+            self.references.values().map(|reference| (reference.codeword, reference.length)),
+        );
+        let coded_bytes: u64 = codewords.iter().map(|(_, length)| u64::from(*length)).sum();
         if coded_bytes > self.live_bytes + self.live_bytes / 10 {
             return Err(format!(
                 "file {} codes {coded_bytes} bytes for {} live ones",
@@ -128,6 +132,9 @@ pub(crate) async fn monitor_fragments(cluster: &Cluster, client: &Client) -> Vio
         // An old metadata state lists outdated locations.
         let files =
             if cluster.is_metadata_old.load(Relaxed) { Vec::new() } else { cluster.list_coded_files() };
+        if files.iter().flat_map(|file| file.references.values()).any(|reference| reference.is_shared) {
+            cluster.recorder.count_event("fragment check", "with shared codewords");
+        }
         let check_files =
             |lost_count| files.iter().try_for_each(|file| file.check_fragment_counts(lost_count));
         let Err(loss) = check_files(0) else {
@@ -200,8 +207,13 @@ mod tests {
             disk.store.flush_changes(2);
             file.shards.insert(shard, Vec::from_iter(load_shard(ReplicaId(1), &[disk])));
         }
-        let reference =
-            Reference { codeword: Default::default(), data_count: 2, length: 2, fragments: placements };
+        let reference = Reference {
+            codeword: Default::default(),
+            is_shared: false,
+            data_count: 2,
+            length: 2,
+            fragments: placements,
+        };
         file.references.insert(Default::default(), Arc::new(reference));
         file
     }

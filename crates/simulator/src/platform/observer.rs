@@ -216,7 +216,8 @@ mod tests {
     fn two_fragments_at_one_address_count_only_if_its_server_was_replaced_between_them() {
         let placement = FragmentPlacement { shard: ShardId(1), stamp: Generation(1), checksum: 0 };
         let (codeword, length) = (CodewordId::default(), CELL_SIZE as u32);
-        let reference = Reference { codeword, data_count: 1, length, fragments: vec![placement; 2] };
+        let reference =
+            Reference { codeword, is_shared: false, data_count: 1, length, fragments: vec![placement; 2] };
         for is_replaced in [false, true] {
             let (observer, host) = (DiskObserver::default(), Host::Storage(0));
             for (key, _) in reference.list_fragments(ObjectId(1)) {

@@ -40,6 +40,8 @@ pub(crate) enum CallKind {
     /// Like `stat` on a path, which needs no handle.
     GetAttributes,
     Write,
+    /// Enough concurrent writes of one cell that the client stores them in shared codewords.
+    WriteBurst,
     Append,
     Punch,
     Truncate,
@@ -48,8 +50,9 @@ pub(crate) enum CallKind {
 
 const READ_WEIGHTS: [(CallKind, u32); 4] =
     [(CallKind::Read, 40), (CallKind::ReadEnd, 10), (CallKind::GetSize, 6), (CallKind::GetAttributes, 4)];
-const MUTATION_WEIGHTS: [(CallKind, u32); 5] = [
+const MUTATION_WEIGHTS: [(CallKind, u32); 6] = [
     (CallKind::Write, 40),
+    (CallKind::WriteBurst, 3),
     (CallKind::Append, 15),
     (CallKind::Punch, 4),
     (CallKind::Truncate, 3),
@@ -374,6 +377,16 @@ impl Workload {
                 let cells = allocate_cells();
                 let call = handle.write_at(convert_to_bytes(offset), encode_cells(cells.clone()));
                 self.run_mutation(client, file, Operation::Write { offset, cells }, call).await
+            }
+            CallKind::WriteBurst => {
+                let stride = *random.choose_item(&[1, 5]);
+                let writes = (0..random.draw_number(10..=20)).map(|index| {
+                    let (offset, cell) =
+                        ((offset + index * stride) % CELL_COUNT, self.next_cell.fetch_add(1, Relaxed));
+                    let call = handle.write_at(convert_to_bytes(offset), encode_cells(cell..cell + 1));
+                    self.run_mutation(client, file, Operation::Write { offset, cells: cell..cell + 1 }, call)
+                });
+                futures::future::join_all(writes).await.into_iter().collect()
             }
             CallKind::Append => {
                 let cells = allocate_cells();

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use stripefs_engine::{OverwrittenCodeword, Store, StoreError};
 use stripefs_layout::{ObjectId, ReplicaId};
-use stripefs_protocol::coding::{CodewordId, CodingGroup, FragmentKey, FreeFragments, Reference};
+use stripefs_protocol::coding::{CodewordId, CodingGroup, DeadPart, FreeFragments, SHARED_OWNER};
 use stripefs_protocol::defect::CodingDefect;
 use stripefs_protocol::metadata::Problem;
 use stripefs_protocol::object::ReplicaLocation;
@@ -25,9 +25,16 @@ const KEYS_PER_CALL: usize = 1024;
 const MAX_CONCURRENT_CALL_COUNT: usize = 64;
 /// A shard on a stalled disk must not delay the frees of the others.
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long writers are told that a shared codeword was overwritten. It spans more than a round.
+const OVERWRITE_REPORT_DURATION: Duration = Duration::from_secs(3);
 
-type Codewords = BTreeMap<CodewordId, OverwrittenCodeword>;
-type KeysByLocation = BTreeMap<ReplicaId, (ReplicaLocation, Vec<FragmentKey>)>;
+/// By ID and part.
+type Codewords = BTreeMap<(CodewordId, u32, u32), OverwrittenCodeword>;
+type KeysByLocation = BTreeMap<ReplicaId, (ReplicaLocation, Vec<DeadPart>)>;
+
+fn get_key(codeword: &OverwrittenCodeword) -> (CodewordId, u32, u32) {
+    (codeword.reference.codeword, codeword.part.start, codeword.part.end)
+}
 
 pub(crate) async fn run_frees(target: Arc<Target>) {
     let mut due = BTreeMap::new();
@@ -35,10 +42,17 @@ pub(crate) async fn run_frees(target: Arc<Target>) {
         wait_for_round(&target).await;
         let mut recent = BTreeMap::<ReplicaId, Codewords>::new();
         for (replica, codeword) in target.store.take_overwritten_codewords() {
-            recent.entry(replica).or_default().insert(codeword.reference.codeword, codeword);
+            recent.entry(replica).or_default().insert(get_key(&codeword), codeword);
         }
-        for &replica in recent.keys() {
-            target.run_action(replica, None, |driver| driver.into_iter().for_each(request_missing_groups));
+        for (&replica, codewords) in &recent {
+            let is_any_shared = codewords.values().any(|codeword| codeword.reference.is_shared);
+            target.run_action(replica, None, move |driver| {
+                let Ok(driver) = driver else { return };
+                if is_any_shared {
+                    driver.overwrite_report_end = driver.conditions.now + OVERWRITE_REPORT_DURATION;
+                }
+                request_missing_groups(driver);
+            });
         }
         let mut keys = KeysByLocation::new();
         for (replica, codewords) in std::mem::replace(&mut due, recent) {
@@ -80,19 +94,19 @@ fn request_missing_groups(driver: &mut Driver) {
     }
 }
 
-/// Only one version refers to a codeword, and a replica that covers it holds all of its live bytes. So a codeword
+/// Only one version refers to a codeword's part, and a replica that covers it holds all of its live bytes. So a part
 /// that such a replica lacks is never referenced again.
 fn select_dead_codewords(
     store: &dyn Store,
     replica: ReplicaId,
     codewords: Codewords,
-) -> Result<Vec<Arc<Reference>>, StoreError> {
+) -> Result<Vec<OverwrittenCodeword>, StoreError> {
     let (covered, mut dead) = (store.get_replica_info(replica)?.covered, Vec::new());
     for codeword in codewords.into_values().filter(|codeword| covered.contains(codeword.sequence)) {
-        if !has_live_bytes(store, replica, codeword.reference.codeword, codeword.range)?
+        if !has_live_bytes(store, replica, codeword.reference.codeword, codeword.range.clone())?
             || CodingDefect::FreeLiveCodeword.is_injected()
         {
-            dead.push(codeword.reference);
+            dead.push(codeword);
         }
     }
     Ok(dead)
@@ -102,22 +116,29 @@ fn add_fragments(
     keys: &mut KeysByLocation,
     object: ObjectId,
     groups: &[CodingGroup],
-    dead: &[Arc<Reference>],
+    dead: &[OverwrittenCodeword],
 ) {
     let routes: BTreeMap<_, _> =
         groups.iter().flat_map(|group| &group.shards).map(|route| (route.shard, route)).collect();
-    for (key, placement) in dead.iter().flat_map(|reference| reference.list_fragments(object)) {
-        let Some(route) = routes.get(&placement.shard) else { continue };
-        for &location in route.sources.iter().chain([&route.location]) {
-            keys.entry(location.replica).or_insert((location, Vec::new())).1.push(key);
+    for OverwrittenCodeword { reference, part, .. } in dead {
+        for (key, placement) in reference.list_fragments(object) {
+            let Some(route) = routes.get(&placement.shard) else { continue };
+            for &location in route.sources.iter().chain([&route.location]) {
+                let part = DeadPart { key, range: part.clone(), codeword_length: reference.length };
+                keys.entry(location.replica).or_insert((location, Vec::new())).1.push(part);
+            }
         }
     }
 }
 
 async fn send_frees(node: &Node, keys: KeysByLocation) {
     let mut calls = Vec::new();
-    for (location, keys) in keys.into_values() {
-        calls.extend(keys.chunks(KEYS_PER_CALL).map(|keys| FreeFragments { location, keys: keys.to_vec() }));
+    for (location, parts) in keys.into_values() {
+        for parts in parts.chunks(KEYS_PER_CALL) {
+            let (parts, whole): (_, Vec<_>) =
+                parts.iter().cloned().partition(|part| part.key.object == SHARED_OWNER);
+            calls.push(FreeFragments { location, keys: whole.iter().map(|part| part.key).collect(), parts });
+        }
     }
     let send_call = |call: FreeFragments| async move {
         let reply = node.transport.call(call.location.address, Lane::Control, call);
@@ -133,7 +154,7 @@ mod tests {
     use stripefs_engine::{Change, MemoryStore};
     use stripefs_layout::Sequence;
     use stripefs_protocol::VersionSet;
-    use stripefs_protocol::coding::{Content, ReferenceSlice};
+    use stripefs_protocol::coding::{Content, Reference, ReferenceSlice};
     use stripefs_protocol::history::Extent;
     use stripefs_replication::Record;
 
@@ -143,8 +164,13 @@ mod tests {
 
     /// Imports the bytes `stored` of a codeword of 100 bytes at offset 1000, erases `erased`, and counts the dead.
     fn count_dead_codewords(stored: Range<u32>, is_covered: bool, erased: Range<u64>) -> usize {
-        let reference =
-            Reference { codeword: CodewordId([1; 16]), data_count: 2, length: 100, fragments: Vec::new() };
+        let reference = Reference {
+            codeword: CodewordId([1; 16]),
+            is_shared: false,
+            data_count: 2,
+            length: 100,
+            fragments: Vec::new(),
+        };
         let range = 1000 + u64::from(stored.start)..1000 + u64::from(stored.end);
         let data = Some(Content::Reference(ReferenceSlice { reference: reference.into(), range: stored }));
         let extents = vec![
@@ -160,9 +186,7 @@ mod tests {
         store.flush_changes(usize::MAX);
         let [(_, codeword)] = store.take_overwritten_codewords().try_into().unwrap();
         assert_eq!(codeword.range, 1000..1100);
-        select_dead_codewords(&*store, REPLICA, [(codeword.reference.codeword, codeword)].into())
-            .unwrap()
-            .len()
+        select_dead_codewords(&*store, REPLICA, [(get_key(&codeword), codeword)].into()).unwrap().len()
     }
 
     #[test]

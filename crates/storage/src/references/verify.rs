@@ -36,6 +36,7 @@ struct Codeword {
     /// Its first live part.
     range: Range<u64>,
     reference: Arc<Reference>,
+    needs_read: bool,
     defects: BTreeSet<CodewordDefect>,
 }
 
@@ -46,11 +47,20 @@ pub(crate) async fn verify_references(
     let (node, owner, replica) = (&target.node, target.clone(), call.primary.replica);
     let page = target.read_store(move |_| list_references(&owner, replica, call.offset, None)).await?;
     let (mut codewords, mut ids, mut next_offset) = (Vec::new(), BTreeSet::new(), page.next_offset);
-    for (offset, slice) in page.slices.iter().filter(|(_, slice)| ids.insert(slice.reference.codeword)) {
+    for (offset, slice) in
+        page.slices.iter().filter(|(_, slice)| ids.insert(slice.reference.codeword) || slice.range.start == 0)
+    {
         let range = *offset..offset + slice.get_length();
-        codewords.push(Codeword { range, reference: slice.reference.clone(), defects: BTreeSet::new() });
+        let needs_read =
+            call.depth == VerificationDepth::Content || !slice.reference.is_shared || slice.range.start == 0;
+        codewords.push(Codeword {
+            range,
+            needs_read,
+            reference: slice.reference.clone(),
+            defects: BTreeSet::new(),
+        });
     }
-    if call.depth == VerificationDepth::Content {
+    if call.depth != VerificationDepth::Existence {
         let count = check_contents(node, &call, &mut codewords).await;
         next_offset = codewords.drain(count..).next().map(|codeword| codeword.range.start).or(next_offset);
     }
@@ -80,7 +90,7 @@ fn list_live_defects(
         .filter(|extent| !extent.is_fill)
         .map(|extent| extent.range)
         .collect();
-    for Codeword { range, reference, defects: found } in codewords {
+    for Codeword { range, reference, defects: found, .. } in codewords {
         let span = range.start..range.start + u64::from(reference.length);
         let is_overwritten = overwrites.iter().any(|other| other.start < span.end && span.start < other.end);
         if !is_overwritten && has_live_bytes(store, replica, reference.codeword, span)? {
@@ -142,11 +152,11 @@ async fn check_contents(node: &Node, call: &VerifyReferences, codewords: &mut [C
     {
         let (start, limit) = (count, size + BATCH_BYTES);
         while count < codewords.len() && size < limit {
-            size += u64::from(codewords[count].reference.length);
+            size += if codewords[count].needs_read { codewords[count].reference.length.into() } else { 0 };
             count += 1;
         }
-        join_all(codewords[start..count].iter_mut().map(|codeword| check_content(node, access, codeword)))
-            .await;
+        let batch = codewords[start..count].iter_mut().filter(|codeword| codeword.needs_read);
+        join_all(batch.map(|codeword| check_content(node, access, codeword))).await;
     }
     count
 }
@@ -215,6 +225,7 @@ mod tests {
         let (store, replica) = (MemoryStore::new(1), ReplicaId(1));
         let reference = Arc::new(Reference {
             codeword: Default::default(),
+            is_shared: false,
             data_count: 2,
             length: 100,
             fragments: Vec::new(),
@@ -230,7 +241,12 @@ mod tests {
         }
         store.flush_changes(usize::MAX);
         store.commit_entries(replica, Sequence(1));
-        let codeword = Codeword { range: 0..100, reference, defects: [CodewordDefect::Undecodable].into() };
+        let codeword = Codeword {
+            needs_read: true,
+            range: 0..100,
+            reference,
+            defects: [CodewordDefect::Undecodable].into(),
+        };
         list_live_defects(&*store, replica, vec![codeword]).unwrap().len()
     }
 

@@ -2,11 +2,13 @@
 
 mod changes;
 mod corruption;
+mod dead_parts;
 mod lookup;
 mod requests;
 mod sync;
 
 pub(crate) use corruption::{CorruptFragments, report_corrupt_fragment};
+pub(crate) use dead_parts::DeadParts;
 pub(crate) use requests::{
     check_put, check_read, free_fragments, put_fragment, read_fragment, restore_fragment,
 };

@@ -143,7 +143,14 @@ fn read_verified_range(target: &Target, call: &ReadFragment) -> Result<Payload, 
 }
 
 pub(crate) async fn free_fragments(target: Arc<Target>, call: FreeFragments) -> Result<(), StorageError> {
-    target.apply_shard_change(call.location.replica, ShardChange::Delete(call.keys)).await
+    let (replica, mut keys) = (call.location.replica, call.keys);
+    keys.extend(
+        call.parts.iter().filter(|part| target.dead_parts.record_part(replica, part)).map(|part| part.key),
+    );
+    if keys.is_empty() {
+        return Ok(());
+    }
+    target.apply_shard_change(replica, ShardChange::Delete(keys)).await
 }
 
 pub(crate) async fn restore_fragment(target: Arc<Target>, call: RestoreFragment) -> Result<(), StorageError> {

@@ -137,7 +137,7 @@ async fn a_lost_codeword_of_a_frozen_object_fails_only_its_reads() {
     for (key, placement) in slice.reference.list_fragments(object).take(2) {
         let location = setup.get_shard(placement.shard).await.location;
         let transport: std::sync::Arc<dyn stripefs_rpc::Transport> = setup.cluster.server_links[0].clone();
-        let call = stripefs_protocol::coding::FreeFragments { location, keys: vec![key] };
+        let call = stripefs_protocol::coding::FreeFragments { parts: Vec::new(), location, keys: vec![key] };
         transport.call(location.address, stripefs_rpc::Lane::Control, call).await.unwrap();
     }
     let error = setup.file.read_at(0, UNIT as usize).await.unwrap_err();

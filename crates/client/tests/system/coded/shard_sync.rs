@@ -44,6 +44,7 @@ impl SyncTest {
             group,
             create: None,
             capability,
+            referring_objects: grant.routes.iter().map(|route| route.object).collect(),
             objects: grant.routes,
             priority: CopyPriority::Drain,
             bandwidth_limit: None,

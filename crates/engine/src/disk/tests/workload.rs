@@ -82,7 +82,7 @@ pub fn create_reference(seed: u32, length: u32) -> ReferenceSlice {
     let (codeword, fragments) =
         (CodewordId(u128::from(seed).to_le_bytes()), (0..3).map(create_placement).collect());
     ReferenceSlice {
-        reference: Arc::new(Reference { codeword, data_count: 2, length, fragments }),
+        reference: Arc::new(Reference { codeword, is_shared: false, data_count: 2, length, fragments }),
         range: 0..length,
     }
 }

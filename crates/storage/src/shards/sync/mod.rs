@@ -5,18 +5,20 @@
 //! | `progress` | Connects the calls with the tasks that outlive them, and paces the transfers |
 //! | `task` | Syncs a set of objects in batches |
 //! | `scan` | Compares one object's references with the stored fragments |
+//! | `sweep` | Deletes the unreferenced fragments |
 //! | `fetch` | Copies or decodes a fragment |
 
 mod fetch;
 mod progress;
 mod scan;
+mod sweep;
 mod task;
 
 use std::sync::Arc;
 
 pub(crate) use progress::SyncTable;
 use stripefs_engine::ShardChange;
-use stripefs_protocol::coding::{ShardRoute, SyncShard, SyncStatus};
+use stripefs_protocol::coding::{SHARED_OWNER, ShardRoute, SyncShard, SyncStatus};
 use stripefs_protocol::storage::StorageError;
 
 use crate::target::Target;
@@ -48,7 +50,10 @@ pub(crate) async fn sync_shard(target: Arc<Target>, call: SyncShard) -> Result<S
         (Ok(_), _) => {}
     }
     let status = target.syncs.serve_call(&target, replica, fence, call).await?;
+    let shared = target.read_store(move |store| store.list_fragments(replica, Some(SHARED_OWNER), None, 1));
     Ok(SyncStatus {
+        lacks_listings: status.lacks_listings
+            && !shared.await.map_err(|error| target.convert_error(error))?.is_empty(),
         registration: target.node.registration,
         stored_bytes: target.get_shard_info(replica).await?.stored_bytes,
         durable_counter: target.store.get_identity().durable_counter,

@@ -18,6 +18,7 @@ use stripefs_protocol::storage::{CopyPriority, StorageError};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
 use super::scan::ObjectScan;
+use super::sweep::{ReferencedKeys, SharedSweep};
 use super::task::sync_objects;
 use crate::target::Target;
 
@@ -72,6 +73,7 @@ struct State {
     attempts: BTreeMap<ObjectId, Attempt>,
     /// Those that a reply has followed.
     suspected_losses: BTreeMap<ObjectId, SuspectedLoss>,
+    shared_sweep: SharedSweep,
     /// Since the last reply.
     copied_bytes: u64,
     bandwidth: TokenBucket,
@@ -177,7 +179,11 @@ impl SyncTable {
                 Some(Outcome::Blocked | Outcome::Interrupted) | None => {}
             }
         }
-        let has_ended = failure.is_some() || (state.attempts.is_empty() && state.suspected_losses.is_empty());
+        status.lacks_listings = !state.shared_sweep.is_done;
+        let has_ended = failure.is_some()
+            || (state.attempts.is_empty()
+                && state.suspected_losses.is_empty()
+                && !state.shared_sweep.awaits_listings());
         if has_ended && !state.is_discarded {
             sync.discard_state(state);
             syncs.remove(&sync.replica);
@@ -208,6 +214,7 @@ impl ShardSync {
             is_discarded: false,
             attempts: BTreeMap::new(),
             suspected_losses: BTreeMap::new(),
+            shared_sweep: SharedSweep::default(),
             copied_bytes: 0,
             bandwidth: TokenBucket::default(),
         };
@@ -286,6 +293,16 @@ impl ShardSync {
         Ok((call, permit))
     }
 
+    /// See [`SharedSweep::add_listing`].
+    pub fn add_shared_listing(&self, object: ObjectId, keys: ReferencedKeys) -> Option<ReferencedKeys> {
+        let state = &mut *self.state.lock();
+        state.shared_sweep.add_listing(object, keys, &state.call.referring_objects)
+    }
+
+    pub fn finish_shared_sweep(&self) {
+        self.state.lock().shared_sweep.is_done = true;
+    }
+
     pub fn add_missing_bytes(&self, object: ObjectId, size: u64) {
         self.state.lock().attempts.entry(object).and_modify(|attempt| attempt.missing_bytes += size);
     }
@@ -294,7 +311,7 @@ impl ShardSync {
     pub async fn store_fragment(
         &self,
         target: &Arc<Target>,
-        key: FragmentKey,
+        (object, key): (ObjectId, FragmentKey),
         data: Payload,
     ) -> Result<(), Outcome> {
         let (size, put) = (data.get_length(), ShardChange::Put { key, writer: FragmentWriter::Sync, data });
@@ -308,7 +325,7 @@ impl ShardSync {
         credit.complete_request();
         let mut state = self.state.lock();
         state.copied_bytes += size;
-        state.attempts.entry(key.object).and_modify(|attempt| attempt.missing_bytes -= size);
+        state.attempts.entry(object).and_modify(|attempt| attempt.missing_bytes -= size);
         Ok(())
     }
 

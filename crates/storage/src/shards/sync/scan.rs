@@ -1,31 +1,31 @@
 //! Compares one object's references with a shard's fragments: finds the missing ones, and deletes the unreferenced.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::{FxBuildHasher, FxHashSet};
 use stripefs_coding::ReadError;
-use stripefs_engine::ShardChange;
 use stripefs_layout::{Generation, ObjectId, merge_ranges};
-use stripefs_protocol::coding::{FragmentKey, ListReferences, Reference, ReferencePage, SyncShard};
-use stripefs_protocol::defect::CodingDefect;
+use stripefs_protocol::coding::{
+    FragmentKey, ListReferences, Reference, ReferencePage, SHARED_OWNER, SyncShard,
+};
 use stripefs_protocol::history::Data;
-use stripefs_protocol::storage::ObjectAccess;
+use stripefs_protocol::storage::{ObjectAccess, StorageError};
 use stripefs_rpc::Lane;
 
 use super::progress::{Outcome, ShardSync, SuspectedLoss};
+use super::sweep::ReferencedKeys;
 use crate::target::Target;
 
-const KEYS_PER_PAGE: usize = 4096;
 /// Bounds how long a primary with a stalled disk delays the other objects of a batch.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(5);
 /// The last of them covers all further ones.
 const MAX_LOST_RANGE_COUNT: usize = 4096;
 
 pub(super) struct MissingFragment {
+    /// The object whose listing has it.
+    pub object: ObjectId,
     pub key: FragmentKey,
     pub reference: Arc<Reference>,
     /// The live parts of its codeword, by file offset.
@@ -42,8 +42,8 @@ pub(super) struct ObjectScan {
     pub object: ObjectId,
     /// `None` after the last page.
     next_offset: Option<u64>,
-    /// The hashes of the referenced keys, which take a fifth of the memory. A collision only keeps garbage.
-    referenced: FxHashSet<u64>,
+    own_keys: ReferencedKeys,
+    shared_keys: ReferencedKeys,
     /// These were unrecoverable in the previous attempt, under current routes. No reference below the fence can
     /// appear, so those that this attempt lists were live then.
     previously_missing: BTreeSet<FragmentKey>,
@@ -59,7 +59,8 @@ impl ObjectScan {
         Self {
             object,
             next_offset: Some(0),
-            referenced: FxHashSet::default(),
+            own_keys: ReferencedKeys::default(),
+            shared_keys: ReferencedKeys::default(),
             previously_missing,
             loss: None,
             lost_ranges: Vec::new(),
@@ -87,9 +88,8 @@ impl ObjectScan {
             missing.extend(fragments.filter_map(|(fragment, offset)| offset.is_none().then_some(fragment)));
         }
         if self.next_offset.is_none() {
-            self.delete_garbage(target, sync).await?;
+            self.delete_garbage(target, sync).await.map_err(Outcome::Failed)?;
         }
-        sync.add_missing_bytes(self.object, missing.iter().map(MissingFragment::get_size).sum());
         Ok(missing)
     }
 
@@ -119,10 +119,15 @@ impl ObjectScan {
             let Some(key) = slice.reference.find_key(self.object, call.identity.shard) else {
                 continue;
             };
-            self.referenced.insert(FxBuildHasher.hash_one(key));
+            let keys = if slice.reference.is_shared { &mut self.shared_keys } else { &mut self.own_keys };
+            keys.insert_key(key);
             if key.stamp < fence {
-                let create_fragment =
-                    || MissingFragment { key, reference: slice.reference.clone(), ranges: Vec::new() };
+                let create_fragment = || MissingFragment {
+                    object: self.object,
+                    key,
+                    reference: slice.reference.clone(),
+                    ranges: Vec::new(),
+                };
                 let fragment = fenced.entry(key).or_insert_with(create_fragment);
                 fragment.ranges.push(offset..offset.saturating_add(slice.get_length()));
             }
@@ -130,28 +135,14 @@ impl ObjectScan {
         fenced
     }
 
-    async fn delete_garbage(&mut self, target: &Arc<Target>, sync: &ShardSync) -> Result<(), Outcome> {
-        let (replica, object, referenced) = (sync.replica, self.object, std::mem::take(&mut self.referenced));
-        // A reference to a fragment at or above the fence may still be on its way.
-        let is_garbage = |key: &FragmentKey| {
-            (key.stamp < sync.fence || CodingDefect::SweepAboveFence.is_injected())
-                && !referenced.contains(&FxBuildHasher.hash_one(key))
-        };
-        let mut after = None;
-        loop {
-            let page = target
-                .read_store(move |store| store.list_fragments(replica, Some(object), after, KEYS_PER_PAGE));
-            let page = page.await.map_err(|error| Outcome::Failed(target.convert_error(error)))?;
-            let keys: Vec<_> = page.iter().map(|fragment| fragment.key).filter(is_garbage).collect();
-            if !keys.is_empty() && !CodingDefect::SkipSweep.is_injected() {
-                target
-                    .apply_shard_change(replica, ShardChange::Delete(keys))
-                    .await
-                    .map_err(Outcome::Failed)?;
-            }
-            let Some(last) = page.get(KEYS_PER_PAGE - 1) else { return Ok(()) };
-            after = Some(last.key);
+    async fn delete_garbage(&mut self, target: &Arc<Target>, sync: &ShardSync) -> Result<(), StorageError> {
+        let scope = (sync.replica, sync.fence);
+        std::mem::take(&mut self.own_keys).delete_garbage(target, scope, self.object).await?;
+        if let Some(keys) = sync.add_shared_listing(self.object, std::mem::take(&mut self.shared_keys)) {
+            keys.delete_garbage(target, scope, SHARED_OWNER).await?;
+            sync.finish_shared_sweep();
         }
+        Ok(())
     }
 
     /// Notes that `fragment` could not be fetched with the routes of `generation`.

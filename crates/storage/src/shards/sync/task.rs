@@ -3,14 +3,14 @@
 //! The objects' fragments alternate in the source's log, so each batch has those of all objects, in that order. A
 //! window of them is in flight, and the store's group commit flushes those that arrive together.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use stripefs_layout::ObjectId;
-use stripefs_protocol::coding::SyncShard;
+use stripefs_protocol::coding::{MAX_LOCATED_KEY_COUNT, SyncShard};
 use tokio::sync::SemaphorePermit;
 
 use super::fetch::FragmentFetcher;
@@ -74,9 +74,30 @@ struct Transfer<'a> {
 }
 
 impl Batch<'_> {
+    /// Several objects can list one shared fragment. It is fetched for the first, and for the next only if that fails.
     async fn fetch_fragments(&self, mut fragments: Vec<MissingFragment>) {
+        while !fragments.is_empty() {
+            let mut keys = BTreeSet::new();
+            let (distinct, mut repeated): (_, Vec<_>) =
+                fragments.drain(..).partition(|fragment| keys.insert(fragment.key));
+            self.fetch_distinct_fragments(distinct).await;
+            while !repeated.is_empty() {
+                let page = repeated.split_off(repeated.len().saturating_sub(MAX_LOCATED_KEY_COUNT));
+                let keys = page.iter().map(|fragment| fragment.key).collect();
+                // After an error all count as missing, and storing them reports it.
+                let mut offsets =
+                    self.target.locate_intact_fragments(self.sync.replica, keys).await.into_iter().flatten();
+                fragments.extend(page.into_iter().filter(|_| offsets.next().flatten().is_none()));
+            }
+        }
+    }
+
+    async fn fetch_distinct_fragments(&self, mut fragments: Vec<MissingFragment>) {
+        fragments
+            .iter()
+            .for_each(|fragment| self.sync.add_missing_bytes(fragment.object, fragment.get_size()));
         let Some(first) = fragments.first() else { return };
-        if let Ok(call) = self.sync.wait_for_call(self.target, first.key.object).await {
+        if let Ok(call) = self.sync.wait_for_call(self.target, first.object).await {
             fragments = self.fetcher.sort_by_log_order(&call, fragments).await;
         }
         let transfers = stream::iter(fragments).filter_map(|fragment| self.admit_transfer(fragment));
@@ -85,7 +106,7 @@ impl Batch<'_> {
 
     /// Returns `None` if the attempt of the fragment's object has ended.
     async fn admit_transfer(&self, fragment: MissingFragment) -> Option<Transfer<'_>> {
-        let (object, size) = (fragment.key.object, fragment.get_size());
+        let (object, size) = (fragment.object, fragment.get_size());
         if self.scans.lock().get(&object)?.early_outcome.is_some() {
             return None;
         }
@@ -100,18 +121,18 @@ impl Batch<'_> {
 
     async fn run_transfer(&self, transfer: Transfer<'_>) {
         let Transfer { fragment, call, prefers_copy, _window } = transfer;
-        let key = fragment.key;
+        let (object, key) = (fragment.object, fragment.key);
         match self.fetcher.fetch_fragment(&call, &fragment, prefers_copy).await {
             Ok(data) => {
-                if let Err(outcome) = self.sync.store_fragment(self.target, key, data).await {
-                    self.end_attempt(key.object, outcome);
+                if let Err(outcome) = self.sync.store_fragment(self.target, (object, key), data).await {
+                    self.end_attempt(object, outcome);
                 }
             }
             Err(error) => {
                 let record_error = |scan: &mut ObjectScan| {
                     scan.record_fetch_error(fragment, error, call.capability.generation)
                 };
-                self.scans.lock().entry(key.object).and_modify(record_error);
+                self.scans.lock().entry(object).and_modify(record_error);
             }
         }
     }

@@ -1,0 +1,240 @@
+//! Stores a file's concurrent small writes as one shared codeword. See `journal/small-records.md`.
+//!
+//! Each write remains a mutation of its own, which refers to its slice of the codeword. A write waits for a batch only
+//! while enough others are running to fill one.
+
+use std::mem;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use stripefs_coding::get_data_count;
+use stripefs_flow::Flow;
+use stripefs_layout::BootTime;
+use stripefs_protocol::coding::{ReferenceSlice, SHARED_OWNER};
+use stripefs_protocol::timing::SILENCE_TIMEOUT;
+use stripefs_rpc::SendGroup;
+use tokio::sync::oneshot;
+
+use super::OpenFile;
+use super::view::LayoutView;
+
+/// Bounds the wait for a batch while the running writes are stalled.
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(50);
+/// A write below this fraction of the shortest codeword, 8 KiB by default, costs little more than its reference.
+const MIN_WRITE_DIVISOR: u64 = 32;
+/// Batching starts when the running writes would fill this many of the shortest codewords.
+const START_CODEWORD_COUNT: u64 = 4;
+/// A batch has this fraction of the running bytes, so that several overlap.
+const BATCH_DIVISOR: u64 = 2;
+/// A full batch has fragments of this many times the minimum length.
+const MAX_FRAGMENT_FACTOR: u64 = 2;
+/// How long writes stay inline after a primary has reported overwrites, which leave codewords partly dead.
+const OVERWRITE_PAUSE: Duration = Duration::from_secs(10);
+
+/// The lengths of a file's shared codewords.
+#[derive(Clone, Copy, Default)]
+struct BatchLimits {
+    min_bytes: u64,
+    max_bytes: u64,
+}
+
+#[derive(Default)]
+pub(super) struct WriteBatcher {
+    limits: BatchLimits,
+    /// The admitted writes of the current `period` that have not ended.
+    running_bytes: u64,
+    /// Rises when a batch times out, so that stalled writes delay only one.
+    period: u64,
+    is_batching: bool,
+    /// Identifies the batch that `waiting` collects.
+    batch_number: u64,
+    waiting: Vec<(Bytes, oneshot::Sender<Admission>)>,
+    waiting_bytes: u64,
+    pause_end: BootTime,
+    is_allocating_groups: bool,
+}
+
+/// Counts as running until it is dropped.
+pub(super) struct RunningWrite {
+    file: Arc<OpenFile>,
+    size: u64,
+    period: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Admission {
+    pub(super) running: Option<RunningWrite>,
+    /// The write's bytes in a codeword whose fragments are durable.
+    pub(super) slice: Option<ReferenceSlice>,
+    /// Collects the first attempts of the batch's writes.
+    pub(super) sends: Option<Arc<SendGroup>>,
+}
+
+type Batch = Vec<(Bytes, oneshot::Sender<Admission>, RunningWrite)>;
+
+impl WriteBatcher {
+    fn start_write(&mut self, file: &Arc<OpenFile>, size: u64) -> RunningWrite {
+        self.running_bytes += size;
+        RunningWrite { file: file.clone(), size, period: self.period }
+    }
+
+    fn is_batch_due(&self) -> bool {
+        let BatchLimits { min_bytes, max_bytes } = self.limits;
+        self.running_bytes == 0
+            || self.waiting_bytes >= (self.running_bytes / BATCH_DIVISOR).min(max_bytes).max(min_bytes)
+    }
+
+    fn take_batch(&mut self, file: &Arc<OpenFile>) -> Batch {
+        if !self.waiting.is_empty() {
+            self.is_batching = mem::take(&mut self.waiting_bytes) >= self.limits.min_bytes;
+            self.batch_number += 1;
+        }
+        let start_write = |(data, sender): (Bytes, _), batcher: &mut Self| {
+            let running = batcher.start_write(file, data.len() as u64);
+            (data, sender, running)
+        };
+        mem::take(&mut self.waiting).into_iter().map(|write| start_write(write, self)).collect()
+    }
+}
+
+impl Drop for RunningWrite {
+    fn drop(&mut self) {
+        self.file.update_batcher(|batcher| {
+            batcher.running_bytes -= if batcher.period == self.period { self.size } else { 0 };
+        });
+    }
+}
+
+impl LayoutView {
+    /// Returns `None` if the file has no open group.
+    fn get_batch_limits(&self) -> Option<BatchLimits> {
+        let group = self.groups.iter().find(|group| !group.is_frozen)?;
+        let fragment_bytes = u64::from(group.min_fragment_length);
+        let max_bytes = MAX_FRAGMENT_FACTOR * u64::from(group.geometry.data_count) * fragment_bytes;
+        Some(BatchLimits { min_bytes: 2 * fragment_bytes, max_bytes })
+    }
+}
+
+impl OpenFile {
+    /// Runs `update`, and then starts the batch if that is due.
+    fn update_batcher<T>(self: &Arc<Self>, update: impl FnOnce(&mut WriteBatcher) -> T) -> T {
+        let mut batcher = self.batcher.lock();
+        let output = update(&mut batcher);
+        let batch = if batcher.is_batch_due() { batcher.take_batch(self) } else { Vec::new() };
+        drop(batcher);
+        if !batch.is_empty() {
+            // A task, because any of the writes may be cancelled.
+            self.context.runtime.spawn(self.clone().store_batch(batch));
+        }
+        output
+    }
+
+    pub(super) fn pause_batching(&self) {
+        self.batcher.lock().pause_end = self.context.runtime.get_boot_time() + OVERWRITE_PAUSE;
+    }
+
+    /// Returns when the write of `data` to `range`, which lies in one stripe unit, may start.
+    pub(super) async fn admit_write(
+        self: &Arc<Self>,
+        view: &LayoutView,
+        range: &Range<u64>,
+        data: &Bytes,
+    ) -> Admission {
+        let (size, limits) = (data.len() as u64, view.get_batch_limits());
+        let threshold = view.group_threshold.filter(|threshold| threshold.is_reached_by(&(0..range.end)));
+        let min_bytes =
+            limits.map(|limits| limits.min_bytes).or(threshold.map(|threshold| threshold.min_length));
+        let Some(min_bytes) = min_bytes.filter(|min_bytes| {
+            (min_bytes / MIN_WRITE_DIVISOR..*min_bytes).contains(&size)
+                && view.groups.iter().all(|group| get_data_count(group, data.len()).is_none())
+                && !self.is_out_of_space.load(std::sync::atomic::Ordering::Relaxed)
+        }) else {
+            return Admission::default();
+        };
+        let (runtime, now) = (&self.context.runtime, self.context.runtime.get_boot_time());
+        let result = self.update_batcher(|batcher| {
+            if now < batcher.pause_end {
+                return Ok(None);
+            }
+            batcher.is_batching |= batcher.running_bytes >= START_CODEWORD_COUNT * min_bytes;
+            match limits {
+                Some(limits) if batcher.is_batching && batcher.running_bytes > 0 => {
+                    if batcher.waiting.is_empty() {
+                        runtime.spawn(self.expire_batch(batcher.batch_number));
+                    }
+                    let (sender, receiver) = oneshot::channel();
+                    batcher.waiting.push((data.clone(), sender));
+                    (batcher.waiting_bytes, batcher.limits) = (batcher.waiting_bytes + size, limits);
+                    return Err(receiver);
+                }
+                None if mem::take(&mut batcher.is_batching)
+                    && !mem::replace(&mut batcher.is_allocating_groups, true) =>
+                {
+                    runtime.spawn(self.clone().allocate_groups(range.end - min_bytes..range.end));
+                }
+                _ => {}
+            }
+            Ok(Some(batcher.start_write(self, size)))
+        });
+        match result {
+            Ok(running) => Admission { running, ..Admission::default() },
+            Err(receiver) => receiver.await.unwrap_or_default(),
+        }
+    }
+
+    /// Runs in the background, so that the writes continue inline while the metadata service is down.
+    async fn allocate_groups(self: Arc<Self>, range: Range<u64>) {
+        if !self.fetch_view(Some(range)).await.is_ok_and(|view| !view.groups.is_empty()) {
+            self.context.runtime.sleep(SILENCE_TIMEOUT).await;
+        }
+        self.batcher.lock().is_allocating_groups = false;
+    }
+
+    fn expire_batch(self: &Arc<Self>, number: u64) -> impl Future<Output = ()> + use<> {
+        let (file, delay) = (Arc::downgrade(self), self.context.runtime.sleep(MAX_BATCH_DELAY));
+        async move {
+            delay.await;
+            let Some(file) = file.upgrade() else { return };
+            file.update_batcher(|batcher| {
+                if batcher.batch_number == number {
+                    (batcher.running_bytes, batcher.period) = (0, batcher.period + 1);
+                }
+            });
+        }
+    }
+
+    async fn store_batch(self: Arc<Self>, batch: Batch) {
+        let parts: Vec<_> = batch.iter().map(|(data, ..)| &data[..]).collect();
+        let (codeword, sends, mut offset) =
+            (self.store_shared_codeword(&parts).await, Arc::<SendGroup>::default(), 0);
+        for (_, sender, running) in batch {
+            let slice = codeword.as_ref().map(|codeword| codeword.select_part(offset..offset + running.size));
+            offset += running.size;
+            _ = sender.send(Admission { running: Some(running), slice, sends: Some(sends.clone()) });
+        }
+        // A caller need not poll its write.
+        let (unsent, delay) = (Arc::downgrade(&sends), self.context.runtime.sleep(MAX_BATCH_DELAY));
+        drop((sends, self));
+        delay.await;
+        unsent.upgrade().inspect(|sends| sends.write_frames());
+    }
+
+    /// Returns `None` if `parts` must be written inline.
+    async fn store_shared_codeword(self: &Arc<Self>, parts: &[&[u8]]) -> Option<ReferenceSlice> {
+        let (shards, size) = (&self.context.shards, parts.iter().map(|part| part.len()).sum());
+        self.get_view().groups.iter().find_map(|group| get_data_count(group, size))?;
+        let credit =
+            shards.credits.acquire_codeword_credit(Flow::for_attempt(self.id.0, false), size as u64).await;
+        let view = self.get_view();
+        view.is_writable(0..0).then_some(())?;
+        let (access, data) = (self.access_shards(&view, SHARED_OWNER), parts.concat().into());
+        let Some(slice) = shards.store_data(access, view.get_generation(), &data, &mut None).await else {
+            self.refresh_if_older(SILENCE_TIMEOUT / 2);
+            return None;
+        };
+        credit.complete_request();
+        Some(slice)
+    }
+}
