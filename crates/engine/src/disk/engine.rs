@@ -43,6 +43,9 @@ const CHECKPOINT_LOG_BYTES: u64 = 2 << 30;
 /// Changes wait when checkpoints lag this far behind, which bounds memory and replay.
 const MAX_UNINDEXED_OPERATION_COUNT: u64 = 4 * CHECKPOINT_OPERATION_COUNT;
 
+/// Must call its argument exactly once.
+pub type CompletionScope = fn(&mut dyn FnMut());
+
 pub(super) struct Limits {
     /// A segment ends with the batch that crosses this size.
     pub segment_bytes: u64,
@@ -79,6 +82,7 @@ pub(super) struct Engine {
     pub label: LabelFile,
     /// Gets each new durable counter before the changes complete.
     pub flush_observer: OnceLock<Box<dyn Fn(u64) + Send + Sync>>,
+    pub completion_scope: OnceLock<CompletionScope>,
     /// Compaction writes batches, which would let an old copy of the disk catch up with the expected counter.
     pub is_reclamation_deferred: AtomicBool,
     pub pending_commits: Mutex<BTreeMap<ReplicaId, Sequence>>,
@@ -139,6 +143,7 @@ impl Engine {
             durable_counter: AtomicU64::new(0),
             label: LabelFile::open(&*directory)?,
             flush_observer: OnceLock::new(),
+            completion_scope: OnceLock::new(),
             is_reclamation_deferred: AtomicBool::new(false),
             pending_commits: Mutex::default(),
             ledger: Mutex::new(Ledger { totals: checkpoint, changes: IndexChanges::default() }),

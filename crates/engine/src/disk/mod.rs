@@ -129,6 +129,11 @@ impl DiskStore {
         _ = self.engine.flush_observer.set(Box::new(observer));
     }
 
+    /// Runs the completions of each batch within one call of `scope`. Only the first call has an effect.
+    pub fn set_completion_scope(&self, scope: engine::CompletionScope) {
+        _ = self.engine.completion_scope.set(scope);
+    }
+
     fn start_log(engine: Engine) -> io::Result<Self> {
         let mut store =
             Self { engine: Arc::new(engine), maintenance_threads: Vec::new(), log_threads: Vec::new() };

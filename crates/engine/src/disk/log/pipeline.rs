@@ -340,7 +340,9 @@ impl Pipeline {
                 {
                     Ok(mut results) => {
                         let results = results.drain(results.len() - completions.len()..);
-                        completions.into_iter().zip(results).for_each(|(complete, result)| complete(result));
+                        let mut calls = completions.into_iter().zip(results);
+                        let scope = engine.completion_scope.get().copied().unwrap_or(|work| work());
+                        scope(&mut || calls.by_ref().for_each(|(complete, result)| complete(result)));
                     }
                     Err(error) => completions.into_iter().for_each(|complete| complete(Err(error.clone()))),
                 }
