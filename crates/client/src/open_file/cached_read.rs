@@ -2,31 +2,30 @@
 //!
 //! The reads that fill the cache all return the same bytes for as long as the lease lasts.
 
+use std::future::poll_fn;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use stripefs_flow::Backoff;
 use stripefs_layout::{BootTime, Generation};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{LeaseQuery, RequestSeal};
+use stripefs_rpc::batch_sends;
 
 use super::OpenFile;
 use super::leased_references::PageRequests;
+use super::read_pattern::{BLOCK_SIZE, MAX_EXTENT_SIZE, PAGE_SIZE, Prediction, ReadPattern};
 use crate::cache::{Extent, FetchKind, FileLease};
 use crate::{Error, Result};
 
 /// A shorter read fetches the aligned pages around it, or the blocks if their other pages are likely to be read.
 const SMALL_READ_SIZE: u64 = 16 << 10;
-const PAGE_SIZE: u64 = 4096;
-const BLOCK_SIZE: u64 = 64 << 10;
 /// Random reads soon cover a file up to this size.
 const SMALL_FILE_SIZE: u64 = 4 << 20;
-const MAX_EXTENT_SIZE: u64 = 1 << 20;
-/// Eight stripe units of the default size, so that one stream keeps as many servers busy.
-const MAX_READ_AHEAD: u64 = 32 << 20;
 /// A longer read is parallel by itself, and would evict much of the cache.
 const MAX_CACHED_READ_SIZE: u64 = 16 << 20;
 const LEASE_REQUEST_INTERVAL: Duration = Duration::from_millis(250);
@@ -68,32 +67,18 @@ impl Fetch {
     }
 }
 
+/// One task and one system call per connection serve all of `fetches`.
+async fn fill_together(fetches: Vec<Fetch>) {
+    let mut fills: FuturesUnordered<_> = fetches.into_iter().map(Fetch::fill_extent).collect();
+    while poll_fn(|context| batch_sends(|| fills.poll_next_unpin(context))).await.is_some() {}
+}
+
 impl Drop for Fetch {
     fn drop(&mut self) {
         if !matches!(self.extent.data.get(), Some(Ok(_))) {
             self.file.context.cache.lock_state().extents.remove_extent(self.lease_number, &self.extent);
             _ = self.extent.data.set(Err(Error::Closed));
         }
-    }
-}
-
-/// The bytes that one handle has read consecutively.
-#[derive(Default)]
-pub(crate) struct ReadPattern(Mutex<Range<u64>>);
-
-impl ReadPattern {
-    /// Returns the end of the range that is worth reading ahead.
-    fn record_read(&self, range: &Range<u64>) -> u64 {
-        let mut run = self.0.lock();
-        *run = if run.end == range.start { run.start } else { range.start }..range.end;
-        let (earlier_length, length) = (range.start - run.start, range.end - range.start);
-        // The kernel splits an unaligned record of 1 MiB into two reads, which do not make a stream.
-        let is_split_record = run.end - run.start == MAX_EXTENT_SIZE && length <= PAGE_SIZE;
-        if earlier_length == 0 || is_split_record {
-            return range.end;
-        }
-        let window = (2 * earlier_length).next_power_of_two().clamp(BLOCK_SIZE, MAX_READ_AHEAD);
-        (range.end + window).next_multiple_of(window.min(MAX_EXTENT_SIZE))
     }
 }
 
@@ -110,9 +95,10 @@ impl OpenFile {
         {
             return Ok(None);
         }
-        let read_ahead_end = pattern.record_read(&range);
-        let Some((lease, extents, first_fetch)) = self.find_extents(&range, read_ahead_end) else {
-            self.request_lease(range.end - range.start, read_ahead_end > range.end);
+        let prediction = pattern.record_read(&range);
+        let Some((lease, extents, first_fetch)) = self.find_extents(&range, &prediction) else {
+            let is_predictable = prediction.sequential_end > range.end || !prediction.records.is_empty();
+            self.request_lease(range.end - range.start, is_predictable);
             return Ok(None);
         };
         let start_time = self.context.runtime.get_boot_time();
@@ -150,7 +136,7 @@ impl OpenFile {
     fn find_extents(
         self: &Arc<Self>,
         range: &Range<u64>,
-        read_ahead_end: u64,
+        prediction: &Prediction,
     ) -> Option<(FileLease, Vec<Arc<Extent>>, Option<Fetch>)> {
         let view = self.get_view();
         let get_limit = |offset: u64| {
@@ -159,19 +145,25 @@ impl OpenFile {
         };
         let mut state = self.context.lock_unexpired_cache()?;
         let lease @ FileLease { lease_number, size } = state.get_lease(self.id)?;
-        let align_range =
-            |unit: u64| range.start - range.start % unit..range.end.next_multiple_of(unit).min(size);
-        let demand = if range.end - range.start >= SMALL_READ_SIZE {
-            align_range(1)
-        } else if range.start == 0 || size <= SMALL_FILE_SIZE || read_ahead_end > range.end {
-            align_range(BLOCK_SIZE)
-        } else {
-            align_range(PAGE_SIZE)
+        let align_demand = |range: &Range<u64>| {
+            let unit = if range.end - range.start >= SMALL_READ_SIZE {
+                1
+            } else if range.start == 0 || size <= SMALL_FILE_SIZE || prediction.sequential_end > range.end {
+                BLOCK_SIZE
+            } else {
+                PAGE_SIZE
+            };
+            range.start - range.start % unit..range.end.min(size).next_multiple_of(unit).min(size)
         };
-        let read_ahead = demand.end..read_ahead_end.min(size);
+        let demand = align_demand(range);
+        let read_ahead = demand.end..prediction.sequential_end.min(size);
         let extents = state.extents.cover_range(lease_number, demand, FetchKind::Demand, get_limit);
         let later_extents =
             state.extents.cover_range(lease_number, read_ahead, FetchKind::ReadAhead, get_limit);
+        let cover_record = |record| {
+            state.extents.cover_range(lease_number, align_demand(record), FetchKind::ReadAhead, get_limit)
+        };
+        let record_extents: Vec<_> = prediction.records.iter().flat_map(cover_record).collect();
         drop(state);
         let create_fetch = |(extent, is_new): &(Arc<Extent>, bool)| {
             is_new.then(|| Fetch { file: self.clone(), lease_number, extent: extent.clone() })
@@ -180,6 +172,10 @@ impl OpenFile {
         let first_fetch = fetches.next();
         for fetch in fetches.chain(later_extents.iter().filter_map(create_fetch)) {
             self.context.runtime.spawn(fetch.fill_extent());
+        }
+        let records: Vec<_> = record_extents.iter().filter_map(create_fetch).collect();
+        if !records.is_empty() {
+            self.context.runtime.spawn(fill_together(records));
         }
         Some((lease, extents.into_iter().map(|(extent, _)| extent).collect(), first_fetch))
     }
