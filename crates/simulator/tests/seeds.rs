@@ -221,6 +221,8 @@ fn a_listing_from_an_incomplete_primary_loses_fragments() {
 fn a_sweep_or_a_free_that_deletes_too_much_loses_fragments() {
     assert_defect_is_found(Defect::Coding(CodingDefect::SweepAboveFence), None, is_lost_fragment);
     assert_defect_is_found(Defect::Coding(CodingDefect::FreeLiveCodeword), None, is_lost_fragment);
+    assert_defect_is_found(Defect::Coding(CodingDefect::SweepSharedCodeword), None, is_lost_fragment);
+    assert_defect_is_found(Defect::Coding(CodingDefect::FreeSharedCodeword), None, is_lost_fragment);
 }
 
 #[test]

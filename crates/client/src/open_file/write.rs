@@ -2,7 +2,6 @@
 
 use std::future::poll_fn;
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 
@@ -60,8 +59,11 @@ impl OpenFile {
         if let Some(unit) = view.layout.get_unit(offset).filter(|unit| range.end <= unit.range.end) {
             let operation = Operation::Write { offset, data: Payload::new(data.clone()) };
             let Admission { running: _running, slice, sends } = self.admit_write(&view, &range, &data).await;
-            let mut write =
-                pin!(self.apply_operation(ObjectOperation::new(unit.object, operation), slice, lock_epoch));
+            let mut write = Box::pin(self.apply_operation(
+                ObjectOperation::new(unit.object, operation),
+                slice,
+                lock_epoch,
+            ));
             if let Some(sends) = sends
                 && let Poll::Ready(result) =
                     poll_fn(|context| Poll::Ready(sends.collect_frames(|| write.as_mut().poll(context))))
@@ -75,7 +77,8 @@ impl OpenFile {
             let data = slice_payload(&data, offset, &piece.range);
             ObjectOperation::new(piece.object, Operation::Write { offset: piece.range.start, data })
         });
-        self.apply_operations(operations, lock_epoch).await
+        // Boxed, because each caller's future contains this one.
+        Box::pin(self.apply_operations(operations, lock_epoch)).await
     }
 
     /// `range` is not empty.

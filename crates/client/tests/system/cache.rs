@@ -385,3 +385,24 @@ async fn a_read_that_joins_a_fetch_has_its_own_timeout() {
     refuse_storage_requests(&link);
     assert_separate_timeouts(&link, async || file.read_at(3 * UNIT, 100).await).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn strided_records_are_read_ahead_until_a_write_changes_them() {
+    const RECORD_SIZE: u64 = 20_000;
+    let cluster = Cluster::start().await;
+    let (writer, reader, _) = start_clients(&cluster).await;
+    let file = open_and_read(&reader).await;
+    let read_record = async |index: u8, value| {
+        let start_time = Instant::now();
+        let data = file.read_at(u64::from(index) * UNIT + 9, RECORD_SIZE as usize).await.unwrap();
+        assert_eq!(data, create_data(value, RECORD_SIZE));
+        let is_cached = start_time.elapsed().is_zero();
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        is_cached
+    };
+    for (index, is_cached) in [(1, false), (2, false), (3, false), (4, true)] {
+        assert_eq!(read_record(index, index + 1).await, is_cached, "record {index}");
+    }
+    open_striped(&writer, 3).await.write_at(5 * UNIT, create_data(77, UNIT)).await.unwrap();
+    read_record(5, 77).await;
+}

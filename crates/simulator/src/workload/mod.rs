@@ -379,8 +379,9 @@ impl Workload {
                 self.run_mutation(client, file, Operation::Write { offset, cells }, call).await
             }
             CallKind::WriteBurst => {
-                let stride = *random.choose_item(&[1, 5]);
-                let writes = (0..random.draw_number(10..=20)).map(|index| {
+                // The checker's time is exponential in the concurrent calls on one stripe unit.
+                let stride = CELLS_PER_UNIT + 1;
+                let writes = (0..random.draw_number(11..=16)).map(|index| {
                     let (offset, cell) =
                         ((offset + index * stride) % CELL_COUNT, self.next_cell.fetch_add(1, Relaxed));
                     let call = handle.write_at(convert_to_bytes(offset), encode_cells(cell..cell + 1));

@@ -2,6 +2,7 @@
 
 mod fills;
 mod frees;
+mod group_commit;
 mod placement;
 mod reads;
 mod repack;

@@ -7,9 +7,12 @@ use stripefs_client::ObjectId;
 use stripefs_engine::{Change, FragmentWriter, ShardChange, Store};
 use stripefs_layout::{Epoch, Generation, ReplicaId};
 use stripefs_protocol::Payload;
-use stripefs_protocol::coding::{FragmentKey, ShardIdentity, ShardRoute, SyncShard, SyncStatus};
+use stripefs_protocol::coding::{
+    FragmentKey, SHARED_OWNER, ShardIdentity, ShardRoute, SyncShard, SyncStatus,
+};
 use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::storage::{CopyPriority, StorageError, StorageRequest};
+use stripefs_protocol::verification::RestoreFragment;
 use stripefs_rpc::{CallError, Lane, Transport};
 
 use super::{CodedFile, FRAGMENT_LENGTH, count_requests};
@@ -25,10 +28,15 @@ struct SyncTest {
 }
 
 impl SyncTest {
-    /// Writes the file, and creates the destination of its first shard on the same target.
     async fn start() -> Self {
+        Self::start_after(async |_| {}).await
+    }
+
+    /// Writes the file, runs `overwrite`, and creates the destination of its first shard on the same target.
+    async fn start_after(overwrite: impl AsyncFnOnce(&CodedFile)) -> Self {
         let coded = CodedFile::start(6, 1).await;
         coded.write_units(1, UNIT_COUNT + 1).await;
+        overwrite(&coded).await;
         // The truncate raises the generation above every stamp.
         coded.file.set_size(UNIT_COUNT * UNIT).await.unwrap();
         sleep_seconds(5).await;
@@ -178,4 +186,29 @@ async fn a_sync_obeys_its_bandwidth_limit_pauses_without_calls_and_needs_space()
     disk.set_capacity(usage.capacity_bytes);
     assert_eq!(test.send_call(|_| {}).await.unwrap().synced_objects, test.list_objects());
     assert_eq!(test.list_fragments(&test.destination), test.list_fragments(&test.source));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shared_fragment_is_copied_once_and_swept_only_after_all_objects_are_listed() {
+    let test = SyncTest::start_after(async |coded| coded.write_records(1).await).await;
+    let count_reads =
+        count_requests(test.get_link(), |request| matches!(request, StorageRequest::ReadFragment(_)));
+    assert!(!test.send_call(|_| {}).await.unwrap().lacks_listings);
+    let expected = test.list_fragments(&test.destination);
+    assert!(expected.iter().any(|(key, _)| key.object == SHARED_OWNER));
+    assert_eq!([count_reads(), test.list_fragments(&test.source).len()], [expected.len(); 2]);
+
+    let (location, key) =
+        (test.destination.location, FragmentKey { object: SHARED_OWNER, ..FragmentKey::default() });
+    let garbage = RestoreFragment { location, key, data: Payload::new(create_data(1, 1)) };
+    (test.get_link().clone() as Arc<dyn Transport>)
+        .call(location.address, Lane::Control, garbage)
+        .await
+        .unwrap();
+    for (index, route) in test.call.objects.iter().enumerate().rev() {
+        let status = test.send_call(|call| call.objects = vec![route.clone()]).await.unwrap();
+        let garbage_count = test.list_fragments(&test.destination).len() - expected.len();
+        assert_eq!((status.lacks_listings, garbage_count), (index > 0, index.min(1)));
+    }
+    assert_eq!(test.list_fragments(&test.destination), expected);
 }

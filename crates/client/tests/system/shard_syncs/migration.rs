@@ -35,6 +35,23 @@ async fn a_migration_moves_every_shard_while_the_file_is_written() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stopped_writer_delays_neither_a_migration_nor_the_other_writers() {
+    const STALL_LIMIT: Duration = Duration::from_secs(5);
+    for coding in [Coding::Disabled, Coding::Automatic] {
+        let setup = Setup::start(12).await;
+        let file = setup.create_named_file("/file", coding, create_placement(0..6)).await;
+        let (stopped_file, link) = setup.cluster.open_file().await;
+        stopped_file.write_at(0, stopped_file.read_at(0, 1).await.unwrap()).await.unwrap();
+        link.set_interceptor(|_| Fault::Delay(Duration::from_secs(3600)));
+        let migration = async {
+            setup.wait_for_migration(setup.start_migration(&file, create_placement(6..12), None).await).await
+        };
+        assert_eq!(tokio::time::timeout(3 * STALL_LIMIT, migration).await, Ok(MigrationPhase::Finished));
+        tokio::time::timeout(STALL_LIMIT, file.write_unit(0, 99)).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cancelled_migration_returns_the_fragments_that_were_written_meanwhile() {
     let setup = Setup::start(12).await;
     let file = setup.create_file(0..6).await;
