@@ -159,22 +159,21 @@ impl OpenFile {
                 return Ok(None);
             }
             batcher.is_batching |= batcher.running_bytes >= START_CODEWORD_COUNT * min_bytes;
-            match limits {
-                Some(limits) if batcher.is_batching && batcher.running_bytes > 0 => {
-                    if batcher.waiting.is_empty() {
-                        runtime.spawn(self.expire_batch(batcher.batch_number));
-                    }
-                    let (sender, receiver) = oneshot::channel();
-                    batcher.waiting.push((data.clone(), sender));
-                    (batcher.waiting_bytes, batcher.limits) = (batcher.waiting_bytes + size, limits);
-                    return Err(receiver);
+            if batcher.is_batching
+                && threshold.is_some()
+                && !mem::replace(&mut batcher.is_allocating_groups, true)
+            {
+                runtime.spawn(self.clone().allocate_groups(range.end.saturating_sub(min_bytes)..range.end));
+            }
+            batcher.is_batching &= limits.is_some();
+            if let Some(limits) = limits.filter(|_| batcher.is_batching && batcher.running_bytes > 0) {
+                if batcher.waiting.is_empty() {
+                    runtime.spawn(self.expire_batch(batcher.batch_number));
                 }
-                None if mem::take(&mut batcher.is_batching)
-                    && !mem::replace(&mut batcher.is_allocating_groups, true) =>
-                {
-                    runtime.spawn(self.clone().allocate_groups(range.end - min_bytes..range.end));
-                }
-                _ => {}
+                let (sender, receiver) = oneshot::channel();
+                batcher.waiting.push((data.clone(), sender));
+                (batcher.waiting_bytes, batcher.limits) = (batcher.waiting_bytes + size, limits);
+                return Err(receiver);
             }
             Ok(Some(batcher.start_write(self, size)))
         });
@@ -186,7 +185,7 @@ impl OpenFile {
 
     /// Runs in the background, so that the writes continue inline while the metadata service is down.
     async fn allocate_groups(self: Arc<Self>, range: Range<u64>) {
-        if !self.fetch_view(Some(range)).await.is_ok_and(|view| !view.groups.is_empty()) {
+        if !self.fetch_view(Some(range.clone())).await.is_ok_and(|view| view.is_writable(range)) {
             self.context.runtime.sleep(SILENCE_TIMEOUT).await;
         }
         self.batcher.lock().is_allocating_groups = false;
