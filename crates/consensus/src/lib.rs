@@ -3,6 +3,7 @@
 //! The metadata service sees only the [`ReplicatedStore`] trait, which the simulator implements too.
 
 mod interface;
+#[cfg(any(test, feature = "testing"))]
 mod memory;
 mod overlay;
 mod raft;
@@ -10,7 +11,10 @@ mod row_page;
 mod table;
 
 pub use interface::*;
+#[cfg(any(test, feature = "testing"))]
 pub use memory::{LeaderChange, MemoryCluster, MemoryStore, MemoryView};
-pub use raft::{MAX_COMMAND_SIZE, RaftOptions, RaftStore, StateBuilder, StateImport};
+#[cfg(any(test, feature = "testing"))]
+pub use raft::StateImport;
+pub use raft::{MAX_COMMAND_SIZE, RaftOptions, RaftStore, StateBuilder};
 pub use row_page::{RowPage, decode_row_page, read_row_page};
 pub use table::{Key, Table, decode_value, encode_value};

@@ -19,6 +19,6 @@ pub use tls::{
     Listener, MAX_CLIENT_FRAME_SIZE, MAX_FRAME_SIZE, MAX_HEADER_SIZE, SendGroup, TlsTransport,
     TransportOptions, batch_sends, get_network_usage,
 };
-pub use transport::{
-    CallError, EchoService, Lane, Peer, Responder, Role, RpcError, Service, Transfer, Transport,
-};
+#[cfg(any(test, feature = "testing"))]
+pub use transport::EchoService;
+pub use transport::{CallError, Lane, Peer, Responder, Role, RpcError, Service, Transfer, Transport};

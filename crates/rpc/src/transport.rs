@@ -170,8 +170,10 @@ pub trait Service: Send + Sync + 'static {
 }
 
 /// Replies to each call with its request, for tests of a transport or of a wrapping service.
+#[cfg(any(test, feature = "testing"))]
 pub struct EchoService;
 
+#[cfg(any(test, feature = "testing"))]
 impl Service for EchoService {
     fn handle_call(self: Arc<Self>, _: &Peer, request: Frame, responder: Responder) {
         responder.respond_with_frame(request);

@@ -23,7 +23,9 @@ use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
 pub use options::RaftOptions;
-pub use state::{StateBuilder, StateImport};
+pub use state::StateBuilder;
+#[cfg(any(test, feature = "testing"))]
+pub use state::StateImport;
 pub use store::RaftStore;
 
 /// A larger command is refused, because its log entry would not fit in a message header.

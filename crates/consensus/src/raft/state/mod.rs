@@ -2,6 +2,7 @@
 
 mod buffer;
 mod checkpoint;
+#[cfg(any(test, feature = "testing"))]
 mod import;
 mod machine;
 mod restore;
@@ -18,6 +19,7 @@ use parking_lot::{Mutex, RwLock};
 
 pub(super) use self::checkpoint::{Checkpoint, Progress};
 use self::checkpoint::{PROGRESS_KEY, is_valid_key};
+#[cfg(any(test, feature = "testing"))]
 pub use self::import::StateImport;
 pub(super) use self::machine::{SnapshotData, StateHandle};
 pub use self::restore::StateBuilder;
