@@ -206,7 +206,7 @@ async fn a_shared_fragment_is_copied_once_and_swept_only_after_all_objects_are_l
         .await
         .unwrap();
     for (index, route) in test.call.objects.iter().enumerate().rev() {
-        let status = test.send_call(|call| call.objects = vec![route.clone()]).await.unwrap();
+        let status = test.send_call(|call| call.objects = vec![*route]).await.unwrap();
         let garbage_count = test.list_fragments(&test.destination).len() - expected.len();
         assert_eq!((status.lacks_listings, garbage_count), (index > 0, index.min(1)));
     }
