@@ -85,6 +85,17 @@ impl ExtentCache {
         self.remove_entry((lease_number, extent.range.end));
     }
 
+    /// Removes the extents within `range`, unless the file fits the cache. Later records then reuse their memory.
+    pub(crate) fn discard_consumed(&mut self, lease_number: u64, range: &Range<u64>, file_size: u64) {
+        while file_size > CAPACITY
+            && let Some((&key, entry)) =
+                self.entries.range((lease_number, range.start + 1)..=(lease_number, range.end)).next_back()
+            && entry.extent.range.start >= range.start
+        {
+            self.remove_entry(key);
+        }
+    }
+
     /// Returns the extents that cover `range`, each with whether it is new and must be fetched. A new one
     /// that starts at an offset ends no later than `get_limit(offset)`. Read-ahead may cover only a prefix.
     pub(crate) fn cover_range(

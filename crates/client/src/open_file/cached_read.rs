@@ -164,6 +164,9 @@ impl OpenFile {
             state.extents.cover_range(lease_number, align_demand(record), FetchKind::ReadAhead, get_limit)
         };
         let record_extents: Vec<_> = prediction.records.iter().flat_map(cover_record).collect();
+        if prediction.is_strided {
+            state.extents.discard_consumed(lease_number, range, size);
+        }
         drop(state);
         let create_fetch = |(extent, is_new): &(Arc<Extent>, bool)| {
             is_new.then(|| Fetch { file: self.clone(), lease_number, extent: extent.clone() })

@@ -29,11 +29,12 @@ struct History {
 pub(crate) struct ReadPattern(Mutex<History>);
 
 /// What is worth reading ahead.
-#[derive(Debug, PartialEq)]
+#[derive(Default)]
 pub(super) struct Prediction {
     /// The end of the bytes that follow the read.
     pub(super) sequential_end: u64,
     pub(super) records: Vec<Range<u64>>,
+    pub(super) is_strided: bool,
 }
 
 impl History {
@@ -67,18 +68,19 @@ impl ReadPattern {
         let mut history = self.0.lock();
         if history.run.end != range.start || history.run.is_empty() {
             let records = history.predict_records(range);
+            let is_strided = history.predicted_count > 0;
             history.run = range.clone();
-            return Prediction { sequential_end: range.end, records };
+            return Prediction { sequential_end: range.end, records, is_strided };
         }
         history.run.end = range.end;
         let (earlier_length, length) = (range.start - history.run.start, range.end - range.start);
         // The kernel splits an unaligned record of 1 MiB into two reads, which do not make a stream.
         if earlier_length + length == MAX_EXTENT_SIZE && length <= PAGE_SIZE {
-            return Prediction { sequential_end: range.end, records: Vec::new() };
+            return Prediction { sequential_end: range.end, ..Prediction::default() };
         }
         let window = (2 * earlier_length).next_power_of_two().clamp(BLOCK_SIZE, MAX_READ_AHEAD);
         let sequential_end = (range.end + window).next_multiple_of(window.min(MAX_EXTENT_SIZE));
-        Prediction { sequential_end, records: Vec::new() }
+        Prediction { sequential_end, ..Prediction::default() }
     }
 }
 
