@@ -19,6 +19,7 @@ CASES = [
     "drain-growing",
     "drain-mpi",
     "drain-small",
+    "drain-small-wide",
     "drain",
     "overwrite",
     "segmented",
