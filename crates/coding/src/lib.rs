@@ -6,8 +6,10 @@
 //! | `load` | What this node knows about each target's load, and its budget for hedges |
 //! | `writer` | Stores a codeword on the least loaded shards of a group |
 //! | `reader` | Reads data fragments, and decodes those that are missing or late |
+//! | `fragment_cache` | Reads a fragment once for all of its small records |
 
 mod codec;
+mod fragment_cache;
 mod load;
 mod reader;
 #[cfg(test)]
@@ -28,6 +30,7 @@ use stripefs_rpc::{Lane, Transfer, Transport};
 use stripefs_runtime::Runtime;
 pub use writer::{Codeword, get_data_count, is_referable};
 
+use crate::fragment_cache::FragmentCache;
 use crate::load::LoadTable;
 
 /// A transfer is late once it has taken this many times as long as comparable ones.
@@ -69,13 +72,20 @@ pub struct ShardClient {
     runtime: Runtime,
     transport: Arc<dyn Transport>,
     loads: Arc<Mutex<LoadTable>>,
+    fragment_cache: Mutex<FragmentCache>,
     /// The node's inline writes use them too.
     pub credits: SendCredits,
 }
 
 impl ShardClient {
     pub fn new(runtime: Runtime, transport: Arc<dyn Transport>) -> Self {
-        Self { credits: SendCredits::new(runtime.clone()), runtime, transport, loads: Arc::default() }
+        Self {
+            credits: SendCredits::new(runtime.clone()),
+            runtime,
+            transport,
+            loads: Arc::default(),
+            fragment_cache: Mutex::default(),
+        }
     }
 
     /// Returns when `size` bytes may be transferred again, for a transfer that has run for `elapsed` where

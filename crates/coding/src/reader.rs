@@ -129,6 +129,10 @@ impl ShardClient {
             (index as usize, start.saturating_sub(offset)..length.min(end - offset))
         };
         let parts: Vec<_> = (start / length..end.div_ceil(length)).map(locate_part).collect();
+        if let Some(capability) = access.capability.filter(|_| slice.reference.is_shared) {
+            let read_part = |part| self.read_shared_part((access, capability.file), &slice.reference, part);
+            return try_join_all(parts.into_iter().map(read_part)).await;
+        }
         self.read_parts(access, &slice.reference, &parts, false).await
     }
 
@@ -213,7 +217,7 @@ impl ShardClient {
 
     /// Returns the bytes of each of `parts`, which are fragment indexes with ranges. `must_decode` leaves those
     /// fragments unread.
-    async fn read_parts(
+    pub(crate) async fn read_parts(
         &self,
         access: ShardAccess<'_>,
         reference: &Reference,

@@ -50,7 +50,7 @@ pub(super) struct WriteBatcher {
     is_batching: bool,
     /// Identifies the batch that `waiting` collects.
     batch_number: u64,
-    waiting: Vec<(Bytes, oneshot::Sender<Admission>)>,
+    waiting: Vec<WaitingWrite>,
     waiting_bytes: u64,
     pause_end: BootTime,
     is_allocating_groups: bool,
@@ -72,7 +72,13 @@ pub(super) struct Admission {
     pub(super) sends: Option<Arc<SendGroup>>,
 }
 
-type Batch = Vec<(Bytes, oneshot::Sender<Admission>, RunningWrite)>;
+struct WaitingWrite {
+    offset: u64,
+    data: Bytes,
+    sender: oneshot::Sender<Admission>,
+}
+
+type Batch = Vec<(WaitingWrite, RunningWrite)>;
 
 impl WriteBatcher {
     fn start_write(&mut self, file: &Arc<OpenFile>, size: u64) -> RunningWrite {
@@ -91,11 +97,12 @@ impl WriteBatcher {
             self.is_batching = mem::take(&mut self.waiting_bytes) >= self.limits.min_bytes;
             self.batch_number += 1;
         }
-        let start_write = |(data, sender): (Bytes, _), batcher: &mut Self| {
-            let running = batcher.start_write(file, data.len() as u64);
-            (data, sender, running)
+        let waiting = mem::take(&mut self.waiting);
+        let start_write = |write: WaitingWrite| {
+            let running = self.start_write(file, write.data.len() as u64);
+            (write, running)
         };
-        mem::take(&mut self.waiting).into_iter().map(|write| start_write(write, self)).collect()
+        waiting.into_iter().map(start_write).collect()
     }
 }
 
@@ -171,7 +178,7 @@ impl OpenFile {
                     runtime.spawn(self.expire_batch(batcher.batch_number));
                 }
                 let (sender, receiver) = oneshot::channel();
-                batcher.waiting.push((data.clone(), sender));
+                batcher.waiting.push(WaitingWrite { offset: range.start, data: data.clone(), sender });
                 (batcher.waiting_bytes, batcher.limits) = (batcher.waiting_bytes + size, limits);
                 return Err(receiver);
             }
@@ -204,11 +211,13 @@ impl OpenFile {
         }
     }
 
-    async fn store_batch(self: Arc<Self>, batch: Batch) {
-        let parts: Vec<_> = batch.iter().map(|(data, ..)| &data[..]).collect();
+    async fn store_batch(self: Arc<Self>, mut batch: Batch) {
+        // Records that are close in the file are read at about the same time, so they should share a fragment.
+        batch.sort_by_key(|(write, _)| write.offset);
+        let parts: Vec<_> = batch.iter().map(|(write, _)| &write.data[..]).collect();
         let (codeword, sends, mut offset) =
             (self.store_shared_codeword(&parts).await, Arc::<SendGroup>::default(), 0);
-        for (_, sender, running) in batch {
+        for (WaitingWrite { sender, .. }, running) in batch {
             let slice = codeword.as_ref().map(|codeword| codeword.select_part(offset..offset + running.size));
             offset += running.size;
             _ = sender.send(Admission { running: Some(running), slice, sends: Some(sends.clone()) });
