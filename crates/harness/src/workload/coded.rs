@@ -8,7 +8,7 @@ use rand::RngExt;
 use stripefs_layout::{Coding, Geometry, KIB, MIB, StripeCount, Striping};
 use stripefs_protocol::metadata::{GetStriping, ServerState, StripingReport};
 
-use super::shared_files::write_checkpoint_pass;
+use super::shared_files::{write_checkpoint_pass, write_ranks};
 use super::worker::{TestFile, Worker};
 use crate::administrator::Administrator;
 
@@ -16,6 +16,9 @@ const MIN_DATA_COUNT: u8 = 2;
 const MAX_DATA_COUNT: u8 = 8;
 /// Aligned and unaligned ones, so that the second pass overwrites some codewords in part.
 const RECORD_SIZES: [u64; 5] = [MIB, MIB, MIB - 16, 600 * KIB, 3 * MIB + 16];
+/// So many ranks on one mount share codewords for records of these sizes.
+const RANKS_PER_MOUNT: usize = 32;
+const SMALL_RECORD_SIZES: [u64; 2] = [47_008, 100_000];
 
 /// The codes that the workload's files may have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,11 +96,19 @@ pub fn write_coded_checkpoints(worker: &mut Worker) {
         let striping = worker.workload.protection.protect_striping(striping);
         let striping = Striping { coding: worker.choose_coding(0.0), ..striping };
         let file = worker.create_striped_file("coded-checkpoint", striping);
-        for _ in 0..2 {
+        // At most one pass, so that each file has large records too.
+        let small_pass = worker.random.random_range(0..3);
+        for pass in 0..2 {
             let record_size = RECORD_SIZES[worker.random.random_range(0..RECORD_SIZES.len())];
             let (was_draining, drain_count) =
                 (is_draining(worker), worker.workload.drain_count.load(Relaxed));
             worker.workload.coded_pass_count.fetch_add(1, Relaxed);
+            if pass == small_pass {
+                let record_size = worker.choose_item(&SMALL_RECORD_SIZES);
+                write_ranks(worker, &file, record_size, RANKS_PER_MOUNT);
+                worker.report_progress("checkpoints of concurrent small records");
+                continue;
+            }
             write_checkpoint_pass(worker, &file, record_size);
             let code = find_geometry(worker, &file).map_or("no code".into(), |geometry| geometry.to_string());
             let has_drain_begun = worker.workload.drain_count.load(Relaxed) > drain_count;

@@ -59,16 +59,24 @@ pub fn write_checkpoint(worker: &mut Worker) {
 }
 
 pub fn write_checkpoint_pass(worker: &mut Worker, file: &TestFile, record_size: u64) {
-    let record_count = (MAX_RANK_SIZE / record_size).min(MAX_RECORD_COUNT);
+    write_ranks(worker, file, record_size, 1)
+}
+
+/// Like [`write_checkpoint_pass`], with each rank replaced by `group_size` ranks on the same mount.
+pub fn write_ranks(worker: &mut Worker, file: &TestFile, record_size: u64, group_size: usize) {
+    let record_count = (MAX_RANK_SIZE / record_size).min(MAX_RECORD_COUNT) / group_size as u64;
+    let rank_count = RANK_COUNT * group_size;
     let list_offsets = |rank: usize| {
-        (0..record_count).map(move |index| (index * RANK_COUNT as u64 + rank as u64) * record_size)
+        (0..record_count).map(move |index| (index * rank_count as u64 + rank as u64) * record_size)
     };
-    let writer_count = AtomicUsize::new(RANK_COUNT);
-    worker.run_threads(RANK_COUNT + 1, |worker, rank| {
+    let writer_count = AtomicUsize::new(rank_count);
+    worker.run_threads(rank_count + 1, |worker, rank| {
+        // Paced writes would rarely overlap.
+        worker.rate_limit.take_if(|_| group_size > 1 && rank < rank_count);
         let mut offsets = list_offsets(rank).peekable();
         worker.retry_task(|worker| {
-            let handle = worker.open_file(file, rank, (rank < RANK_COUNT).then_some(0))?;
-            if rank == RANK_COUNT {
+            let handle = worker.open_file(file, rank / group_size, (rank < rank_count).then_some(0))?;
+            if rank == rank_count {
                 while writer_count.load(Ordering::Relaxed) > 0 {
                     read_at_end(worker, &handle)?;
                 }
@@ -83,9 +91,9 @@ pub fn write_checkpoint_pass(worker: &mut Worker, file: &TestFile, record_size: 
             Ok(())
         });
     });
-    worker.run_threads(RANK_COUNT, |worker, rank| {
+    worker.run_threads(rank_count, |worker, rank| {
         worker.retry_task(|worker| {
-            let handle = worker.open_file(file, rank + 1, None)?;
+            let handle = worker.open_file(file, rank / group_size + 1, None)?;
             list_offsets(rank)
                 .try_for_each(|offset| worker.read_cells(&handle, offset, record_size).map(drop))
         });
