@@ -17,7 +17,7 @@ use stripefs_protocol::metadata::{LeaseQuery, RequestSeal};
 use stripefs_rpc::batch_sends;
 
 use super::OpenFile;
-use super::leased_references::PageRequests;
+use super::leased_references::{MAX_SMALL_READ_SIZE, PageRequests};
 use super::read_pattern::{BLOCK_SIZE, MAX_EXTENT_SIZE, PAGE_SIZE, Prediction, ReadPattern};
 use crate::cache::{Extent, FetchKind, FileLease};
 use crate::{Error, Result};
@@ -95,9 +95,10 @@ impl OpenFile {
         {
             return Ok(None);
         }
-        let prediction = pattern.record_read(&range);
+        let prediction = pattern.record_read(&range, &self.strided_readers);
         let Some((lease, extents, first_fetch)) = self.find_extents(&range, &prediction) else {
-            let is_predictable = prediction.sequential_end > range.end || !prediction.records.is_empty();
+            let is_predictable = prediction.sequential_end > range.end
+                || (prediction.is_strided && range.end - range.start <= MAX_SMALL_READ_SIZE);
             self.request_lease(range.end - range.start, is_predictable);
             return Ok(None);
         };
@@ -184,7 +185,7 @@ impl OpenFile {
     }
 
     /// Asks in the background, so that reads continue while the metadata service is down.
-    fn request_lease(self: &Arc<Self>, length: u64, is_consecutive: bool) {
+    fn request_lease(self: &Arc<Self>, length: u64, is_predictable: bool) {
         let view = self.get_view();
         let (context, file, now) = (self.context.clone(), self.id, self.context.runtime.get_boot_time());
         let mut requests = self.lease_requests.lock();
@@ -199,7 +200,7 @@ impl OpenFile {
         }
         requests.uncached_byte_count = requests.uncached_byte_count.saturating_add(length);
         let is_repeated = requests.uncached_byte_count > view.get_known_size();
-        if !is_consecutive && !is_repeated && length >= SMALL_READ_SIZE {
+        if !is_predictable && !is_repeated && length >= SMALL_READ_SIZE {
             return;
         }
         requests.uncached_read_count = requests.uncached_read_count.saturating_add(1);

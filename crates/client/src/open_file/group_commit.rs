@@ -234,7 +234,7 @@ impl OpenFile {
         let (shards, size) = (&self.context.shards, parts.iter().map(|part| part.len()).sum());
         self.get_view().groups.iter().find_map(|group| get_data_count(group, size))?;
         let credit =
-            shards.credits.acquire_codeword_credit(Flow::for_attempt(self.id.0, false), size as u64).await;
+            shards.credits.acquire_codeword_credit(Flow::for_attempt(self.id.0, 0), size as u64).await;
         let view = self.get_view();
         view.is_writable(0..0).then_some(())?;
         let (access, data) = (self.access_shards(&view, SHARED_OWNER), parts.concat().into());

@@ -1,5 +1,6 @@
 //! Fetches a sealed file's references ahead of its small reads, which then need one round trip instead of two.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -11,25 +12,29 @@ use stripefs_protocol::storage::ReadResponse;
 use stripefs_rpc::Lane;
 
 use super::OpenFile;
+use super::read_pattern::PAGE_SIZE;
 use super::view::LayoutView;
 
 /// A longer read spends most of its time on the data.
-const MAX_SMALL_READ_SIZE: u64 = 128 << 10;
+pub(super) const MAX_SMALL_READ_SIZE: u64 = 128 << 10;
 /// A page starts no earlier than a multiple of this, so that random reads share it.
 const PAGE_ALIGNMENT: u64 = 4 * GIB;
-/// After a page, the next waits for one uncached read per this many slices. Pages that are never used then
-/// transfer fewer bytes than reads of 4 KiB do.
+/// After a page, the next waits for 4 KiB of uncached reads per this many slices. Pages that are never used then
+/// transfer fewer bytes than the reads do.
 const SLICES_PER_READ: usize = 16;
 const FIRST_READ_COUNT: usize = 4;
+const MAX_PENDING_PAGE_COUNT: usize = 8;
 
 pub(super) struct PageRequests {
-    /// The uncached small reads until the next page is fetched, or `None` while one is.
-    remaining_read_count: Option<usize>,
+    /// The uncached reads, in units of 4 KiB, until the next page is fetched.
+    remaining_read_count: usize,
+    /// A page of each is being fetched.
+    pending_objects: BTreeSet<ObjectId>,
 }
 
 impl Default for PageRequests {
     fn default() -> Self {
-        Self { remaining_read_count: Some(FIRST_READ_COUNT) }
+        Self { remaining_read_count: FIRST_READ_COUNT, pending_objects: BTreeSet::new() }
     }
 }
 
@@ -45,7 +50,7 @@ impl OpenFile {
             self.context.cache.lock_state().references.find_slices(lease_number, object, range.clone());
         let Some(references) = references else {
             if range.end - range.start <= MAX_SMALL_READ_SIZE {
-                self.request_page(view, (lease_number, object), range.start);
+                self.request_page(view, (lease_number, object), &range);
             }
             return None;
         };
@@ -57,14 +62,20 @@ impl OpenFile {
         self: &Arc<Self>,
         view: &Arc<LayoutView>,
         (lease_number, object): (u64, ObjectId),
-        offset: u64,
+        range: &Range<u64>,
     ) {
+        let (offset, read_count) = (range.start, (range.end - range.start).div_ceil(PAGE_SIZE) as usize);
         let gap_start =
             self.context.cache.lock_state().references.find_gap_start((lease_number, object, offset));
         let Some(offset) = gap_start.map(|start| start.max(offset - offset % PAGE_ALIGNMENT)) else { return };
         {
-            let count = &mut self.lease_requests.lock().pages.remaining_read_count;
-            if std::mem::replace(count, count.and_then(|count| count.checked_sub(1))) != Some(0) {
+            let pages = &mut self.lease_requests.lock().pages;
+            let is_due = pages.remaining_read_count == 0;
+            pages.remaining_read_count = pages.remaining_read_count.saturating_sub(read_count);
+            if !is_due
+                || pages.pending_objects.len() >= MAX_PENDING_PAGE_COUNT
+                || !pages.pending_objects.insert(object)
+            {
                 return;
             }
         }
@@ -81,7 +92,9 @@ impl OpenFile {
             if let Some(page) = page {
                 file.context.cache.lock_state().references.insert_page((lease_number, object, offset), page);
             }
-            file.lease_requests.lock().pages.remaining_read_count = Some(read_count.max(FIRST_READ_COUNT));
+            let pages = &mut file.lease_requests.lock().pages;
+            pages.remaining_read_count += read_count.max(FIRST_READ_COUNT);
+            pages.pending_objects.remove(&object);
         });
     }
 }

@@ -87,6 +87,7 @@ pub(crate) struct OpenFile {
     /// One for each mutation of a predecessor whose call has not ended.
     recovered_numbers: Arc<InFlightNumbers>,
     lease_requests: Mutex<LeaseRequests>,
+    strided_readers: read_pattern::ReaderToken,
     /// Wakes the tasks of the file's page leases.
     pub(crate) lease_changed: Notify,
     publications: Mutex<Publications>,
@@ -117,6 +118,7 @@ impl OpenFile {
             locks: Mutex::default(),
             recovered_numbers: Arc::default(),
             lease_requests: Mutex::default(),
+            strided_readers: Arc::default(),
             lease_changed: Notify::new(),
             publications: Mutex::default(),
             batch_finished: Notify::new(),

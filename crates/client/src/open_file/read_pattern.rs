@@ -1,6 +1,7 @@
 //! Predicts a handle's next reads from its earlier ones.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 
@@ -12,9 +13,17 @@ const MAX_READ_AHEAD: u64 = 32 << 20;
 /// The most strided records that are requested together, and their most bytes. Up to two such groups are ahead.
 const MAX_GROUP_RECORD_COUNT: u64 = 16;
 const MAX_GROUP_BYTES: u64 = 384 << 10;
+/// The strided readers of a file share this for their groups. Many keep the servers busy without read-ahead.
+const TOTAL_GROUP_BYTES: u64 = 8 << 20;
+/// A smaller group saves no messages.
+const MIN_GROUP_RECORD_COUNT: u64 = 3;
+
+/// Each strided reader of a file holds a clone.
+pub(super) type ReaderToken = Arc<()>;
 
 #[derive(Default)]
 struct History {
+    token: Option<ReaderToken>,
     /// The bytes that were last read consecutively.
     run: Range<u64>,
     /// The distance between the starts of the last two runs.
@@ -39,19 +48,21 @@ pub(super) struct Prediction {
 
 impl History {
     /// `range` starts a new run.
-    fn predict_records(&mut self, range: &Range<u64>) -> Vec<Range<u64>> {
+    fn predict_records(&mut self, range: &Range<u64>, token: &ReaderToken) -> Vec<Range<u64>> {
         let (stride, length) = (range.start.saturating_sub(self.run.start), range.end - range.start);
         if std::mem::replace(&mut self.stride, stride) != stride
             || stride < length
             || length != self.run.end - self.run.start
         {
-            (self.repetition_count, self.predicted_count) = (0, 0);
+            (self.repetition_count, self.predicted_count, self.token) = (0, 0, None);
             return Vec::new();
         }
         (self.repetition_count, self.predicted_count) =
             (self.repetition_count + 1, self.predicted_count.saturating_sub(1));
-        let group_count = self.repetition_count.min(MAX_GROUP_RECORD_COUNT).min(MAX_GROUP_BYTES / length);
-        if self.predicted_count >= group_count {
+        let reader_count = Arc::strong_count(self.token.get_or_insert_with(|| token.clone())) as u64 - 1;
+        let max_count = MAX_GROUP_BYTES.min(TOTAL_GROUP_BYTES / reader_count) / length;
+        let group_count = self.repetition_count.min(MAX_GROUP_RECORD_COUNT).min(max_count);
+        if self.predicted_count >= group_count || max_count < MIN_GROUP_RECORD_COUNT {
             return Vec::new();
         }
         let first_index = self.predicted_count + 1;
@@ -64,11 +75,11 @@ impl History {
 
 impl ReadPattern {
     /// `range` is not empty.
-    pub(super) fn record_read(&self, range: &Range<u64>) -> Prediction {
+    pub(super) fn record_read(&self, range: &Range<u64>, token: &ReaderToken) -> Prediction {
         let mut history = self.0.lock();
         if history.run.end != range.start || history.run.is_empty() {
-            let records = history.predict_records(range);
-            let is_strided = history.predicted_count > 0;
+            let records = history.predict_records(range, token);
+            let is_strided = history.token.is_some();
             history.run = range.clone();
             return Prediction { sequential_end: range.end, records, is_strided };
         }
@@ -89,9 +100,10 @@ mod tests {
     use super::*;
 
     fn list_predicted_starts(starts: impl IntoIterator<Item = u64>, length: u64) -> Vec<u64> {
-        let pattern = ReadPattern::default();
-        let records =
-            starts.into_iter().flat_map(|start| pattern.record_read(&(start..start + length)).records);
+        let (pattern, token) = (ReadPattern::default(), ReaderToken::default());
+        let records = starts
+            .into_iter()
+            .flat_map(|start| pattern.record_read(&(start..start + length), &token).records);
         records.map(|record| record.start).collect()
     }
 
