@@ -85,7 +85,7 @@ impl DamageLog {
 
 impl Engine {
     pub fn create_segment_reader(&self) -> SegmentReader<'_> {
-        SegmentReader::new(&*self.directory, &self.damage)
+        SegmentReader::new(&*self.directory, &self.damage, Some(&self.read_history))
     }
 
     /// Records the live segments whose file does not open.

@@ -18,6 +18,7 @@ use super::index::ledger::{IndexChanges, Ledger};
 use super::label::LabelFile;
 use super::log::batch::WATERMARK_NAME;
 use super::log::pipeline::Pipeline;
+use super::log::read_history::ReadHistory;
 use super::log::recovery::{remove_unused_segments, replay_log};
 use super::log::segment_file::BufferPool;
 use super::log::segments::SegmentPool;
@@ -94,6 +95,7 @@ pub(super) struct Engine {
     pub space: Mutex<SpaceAccount>,
     pub reclamation: Mutex<Reclamation>,
     pub read_epoch: ReadEpoch,
+    pub read_history: ReadHistory,
     pub read_ahead: Mutex<ReadAhead>,
     pub damage: DamageLog,
     pub overwrites: Mutex<OverwriteLog>,
@@ -156,6 +158,7 @@ impl Engine {
             read_epoch: ReadEpoch::default(),
             damage: DamageLog::default(),
             overwrites: Mutex::default(),
+            read_history: ReadHistory::default(),
             read_ahead: Mutex::default(),
             has_read: AtomicBool::new(false),
             seek_count: AtomicU64::new(0),

@@ -3,6 +3,7 @@
 use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::num::NonZeroU64;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -28,7 +29,7 @@ pub(super) trait File: Send + Sync {
     fn flush_data(&self) -> io::Result<()>;
     /// Starts to read `length` bytes at `offset` into the cache, and no others.
     fn prefetch_range(&self, offset: u64, length: u64);
-    /// Returns whether the byte at `offset` is known to be absent from the cache, and starts to load its page.
+    /// Returns whether the byte at `offset` is known to be absent from the cache. It may start to load its page.
     fn probe_cache_miss(&self, offset: u64) -> bool;
     /// Makes later reads come from the disk.
     fn evict_cache(&self) -> io::Result<()>;
@@ -163,6 +164,16 @@ impl Directory for SystemDirectory {
     }
 }
 
+/// Asks about the page at `offset`. Returns `None` before Linux 6.5.
+fn count_cached_pages(file: &fs::File, offset: u64) -> Option<u64> {
+    const SYS_CACHESTAT: libc::c_long = 451;
+    let (range, mut counters) = ([offset, 1], [0_u64; 5]);
+    // SAFETY: the arrays have the layouts of `struct cachestat_range` and `struct cachestat`.
+    let result =
+        unsafe { libc::syscall(SYS_CACHESTAT, file.as_raw_fd(), &raw const range, &raw mut counters, 0) };
+    (result == 0).then_some(counters[0])
+}
+
 impl File for fs::File {
     fn read_into(&self, mut offset: u64, mut length: usize, buffer: &mut Vec<u8>) -> io::Result<()> {
         buffer.reserve(length);
@@ -220,6 +231,9 @@ impl File for fs::File {
     }
 
     fn probe_cache_miss(&self, offset: u64) -> bool {
+        if let Some(page_count) = count_cached_pages(self, offset) {
+            return page_count == 0;
+        }
         // Without the advice, the probe could start a read-ahead of megabytes.
         _ = rustix::fs::fadvise(self, 0, None, Advice::Random);
         let result =

@@ -176,9 +176,21 @@ impl BlobReader<'_> {
         buffer: &mut Vec<u8>,
     ) -> io::Result<Vec<u8>> {
         let [table_offsets, data_offsets] = blob.locate_blocks(blocks);
-        let (segment, probe_offset, mut table) = (blob.position.segment, table_offsets.start, Vec::new());
-        self.0.read_into(segment, data_offsets, probe_offset, buffer)?;
-        self.0.read_into(segment, table_offsets, probe_offset, &mut table)?;
+        let (segment, mut table) = (blob.position.segment, Vec::new());
+        let is_direct = self.0.choose_direct_read(segment, &data_offsets);
+        let (start, prefix_length) = (buffer.len(), data_offsets.start - table_offsets.start);
+        if is_direct && prefix_length < BLOCK_BYTES {
+            // Moving the data within the CPU's cache costs less than a second request to the disk.
+            self.0.read_into(segment, table_offsets.start..data_offsets.end, true, buffer)?;
+            table.extend(buffer.drain(start..start + prefix_length as usize));
+            table.truncate((table_offsets.end - table_offsets.start) as usize);
+            return Ok(table);
+        }
+        if !self.0.is_buffered && data_offsets.end - data_offsets.start >= self.0.min_direct_bytes {
+            self.0.prefetch_range(segment, table_offsets.clone());
+        }
+        self.0.read_into(segment, data_offsets, is_direct, buffer)?;
+        self.0.read_into(segment, table_offsets, false, &mut table)?;
         Ok(table)
     }
 

@@ -4,6 +4,7 @@ pub(super) mod batch;
 pub(super) mod blob;
 mod checksums;
 pub(super) mod pipeline;
+pub(super) mod read_history;
 pub(super) mod recovery;
 pub(super) mod segment_file;
 pub(super) mod segment_reader;

@@ -78,14 +78,15 @@ impl LogReader<'_> {
     /// Returns the highest `durable_counter` of any header after `position`, also beyond invalid ones.
     fn scan_durable_counter(&self, mut position: LogPosition) -> io::Result<u64> {
         let (first_segment, mut counter) = (position.segment, 0);
-        let mut reader = SegmentReader::new(self.directory, self.damage);
+        let mut reader = SegmentReader::new(self.directory, self.damage, None);
         while let Some(file) = self.open_segment(position.segment)? {
             let (length, previous_counter) = (file.get_length()?, counter);
             while position.offset < length {
                 // A bad sector in file data, or in the unused rest of a segment, must not cost the target.
                 let (offsets, mut chunk) =
                     (position.offset..length.min(position.offset + SCAN_CHUNK_BYTES), Vec::new());
-                reader.read_into(position.segment, offsets, position.offset, &mut chunk)?;
+                let is_direct = reader.choose_direct_read(position.segment, &offsets);
+                reader.read_into(position.segment, offsets, is_direct, &mut chunk)?;
                 for block in chunk.chunks(BATCH_ALIGNMENT as usize) {
                     let header = BatchHeader::decode(block, self.nonce, position);
                     counter = counter.max(header.map_or(0, |header| header.durable_counter));
@@ -118,7 +119,7 @@ impl LogReader<'_> {
 
     fn verify_blobs(&self, blobs: &[Blob]) -> io::Result<bool> {
         let (mut reader, mut buffer) =
-            (BlobReader(SegmentReader::new(self.directory, self.damage)), Vec::new());
+            (BlobReader(SegmentReader::new(self.directory, self.damage, None)), Vec::new());
         for blob in blobs {
             buffer.clear();
             if !reader.read_blocks(blob, 0..blob.length.div_ceil(BLOCK_BYTES), &mut buffer)?.is_empty() {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use rustix::io::Errno;
 
+use super::read_history::ReadHistory;
 use super::segments::get_segment_name;
 use crate::disk::damage::{DamageLog, is_transient_error};
 use crate::disk::files::{Directory, File};
@@ -20,6 +21,7 @@ const MIN_DIRECT_READ_BYTES: u64 = 120 << 10;
 pub struct SegmentReader<'a> {
     directory: &'a dyn Directory,
     damage: &'a DamageLog,
+    history: Option<&'a ReadHistory>,
     segment: Option<(u64, Arc<dyn File>)>,
     /// Shorter reads always use the page cache.
     pub min_direct_bytes: u64,
@@ -44,8 +46,19 @@ fn try_read(
 }
 
 impl<'a> SegmentReader<'a> {
-    pub(in crate::disk) fn new(directory: &'a dyn Directory, damage: &'a DamageLog) -> Self {
-        Self { directory, damage, segment: None, min_direct_bytes: MIN_DIRECT_READ_BYTES, is_buffered: false }
+    pub(in crate::disk) fn new(
+        directory: &'a dyn Directory,
+        damage: &'a DamageLog,
+        history: Option<&'a ReadHistory>,
+    ) -> Self {
+        Self {
+            directory,
+            damage,
+            history,
+            segment: None,
+            min_direct_bytes: MIN_DIRECT_READ_BYTES,
+            is_buffered: false,
+        }
     }
 
     /// Returns `None`, and records the damage, if the file does not open.
@@ -86,14 +99,21 @@ impl<'a> SegmentReader<'a> {
         }
     }
 
-    /// Appends the bytes at `offsets` to `buffer`, and fails only with a transient error. A large read bypasses
-    /// the page cache unless the byte at `probe_offset` is there. It loads that byte, so data is cached if it is
-    /// read twice.
+    /// Returns whether a read of `offsets` should bypass the page cache: it is large, uncached, and not a repetition.
+    pub fn choose_direct_read(&mut self, segment: u64, offsets: &Range<u64>) -> bool {
+        // The first and the last page can be cached for an adjacent blob.
+        offsets.end - offsets.start >= self.min_direct_bytes
+            && !self.is_buffered
+            && self.probe_cache_miss(segment, offsets.start.midpoint(offsets.end))
+            && !self.history.is_some_and(|history| history.record_read(segment, offsets.start))
+    }
+
+    /// Appends the bytes at `offsets` to `buffer`, and fails only with a transient error.
     pub fn read_into(
         &mut self,
         segment: u64,
         offsets: Range<u64>,
-        probe_offset: u64,
+        is_direct: bool,
         buffer: &mut Vec<u8>,
     ) -> io::Result<()> {
         let buffer_end = buffer.len() + (offsets.end - offsets.start) as usize;
@@ -113,9 +133,7 @@ impl<'a> SegmentReader<'a> {
         let read_range = |offset, length, buffer: &mut Vec<u8>| {
             let is_large = length as u64 >= self.min_direct_bytes;
             // Read-ahead and large folios would reach a bad sector from intact pages.
-            if self.damage.has_unreadable_page(segment)
-                || (is_large && !self.is_buffered && file.probe_cache_miss(probe_offset))
-            {
+            if self.damage.has_unreadable_page(segment) || is_direct {
                 return read_uncached(offset, length, buffer);
             }
             if is_large {
