@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
+use stripefs_coding::ByteChain;
 use stripefs_handover::{Persistent, Record, RecordKind};
 use stripefs_layout::{FileId, Generation, MAX_FILE_SIZE, MAX_STRIPE_SIZE};
 use stripefs_protocol::AccessMode;
@@ -185,6 +186,11 @@ impl File {
 
     /// Returns `length` bytes, or fewer at the end of the file.
     pub async fn read_at(&self, offset: u64, length: usize) -> Result<Bytes> {
+        self.read_vectored_at(offset, length).await.map(ByteChain::into_bytes)
+    }
+
+    /// Like [`Self::read_at`], without copying the fragments and stripe units into one buffer.
+    pub async fn read_vectored_at(&self, offset: u64, length: usize) -> Result<ByteChain> {
         let handle = self.get_handle()?;
         let range = offset..offset.saturating_add(length as u64).min(MAX_FILE_SIZE);
         let data = match handle.file.read_through_cache(range.clone(), &handle.read_pattern).await? {

@@ -71,6 +71,7 @@ pub use open_file::LockRequest;
 pub use options::{ClientOptions, OpenOptions, SessionOptions, WaitPolicy, get_current_user};
 #[doc(hidden)]
 pub use page_lease::{PageCache, PageLease, PageLeaseLevel, PageRecall};
+pub use stripefs_coding::ByteChain;
 pub use stripefs_layout::{
     Coding, ComponentChange, FileId, Generation, Geometry, MigrationId, ObjectId, Placement, SessionId,
     StripeCount, Striping, StripingChange, Timestamp,

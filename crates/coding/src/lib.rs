@@ -2,12 +2,14 @@
 //!
 //! | Module | Job |
 //! |---|---|
+//! | `byte_chain` | The result of a read, in several buffers |
 //! | `codec` | The Reed-Solomon code |
 //! | `load` | What this node knows about each target's load, and its budget for hedges |
 //! | `writer` | Stores a codeword on the least loaded shards of a group |
 //! | `reader` | Reads data fragments, and decodes those that are missing or late |
 //! | `fragment_cache` | Reads a fragment once for all of its small records |
 
+mod byte_chain;
 mod codec;
 mod fragment_cache;
 mod load;
@@ -19,10 +21,11 @@ mod writer;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use byte_chain::ByteChain;
 use parking_lot::Mutex;
 pub use reader::{ReadError, SliceError};
 use stripefs_flow::{Class, Flow, SendCredits};
-use stripefs_layout::ObjectId;
+use stripefs_layout::{ObjectId, TargetId};
 use stripefs_protocol::Capability;
 use stripefs_protocol::coding::CodingGroup;
 use stripefs_protocol::storage::CopyPriority;
@@ -49,11 +52,15 @@ pub struct ShardAccess<'a> {
     pub capability: Option<Capability>,
     /// `None` for an application's call.
     pub priority: Option<CopyPriority>,
+    /// See [`stripefs_protocol::coding::PutFragment::is_overwrite`].
+    pub is_overwrite: bool,
 }
 
 impl ShardAccess<'_> {
     /// `key` selects a connection.
-    fn describe_transfer(&self, key: u64, reply_size: u64) -> Transfer {
+    fn describe_transfer(&self, target: TargetId, reply_size: u64) -> Transfer {
+        // On one connection, a target's requests and replies share system calls and packets. Reads pass queued writes.
+        let key = u64::from(target.0) << 1 | u64::from(reply_size > 0);
         let lane = match self.priority {
             None | Some(CopyPriority::Blocking) => Lane::Data(key),
             Some(_) => Lane::Background,

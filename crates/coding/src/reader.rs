@@ -18,7 +18,7 @@ use stripefs_rpc::CallError;
 
 use crate::codec::decode_fragments;
 use crate::load::{Direction, PendingTransfer, SPEED_CHECK_INTERVAL};
-use crate::{MAX_HEDGE_DELAY, ShardAccess, ShardClient};
+use crate::{ByteChain, MAX_HEDGE_DELAY, ShardAccess, ShardClient};
 
 /// The extent may have been overwritten and freed, or its shards may have moved. So a caller first gets the
 /// current layout and references, and believes `Missing` only if neither has changed.
@@ -37,11 +37,6 @@ pub struct SliceError {
     pub range: Range<u64>,
     pub codeword: CodewordId,
     pub error: ReadError,
-}
-
-fn concatenate_parts(mut parts: Vec<Bytes>) -> Bytes {
-    parts.retain(|part| !part.is_empty());
-    if parts.len() == 1 { parts.swap_remove(0) } else { parts.concat().into() }
 }
 
 struct Fragment<'a> {
@@ -89,7 +84,7 @@ impl ShardClient {
         access: ShardAccess<'_>,
         offset: u64,
         response: &ReadResponse,
-    ) -> Result<Bytes, SliceError> {
+    ) -> Result<ByteChain, SliceError> {
         let (mut inline, mut end, mut reads) = (response.data.data.clone(), offset, Vec::new());
         for (start, slice) in &response.references {
             let range = *start..start.saturating_add(slice.range.len() as u64);
@@ -104,7 +99,7 @@ impl ShardClient {
                 Ok([preceding].into_iter().chain(parts))
             });
         }
-        Ok(concatenate_parts(try_join_all(reads).await?.into_iter().flatten().chain([inline]).collect()))
+        Ok(try_join_all(reads).await?.into_iter().flatten().chain([inline]).collect())
     }
 
     pub async fn read_slice(
@@ -112,7 +107,7 @@ impl ShardClient {
         access: ShardAccess<'_>,
         slice: &ReferenceSlice,
     ) -> Result<Bytes, ReadError> {
-        self.read_slice_parts(access, slice).await.map(concatenate_parts)
+        self.read_slice_parts(access, slice).await.map(|parts| ByteChain::from_iter(parts).into_bytes())
     }
 
     async fn read_slice_parts(
@@ -356,7 +351,7 @@ impl ShardClient {
         let transfer = PendingTransfer::new(self, location.target, Direction::Read, size as u64);
         let call =
             ReadFragment { location, capability: access.capability, priority: access.priority, key, range };
-        let options = access.describe_transfer(self.runtime.get_random(), size as u64);
+        let options = access.describe_transfer(location.target, size as u64);
         let reply = self.transport.transfer_data(location.address, options, call);
         let result = transfer.track_reply(reply).await;
         let result =

@@ -117,7 +117,13 @@ impl Fixture {
     }
 
     fn get_access(&self) -> ShardAccess<'_> {
-        ShardAccess { object: ObjectId(7), groups: &self.groups, capability: None, priority: None }
+        ShardAccess {
+            object: ObjectId(7),
+            groups: &self.groups,
+            capability: None,
+            priority: None,
+            is_overwrite: false,
+        }
     }
 
     fn change_target(&self, shard: ShardId, change: impl FnOnce(&mut TargetState)) {

@@ -358,9 +358,15 @@ impl ShardClient {
     ) -> impl Future<Output = Result<(), CallError<StorageError>>> + use<'_> {
         let (location, size) = (route.location, data.data.len() as u64);
         let transfer = PendingTransfer::new(self, location.target, Direction::Write, size);
-        let call =
-            PutFragment { location, capability: access.capability, priority: access.priority, key, data };
-        let options = access.describe_transfer(self.runtime.get_random(), 0);
+        let call = PutFragment {
+            location,
+            capability: access.capability,
+            priority: access.priority,
+            is_overwrite: access.is_overwrite,
+            key,
+            data,
+        };
+        let options = access.describe_transfer(location.target, 0);
         let reply = self.transport.transfer_data(location.address, options, call);
         let reply = transfer.track_reply(reply);
         async move {

@@ -154,7 +154,7 @@ impl Filesystem for Dispatcher {
 
     fn readlink(&self, request: &Request, node: INodeNo, reply: ReplyData) {
         run!(self, request, reply, |file_system, _| {
-            file_system.client.read_link(to_file_id(node)).await.map_err(to_errno)
+            file_system.client.read_link(to_file_id(node)).await.map(Into::into).map_err(to_errno)
         });
     }
 

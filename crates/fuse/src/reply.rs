@@ -1,9 +1,10 @@
 //! Sends the result of an operation as a FUSE reply.
 
+use std::io::IoSlice;
 use std::time::Duration;
 
 use fuser::*;
-use stripefs_client::{Bytes, Capacity, FileLock};
+use stripefs_client::{ByteChain, Bytes, Capacity, FileLock};
 use stripefs_protocol::metadata::MAX_NAME_LENGTH;
 
 use crate::convert::{PREFERRED_IO_SIZE, to_lock_type};
@@ -45,7 +46,9 @@ macro_rules! implement_respond {
 
 implement_respond! {
     ReplyEmpty: |reply, (): ()| reply.ok();
-    ReplyData: |reply, data: Bytes| reply.data(&data);
+    ReplyData: |reply, data: ByteChain| {
+        reply.data_vectored(&Vec::from_iter(data.list_buffers().map(|buffer| IoSlice::new(buffer))))
+    };
     ReplyWrite: |reply, length: u32| reply.written(length);
     ReplyLseek: |reply, offset: u64| reply.offset(offset);
     ReplyCopyFileRange: |reply, length: u64| reply.copied(length);

@@ -136,6 +136,8 @@ pub struct PutFragment {
     pub capability: Option<Capability>,
     /// `None` is an application's write.
     pub priority: Option<CopyPriority>,
+    /// The writer is probably replacing data. It only affects the pace of a running copy.
+    pub is_overwrite: bool,
     pub key: FragmentKey,
     pub data: Payload,
 }

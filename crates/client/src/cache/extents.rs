@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use stripefs_coding::ByteChain;
 use tokio::sync::SetOnce;
 
 use crate::Result;
@@ -26,7 +26,7 @@ const POSITION_STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 /// The result of one read, which may still be running.
 pub(crate) struct Extent {
     pub(crate) range: Range<u64>,
-    pub(crate) data: SetOnce<Result<Bytes>>,
+    pub(crate) data: SetOnce<Result<ByteChain>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use stripefs_coding::ByteChain;
 use stripefs_flow::Backoff;
 use stripefs_layout::{BootTime, Generation};
 use stripefs_protocol::AccessMode;
@@ -60,8 +61,12 @@ impl Fetch {
     async fn fill_extent(self) {
         let result = self.file.read_leased(self.extent.range.clone(), self.lease_number).await;
         // A copy keeps no larger buffer alive.
-        let detach = |data: Bytes| {
-            if data.len() as u64 <= SMALL_READ_SIZE { Bytes::copy_from_slice(&data) } else { data }
+        let detach = |data: ByteChain| {
+            if data.len() as u64 <= SMALL_READ_SIZE {
+                Bytes::copy_from_slice(&data.into_bytes()).into()
+            } else {
+                data
+            }
         };
         _ = self.extent.data.set(result.map(detach));
     }
@@ -88,7 +93,7 @@ impl OpenFile {
         self: &Arc<Self>,
         range: Range<u64>,
         pattern: &ReadPattern,
-    ) -> Result<Option<Bytes>> {
+    ) -> Result<Option<ByteChain>> {
         if !self.context.cache.is_enabled()
             || range.is_empty()
             || range.end - range.start > MAX_CACHED_READ_SIZE
@@ -107,15 +112,13 @@ impl OpenFile {
             // Boxed to keep a hit's future small.
             Box::pin(fetch.fill_extent()).await;
         }
-        let mut parts = Vec::with_capacity(extents.len());
+        let mut parts = ByteChain::default();
         for extent in extents {
             let Range { start, end } = extent.range;
             match extent.data.wait().await {
                 Ok(data) if data.len() as u64 == end - start => {
                     let part = range.start.clamp(start, end) - start..range.end.clamp(start, end) - start;
-                    parts.extend(
-                        (!part.is_empty()).then(|| data.slice(part.start as usize..part.end as usize)),
-                    );
+                    parts.append_range(data, part.start as usize..part.end as usize);
                 }
                 Err(error) if error.is_retryable() => {
                     let file = self.clone();
@@ -129,7 +132,7 @@ impl OpenFile {
         // Otherwise a write may lie between two of the extents.
         let is_leased =
             self.context.lock_unexpired_cache().is_some_and(|state| state.get_lease(self.id) == Some(lease));
-        Ok(is_leased.then(|| if parts.len() == 1 { parts.swap_remove(0) } else { parts.concat().into() }))
+        Ok(is_leased.then_some(parts))
     }
 
     /// Returns the file's lease and the extents of `range`, and starts the missing fetches. The caller runs

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
+use stripefs_coding::ByteChain;
 use stripefs_coding::{ReadError, SliceError};
 use stripefs_layout::ObjectId;
 use stripefs_protocol::coding::CodewordId;
@@ -31,7 +31,7 @@ impl OpenFile {
         (object, offset): (ObjectId, u64),
         response: &ReadResponse,
         failures: &mut ReferenceFailures,
-    ) -> Result<Option<Bytes>> {
+    ) -> Result<Option<ByteChain>> {
         let (context, current) = (&*self.context, self.get_view());
         let retry = failures.retry.get_or_insert_with(|| context.start_retry());
         let read = context.shards.read_response(self.access_shards(&current, object), offset, response);
@@ -49,7 +49,7 @@ impl OpenFile {
         failures.missing.push(codeword);
         match failures.missing.iter().filter(|missing| **missing == codeword).count() {
             1 if CodingDefect::ReadMissingAsHole.is_injected() => {
-                return Ok(Some(vec![0; response.get_length() as usize].into()));
+                return Ok(Some(bytes::Bytes::from(vec![0; response.get_length() as usize]).into()));
             }
             // It was probably overwritten and freed, which must not need the metadata service.
             1 if !CodingDefect::FailReadAtOnce.is_injected() => {}

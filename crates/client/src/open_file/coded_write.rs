@@ -18,6 +18,27 @@ const MAX_FAILURE_COUNT: u32 = 2;
 /// A write up to this size costs about as much as a reference, so it does not queue behind fragments either.
 const MAX_CONTROL_WRITE_SIZE: usize = 4096;
 
+/// Concurrent writers of a growing file pass each other by fewer writes than this.
+const MAX_REORDERED_WRITE_COUNT: u32 = 128;
+
+/// Tells whether this client's coded writes are still advancing through the file.
+#[derive(Default)]
+pub(super) struct WritePattern {
+    max_offset: u64,
+    /// The writes since `max_offset` has increased.
+    later_write_count: u32,
+}
+
+impl WritePattern {
+    /// Returns whether the write at `offset` probably replaces data.
+    fn record_write(&mut self, offset: u64) -> bool {
+        self.later_write_count =
+            if offset > self.max_offset { 0 } else { self.later_write_count.saturating_add(1) };
+        self.max_offset = self.max_offset.max(offset);
+        self.later_write_count > MAX_REORDERED_WRITE_COUNT
+    }
+}
+
 /// What the earlier attempts of one mutation have stored.
 #[derive(Default)]
 pub(super) struct CodedWrite {
@@ -90,7 +111,13 @@ impl OpenFile {
         if view.list_shards().any(|shard| shard.is_avoided) {
             self.refresh_if_older(SILENCE_TIMEOUT);
         }
-        ShardAccess { object, groups: &view.groups, capability: Some(view.capability), priority: None }
+        ShardAccess {
+            object,
+            groups: &view.groups,
+            capability: Some(view.capability),
+            priority: None,
+            is_overwrite: false,
+        }
     }
 
     /// Returns false after a timeout.
@@ -115,7 +142,9 @@ impl OpenFile {
         else {
             return None;
         };
-        let (access, generation) = (self.access_shards(view, object), view.get_generation());
+        let (is_overwrite, generation) =
+            (self.write_pattern.lock().record_write(offset), view.get_generation());
+        let access = ShardAccess { is_overwrite, ..self.access_shards(view, object) };
         let Some(slice) =
             self.context.shards.store_data(access, generation, &data.data, &mut write.codeword).await
         else {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use stripefs_coding::ByteChain;
 use stripefs_layout::{GIB, ObjectId};
 use stripefs_protocol::Payload;
 use stripefs_protocol::coding::ListReferences;
@@ -45,7 +45,7 @@ impl OpenFile {
         view: &Arc<LayoutView>,
         (lease_number, object): (u64, ObjectId),
         range: Range<u64>,
-    ) -> Option<Bytes> {
+    ) -> Option<ByteChain> {
         let references =
             self.context.cache.lock_state().references.find_slices(lease_number, object, range.clone());
         let Some(references) = references else {

@@ -96,6 +96,7 @@ pub(crate) struct OpenFile {
     /// The last write was refused for lack of space. The next stays inline, because a refused reference leaves its
     /// fragments in the pool's headroom until a sweep.
     is_out_of_space: std::sync::atomic::AtomicBool,
+    write_pattern: Mutex<coded_write::WritePattern>,
 }
 
 impl OpenFile {
@@ -124,6 +125,7 @@ impl OpenFile {
             batch_finished: Notify::new(),
             batcher: Mutex::default(),
             is_out_of_space: Default::default(),
+            write_pattern: Mutex::default(),
         })
     }
 

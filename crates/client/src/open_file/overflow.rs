@@ -94,7 +94,7 @@ impl OpenFile {
             let Some((origin, range)) = snapshot.find_uncopied_overflow() else { return Ok(snapshot) };
             let (view, offset) = (&snapshot.view, range.start);
             if let Some(response) = self.read_object(view, origin, range).await? {
-                let (generation, data) = (view.get_generation(), response.data);
+                let (generation, data) = (view.get_generation(), response.data.into_bytes());
                 let overflow = Overflow { origin, generation, offset, data, plan: None };
                 self.write_overflow(view, &overflow, overflow.get_range()).await?;
             }

@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, stream};
+use stripefs_coding::ByteChain;
 use stripefs_layout::{ObjectId, Piece};
 use stripefs_protocol::storage::{Read, ReadResponse};
 use stripefs_rpc::Lane;
@@ -16,34 +16,34 @@ use crate::Result;
 
 /// A [`ReadResponse`] with the bytes of its references.
 pub(super) struct ObjectData {
-    pub(super) data: Bytes,
+    pub(super) data: ByteChain,
     pub(super) size: u64,
 }
 
 /// Returns the part of `range` before `size`, from `data` at the range's start and then zeros.
-fn fit_to_size(mut data: Bytes, range: &Range<u64>, size: u64) -> Bytes {
-    let length = size.min(range.end).saturating_sub(range.start) as usize;
-    if length <= data.len() {
-        data.truncate(length);
+fn fit_to_size(data: ByteChain, range: &Range<u64>, size: u64) -> ByteChain {
+    let (length, mut fitted) =
+        (size.min(range.end).saturating_sub(range.start) as usize, ByteChain::default());
+    if length == data.len() {
         return data;
     }
-    let mut buffer = BytesMut::zeroed(length);
-    buffer[..data.len()].copy_from_slice(&data);
-    buffer.freeze()
+    fitted.append_range(&data, 0..length);
+    fitted.append_buffer(vec![0; length - fitted.len()].into());
+    fitted
 }
 
 impl OpenFile {
     /// Each piece is the file's exact content at some time during the call. The result ends with the first
     /// piece that met the end of the file, so a concurrent truncate leaves no invented zeros in it.
-    pub(crate) async fn read_at(self: &Arc<Self>, range: Range<u64>) -> Result<Bytes> {
-        let mut parts = Vec::new();
+    pub(crate) async fn read_at(self: &Arc<Self>, range: Range<u64>) -> Result<ByteChain> {
+        let mut parts = ByteChain::default();
         let mut offset = range.start;
         'layout: while offset < range.end {
             let view = self.get_view();
             if view.layout.get_unit(offset).is_some_and(|unit| range.end <= unit.range.end) {
                 match self.read_piece(offset..range.end).await? {
                     Some(data) if parts.is_empty() => return Ok(data),
-                    Some(data) => parts.push(data),
+                    Some(data) => parts.append_range(&data, 0..data.len()),
                     None => continue,
                 }
                 break;
@@ -55,14 +55,14 @@ impl OpenFile {
             while let Some((end, result)) = pieces.next().await {
                 let Some(data) = result? else { continue 'layout };
                 offset += data.len() as u64;
-                parts.extend((!data.is_empty()).then_some(data));
+                parts.append_range(&data, 0..data.len());
                 if offset < end {
                     break;
                 }
             }
             break;
         }
-        Ok(if parts.len() == 1 { parts.swap_remove(0) } else { parts.concat().into() })
+        Ok(parts)
     }
 
     /// Like [`Self::read_at`], but the result is valid only while the lease `lease_number` lasts, which must
@@ -70,7 +70,11 @@ impl OpenFile {
     ///
     /// No write starts before every object refuses a sealed generation. So one confirmed read proves that the
     /// generation has the leased data, and the later ones need no confirmation.
-    pub(super) async fn read_leased(self: &Arc<Self>, range: Range<u64>, lease_number: u64) -> Result<Bytes> {
+    pub(super) async fn read_leased(
+        self: &Arc<Self>,
+        range: Range<u64>,
+        lease_number: u64,
+    ) -> Result<ByteChain> {
         let view = self.get_view();
         let unit =
             view.layout.get_unit(range.start).filter(|unit| view.is_sealed && range.end <= unit.range.end);
@@ -92,7 +96,7 @@ impl OpenFile {
     }
 
     /// Returns `None` if `range` is no longer within one stripe unit, because the striping has changed.
-    async fn read_piece(self: &Arc<Self>, range: Range<u64>) -> Result<Option<Bytes>> {
+    async fn read_piece(self: &Arc<Self>, range: Range<u64>) -> Result<Option<ByteChain>> {
         loop {
             let view = self.get_view();
             let Some(unit) = view.layout.get_unit(range.start).filter(|unit| range.end <= unit.range.end)
@@ -110,7 +114,7 @@ impl OpenFile {
                         .layout
                         .list_components(range.clone())
                         .all(|component| component.objects.is_empty());
-                    is_hole.then(|| fit_to_size(Bytes::new(), &range, size))
+                    is_hole.then(|| fit_to_size(ByteChain::default(), &range, size))
                 }
             };
             if data.is_some() {
@@ -125,7 +129,7 @@ impl OpenFile {
         view: &LayoutView,
         object: ObjectId,
         range: &Range<u64>,
-    ) -> Result<Option<Bytes>> {
+    ) -> Result<Option<ByteChain>> {
         // A size proves a hole only for a read that starts after the file has reached it.
         let known_size = view.get_known_size();
         let Some(response) = self.read_object(view, object, range.clone()).await? else { return Ok(None) };
@@ -169,7 +173,7 @@ impl OpenFile {
             self.query_data(view, object, (Lane::Data(object.0), reply_size), build_call, is_intact).await?
         {
             if response.references.is_empty() {
-                return Ok(Some(ObjectData { data: response.data.data, size: response.size }));
+                return Ok(Some(ObjectData { data: response.data.data.into(), size: response.size }));
             }
             let resolution = self.resolve_references(view, (object, range.start), &response, &mut failures);
             if let Some(data) = Box::pin(resolution).await? {
@@ -186,7 +190,7 @@ mod tests {
 
     #[test]
     fn data_is_cut_or_padded_to_the_size() {
-        let fit = |size| fit_to_size(Bytes::from_static(b"abc"), &(10..15), size);
+        let fit = |size| fit_to_size(bytes::Bytes::from("abc").into(), &(10..15), size).into_bytes();
         assert_eq!(fit(3), "");
         assert_eq!(fit(12), "ab");
         assert_eq!(fit(14), "abc\0");

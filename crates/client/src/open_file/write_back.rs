@@ -66,7 +66,7 @@ impl WriteBack<'_> {
         let Some(stored) = self.file.read_object(self.view, object, span.clone()).await? else {
             return Ok(Outcome::Refused);
         };
-        let mut merged = BytesMut::from(stored.data);
+        let mut merged = BytesMut::from(stored.data.into_bytes());
         merged.resize((span.end - span.start) as usize, 0);
         for run in runs {
             let (source, length) = ((run.start - self.offset) as usize, (run.end - run.start) as usize);

@@ -84,7 +84,14 @@ impl ShardTest {
 
     fn build_put(&self, index: u8, length: u64) -> PutFragment {
         let (key, data) = (self.get_key(index), Payload::new(create_data(index, length)));
-        PutFragment { location: self.location, capability: Some(self.capability), priority: None, key, data }
+        PutFragment {
+            location: self.location,
+            capability: Some(self.capability),
+            priority: None,
+            is_overwrite: false,
+            key,
+            data,
+        }
     }
 
     fn build_read(&self, index: u8, range: Range<u32>) -> ReadFragment {

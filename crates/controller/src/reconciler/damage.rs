@@ -119,6 +119,7 @@ impl Reconciler {
                 let groups = describe_groups(step.cluster, step.record);
                 let probe = async move {
                     let access = ShardAccess {
+                        is_overwrite: false,
                         object,
                         groups: &groups,
                         capability: None,

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use fuser::{Errno, FallocateFlags, FileHandle, Whence, WriteFlags};
-use stripefs_client::{Bytes, Journal};
+use stripefs_client::{ByteChain, Bytes, Journal};
 
 use super::append::{Placement, find_placement, try_ambiguous_write};
 use super::{FileSystem, Result};
@@ -34,7 +34,7 @@ impl FileSystem {
         offset: u64,
         length: usize,
         fills_page_cache: bool,
-    ) -> Result<Bytes> {
+    ) -> Result<ByteChain> {
         let open_file = self.files.get(handle)?;
         if fills_page_cache {
             return Box::pin(open_file.inode.read_pages(
@@ -43,11 +43,12 @@ impl FileSystem {
                 offset,
                 length,
             ))
-            .await;
+            .await
+            .map(ByteChain::from);
         }
         let transfer = open_file.describe_transfer(Direction::Read, offset, length as u64);
         let location = self.locate_transfer(caller, &open_file, transfer).await?;
-        let data = open_file.file.read_at(location.offset, length).await.map_err(to_errno)?;
+        let data = open_file.file.read_vectored_at(location.offset, length).await.map_err(to_errno)?;
         if !data.is_empty() {
             open_file.inode.prepare_read_reply(location.offset + data.len() as u64).await?;
         }

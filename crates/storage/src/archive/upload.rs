@@ -135,10 +135,16 @@ impl SealedFile<'_> {
         response: &ReadResponse,
     ) -> Result<Bytes, StorageError> {
         let (node, priority) = (&self.target.node, Some(CopyPriority::Rebalance));
-        let access = ShardAccess { object, groups: &self.grant.groups, capability: None, priority };
+        let access = ShardAccess {
+            object,
+            groups: &self.grant.groups,
+            capability: None,
+            priority,
+            is_overwrite: false,
+        };
         let SliceError { range, codeword, error } =
             match node.shard_client.read_response(access, offset, response).await {
-                Ok(data) => return Ok(data),
+                Ok(data) => return Ok(data.into_bytes()),
                 Err(error) => error,
             };
         let failed = response.references.iter().find(|(_, slice)| slice.reference.codeword == codeword);

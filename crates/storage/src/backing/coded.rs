@@ -21,7 +21,13 @@ pub(super) struct ShardRoutes {
 
 impl ShardRoutes {
     pub fn access_shards(&self, object: ObjectId, priority: CopyPriority) -> ShardAccess<'_> {
-        ShardAccess { object, groups: &self.groups, capability: None, priority: Some(priority) }
+        ShardAccess {
+            object,
+            groups: &self.groups,
+            capability: None,
+            priority: Some(priority),
+            is_overwrite: false,
+        }
     }
 
     /// Returns a length whose codewords have all data fragments, or 0 if no group takes any.

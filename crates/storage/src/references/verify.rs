@@ -144,7 +144,13 @@ async fn find_absent_fragments(
 /// Reads the first of `codewords`, and returns their count.
 async fn check_contents(node: &Node, call: &VerifyReferences, codewords: &mut [Codeword]) -> usize {
     let priority = Some(PRIORITY);
-    let access = ShardAccess { object: call.object, groups: &call.groups, capability: None, priority };
+    let access = ShardAccess {
+        object: call.object,
+        groups: &call.groups,
+        capability: None,
+        priority,
+        is_overwrite: false,
+    };
     let (deadline, mut count, mut size) = (node.runtime.get_boot_time() + CALL_DURATION, 0, 0);
     while count < codewords.len()
         && size < MAX_CALL_BYTES

@@ -85,18 +85,25 @@ fn get_reference_margin(target: &Target) -> u64 {
 }
 
 fn store_fragment(target: &Arc<Target>, call: PutFragment, credit: Credit, responder: Responder) {
-    let PutFragment { location, capability, priority, key, data } = call;
+    let PutFragment { location, capability, priority, is_overwrite, key, data } = call;
     let margin_bytes = if priority.is_none() { get_reference_margin(target) } else { 0 };
     if target.get_unreserved_bytes() <= margin_bytes {
         return respond_with_error(responder, StorageError::NoSpace);
     }
     let writer =
         capability.map_or(FragmentWriter::Server, |capability| FragmentWriter::Client(capability.file));
+    // Writers then prefer other shards, which lets the copy catch up.
+    let lag_bytes = match priority {
+        None => {
+            target.syncs.record_write(location.replica, data.get_length(), is_overwrite, &target.node.runtime)
+        }
+        Some(_) => 0,
+    };
     let change = ShardChange::Put { key, writer, data };
     target.submit_shard_change(location.replica, change, priority.is_none(), move |target, result| {
         credit.complete_request();
         let get_load = |()| ShardLoad {
-            queued_bytes: target.queued_bytes.load(Ordering::Relaxed),
+            queued_bytes: target.queued_bytes.load(Ordering::Relaxed) + lag_bytes,
             available_bytes: target.get_unreserved_bytes(),
         };
         batch_sends(|| responder.respond::<PutFragment>(result.map(get_load)))
@@ -150,6 +157,7 @@ pub(crate) async fn free_fragments(target: Arc<Target>, call: FreeFragments) -> 
     if keys.is_empty() {
         return Ok(());
     }
+    target.syncs.record_frees(replica, &keys);
     target.apply_shard_change(replica, ShardChange::Delete(keys)).await
 }
 

@@ -52,6 +52,20 @@ async fn a_stopped_writer_delays_neither_a_migration_nor_the_other_writers() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_migration_spends_no_bandwidth_on_fragments_that_were_overwritten_after_its_listing() {
+    let setup = Setup::start(12).await;
+    let file = setup.create_file(0..6).await;
+    let id = setup.start_migration(&file, create_placement(6..12), Some(BANDWIDTH_LIMIT)).await;
+    sleep_seconds(1).await;
+    for index in 0..UNIT_COUNT {
+        file.write_unit(index, 200).await;
+    }
+    sleep_seconds(7).await;
+    assert_eq!(setup.get_report(id).await.phase, MigrationPhase::Finished);
+    setup.assert_redundancy(&file, 6..12).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cancelled_migration_returns_the_fragments_that_were_written_meanwhile() {
     let setup = Setup::start(12).await;
     let file = setup.create_file(0..6).await;

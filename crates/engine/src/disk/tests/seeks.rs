@@ -1,6 +1,7 @@
 //! The seeks that reads count.
 
 use super::*;
+use crate::disk::log::blob::BlobReader;
 
 #[test]
 fn records_need_a_seek_each_only_if_others_lie_between_them() {
@@ -22,4 +23,24 @@ fn records_need_a_seek_each_only_if_others_lie_between_them() {
         store.read_range(REPLICA, 0..3000).unwrap();
         assert_eq!(store.take_seek_count(), expected_count);
     }
+}
+
+#[test]
+fn an_uncached_blob_takes_one_direct_read_and_is_cached_by_its_second_read() {
+    const RECORD_BYTES: u64 = 200_001;
+    let disk = Arc::<SimulatedDisk>::default();
+    let store = open_without_maintenance(&disk).unwrap();
+    create_replica(&store, REPLICA);
+    write_range(&store, REPLICA, 1, 0..RECORD_BYTES);
+    let runs: Vec<_> = store.engine.scan_runs(REPLICA, 0..RECORD_BYTES).map(Result::unwrap).collect();
+    let count_reads = || {
+        disk.lock_state().read_count = 0;
+        disk.lock_state().direct_read_count = 0;
+        let (mut reader, mut data) = (BlobReader(store.engine.create_segment_reader()), Vec::new());
+        reader.append_run(&runs[0], runs[0].get_bytes().unwrap(), &mut data).unwrap();
+        assert!(data == create_payload(1, RECORD_BYTES as usize).data);
+        let state = disk.lock_state();
+        (state.read_count, state.direct_read_count)
+    };
+    assert_eq!([count_reads(), count_reads()], [(1, 1), (2, 0)]);
 }

@@ -161,6 +161,8 @@ pub struct DiskState {
     /// Opening or removing the file fails with this error.
     pub broken_file: Option<(String, Errno)>,
     pub read_bytes: usize,
+    pub direct_read_count: usize,
+    pub read_count: usize,
     pub direct_file_count: usize,
 }
 
@@ -233,6 +235,7 @@ impl Directory for Arc<SimulatedDisk> {
     }
 
     fn read_direct(&self, name: &str, offset: u64, length: usize, buffer: &mut Vec<u8>) -> io::Result<()> {
+        self.lock_state().direct_read_count += 1;
         self.open_file(name)?.ok_or(ErrorKind::NotFound)?.read_into(offset, length, buffer)
     }
 
@@ -267,6 +270,7 @@ impl Directory for Arc<SimulatedDisk> {
 
 impl File for SimulatedFile {
     fn read_into(&self, offset: u64, length: usize, buffer: &mut Vec<u8>) -> io::Result<()> {
+        self.disk.lock_state().read_count += 1;
         let mut state = self.disk.lock_state();
         let range = offset as usize..offset as usize + length;
         if let Some((name, unreadable)) = &state.unreadable_range

@@ -95,8 +95,13 @@ impl<'a> FragmentFetcher<'a> {
     ) -> Result<Payload, ReadError> {
         let (MissingFragment { key, reference, .. }, mut failure) = (fragment, ReadError::Missing);
         let groups = std::slice::from_ref(&call.group);
-        let access =
-            ShardAccess { object: key.object, groups, capability: None, priority: Some(call.priority) };
+        let access = ShardAccess {
+            object: key.object,
+            groups,
+            capability: None,
+            priority: Some(call.priority),
+            is_overwrite: false,
+        };
         for is_copy in [prefers_copy, !prefers_copy] {
             let (result, received_bytes) = if is_copy {
                 (self.copy_fragment(call, fragment).await, fragment.get_size())

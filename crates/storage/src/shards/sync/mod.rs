@@ -9,6 +9,7 @@
 //! | `fetch` | Copies or decodes a fragment |
 
 mod fetch;
+mod pace;
 mod progress;
 mod scan;
 mod sweep;

@@ -15,8 +15,10 @@ use stripefs_protocol::Payload;
 use stripefs_protocol::coding::{FragmentKey, SyncShard, SyncStatus};
 use stripefs_protocol::history::Data;
 use stripefs_protocol::storage::{CopyPriority, StorageError};
+use stripefs_runtime::Runtime;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
+use super::pace::CopyPace;
 use super::scan::ObjectScan;
 use super::sweep::{ReferencedKeys, SharedSweep};
 use super::task::sync_objects;
@@ -29,6 +31,10 @@ const RETENTION: Duration = Duration::from_secs(60);
 const MAX_CONCURRENT_SCAN_COUNT: usize = 16;
 /// Limits the bytes that one sync has requested and not yet flushed.
 const MAX_WINDOW_BYTES: u64 = 32 * MIB;
+/// A migration that is ahead of its [`CopyPace`] has at most this many transfers.
+const MAX_EARLY_TRANSFER_COUNT: u64 = 2;
+/// Beyond this the older keys are forgotten, which costs only requests for fragments that are gone.
+const MAX_FREED_KEY_COUNT: usize = 1 << 16;
 /// A smaller transfer counts as this much, which bounds the number of transfers.
 const MIN_TRANSFER_BYTES: u64 = 64 * KIB;
 /// Credit from a delay of up to this is kept, so that the average rate reaches the bandwidth limit.
@@ -77,6 +83,9 @@ struct State {
     /// Since the last reply.
     copied_bytes: u64,
     bandwidth: TokenBucket,
+    pace: CopyPace,
+    /// The fragments that were overwritten after a listing may have found them missing.
+    freed_keys: BTreeSet<FragmentKey>,
 }
 
 impl State {
@@ -103,6 +112,31 @@ pub(super) struct ShardSync {
 }
 
 impl SyncTable {
+    /// Notes a program's write of `size` bytes to `replica`. Returns by how many bytes its copy lags behind the writes.
+    pub(in crate::shards) fn record_write(
+        &self,
+        replica: ReplicaId,
+        size: u64,
+        is_overwrite: bool,
+        runtime: &Runtime,
+    ) -> u64 {
+        let Some(sync) = self.0.lock().get(&replica).cloned() else { return 0 };
+        let lag_bytes = sync.state.lock().pace.record_write(size, is_overwrite, runtime.get_boot_time());
+        // A copy that is paused or limited gains nothing if the writers avoid it.
+        let is_window_full = (sync.window.available_permits() as u64) < size;
+        if is_window_full { lag_bytes } else { 0 }
+    }
+
+    /// Notes that no object refers to `keys` any longer.
+    pub(in crate::shards) fn record_frees(&self, replica: ReplicaId, keys: &[FragmentKey]) {
+        let Some(sync) = self.0.lock().get(&replica).cloned() else { return };
+        let freed_keys = &mut sync.state.lock().freed_keys;
+        if freed_keys.len() >= MAX_FREED_KEY_COUNT {
+            freed_keys.clear();
+        }
+        freed_keys.extend(keys.iter().filter(|key| key.stamp < sync.fence));
+    }
+
     pub(super) async fn serve_call(
         &self,
         target: &Arc<Target>,
@@ -217,6 +251,8 @@ impl ShardSync {
             shared_sweep: SharedSweep::default(),
             copied_bytes: 0,
             bandwidth: TokenBucket::default(),
+            pace: CopyPace::new(window_bytes),
+            freed_keys: BTreeSet::new(),
         };
         Self {
             replica,
@@ -270,6 +306,16 @@ impl ShardSync {
         buffer_bytes: u64,
     ) -> Result<(Arc<SyncShard>, SemaphorePermit<'_>), Outcome> {
         let runtime = &target.node.runtime;
+        let is_early = {
+            let mut state = self.state.lock();
+            state.pace.record_transfer(size, runtime.get_boot_time())
+                && state.call.priority >= CopyPriority::Drain
+        };
+        let buffer_bytes = if is_early {
+            buffer_bytes.max(self.window_bytes / MAX_EARLY_TRANSFER_COUNT)
+        } else {
+            buffer_bytes
+        };
         let permit_count = buffer_bytes.max(MIN_TRANSFER_BYTES).min(self.window_bytes) as u32;
         let permit = self.window.acquire_many(permit_count).await.map_err(|_| Outcome::Interrupted)?;
         let call = loop {
@@ -301,6 +347,16 @@ impl ShardSync {
 
     pub fn finish_shared_sweep(&self) {
         self.state.lock().shared_sweep.is_done = true;
+    }
+
+    /// Returns whether the fragment `key`, of `size` bytes, was freed. Then `object` no longer counts it as missing.
+    pub fn skip_freed_fragment(&self, (object, key): (ObjectId, FragmentKey), size: u64) -> bool {
+        let mut state = self.state.lock();
+        let is_freed = state.freed_keys.contains(&key);
+        if is_freed {
+            state.attempts.entry(object).and_modify(|attempt| attempt.missing_bytes -= size);
+        }
+        is_freed
     }
 
     pub fn add_missing_bytes(&self, object: ObjectId, size: u64) {

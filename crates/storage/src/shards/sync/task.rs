@@ -107,7 +107,9 @@ impl Batch<'_> {
     /// Returns `None` if the attempt of the fragment's object has ended.
     async fn admit_transfer(&self, fragment: MissingFragment) -> Option<Transfer<'_>> {
         let (object, size) = (fragment.object, fragment.get_size());
-        if self.scans.lock().get(&object)?.early_outcome.is_some() {
+        if self.scans.lock().get(&object)?.early_outcome.is_some()
+            || self.sync.skip_freed_fragment((object, fragment.key), size)
+        {
             return None;
         }
         let admission = async {
