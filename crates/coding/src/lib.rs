@@ -98,7 +98,6 @@ impl ShardClient {
     /// Returns when `size` bytes may be transferred again, for a transfer that has run for `elapsed` where
     /// comparable ones took `typical`.
     async fn wait_for_hedge(&self, typical: Duration, elapsed: Duration, size: u64) {
-        if stripefs_protocol::read_variant!("X_HEDGE", 1) == 0 { return std::future::pending().await; }
         let limit = (typical * LATENESS_FACTOR).max(typical + MIN_LATENESS);
         self.runtime.sleep(limit.saturating_sub(elapsed)).await;
         if !self.loads.lock().take_hedge_credit(size) {

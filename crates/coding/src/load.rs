@@ -120,7 +120,7 @@ pub(crate) struct SlowShard {
 impl LoadTable {
     pub fn get_rank(&self, route: &ShardRoute, now: BootTime) -> Rank {
         let is_avoided = route.is_avoided || route.is_lost;
-        let Some(load) = self.targets.get(&route.location.target).filter(|_| stripefs_protocol::read_variant!("X_CHOICE", 1) == 1) else {
+        let Some(load) = self.targets.get(&route.location.target) else {
             return Rank { is_avoided, ..Rank::default() };
         };
         let foreign_bytes = if now - load.report_time < REPORT_LIFETIME { load.foreign_bytes } else { 0 };

@@ -20,20 +20,3 @@ pub use restriping::{ComponentChange, StripingChange};
 pub use stripe::Stripe;
 pub use striping::*;
 pub use time::{BootTime, Timestamp};
-
-/// Returns the number in an environment variable, for comparing variants. It allocates nothing.
-#[macro_export]
-macro_rules! read_variant {
-    ($name:literal, $default:expr) => {{
-        unsafe extern "C" {
-            fn getenv(name: *const std::ffi::c_char) -> *const std::ffi::c_char;
-            fn atol(text: *const std::ffi::c_char) -> u64;
-        }
-        // SAFETY: both strings end with a zero.
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| unsafe {
-            let text = getenv(concat!($name, "\0").as_ptr().cast());
-            if text.is_null() { $default } else { atol(text) }
-        });
-        *VALUE
-    }};
-}

@@ -34,7 +34,7 @@ pub struct CodingPolicy {
 
 impl Default for CodingPolicy {
     fn default() -> Self {
-        Self { codes_by_default: true, min_fragment_length: (stripefs_protocol::read_variant!("X_FRAGMENT", 128) * KIB) as u32, inline_length: 4 * MIB }
+        Self { codes_by_default: true, min_fragment_length: 128 * KIB as u32, inline_length: 4 * MIB }
     }
 }
 

@@ -70,5 +70,3 @@ mod tests {
         schema.assert_matches_file(concat!(env!("CARGO_MANIFEST_DIR"), "/wire.schema"));
     }
 }
-
-pub use stripefs_layout::read_variant;

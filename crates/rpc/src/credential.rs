@@ -154,7 +154,7 @@ impl Credential {
         roots.add(authority)?;
         let roots = Arc::new(roots);
         let provider = Arc::new(CryptoProvider {
-            cipher_suites: vec![if stripefs_protocol::read_variant!("X_RING", 0) == 1 { rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256 } else { cipher_suite::TLS13_AES_128_GCM_SHA256 }],
+            cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
             kx_groups: vec![kx_group::X25519],
             ..aws_lc_rs::default_provider()
         });

@@ -1,10 +1,9 @@
 //! The `stripefs` program: nodes and administrator commands.
 
-mod allocator;
 mod commands;
 
 #[global_allocator]
-static ALLOCATOR: allocator::Allocator = allocator::Allocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() {
     commands::run_program()

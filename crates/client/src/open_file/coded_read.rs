@@ -36,8 +36,7 @@ impl OpenFile {
         let retry = failures.retry.get_or_insert_with(|| context.start_retry());
         let read = context.shards.read_response(self.access_shards(&current, object), offset, response);
         let SliceError { range, codeword, error } = match read.await {
-            Ok(data) if stripefs_protocol::read_variant!("X_CHAIN", 1) == 0 => return Ok(Some(data.into_bytes().into())),
-Ok(data) => return Ok(Some(data)),
+            Ok(data) => return Ok(Some(data)),
             Err(error) => error,
         };
         if error == ReadError::Unavailable {

@@ -127,7 +127,7 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
     let (directories, target_errors) = partition_targets(configuration)?;
 
     // The allocator turns them off for the whole process, which includes the buffers for direct I/O.
-    _ = rustix::thread::disable_transparent_huge_pages(stripefs_protocol::read_variant!("X_THP", 1) == 0);
+    _ = rustix::thread::disable_transparent_huge_pages(false);
     let credential = load_server_credential(configuration)?;
     let name = settings.name.clone().unwrap_or_else(|| credential.get_name().into());
     let mut options = StorageOptions {

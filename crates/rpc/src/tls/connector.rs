@@ -53,7 +53,7 @@ pub struct TransportOptions {
 impl Default for TransportOptions {
     fn default() -> Self {
         Self {
-            data_connection_count: NonZeroU64::new(stripefs_protocol::read_variant!("X_CONN", 4)).unwrap(),
+            data_connection_count: const { NonZeroU64::new(4).unwrap() },
             idle_timeout: Duration::from_secs(30),
         }
     }

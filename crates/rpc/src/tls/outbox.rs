@@ -115,7 +115,6 @@ impl Outbox {
 
     /// Leaves the packets to the task unless they are smaller than `max_size` together.
     pub fn write_directly(&self, max_size: usize) {
-        let max_size = max_size.max(stripefs_protocol::read_variant!("X_DIRECT", 0) as usize * 1024);
         let Some(mut slot) = self.writer.try_lock() else { return };
         let mut queue = self.queue.lock();
         let is_small = queue.get_size() < max_size as u64 && !queue.is_empty();

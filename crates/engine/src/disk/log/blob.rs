@@ -179,7 +179,7 @@ impl BlobReader<'_> {
         let (segment, mut table) = (blob.position.segment, Vec::new());
         let is_direct = self.0.choose_direct_read(segment, &data_offsets);
         let (start, prefix_length) = (buffer.len(), data_offsets.start - table_offsets.start);
-        if is_direct && prefix_length < BLOCK_BYTES && stripefs_protocol::read_variant!("X_MERGE", 1) == 1 {
+        if is_direct && prefix_length < BLOCK_BYTES {
             // Moving the data within the CPU's cache costs less than a second request to the disk.
             self.0.read_into(segment, table_offsets.start..data_offsets.end, true, buffer)?;
             table.extend(buffer.drain(start..start + prefix_length as usize));

@@ -235,10 +235,6 @@ impl Pipeline {
     }
 
     pub fn run_stages(&self, engine: &Engine) {
-        if stripefs_protocol::read_variant!("X_BATCH", 0) == 1 {
-            // SAFETY: the call only reads its parameter.
-            unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &libc::sched_param { sched_priority: 0 }) };
-        }
         let mut state = self.state.lock();
         loop {
             state.is_thread_waking = false;

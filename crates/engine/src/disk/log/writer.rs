@@ -60,7 +60,7 @@ impl HeadSegment {
     /// Returns whether the write stage, and not the disk, is about to limit the rate.
     fn needs_preallocation(&self, engine: &Engine) -> bool {
         self.end.offset as f64 >= MIN_PREALLOCATED_BYTES_PER_SECOND * self.open_time.elapsed().as_secs_f64()
-            && engine.pipeline.has_short_flushes() && stripefs_protocol::read_variant!("X_PREALLOC", 1) == 1
+            && engine.pipeline.has_short_flushes()
     }
 
     /// Returns by how much `length` more bytes increase the size of the log. The first append adds the whole

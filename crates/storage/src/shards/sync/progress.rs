@@ -124,7 +124,7 @@ impl SyncTable {
         let lag_bytes = sync.state.lock().pace.record_write(size, is_overwrite, runtime.get_boot_time());
         // A copy that is paused or limited gains nothing if the writers avoid it.
         let is_window_full = (sync.window.available_permits() as u64) < size;
-        if is_window_full && stripefs_protocol::read_variant!("X_LAG", 1) == 1 { lag_bytes } else { 0 }
+        if is_window_full { lag_bytes } else { 0 }
     }
 
     /// Notes that no object refers to `keys` any longer.
@@ -312,7 +312,7 @@ impl ShardSync {
                 && state.call.priority >= CopyPriority::Drain
         };
         let buffer_bytes = if is_early {
-            buffer_bytes.max(self.window_bytes / stripefs_protocol::read_variant!("X_UNEARNED", MAX_EARLY_TRANSFER_COUNT))
+            buffer_bytes.max(self.window_bytes / MAX_EARLY_TRANSFER_COUNT)
         } else {
             buffer_bytes
         };
