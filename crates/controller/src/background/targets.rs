@@ -23,6 +23,7 @@ use super::scan::Scanner;
 use super::target_checks::run_target_check;
 use super::{PAGE_SIZE, log_failure};
 use crate::Controller;
+use crate::reconciler::Demand;
 
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(200);
 const MIN_RESCAN_DELAY: Duration = Duration::from_millis(250);
@@ -130,6 +131,10 @@ async fn run_job(controller: Arc<Controller>, schedule: Arc<Mutex<Schedule>>, ta
 
 /// Starts the reconciler of each file on the target, which migrates or repairs it as the target requires.
 async fn evacuate_target(controller: &Arc<Controller>, target: TargetId) -> Result<(), MetadataError> {
+    // These files add data to the target until they move, and the scan would reach them last.
+    for file in controller.list_busy_files(target) {
+        controller.submit_demands(file, [Demand::Scan], None);
+    }
     let scanner = Scanner::new(controller.clone());
     let mut cursor = None;
     let scan =

@@ -78,6 +78,8 @@ impl Admission {
         create_event: fn(Result<Option<SlotPermit>, Aborted>) -> Event,
     ) {
         let (controller, priority) = (step.controller.clone(), request.priority);
+        // While a large file that is being written waits, it adds to the bytes that must move.
+        let is_paced = priority >= CopyPriority::Drain && (request.is_small || !step.has_writers);
         let mut ticket = controller.slots.request_slots(request);
         let busy_server = ticket.busy_target.map(|target| step.cluster.get_server_id(target));
         let window = scan_permit.map(|permit| permit.semaphore().clone());
@@ -94,7 +96,7 @@ impl Admission {
                     return None;
                 }
             };
-            if priority >= CopyPriority::Drain {
+            if is_paced {
                 controller.pacer.wait_for_admission(runtime, priority).await;
             }
             Some(permit)

@@ -21,6 +21,11 @@ fn list_planned_targets(changes: &[FileChange]) -> BTreeSet<TargetId> {
 }
 
 impl Controller {
+    pub(crate) fn list_busy_files(&self, target: TargetId) -> Vec<FileId> {
+        let files = self.file_busy_targets.lock();
+        files.iter().filter(|(_, targets)| targets.contains(&target)).map(|(&file, _)| file).collect()
+    }
+
     /// Changes nothing and returns false if the busy targets no longer have `expected_revision`.
     pub(super) fn replace_busy_targets(
         &self,
