@@ -17,7 +17,7 @@ use stripefs_protocol::metadata::{AttributeChanges, Attributes, FileError, FileL
 use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 
 use crate::context::Context;
-use crate::open_file::{LockEpoch, LockRequest, OpenFile, ReadPattern, SeekTarget};
+use crate::open_file::{LockEpoch, LockRequest, OpenFile, OwnBlocks, ReadPattern, SeekTarget};
 use crate::session::LayoutLockReference;
 use crate::{Account, Client, Error, LeaseListener, PageCache, PageLease, Result};
 
@@ -32,6 +32,7 @@ struct Handle {
     layout_lock: LayoutLockReference,
     lock_epoch: LockEpoch,
     read_pattern: ReadPattern,
+    own_blocks: OwnBlocks,
     record: Mutex<Option<Record<HandleRecord>>>,
 }
 
@@ -112,8 +113,9 @@ impl File {
         HandleRecord { number, user, file: id, lock_epoch, write_error, .. }: HandleRecord,
     ) -> Self {
         let account = Account::new(&file.context.meter, user.uid, file.context.options.job, Some(id));
-        let (read_pattern, record) = (ReadPattern::default(), Mutex::new(record));
-        let handle = Arc::new(Handle { file, number, layout_lock, lock_epoch, read_pattern, record });
+        let ((read_pattern, own_blocks), record) = (Default::default(), Mutex::new(record));
+        let handle =
+            Arc::new(Handle { file, number, layout_lock, lock_epoch, read_pattern, own_blocks, record });
         let write_error = write_error.map(|(errno, message)| Error::Recovered { errno, message });
         let write_error = write_error.map_or_else(OnceLock::new, OnceLock::from);
         Self { id, user, state: RwLock::new(State::Open(handle)), write_error, account }
@@ -195,7 +197,7 @@ impl File {
         let range = offset..offset.saturating_add(length as u64).min(MAX_FILE_SIZE);
         let data = match handle.file.read_through_cache(range.clone(), &handle.read_pattern).await? {
             Some(data) => data,
-            None => handle.file.read_at(range).await?,
+            None => handle.file.read_through_blocks(range, &handle.own_blocks).await?,
         };
         self.account.record_read(data.len());
         Ok(data)
@@ -209,8 +211,8 @@ impl File {
         }
         let length = data.len();
         check_range(offset, length as u64)?;
-        self.record_write(handle.run_change(handle.file.write_at(offset, data, handle.lock_epoch)).await)
-            .inspect(|()| self.account.record_write(length))
+        let write = handle.file.write_through_blocks((offset, data), handle.lock_epoch, &handle.own_blocks);
+        self.record_write(handle.run_change(write).await).inspect(|()| self.account.record_write(length))
     }
 
     /// Stores the `changed` parts of `data`, which are dirty pages at `offset`, as far as the file reaches.

@@ -6,8 +6,8 @@ mod changes;
 mod extents;
 mod leases;
 mod listings;
-mod new_files;
 mod opens;
+mod own_writes;
 mod queries;
 mod references;
 
@@ -19,8 +19,9 @@ use std::time::Duration;
 use extents::ExtentCache;
 pub(crate) use extents::{Extent, FetchKind};
 use listings::Listings;
-use new_files::OwnWrites;
 use opens::RetainedOpen;
+pub(crate) use own_writes::OwnVersion;
+use own_writes::{Mutations, OwnWrites};
 use parking_lot::{Mutex, MutexGuard};
 use references::ReferenceCache;
 use rustc_hash::FxHashMap;
@@ -58,10 +59,7 @@ pub(crate) struct CacheState {
     name_count: usize,
     /// The files with a [`RetainedOpen`], and when it ends, in that order.
     retention_queue: VecDeque<(FileId, BootTime)>,
-    /// The number of running mutations of each file that has any.
-    mutation_counts: FxHashMap<FileId, usize>,
-    /// Like the `end_time` of [`OwnWrites`], for all files that have none.
-    unleased_mutation_end_time: BootTime,
+    mutations: Mutations,
     pub(crate) extents: ExtentCache,
     pub(crate) references: ReferenceCache,
 }
@@ -77,7 +75,7 @@ struct CachedFile {
     is_suspended: bool,
     /// The value of `change_count` after this client's latest change of the file.
     change_number: u64,
-    /// Set under the lease of a regular file's creator, which does not cover the data.
+    /// Set once this client has created or written the file under this lease, which then covers no extents.
     own_writes: Option<Box<OwnWrites>>,
     retained_open: Option<Box<RetainedOpen>>,
     listener: Option<Weak<dyn LeaseListener>>,
@@ -177,8 +175,7 @@ impl CacheState {
             last_use_time: self.last_use_time,
             last_lease_number: self.last_lease_number,
             change_count: self.change_count,
-            mutation_counts: std::mem::take(&mut self.mutation_counts),
-            unleased_mutation_end_time: self.unleased_mutation_end_time,
+            mutations: std::mem::take(&mut self.mutations),
             holder,
             ..Self::default()
         };

@@ -81,7 +81,7 @@ impl CacheState {
         })
     }
 
-    /// Starts a lease. It may replace that of the file's creator.
+    /// Starts a lease. It may replace one under which this client has written.
     pub(super) fn insert_file(&mut self, leased: &LeasedFile) -> &mut CachedFile {
         self.last_lease_number += 1;
         let cached = CachedFile {
@@ -102,7 +102,7 @@ impl CacheState {
     fn insert_files(&mut self, start: QueryStart, query: &LeaseQuery, reply: &LeasedFiles) {
         for leased in &reply.files {
             let file = leased.attributes.file;
-            if leased.is_leased && self.is_reply_current(start, file) && self.get_lease(file).is_none() {
+            if leased.is_leased && self.is_data_current(start, file) && self.get_lease(file).is_none() {
                 self.insert_file(leased);
             }
         }

@@ -406,3 +406,36 @@ async fn strided_records_are_read_ahead_until_a_write_changes_them() {
     open_striped(&writer, 3).await.write_at(5 * UNIT, create_data(77, UNIT)).await.unwrap();
     read_record(5, 77).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_only_writer_reads_its_blocks_and_the_end_of_the_file_without_requests() {
+    const LENGTH: u64 = 700;
+    let cluster = Cluster::start().await;
+    let (writer, editor, link) = start_clients(&cluster).await;
+    editor.stat_path(ROOT, "/file").await.unwrap();
+    let options = OpenOptions::for_writing();
+    let (file, second_file) = (
+        editor.open_path(ROOT, "/file", &options).await.unwrap(),
+        editor.open_path(ROOT, "/file", &options).await.unwrap(),
+    );
+    let size = u64::from(UNIT_COUNT) * UNIT;
+    let mut expected = file.read_at(0, size as usize).await.unwrap().to_vec();
+    let take_count = count_requests(&link);
+    // The writes leave gaps, and the second half extends the file.
+    for index in 0..200 {
+        let offset = (size + index * LENGTH - 100 * LENGTH) as usize;
+        let (data, end) = (create_data(index as u8, LENGTH / 2), offset + LENGTH as usize / 2);
+        file.write_at(offset as u64, data.clone()).await.unwrap();
+        expected.resize(expected.len().max(end), 0);
+        expected[offset..end].copy_from_slice(&data);
+        let content = file.read_at(offset as u64 - 1000, 3000).await.unwrap();
+        assert!(content == expected[offset - 1000..expected.len().min(offset + 2000)], "at {offset}");
+    }
+    assert!(take_count() < 30);
+    let offset = expected.len() as u64;
+    let remote_file = writer.open_path(ROOT, "/file", &options).await.unwrap();
+    for (value, other_file) in [(1, second_file), (2, remote_file)] {
+        other_file.write_at(offset, create_data(value, value.into())).await.unwrap();
+        assert_eq!(file.read_at(offset, 9).await.unwrap(), create_data(value, value.into()));
+    }
+}

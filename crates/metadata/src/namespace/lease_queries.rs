@@ -19,10 +19,13 @@ pub(crate) struct LeaseCandidate {
 }
 
 impl LeaseCandidate {
-    /// Only the lease of a file's creator lasts while the file is unsealed.
-    pub fn can_be_leased(&self, is_creator: bool) -> bool {
-        let attributes = &self.file.attributes;
-        (attributes.is_exact || is_creator) && attributes.link_count > 0 && !self.may_be_restriped
+    pub fn can_be_leased(&self) -> bool {
+        self.file.attributes.is_exact && self.can_keep_lease()
+    }
+
+    /// The lease of a file's only writer lasts while the file is unsealed.
+    pub fn can_keep_lease(&self) -> bool {
+        self.file.attributes.link_count > 0 && !self.may_be_restriped
     }
 }
 

@@ -260,7 +260,7 @@ impl Leader {
 }
 
 fn grant_candidate(candidate: LeaseCandidate, grant_lease: impl FnOnce(FileId) -> bool) -> LeasedFile {
-    let is_leased = candidate.can_be_leased(false) && grant_lease(candidate.file.attributes.file);
+    let is_leased = candidate.can_be_leased() && grant_lease(candidate.file.attributes.file);
     LeasedFile { is_leased, ..candidate.file }
 }
 

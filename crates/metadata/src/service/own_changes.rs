@@ -20,7 +20,7 @@ impl Leader {
         }
         let mut result = self.apply_own_change(holder, change).await;
         for file in kept_files {
-            match result.as_mut().ok().zip(self.read_kept_file(holder, file)) {
+            match result.as_mut().ok().zip(self.read_kept_file(file)) {
                 Some((changed, leased)) => changed.kept_files.push(leased),
                 None => self.leases.table.lock().recall_holder_lease(holder, file),
             }
@@ -51,10 +51,9 @@ impl Leader {
     }
 
     /// Returns `None` if the lease must end.
-    fn read_kept_file(&self, holder: LeaseHolder, file: FileId) -> Option<LeasedFile> {
+    fn read_kept_file(&self, file: FileId) -> Option<LeasedFile> {
         let candidate = namespace::read_candidate(&*self.store.get_view(), Name::default(), file).ok()?;
-        let is_creator = self.leases.table.lock().has_creator_lease(holder, file);
-        candidate.can_be_leased(is_creator).then_some(candidate.file)
+        candidate.can_keep_lease().then_some(candidate.file)
     }
 
     /// A sealed file has no writer, so the creator is its only one until the lease is recalled.
@@ -62,7 +61,7 @@ impl Leader {
         let start_time = self.runtime.get_boot_time();
         let candidate = namespace::read_candidate(&*self.store.get_view(), Name::default(), file).ok()?;
         let (mut table, now) = (self.leases.table.lock(), self.runtime.get_boot_time());
-        (candidate.can_be_leased(false) && table.grant_creator_lease(holder, file, start_time, now))
+        (candidate.can_be_leased() && table.grant_lease(holder, file, start_time, now))
             .then_some(candidate.file)
     }
 }

@@ -56,7 +56,7 @@ impl Holder {
 pub(crate) enum Exemption {
     /// Those that are suspended for this request.
     Request(RequestId),
-    /// That of the file's creator, if this session writes.
+    /// That of the session that writes. It knows its own changes.
     Writer(SessionId),
 }
 
@@ -65,8 +65,8 @@ struct Lease {
     recall_deadline: Option<BootTime>,
     /// The recall counts in the holder's `awaited_count`.
     is_awaited: bool,
-    /// The session that has created the file, and has been its only writer.
-    creator: Option<SessionId>,
+    /// The holder's session at the grant.
+    session: SessionId,
     /// The holder's `acknowledged_count` at the grant.
     grant_count: u64,
     /// The holder's latest change for which it has suspended this lease: its client and its number.
@@ -251,26 +251,6 @@ impl LeaseTable {
         }
     }
 
-    pub fn has_creator_lease(&mut self, id: LeaseHolder, file: FileId) -> bool {
-        self.get_lease(id, file).is_some_and(|lease| lease.creator.is_some())
-    }
-
-    /// Like [`Self::grant_lease`], but the writes of the holder's session do not recall it.
-    pub fn grant_creator_lease(
-        &mut self,
-        id: LeaseHolder,
-        file: FileId,
-        start_time: BootTime,
-        now: BootTime,
-    ) -> bool {
-        // An existing lease may cover the file's data.
-        let is_granted = self.get_lease(id, file).is_none() && self.grant_lease(id, file, start_time, now);
-        if let Some((holder, lease)) = self.get_holder_and_lease(id, file).filter(|_| is_granted) {
-            lease.creator = Some(holder.session);
-        }
-        is_granted
-    }
-
     /// Returns whether `id` now has a lease on what was read of `file` after `start_time`.
     pub fn grant_lease(
         &mut self,
@@ -289,7 +269,6 @@ impl LeaseTable {
             return false;
         };
         if let Some(lease) = find_lease(&mut self.leases, file, id.number) {
-            lease.creator = None;
             return lease.recall_deadline.is_none();
         } else if holder.files.len() >= limit.min(MAX_HOLDER_LEASE_COUNT) {
             if holder.awaited_count <= holder.acknowledged_count {
@@ -310,7 +289,7 @@ impl LeaseTable {
                 holder: id.number,
                 recall_deadline: None,
                 is_awaited: false,
-                creator: None,
+                session: holder.session,
                 grant_count: holder.acknowledged_count,
                 suspension: None,
             },
@@ -340,7 +319,7 @@ impl LeaseTable {
         let mut deadline = BootTime::default();
         let is_exempt = |lease: &Lease| match exemption {
             Some(Exemption::Request(id)) => lease.suspension == Some((id.client, id.number)),
-            Some(Exemption::Writer(session)) => lease.creator == Some(session),
+            Some(Exemption::Writer(session)) => lease.session == session,
             None => false,
         };
         for &file in files {
