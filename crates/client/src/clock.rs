@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use stripefs_flow::Rounds;
 use stripefs_layout::BootTime;
 use stripefs_protocol::metadata::ReadLeaderClock;
 use stripefs_protocol::storage::{ReadClock, ServerClock, StorageError};
@@ -11,7 +12,6 @@ use stripefs_protocol::timing::MAX_CLOCK_RATE_ERROR;
 use stripefs_rpc::{CallError, Lane};
 
 use crate::context::Context;
-use crate::rounds::Rounds;
 
 /// Extrapolation shortens an attempt's lifetime in proportion to the sample's age.
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(4);

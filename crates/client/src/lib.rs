@@ -53,7 +53,6 @@ mod page_lease;
 mod path;
 mod pending_changes;
 mod retry;
-mod rounds;
 mod server;
 mod session;
 

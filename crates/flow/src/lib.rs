@@ -8,6 +8,7 @@ mod class;
 mod credit_pool;
 mod fair_queue;
 mod link_credits;
+mod rounds;
 mod send_credits;
 mod speed;
 mod token_bucket;
@@ -18,6 +19,7 @@ pub use class::{Class, Flow, MAX_SMALL_BYTES};
 pub use credit_pool::{Credit, CreditPool, PoolUsage};
 pub use fair_queue::FairQueue;
 pub use link_credits::{LinkCredit, LinkCredits};
+pub use rounds::Rounds;
 pub use send_credits::{SendCredit, SendCredits};
 pub use speed::{
     BacklogThreshold, Slowdown, SpeedMeter, compute_reference_rate, convert_latency, find_slowdown,

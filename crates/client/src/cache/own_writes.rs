@@ -4,8 +4,8 @@
 //! until this client's next mutation.
 
 use rustc_hash::FxHashMap;
-use stripefs_layout::{BootTime, FileId, Timestamp};
-use stripefs_protocol::metadata::{Attributes, FileKind, LeasedFile, User};
+use stripefs_layout::{BootTime, FileId};
+use stripefs_protocol::metadata::{Attributes, FileKind, FileTotals, LeasedFile, User};
 
 use super::queries::QueryStart;
 use super::{Cache, CacheState, CachedFile};
@@ -14,21 +14,6 @@ use crate::context::Context;
 
 const OWNER_SEARCH_BIT: u16 = 0o100;
 const MAX_MUTATED_FILE_COUNT: usize = 1 << 14;
-
-/// The attributes that a write changes.
-#[derive(Clone, Copy)]
-struct Totals {
-    size: u64,
-    stored_bytes: u64,
-    modification_time: Timestamp,
-    change_time: Timestamp,
-}
-
-impl From<&Attributes> for Totals {
-    fn from(&Attributes { size, stored_bytes, modification_time, change_time, .. }: &Attributes) -> Self {
-        Self { size, stored_bytes, modification_time, change_time }
-    }
-}
 
 #[derive(Default)]
 pub(super) struct Mutations {
@@ -61,7 +46,7 @@ impl OwnVersion {
 
 #[derive(Default)]
 pub(super) struct OwnWrites {
-    totals: Option<Totals>,
+    totals: Option<FileTotals>,
     mutation_count: u64,
 }
 
@@ -79,11 +64,10 @@ impl CachedFile {
     pub(super) fn get_attributes(&self) -> Attributes {
         let stored = self.attributes.clone();
         let Some(own_writes) = &self.own_writes else { return stored };
-        let Some(Totals { size, stored_bytes, modification_time, change_time }) = own_writes.totals else {
-            return Attributes { is_exact: false, ..stored };
-        };
-        let change_time = change_time.max(stored.change_time);
-        Attributes { size, stored_bytes, modification_time, change_time, is_exact: true, ..stored }
+        match own_writes.totals {
+            Some(totals) => totals.complete_attributes(stored),
+            None => Attributes { is_exact: false, ..stored },
+        }
     }
 }
 

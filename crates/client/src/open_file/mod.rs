@@ -44,6 +44,7 @@ use publish::Publications;
 pub(crate) use read_pattern::ReadPattern;
 pub(crate) use seek::SeekTarget;
 use size::Snapshot;
+use stripefs_flow::Rounds;
 use stripefs_layout::{BootTime, FileId, Generation, ObjectId};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{FileError, GetLayout, LayoutGrant, RouteFailure};
@@ -53,7 +54,6 @@ use view::LayoutView;
 
 use crate::context::Context;
 use crate::numbers::InFlightNumbers;
-use crate::rounds::Rounds;
 use crate::session::{GrantTicket, LayoutLockReference, detect_expiry};
 use crate::{Error, Result};
 
@@ -81,10 +81,10 @@ pub(crate) struct OpenFile {
     view: RwLock<Arc<LayoutView>>,
     view_changed: Notify,
     refresh: Mutex<RefreshState>,
-    allocations: Rounds<()>,
+    allocations: Rounds<(), Error>,
     allowance: allowance::Allowance,
-    restores: Rounds<()>,
-    snapshots: Rounds<Arc<Snapshot>>,
+    restores: Rounds<(), Error>,
+    snapshots: Rounds<Arc<Snapshot>, Error>,
     locks: Mutex<LockTable>,
     /// One for each mutation of a predecessor whose call has not ended.
     recovered_numbers: Arc<InFlightNumbers>,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use stripefs_layout::{ObjectId, Timestamp};
-use stripefs_protocol::metadata::Attributes;
+use stripefs_protocol::metadata::{Attributes, FileTotals};
 use stripefs_protocol::storage::{StatObject, StatResponse};
 use stripefs_rpc::Lane;
 
@@ -113,21 +113,10 @@ impl OpenFile {
     /// Replaces the lower bounds in `attributes` with exact values.
     pub(crate) async fn complete_attributes(self: &Arc<Self>, attributes: Attributes) -> Result<Attributes> {
         let snapshot = self.query_snapshot().await?;
-        let stats = || snapshot.objects.iter().map(|(_, stat)| stat);
-        let write_time = stats().filter_map(|stat| stat.attributes.modification_time).max();
-        let layout_time = snapshot.view.modification_time;
-        // A seal after `attributes` were read has moved the objects' times into the layout.
-        let change_time = attributes.change_time.max(snapshot.view.change_time);
-        Ok(Attributes {
-            size: snapshot.size,
-            stored_bytes: stats()
-                .map(|stat| stat.stored_bytes)
-                .fold(0, u64::saturating_add)
-                .max(snapshot.view.backed_bytes),
-            modification_time: write_time.map_or(layout_time, |time| time.max(layout_time)),
-            change_time: write_time.map_or(change_time, |time| time.max(change_time)),
-            is_exact: true,
-            ..attributes
-        })
+        let LayoutView { size, backed_bytes, modification_time, change_time, .. } = *snapshot.view;
+        let totals = FileTotals { size, stored_bytes: backed_bytes, modification_time, change_time };
+        Ok(totals
+            .include_objects(snapshot.objects.iter().map(|(_, stat)| stat))
+            .complete_attributes(attributes))
     }
 }

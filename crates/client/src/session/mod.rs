@@ -12,6 +12,7 @@ pub(crate) use layout_locks::LayoutLockReference;
 use layout_locks::LayoutLockTable;
 pub(crate) use page_leases::{GrantTicket, LeaderLease};
 use parking_lot::Mutex;
+use stripefs_flow::Rounds;
 use stripefs_layout::{BootTime, SessionId};
 use stripefs_protocol::Call;
 use stripefs_protocol::metadata::{CloseSession, MetadataError, OpenSession, QuotaRevision, RenewSession};
@@ -21,7 +22,6 @@ use tokio::sync::Notify;
 
 use crate::clock::shorten_by_rate_error;
 use crate::context::Context;
-use crate::rounds::Rounds;
 use crate::{Error, Result};
 
 /// Lets layout lock updates accumulate, and bounds the rate of renewals that the leader answers at once.
@@ -69,7 +69,7 @@ pub(crate) struct Sessions {
     current: Mutex<Option<Arc<Session>>>,
     /// A predecessor's session, until its renewals are resumed.
     pub(crate) recovered: Mutex<Option<Arc<Session>>>,
-    openings: Rounds<Arc<Session>>,
+    openings: Rounds<Arc<Session>, Error>,
     pub(crate) layout_locks: Mutex<LayoutLockTable>,
     /// A writer waits for the next renewal, which acknowledges the recall of a page lease.
     recall_acknowledged: Notify,

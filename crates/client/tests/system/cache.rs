@@ -439,3 +439,23 @@ async fn the_only_writer_reads_its_blocks_and_the_end_of_the_file_without_reques
         assert_eq!(file.read_at(offset, 9).await.unwrap(), create_data(value, value.into()));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_leader_queries_the_size_for_many_clients() {
+    let cluster = Cluster::start().await;
+    let (writer, _) = cluster.start_client(WaitPolicy::Timeout);
+    let file = open_striped(&writer, 3).await;
+    let readers = Vec::from_iter((0..12).map(|_| cluster.start_client(WaitPolicy::Timeout)));
+    for (reader, _) in &readers {
+        reader.enable_cache();
+        reader.get_attributes(FileId::ROOT).await.unwrap();
+    }
+    sleep_seconds(1).await;
+    for (index, (reader, link)) in (0..).zip(&readers) {
+        file.write_at(index * UNIT, create_data(1, 1)).await.unwrap();
+        let (expected, take_count) = (file.get_attributes().await.unwrap(), count_requests(link));
+        assert_eq!(expected.size, index * UNIT + 1);
+        assert_eq!(reader.get_attributes(file.get_id()).await.unwrap(), expected);
+        assert_eq!(take_count() == 1, index >= 8, "reader {index}");
+    }
+}

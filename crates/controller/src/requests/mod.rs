@@ -11,3 +11,4 @@ mod status;
 mod stop_check;
 mod stored_bytes;
 mod striping;
+mod totals;

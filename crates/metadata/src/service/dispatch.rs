@@ -78,7 +78,7 @@ impl Leader {
                 self.renew_leases(request).await.map(encode_response::<RenewLeases>)
             }
             MetadataRequest::Lease(LeaseRequest::LeaseFiles(request)) => {
-                self.lease_files(request).await.map(encode_response::<LeaseFiles>)
+                self.lease_files_with_size(request).await.map(encode_response::<LeaseFiles>)
             }
             MetadataRequest::Lease(LeaseRequest::ChangeLeasedFiles(request)) => {
                 self.change_leased_files(request).await.map(encode_response::<ChangeLeasedFiles>)

@@ -25,6 +25,7 @@ use super::leases::{Conflicts, Leases};
 use super::point_reads::PointReads;
 use super::quotas::Quotas;
 use super::removed_files::RemovedFiles;
+use super::shared_sizes::SharedSizes;
 use crate::failure::{Failure, Result};
 use crate::session::{LockWaiters, ReportTable, SessionTable};
 use crate::state::tables::{INODES, SESSIONS};
@@ -49,6 +50,7 @@ pub(super) struct Leader {
     pub quotas: Quotas,
     pub snapshots: Snapshots,
     pub removed_files: Mutex<RemovedFiles>,
+    pub shared_sizes: SharedSizes,
     point_reads: PointReads,
     proposal_credits: Arc<CreditPool>,
     pub reports: Mutex<ReportTable>,
@@ -154,6 +156,7 @@ impl Leader {
             sessions,
             lock_waiters: Mutex::default(),
             barrier_pauses: BarrierPauses::default(),
+            shared_sizes: SharedSizes::default(),
             point_reads: PointReads::default(),
             reports: Mutex::default(),
             leases,

@@ -21,6 +21,7 @@ mod quotas;
 mod relay;
 mod removed_files;
 mod sessions;
+mod shared_sizes;
 
 use std::pin::pin;
 use std::sync::Arc;

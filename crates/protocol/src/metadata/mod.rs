@@ -18,6 +18,7 @@ mod scheduling;
 mod server;
 mod session;
 mod slowdown;
+mod totals;
 
 pub use administration::*;
 pub use archive::*;
@@ -38,6 +39,7 @@ use serde::{Deserialize, Serialize};
 pub use server::*;
 pub use session::*;
 pub use slowdown::*;
+pub use totals::*;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MetadataRequest {

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 
 /// Runs one round of a query at a time, and shares each result among the callers that waited for it.
-pub(crate) struct Rounds<T, E = crate::Error> {
+pub struct Rounds<T, E> {
     /// Counts the starts and ends of rounds.
     event_count: AtomicU64,
     /// The last result, which is valid for callers that arrived before the given event.
@@ -19,7 +19,7 @@ impl<T, E> Default for Rounds<T, E> {
 impl<T: Clone, E: Clone> Rounds<T, E> {
     /// Returns the value of a round that started after this call, so it is never older than the call.
     /// An error comes from any round that ended after this call, so timeouts do not add up.
-    pub(crate) async fn run(&self, query: impl Future<Output = Result<T, E>>) -> Result<T, E> {
+    pub async fn run(&self, query: impl Future<Output = Result<T, E>>) -> Result<T, E> {
         let arrival = self.event_count.load(Ordering::SeqCst);
         let mut last = self.last.lock().await;
         if let Some((_, result)) = last.as_ref().filter(|(event, _)| arrival < *event) {

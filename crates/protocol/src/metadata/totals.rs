@@ -1,0 +1,43 @@
+//! The attributes that a write changes.
+
+use stripefs_layout::Timestamp;
+
+use super::Attributes;
+use crate::storage::StatResponse;
+
+#[derive(Clone, Copy, Debug)]
+pub struct FileTotals {
+    pub size: u64,
+    pub stored_bytes: u64,
+    pub modification_time: Timestamp,
+    pub change_time: Timestamp,
+}
+
+impl From<&Attributes> for FileTotals {
+    fn from(&Attributes { size, stored_bytes, modification_time, change_time, .. }: &Attributes) -> Self {
+        Self { size, stored_bytes, modification_time, change_time }
+    }
+}
+
+impl FileTotals {
+    /// Raises the lower bounds of a layout by what all of its objects report.
+    pub fn include_objects<'a>(mut self, stats: impl IntoIterator<Item = &'a StatResponse>) -> Self {
+        let mut stored_bytes = 0u64;
+        for stat in stats {
+            self.size = self.size.max(stat.attributes.size);
+            stored_bytes = stored_bytes.saturating_add(stat.stored_bytes);
+            if let Some(time) = stat.attributes.modification_time {
+                self.modification_time = self.modification_time.max(time);
+                self.change_time = self.change_time.max(time);
+            }
+        }
+        Self { stored_bytes: stored_bytes.max(self.stored_bytes), ..self }
+    }
+
+    /// A seal after `attributes` were read may have moved a later change time into these totals.
+    pub fn complete_attributes(self, attributes: Attributes) -> Attributes {
+        let Self { size, stored_bytes, modification_time, change_time } = self;
+        let change_time = change_time.max(attributes.change_time);
+        Attributes { size, stored_bytes, modification_time, change_time, is_exact: true, ..attributes }
+    }
+}
