@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use stripefs_coding::ByteChain;
 
 use super::{LockEpoch, OpenFile};
 use crate::Result;
@@ -85,14 +86,14 @@ impl OpenFile {
         self: &Arc<Self>,
         range: Range<u64>,
         blocks: &OwnBlocks,
-    ) -> Result<Bytes> {
+    ) -> Result<ByteChain> {
         let version = self.context.find_own_version(self.id);
         let mut reads_blocks = {
             let mut state = blocks.0.lock();
             state.set_version(version);
             let distance = std::mem::replace(&mut state.last_read_offset, range.start).abs_diff(range.start);
             if let Some(data) = state.find_data(&range) {
-                return Ok(data);
+                return Ok(data.into());
             }
             version.is_some() && distance <= BLOCK_SIZE && range.end - range.start < BLOCK_SIZE
         };
@@ -110,10 +111,12 @@ impl OpenFile {
                 let data_end = Some(start + data.len() as u64).filter(|data_end| *data_end < end);
                 state.max_size = state.max_size.into_iter().chain(data_end).min();
                 if reads_blocks {
-                    state.insert_blocks(start, &data);
+                    state.insert_blocks(start, &data.clone().into_bytes());
                 }
             }
-            return Ok(data.slice(get_indexes(&range, start, data.len())));
+            let mut result = ByteChain::default();
+            result.append_range(&data, get_indexes(&range, start, data.len()));
+            return Ok(result);
         }
     }
 
