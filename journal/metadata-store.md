@@ -123,6 +123,33 @@ threads. With 60,000 files that lowered the peak from 385 to 222 MiB (one run ea
 **Open.** The drain of small files stays near 8,000 objects a second; the faster store did not raise it. The
 profiles of the leader and the storage servers are flat, apart from wake-ups and the allocator.
 
+## Supported interfaces only
+
+**Conclusion.** The store no longer calls `lsm-tree`'s hidden interfaces, and its files are unchanged. The price is that reads wait for manifest
+flushes again: on a disk with slow flushes, a command can wait for about ten of them.
+
+| Hidden interface | Replacement |
+|---|---|
+| Reading a checkpoint's tables without the tree | `get` and `range` at a pinned sequence number. They take the lock that each ingestion and compaction holds while it flushes the manifest. |
+| A snapshot as files | Pages of rows, which a backup uses too. The receiver compresses them again. |
+| Counting a key's versions, for weak tombstones | Ordinary tombstones, and still none for a row that no checkpoint holds |
+| The checksum writer | `xxhash-rust`. The manifest check still knows two file names of the library's format 3. |
+
+`measure_store` on an 8-core virtual machine, three alternating runs each, in their order. The machine was noisy.
+
+| | Hidden | Supported |
+|---|---|---|
+| 3 million creates, thousands a second | 54, 36, 52 | 30, 33, 48 |
+| Lookup, median | 7, 13, 12 µs | 15, 10, 10 µs |
+| Lookup, maximum | 0.3, 16, 0.8 ms | 34, 40, 31 ms |
+| An empty replica votes, under load | 39, 65, 43 s | 43, 45, 46 s |
+| Each `fsync` delayed by 100 ms: 1 million creates, thousands a second | 57, 76, 53 | 41, 35, 34 |
+| The same: p99 | 107, 107, 108 ms | 519, 528, 528 ms |
+| The same: maximum | 115, 115, 122 ms | 1.02, 1.03, 1.04 s |
+
+Not measured: the tombstones' effect on queue scans, and a snapshot of 100 million files. No remedy for the stall was found within the supported
+interfaces. A leader could resign when it stops applying, but its service threads would still wait for the lock.
+
 ## The start-up probe
 
 The first design only asked a majority of the other voters. With five replicas that misses a quorum that is
