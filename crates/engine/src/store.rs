@@ -191,6 +191,12 @@ pub trait Store: Send + Sync + 'static {
         0
     }
 
+    /// Returns how many consecutive versions a scan from `offset` should read at a time, or `None` if the order of offsets is
+    /// as fast. Reads the disk.
+    fn find_band_length(&self, _replica: ReplicaId, _offset: u64) -> Option<u64> {
+        None
+    }
+
     fn get_label(&self) -> DiskLabel;
     fn get_identity(&self) -> DiskIdentity;
     fn get_usage(&self) -> TargetUsage;

@@ -496,6 +496,8 @@ pub struct FetchResponse {
     pub stored_bytes: u64,
     /// Bytes that the source could not forward to the subscriber since its previous fetch.
     pub skipped_bytes: u64,
+    /// The source's disk needs far fewer seeks if the rest is fetched for this many versions at a time.
+    pub band_length: Option<u64>,
 }
 
 /// Delivers newly committed mutations to a subscriber. Answered once they are durable.

@@ -31,6 +31,22 @@ impl VersionSet {
         self.0.iter().map(|range| range.end.0.saturating_sub(range.start.0)).fold(0, u64::saturating_add)
     }
 
+    /// Returns the smallest range that has all members.
+    pub fn get_span(&self) -> Option<Range<Sequence>> {
+        Some(self.0.first()?.start..self.0.last()?.end)
+    }
+
+    /// Returns the lowest `count` members.
+    pub fn select_first(&self, mut count: u64) -> Self {
+        let mut selection = Self::default();
+        for interval in &self.0 {
+            let length = interval.end.0.saturating_sub(interval.start.0).min(count);
+            selection.insert_range(interval.start..Sequence(interval.start.0 + length));
+            count -= length;
+        }
+        selection
+    }
+
     pub fn contains(&self, sequence: Sequence) -> bool {
         let index = self.0.partition_point(|interval| interval.end <= sequence);
         self.0.get(index).is_some_and(|interval| interval.contains(&sequence))

@@ -13,7 +13,7 @@ use stripefs_protocol::storage::StorageError;
 use stripefs_protocol::verification::{ScrubCodewords, VerificationDepth, VerifyCodewords};
 use stripefs_rpc::MetadataClient;
 
-use crate::copy::count_data_bytes;
+use crate::copy::{VersionBands, count_data_bytes};
 use crate::damage::{run_file_checks, run_repairs};
 use crate::repair::repair_range;
 use crate::shards::report_corrupt_fragment;
@@ -75,18 +75,32 @@ async fn check_tail(target: &Arc<Target>, replica: ReplicaId) {
 pub(crate) async fn scrub_range(target: &Arc<Target>, replica: ReplicaId, mut range: Range<u64>, pace: Pace) {
     check_tail(target, replica).await;
     let class = if pace == Pace::Scrub { Class::Scrub } else { Class::Repair };
+    let mut band = VersionSet::from_prefix(Sequence(u64::MAX));
+    // With the offset at which each of them starts.
+    let mut later_bands: Option<(VersionBands, u64)> = None;
     while !range.is_empty() {
+        let (versions, indexes) = (band.clone(), target.version_indexes.clone());
+        let can_split = later_bands.is_none() && pace == Pace::Scrub;
         let (max_bytes, remaining) = (target.get_chunk_bytes(class).min(MIB), range.clone());
         let credit = target.read_credits.acquire_credit(Flow::new(class, 0), max_bytes).await;
         let start_time = target.node.runtime.get_boot_time();
         let result = target.read_store(move |store| {
-            let versions = VersionSet::from_prefix(Sequence(u64::MAX));
-            let (extents, end) = store.read_extents(replica, &versions, remaining, max_bytes)?;
+            let (extents, end) = indexes.read_extents(store, replica, &versions, remaining, max_bytes)?;
             credit.complete_request();
-            Ok((count_data_bytes(&extents), end))
+            let bands = match can_split.then(|| store.find_band_length(replica, end)).flatten() {
+                Some(length) => {
+                    Some(VersionBands::new(versions, length, store.get_replica_info(replica)?.committed.last))
+                }
+                None => None,
+            };
+            Ok((count_data_bytes(&extents), end, bands))
         });
         let (size, end) = match result.await {
-            Ok((size, end)) => {
+            Ok((size, end, bands)) => {
+                if let Some(mut bands) = bands {
+                    band = bands.next().unwrap_or_default();
+                    later_bands = Some((bands, end));
+                }
                 target.corrupt_fragments.forget_offsets(replica, range.start..end);
                 (size, end)
             }
@@ -110,6 +124,12 @@ pub(crate) async fn scrub_range(target: &Arc<Target>, replica: ReplicaId, mut ra
             Err(_) => return target.corrupt_fragments.forget_offsets(replica, 0..u64::MAX),
         };
         range.start = end.max(range.start + 1);
+        if range.is_empty()
+            && let Some((bands, start)) = &mut later_bands
+            && let Some(next_band) = bands.next()
+        {
+            (band, range.start) = (next_band, *start);
+        }
         if pace == Pace::Scrub {
             wait_for_scrub_rate(target, size, start_time).await;
         }

@@ -17,6 +17,7 @@ use stripefs_protocol::storage::StorageError;
 use stripefs_replication::{Conditions, ReplicaState, TICK_INTERVAL};
 use tokio::sync::oneshot;
 
+use crate::copy::VersionIndexes;
 use crate::damage::DamageList;
 use crate::driver::Driver;
 use crate::io_class::{READ_WINDOW, WRITE_WINDOW};
@@ -79,6 +80,7 @@ pub(crate) struct Target {
     pub syncs: SyncTable,
     pub write_meter: SpeedMeter,
     pub read_meter: SpeedMeter,
+    pub version_indexes: Arc<VersionIndexes>,
     pub growth_budget: GrowthBudget,
     pub repairs: RepairReservations,
     /// Held while the label is written, so that older evidence cannot replace newer evidence.
@@ -109,6 +111,7 @@ impl Target {
             dead_parts: DeadParts::default(),
             syncs: SyncTable::default(),
             write_meter: SpeedMeter::new(WRITE_BACKLOG_THRESHOLD),
+            version_indexes: Arc::default(),
             read_meter: SpeedMeter::new(READ_BACKLOG_THRESHOLD),
             growth_budget: GrowthBudget::default(),
             repairs: RepairReservations::default(),

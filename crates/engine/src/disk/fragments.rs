@@ -95,8 +95,7 @@ impl Engine {
                 .filter(|run| window.contains(&run.origin));
             reader.prefetch_neighbours(blob, neighbours.filter_map(|run| run.get_bytes().copied()).collect());
         };
-        let request =
-            ReadRequest { space: WindowSpace::Shard(*map_id), offset: fragment.start, is_dense_scan: false };
+        let request = ReadRequest { space: WindowSpace::Shard(*map_id), offset: fragment.start };
         self.run_planned_read(&mut reader, (request, blob), prefetch, read)
     }
 

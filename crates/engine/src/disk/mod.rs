@@ -262,7 +262,7 @@ impl Store for DiskStore {
     ) -> Result<(Vec<Extent>, u64), StoreError> {
         let _pin = self.engine.read_epoch.pin_segments();
         let runs = self.engine.scan_runs(replica, range.clone());
-        let mut reader = RunReader::for_scan(&self.engine, versions.count_versions());
+        let mut reader = RunReader::for_scan(&self.engine);
         collect_extents(versions, range.end, max_bytes, runs, |run, blob, buffer| {
             reader.append_run(run, blob, buffer)
         })
@@ -336,6 +336,10 @@ impl Store for DiskStore {
 
     fn take_seek_count(&self) -> u64 {
         self.engine.seek_count.swap(0, Ordering::Relaxed)
+    }
+
+    fn find_band_length(&self, replica: ReplicaId, offset: u64) -> Option<u64> {
+        self.engine.find_band_length(replica, offset)
     }
 
     fn get_label(&self) -> DiskLabel {

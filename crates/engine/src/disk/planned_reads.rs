@@ -3,18 +3,36 @@
 use std::ops::Range;
 use std::time::Instant;
 
-use stripefs_layout::Sequence;
+use stripefs_layout::ReplicaId;
 
 use super::Engine;
 use super::log::blob::{Blob, BlobReader};
-use super::read_ahead::{MAX_WINDOW_COUNT, ReadPlan, ReadRequest, WINDOW_BYTES, WINDOW_COST, WindowSpace};
+use super::read_ahead::{ReadPlan, ReadRequest, WINDOW_BYTES, WindowSpace};
 use crate::StoreError;
 use crate::extent_map::Run;
 
 /// A smaller read is probably a random one.
 pub(super) const MIN_PLANNED_READ_BYTES: u64 = 32 << 10;
+/// A destination's disk takes this much at once, so that it writes while the source reads the next band.
+const BAND_BYTES: u64 = 4 * WINDOW_BYTES;
+const SAMPLED_RUN_COUNT: usize = 32;
 
 impl Engine {
+    /// See [`crate::Store::find_band_length`].
+    pub fn find_band_length(&self, id: ReplicaId, offset: u64) -> Option<u64> {
+        self.read_ahead.lock().has_been_seek_bound(Instant::now()).then_some(())?;
+        let band_length = self.inspect_replica(id, |replica| {
+            let band_count = replica.row.stored_bytes / BAND_BYTES;
+            (band_count > 1 && replica.shard.is_none())
+                .then(|| replica.row.state.committed.sequence.0 / band_count)
+        });
+        let band_length = band_length.ok()??;
+        let runs = self.scan_runs(id, offset..u64::MAX).take(SAMPLED_RUN_COUNT).map_while(Result::ok);
+        let blobs: Vec<_> = runs.filter_map(|run| run.get_bytes().copied()).collect();
+        let seek_count = blobs.windows(2).filter(|pair| !pair[0].is_adjacent_to(&pair[1])).count();
+        (8 * seek_count > blobs.len()).then_some(band_length)
+    }
+
     /// Runs `read`, which starts in `blob`. If the disk gains from it, `prefetch` first gets the offsets of a window.
     pub(super) fn run_planned_read<T>(
         &self,
@@ -46,15 +64,13 @@ pub(super) struct RunReader<'a> {
     blobs: BlobReader<'a>,
     /// The disk may be bound by seeks.
     is_planned: bool,
-    /// How many versions the caller reads in all of its requests, if it scans the replica.
-    scanned_version_count: Option<u64>,
-    previous: Option<(Sequence, Blob)>,
+    previous_blob: Option<Blob>,
 }
 
 impl<'a> RunReader<'a> {
     pub fn for_runs(engine: &'a Engine, runs: &[Run<Blob>]) -> Self {
         let is_large = runs.iter().map(Run::get_data_length).sum::<u64>() >= MIN_PLANNED_READ_BYTES;
-        let mut reader = Self::new(engine, is_large, None);
+        let mut reader = Self::new(engine, is_large);
         // On a hard disk, these seeks would keep every other read waiting.
         if !reader.is_planned {
             reader.blobs.prefetch_parts(runs.iter().filter_map(Run::get_data_part));
@@ -62,40 +78,18 @@ impl<'a> RunReader<'a> {
         reader
     }
 
-    pub fn for_scan(engine: &'a Engine, version_count: u64) -> Self {
-        Self::new(engine, true, Some(version_count))
+    pub fn for_scan(engine: &'a Engine) -> Self {
+        Self::new(engine, true)
     }
 
-    fn new(engine: &'a Engine, is_large: bool, scanned_version_count: Option<u64>) -> Self {
+    fn new(engine: &'a Engine, is_large: bool) -> Self {
         let is_planned = is_large && !engine.read_ahead.lock().is_fast(Instant::now());
-        Self {
-            engine,
-            blobs: BlobReader(engine.create_segment_reader()),
-            is_planned,
-            scanned_version_count,
-            previous: None,
-        }
+        Self { engine, blobs: BlobReader(engine.create_segment_reader()), is_planned, previous_blob: None }
     }
 
     /// Returns whether `blob` is far from that of the previous run.
     pub fn needs_seek(&self, blob: &Blob) -> bool {
-        self.previous.is_none_or(|(_, previous)| !blob.is_adjacent_to(&previous))
-    }
-
-    /// Returns whether each window has enough of the scan's versions to pay for it, and stays cached until their reads. The
-    /// log has versions in their order, so two runs show how far apart those are.
-    fn is_dense_scan(&self, sequence: Sequence, blob: &Blob) -> bool {
-        let Some((version_count, (previous_sequence, previous))) =
-            self.scanned_version_count.zip(self.previous)
-        else {
-            return false;
-        };
-        let distance = blob.position.offset.abs_diff(previous.position.offset);
-        let spacing = distance / sequence.0.abs_diff(previous_sequence.0).max(1);
-        !self.needs_seek(blob)
-            || (blob.position.segment == previous.position.segment
-                && spacing <= WINDOW_BYTES / (WINDOW_COST as u64 + 1)
-                && spacing.saturating_mul(version_count) <= MAX_WINDOW_COUNT as u64 * WINDOW_BYTES)
+        self.previous_blob.is_none_or(|previous| !blob.is_adjacent_to(&previous))
     }
 
     /// See [`BlobReader::append_run`].
@@ -105,20 +99,15 @@ impl<'a> RunReader<'a> {
         blob: &Blob,
         buffer: &mut Vec<u8>,
     ) -> Result<(), StoreError> {
-        let (needs_seek, is_dense_scan) = (self.needs_seek(blob), self.is_dense_scan(run.sequence, blob));
-        let (segment, offset) = (blob.position.segment, blob.position.offset);
-        let previous = self.previous.replace((run.sequence, *blob));
-        let is_same_window =
-            previous.is_some_and(|(_, blob)| blob.position.offset / WINDOW_BYTES == offset / WINDOW_BYTES);
-        if !self.is_planned || (is_same_window && !needs_seek) {
+        let (segment, offset, needs_seek) =
+            (blob.position.segment, blob.position.offset, self.needs_seek(blob));
+        let previous_window =
+            self.previous_blob.replace(*blob).map(|blob| blob.position.offset / WINDOW_BYTES);
+        if !self.is_planned || (!needs_seek && previous_window == Some(offset / WINDOW_BYTES)) {
             return self.blobs.append_run(run, blob, buffer);
         }
-        let prefetch = |reader: &mut BlobReader, window: Range<u64>| {
-            // The next window keeps the disk busy while a scan's caller sends this one.
-            let end = window.end + if is_dense_scan { WINDOW_BYTES } else { 0 };
-            reader.0.prefetch_range(segment, window.start..end)
-        };
-        let request = ReadRequest { space: WindowSpace::Segment(segment), offset, is_dense_scan };
+        let prefetch = |reader: &mut BlobReader, window| reader.0.prefetch_range(segment, window);
+        let request = ReadRequest { space: WindowSpace::Segment(segment), offset };
         self.engine.run_planned_read(&mut self.blobs, (request, blob), prefetch, |reader| {
             reader.prefetch_parts(run.get_data_part().into_iter());
             reader.append_run(run, blob, buffer)

@@ -38,8 +38,6 @@ pub(super) enum WindowSpace {
 pub(super) struct ReadRequest {
     pub space: WindowSpace,
     pub offset: u64,
-    /// The caller is going to read enough of the window to pay for it.
-    pub is_dense_scan: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -78,7 +76,12 @@ impl ReadAhead {
         self.fast_until.is_some_and(|time| now < time)
     }
 
-    pub fn is_seek_bound(&self, now: Instant) -> bool {
+    /// Stays true while the next sample is taken.
+    pub fn has_been_seek_bound(&self, now: Instant) -> bool {
+        self.seek_bound_until.is_some_and(|time| now < time + SLOW_SAMPLE_LIFETIME)
+    }
+
+    fn is_seek_bound(&self, now: Instant) -> bool {
         self.seek_bound_until.is_some_and(|time| now < time)
     }
 
@@ -93,10 +96,7 @@ impl ReadAhead {
         }
         let (index, is_seek_bound) = (request.offset / WINDOW_BYTES, self.is_seek_bound(now));
         let position = self.windows.iter().position(|window| window.key == (request.space, index));
-        if !request.is_dense_scan {
-            self.balance =
-                (self.balance + position.map_or(-WINDOW_COST, |_| 1)).clamp(-MAX_BALANCE, MAX_BALANCE);
-        }
+        self.balance = (self.balance + position.map_or(-WINDOW_COST, |_| 1)).clamp(-MAX_BALANCE, MAX_BALANCE);
         if position.is_none() {
             self.windows.truncate(MAX_WINDOW_COUNT - 1);
             self.windows.push_front(Window { key: (request.space, index), prefetch_time: None });
@@ -112,7 +112,7 @@ impl ReadAhead {
         if !is_seek_bound {
             self.running.get_or_insert((0, now)).0 += 1;
             ReadPlan::Measured
-        } else if request.is_dense_scan || self.balance > 0 {
+        } else if self.balance > 0 {
             window.prefetch_time = Some(now);
             ReadPlan::Prefetch(index * WINDOW_BYTES..(index + 1) * WINDOW_BYTES)
         } else {
@@ -143,15 +143,15 @@ mod tests {
     const FRAGMENT_BYTES: u64 = 256 << 10;
     const SEEK_DURATION: Duration = Duration::from_millis(7);
 
-    fn create_request(offset: u64, is_dense_scan: bool) -> ReadRequest {
-        ReadRequest { space: WindowSpace::Shard(1), offset, is_dense_scan }
+    fn create_request(offset: u64) -> ReadRequest {
+        ReadRequest { space: WindowSpace::Shard(1), offset }
     }
 
     /// Returns the number of windows that reads at `offsets` prefetch. `get_duration` takes a read's index.
     fn count_windows(offsets: impl Iterator<Item = u64>, get_duration: impl Fn(usize) -> Duration) -> usize {
         let (mut read_ahead, mut now, mut window_count) = (ReadAhead::default(), Instant::now(), 0);
         for (index, offset) in offsets.enumerate() {
-            let plan = read_ahead.plan_read(create_request(offset, false), now, || false);
+            let plan = read_ahead.plan_read(create_request(offset), now, || false);
             if plan == ReadPlan::Measured {
                 now += get_duration(index);
                 read_ahead.finish_measured_read(now);
@@ -182,11 +182,14 @@ mod tests {
     #[test]
     fn an_evicted_window_is_prefetched_again() {
         let now = Instant::now();
-        let mut read_ahead =
-            ReadAhead { seek_bound_until: Some(now + SLOW_SAMPLE_LIFETIME), ..Default::default() };
+        let mut read_ahead = ReadAhead {
+            seek_bound_until: Some(now + SLOW_SAMPLE_LIFETIME),
+            balance: MAX_BALANCE,
+            ..Default::default()
+        };
         let prefetch = || ReadPlan::Prefetch(0..WINDOW_BYTES);
         let plans = [(0, true), (0, true), (2, false), (2, true)].map(|(seconds, is_uncached)| {
-            read_ahead.plan_read(create_request(0, true), now + Duration::from_secs(seconds), || is_uncached)
+            read_ahead.plan_read(create_request(0), now + Duration::from_secs(seconds), || is_uncached)
         });
         assert_eq!(plans, [prefetch(), ReadPlan::Buffered, ReadPlan::Buffered, prefetch()]);
     }

@@ -234,6 +234,12 @@ impl Store for Disk {
         self.store.write_label(label)
     }
 
+    /// A third of the replicas are scanned as on a hard disk.
+    fn find_band_length(&self, replica: ReplicaId, _offset: u64) -> Option<u64> {
+        let info = self.get_replica_info(replica).ok().filter(|_| replica.0.is_multiple_of(3))?;
+        Some(info.committed.last.0 / 3)
+    }
+
     fn get_label(&self) -> DiskLabel {
         self.store.get_label()
     }

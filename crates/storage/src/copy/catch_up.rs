@@ -11,6 +11,7 @@ use stripefs_protocol::VersionSet;
 use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::storage::{CatchUp, CatchUpStatus, CopyPriority, Fetch, FetchResponse, StorageError};
 
+use super::VersionBands;
 use super::fetch::{count_data_bytes, fetch_extents, import_extents};
 use super::ranges::PendingRanges;
 use crate::target::Target;
@@ -31,16 +32,40 @@ struct Cursor {
     versions: VersionSet,
     /// The versions of which the source could not supply every byte.
     incomplete_versions: VersionSet,
+    /// The part of `versions` that `pending` is for.
+    band: VersionSet,
     pending: PendingRanges,
+    /// The other parts, and the ranges that each of them needs.
+    later_bands: Option<(VersionBands, PendingRanges)>,
 }
 
 impl Cursor {
+    fn new(source: ReplicaId, versions: VersionSet) -> Self {
+        let (incomplete_versions, pending) = Default::default();
+        Self { source, band: versions.clone(), versions, incomplete_versions, pending, later_bands: None }
+    }
+
+    /// Divides the scan into bands of `length` versions up to `last`. No fetch may be running.
+    fn split_into_bands(&mut self, length: u64, last: Sequence) {
+        if self.later_bands.is_none() {
+            let mut bands = VersionBands::new(self.versions.clone(), length, last);
+            self.band = bands.next().unwrap_or_default();
+            self.later_bands = Some((bands, self.pending.clone()));
+        }
+    }
+
     fn record_response(&mut self, start: u64, response: &FetchResponse) {
         self.pending.record_response(start, response);
         // A source whose disk is rolled back during the scan silently omits the versions that it forgot.
         self.incomplete_versions.insert_set(&self.versions.compute_difference(&response.covered));
         if let Some((sequence, _)) = response.corrupt {
             self.incomplete_versions.insert_set(&VersionSet::from_sequence(sequence));
+        }
+        if self.pending.is_empty()
+            && let Some((bands, ranges)) = &mut self.later_bands
+            && let Some(band) = bands.next()
+        {
+            (self.band, self.pending) = (band, ranges.restart_after(&self.pending));
         }
     }
 
@@ -243,7 +268,7 @@ impl Copier<'_> {
         let is_new_source = cursor.is_none();
         let whole_object = PendingRanges::default().plan_fetches(1);
         let (versions, ranges) = match cursor {
-            Some(cursor) => (cursor.versions.clone(), cursor.pending.plan_fetches(fetch_count)),
+            Some(cursor) => (cursor.band.clone(), cursor.pending.plan_fetches(fetch_count)),
             // An empty replica needs everything. Any other first learns what it can commit from its own tail.
             None if is_empty => (VersionSet::from_prefix(Sequence(u64::MAX)), whole_object),
             None => (VersionSet::default(), whole_object),
@@ -264,6 +289,7 @@ impl Copier<'_> {
             .iter()
             .map(|range| fetch_extents(self.target, Fetch { range: range.clone(), ..fetch.clone() }));
         let (results, mut size, mut error) = (join_all(fetches).await, 0, None);
+        let mut band_advice = None;
         for (range, result) in ranges.into_iter().zip(results) {
             let Ok(mut response) = result.map_err(|cause| error = Some(cause)) else { continue };
             self.check_space(&response)?;
@@ -274,9 +300,14 @@ impl Copier<'_> {
                 }
                 self.pass.cursor = Some(cursor);
             }
+            band_advice =
+                band_advice.or(response.band_length.map(|length| (length, response.committed.last)));
             let cost = count_data_bytes(&response.extents).max(MIN_IMPORT_BYTES);
             let credit = self.target.write_credits.acquire_credit(Flow::new(priority, replica.0), cost).await;
             size += self.store_chunk(range.start, response, credit);
+        }
+        if let Some((cursor, (length, last))) = self.pass.cursor.as_mut().zip(band_advice) {
+            cursor.split_into_bands(length, last);
         }
         if let Some(limit) = self.call.bandwidth_limit {
             self.pass.bucket.charge_bytes(size, limit, start_time, BURST_DURATION);
@@ -304,12 +335,7 @@ impl Copier<'_> {
             driver.replica.get_state().covered.clone()
         });
         let versions = response.covered.compute_difference(&resolution.await?);
-        Ok(Cursor {
-            source,
-            versions,
-            incomplete_versions: VersionSet::default(),
-            pending: PendingRanges::default(),
-        })
+        Ok(Cursor::new(source, versions))
     }
 
     /// Imports a chunk and advances the cursor, or removes it after the last one. Returns the data size.
@@ -357,12 +383,7 @@ mod tests {
 
     #[test]
     fn versions_that_the_source_lacked_for_any_chunk_do_not_count_as_copied() {
-        let mut cursor = Cursor {
-            source: ReplicaId(1),
-            versions: VersionSet::from_prefix(Sequence(25)),
-            incomplete_versions: VersionSet::default(),
-            pending: PendingRanges::default(),
-        };
+        let mut cursor = Cursor::new(ReplicaId(1), VersionSet::from_prefix(Sequence(25)));
         // The source is rolled back before the second chunk, and has caught up before the third.
         for (start, end, last) in [(0, 100, 25), (100, 200, 17), (200, u64::MAX, 25)] {
             assert_eq!(cursor.pending.plan_fetches(1)[0].start, start);
@@ -375,6 +396,7 @@ mod tests {
                 committed: Default::default(),
                 stored_bytes: 0,
                 skipped_bytes: 0,
+                band_length: None,
             };
             cursor.record_response(start, &response);
         }

@@ -11,6 +11,7 @@ use stripefs_protocol::history::{Data, Extent};
 use stripefs_protocol::storage::{CopyPriority, Fetch, FetchResponse, StorageError};
 use stripefs_rpc::{CallError, Lane};
 
+use super::VersionIndexes;
 use crate::io_class::Direction;
 use crate::repair::repair_range;
 use crate::target::Target;
@@ -68,7 +69,8 @@ pub(crate) async fn serve_fetch(
     } else {
         Some(target.read_credits.acquire_credit(flow, fetch.max_bytes).await)
     };
-    let response = target.read_store(move |store| read_response(store, &fetch)).await;
+    let indexes = target.version_indexes.clone();
+    let response = target.read_store(move |store| read_response(store, &indexes, &fetch)).await;
     let response = response.map_err(|error| target.convert_error(error))?;
     credit.into_iter().for_each(Credit::complete_request);
     if let Some((sequence, range)) = response.corrupt.clone().filter(|_| is_scan) {
@@ -85,7 +87,11 @@ pub(crate) async fn serve_fetch(
     Ok(FetchResponse { last_sequence, skipped_bytes, ..response })
 }
 
-fn read_response(store: &dyn Store, fetch: &Fetch) -> Result<FetchResponse, StoreError> {
+fn read_response(
+    store: &dyn Store,
+    indexes: &VersionIndexes,
+    fetch: &Fetch,
+) -> Result<FetchResponse, StoreError> {
     let replica = fetch.source.replica;
     let info = store.get_replica_info(replica)?;
     let mut range = fetch.range.clone();
@@ -93,7 +99,8 @@ fn read_response(store: &dyn Store, fetch: &Fetch) -> Result<FetchResponse, Stor
         if fetch.versions.is_empty() || range.is_empty() {
             break (Vec::new(), range.end, None);
         }
-        match store.read_extents(
+        match indexes.read_extents(
+            store,
             replica,
             &fetch.versions,
             range.clone(),
@@ -121,6 +128,7 @@ fn read_response(store: &dyn Store, fetch: &Fetch) -> Result<FetchResponse, Stor
         stored_bytes: info.stored_bytes,
         last_sequence: Default::default(),
         skipped_bytes: 0,
+        band_length: store.find_band_length(replica, end),
     })
 }
 

@@ -5,8 +5,10 @@
 mod catch_up;
 mod fetch;
 mod forward;
+mod log_order;
 mod ranges;
 
 pub(crate) use catch_up::{CatchUpProgress, run_catch_up};
 pub(crate) use fetch::{count_data_bytes, fetch_extents, import_extents, serve_fetch};
 pub(crate) use forward::{Subscribers, store_forwarded};
+pub(crate) use log_order::{VersionBands, VersionIndexes};

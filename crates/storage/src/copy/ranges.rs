@@ -2,9 +2,11 @@
 
 use std::ops::Range;
 
+use stripefs_layout::merge_ranges;
 use stripefs_protocol::storage::FetchResponse;
 
 /// The offsets that a scan has not covered yet.
+#[derive(Clone)]
 pub(super) struct PendingRanges {
     /// Disjoint, not empty and in ascending order.
     ranges: Vec<Range<u64>>,
@@ -23,6 +25,11 @@ impl PendingRanges {
         self.ranges.is_empty()
     }
 
+    /// Returns these ranges with the chunk span that the `previous` scan of them has found.
+    pub fn restart_after(&self, previous: &Self) -> Self {
+        Self { ranges: merge_ranges(self.ranges.clone()), chunk_span: previous.chunk_span }
+    }
+
     /// Returns up to `count` ranges to fetch next. The open-ended one among them skips any hole.
     pub fn plan_fetches(&mut self, count: usize) -> Vec<Range<u64>> {
         while self.ranges.len() < count
@@ -39,7 +46,9 @@ impl PendingRanges {
     /// `start` is that of a range from [`Self::plan_fetches`].
     pub fn record_response(&mut self, start: u64, response: &FetchResponse) {
         if let Some(range) = self.ranges.iter_mut().find(|range| range.start == start) {
-            if let Some(first) = response.extents.first().filter(|_| range.end == u64::MAX) {
+            if let Some(first) =
+                response.extents.first().filter(|_| range.end == u64::MAX && response.end < u64::MAX)
+            {
                 self.chunk_span = response.end.saturating_sub(first.range.start);
             }
             range.start = response.end;
