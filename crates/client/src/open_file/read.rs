@@ -137,7 +137,12 @@ impl OpenFile {
         let size = known_size.max(response.size);
         if size < range.end && !view.is_sealed && view.objects.len() > 1 {
             // If no other object is longer now, none was at the time of the read.
-            let snapshot = self.query_snapshot().await?;
+            let snapshot = tokio::select! {
+                biased;
+                snapshot = self.query_snapshot() => snapshot?,
+                // A snapshot of the next generation would only shorten the time in which the read can be repeated.
+                () = self.wait_for_view(|current| current.get_generation() != view.get_generation()) => return Ok(None),
+            };
             if snapshot.view.get_generation() != view.get_generation()
                 || snapshot.get_size_without(object) > size.max(range.start)
             {

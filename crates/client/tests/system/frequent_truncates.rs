@@ -48,7 +48,7 @@ async fn measure_slowest_call(call: impl AsyncFn()) -> Duration {
 
 #[tokio::test(start_paused = true)]
 async fn truncates_starve_no_call_that_needs_a_slow_server() {
-    for (slow_count, truncater_count) in [(1, 1), (1, 3), (2, 1), (2, 3)] {
+    for (slow_count, truncater_count) in [(1, 1), (1, 3), (2, 1), (2, 3), (4, 1), (4, 3)] {
         let cluster = Cluster::start().await;
         let (client, _) = cluster.start_client(WaitPolicy::Forever);
         let file = open_striped(&client, 4).await;
@@ -74,7 +74,7 @@ async fn truncates_starve_no_call_that_needs_a_slow_server() {
         );
         let durations = [&[read, last_read, write][..], &truncates].concat();
         assert!(
-            durations.iter().all(|duration| duration.as_secs() < 3),
+            durations.iter().all(|duration| duration.as_secs() < if slow_count < 4 { 3 } else { 4 }),
             "{slow_count} slow servers, {truncater_count} truncaters: {durations:?}"
         );
     }

@@ -1,4 +1,4 @@
-//! Disks that keep completing writes, but slowly.
+//! Disks and servers that keep completing writes, but slowly.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -60,6 +60,20 @@ async fn a_slow_disk_loses_its_traffic_and_returns_once_it_is_fast() {
     assert!(list_avoided_servers(&client).await.is_empty());
     assert_eq!(client.get_administration().get_status().await.unwrap().data.degraded_object_count, 0);
     assert_eq!(file.read_at(3 * UNIT + 99, 2).await.unwrap(), [2, 1][..]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_degree_of_slowness_and_no_return_of_a_slow_disk_stalls_a_write_for_five_seconds() {
+    // A healthy disk needs 2.4 s for all writes in flight.
+    const HEALTHY_DURATION: Duration = Duration::from_millis(75);
+    for slowdown in [1.2, 1.8, 2.0, 2.2, 3.0, 3.9, 4.5, 10.0] {
+        let (cluster, _client, file) = start_cluster().await;
+        cluster.change_durations.iter().for_each(|duration| *duration.lock() = HEALTHY_DURATION);
+        run_writers(&file, 3, Duration::ZERO).await;
+        *cluster.change_durations[1].lock() = HEALTHY_DURATION.mul_f64(slowdown);
+        let slowest = run_writers(&file, 70, Duration::ZERO).await.into_iter().max().unwrap();
+        assert!(slowest < Duration::from_secs(5), "with a slowdown of {slowdown}, a write took {slowest:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -12,7 +12,7 @@ use crate::cluster::{ClusterMap, Target};
 /// Exceeds the heartbeat interval, so that a delay that all targets share is seen as such.
 const SEVERE_CONFIRMATION_TICKS: u64 = 3;
 /// The rates of saturated targets differ by that much for shorter periods.
-const MODERATE_CONFIRMATION_TICKS: u64 = 10;
+const MODERATE_CONFIRMATION_TICKS: u64 = 7;
 /// Brief suspicions within this time of each other count as simultaneous.
 const SUSPICION_TTL_TICKS: u64 = 30;
 /// How long after its backlog has ended a target stays out of use, for its first, second and later slowdowns.
@@ -106,12 +106,18 @@ impl ClusterMap {
 
     fn compute_pool_rate(&self, pool: &Option<String>, resource: Resource) -> u64 {
         let is_peer = |id| self.is_reachable(id) && self.get_server(id).record.pool == *pool;
-        let peers: Vec<_> =
-            self.targets.iter().filter(|(id, _)| is_peer(**id)).map(|(_, peer)| &peer.speed).collect();
-        // Targets that share a saturated device get rates in proportion to their queues. A slow target soon holds all
+        let is_disk = resource <= Resource::DiskReads;
+        let mut servers = BTreeSet::new();
+        let peers = self
+            .targets
+            .iter()
+            .filter(|(id, peer)| is_peer(**id) && (is_disk || servers.insert(peer.record.server)));
+        let peers: Vec<_> = peers.map(|(_, peer)| &peer.speed).collect();
+        // Those that share a saturated device or machine get rates in proportion to their queues. A slow target soon holds all
         // callers that cannot avoid it, which ends the backlog of the others.
         let backlog_count = peers.iter().filter(|peer| peer.get_speed(resource).is_backlogged).count();
-        if backlog_count >= peers.len().div_ceil(2).max(2) {
+        let max_count = if is_disk { peers.len().div_ceil(2) - 1 } else { peers.len() * 3 / 4 };
+        if backlog_count > max_count.max(1) {
             return 0;
         }
         // Only primaries serve reads, and a disk reads at least as fast as it writes.
@@ -131,6 +137,10 @@ impl ClusterMap {
                 let reference_rate = *pool_rates
                     .entry((pool, resource))
                     .or_insert_with(|| self.compute_pool_rate(pool, resource));
+                // A target that is slow again after its return need not wait until the others' backlogs end.
+                let SpeedState { quarantine_count, cause, .. } = target.speed;
+                let is_relapse = reference_rate == 0 && quarantine_count > 0 && cause.0 == resource;
+                let reference_rate = if is_relapse { cause.1 } else { reference_rate };
                 Some(Suspicion { slowdown: find_slowdown(speed, reference_rate)?, resource, reference_rate })
             });
             suspects.extend(suspicions.max_by_key(|suspicion| suspicion.slowdown).map(|worst| (id, worst)));

@@ -47,7 +47,7 @@ fn a_disk_below_half_of_the_others_rate_is_avoided_later_and_without_a_cascade()
 }
 
 #[test]
-fn a_brief_suspicion_of_other_disks_delays_the_avoidance_by_one_second() {
+fn a_brief_suspicion_of_other_disks_delays_the_avoidance_by_under_a_second() {
     let mut fixture = Fixture::new(8);
     report_speeds(&mut fixture, &[0, 1, 2].map(TargetId), [SLOW, FAST]);
     report_speeds(&mut fixture, &[TargetId(0)], [SLOW, FAST]);
