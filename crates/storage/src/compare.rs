@@ -125,6 +125,7 @@ mod tests {
             last_sequence: Default::default(),
             stored_bytes: 0,
             skipped_bytes: 0,
+            band_length: None,
         });
         let [forward, backward] = [[&first, &second], [&second, &first]].map(|responses| {
             let mut comparison = Comparison::default();

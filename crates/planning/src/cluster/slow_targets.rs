@@ -20,6 +20,8 @@ const SUSPICION_TTL_TICKS: u64 = 30;
 const QUARANTINE_TICKS: [u64; 4] = [100, 400, 1600, 6400];
 /// A target that has returned for this long and is fast again starts over at the shortest quarantine.
 const PROBATION_TICKS: u64 = 30;
+/// Without a backlog a server reports the bandwidth that it remembers, so only time shows that it has recovered.
+const BANDWIDTH_PROBATION_TICKS: u64 = 600;
 /// A call beside a migration can need 20 round trips in sequence, so a longer one counts as a backlog.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(150);
 
@@ -87,7 +89,12 @@ impl SpeedState {
             self.quarantine_end_tick = tick + QUARANTINE_TICKS[self.quarantine_count - 1];
         } else if tick >= self.quarantine_end_tick {
             self.is_slow = false;
-            if tick >= self.quarantine_end_tick + PROBATION_TICKS
+            let probation_ticks = if self.cause.0 == Resource::ServerBandwidth {
+                BANDWIDTH_PROBATION_TICKS
+            } else {
+                PROBATION_TICKS
+            };
+            if tick >= self.quarantine_end_tick + probation_ticks
                 && speed.rate.is_some_and(|rate| rate >= reference_rate / 2)
             {
                 self.quarantine_count = 0;

@@ -170,3 +170,19 @@ impl VersionIndexes {
         Ok(Some(index))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bands_take_each_version_once_and_end_with_all_later_ones() {
+        let all = VersionSet::from_prefix(Sequence(u64::MAX));
+        let versions = all.compute_difference(&VersionSet::from_sequence(Sequence(3)));
+        let bands = Vec::from_iter(VersionBands::new(versions.clone(), 4, Sequence(10)));
+        let starts = Vec::from_iter(bands.iter().map(|band| band.get_span().unwrap().start.0));
+        assert_eq!(starts, [1, 6, 10, 14]);
+        assert_eq!(bands.iter().map(VersionSet::count_versions).sum::<u64>(), versions.count_versions());
+        assert!(bands.iter().fold(versions, |rest, band| rest.compute_difference(band)).is_empty());
+    }
+}
