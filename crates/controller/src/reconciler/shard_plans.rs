@@ -14,6 +14,7 @@ use super::shard_sync::ShardTracker;
 use super::{Reconciler, Step};
 /// In a full pool, the fragments of refused writes take the headroom.
 const FULL_POOL_SWEEP_INTERVAL: Duration = Duration::from_secs(30);
+const MAX_SWEEP_INTERVAL_FACTOR: u32 = 16;
 
 impl Reconciler {
     /// `step.changes` must have only observations.
@@ -73,14 +74,23 @@ impl Reconciler {
         {
             interval = interval.min(FULL_POOL_SWEEP_INTERVAL);
         }
-        let next_time = step.now + interval;
+        let backoff =
+            stripefs_flow::Backoff::new(interval, interval.saturating_mul(MAX_SWEEP_INTERVAL_FACTOR));
+        let next_time = step.now + backoff.get_delay(self.shards.stalled_sweep_count);
         let time = self
             .shards
             .next_sweep_time
             .insert(self.shards.next_sweep_time.map_or(next_time, |time| time.min(next_time)));
         let is_due = step.is_due(self.generation.barriers.postpone_start(*time));
         if is_due {
-            *time = next_time;
+            // A sweep voids the chunks that a fill has in flight, so it could keep a slow fill from storing any.
+            let filled_bytes =
+                step.record.backing.as_ref().map(|_| self.mailbox.fill_progress.lock().copied_bytes);
+            let previous_bytes = std::mem::replace(&mut self.shards.filled_bytes_at_sweep, filled_bytes);
+            let is_fill_stalled = filled_bytes.is_some() && filled_bytes == previous_bytes;
+            self.shards.stalled_sweep_count =
+                if is_fill_stalled { self.shards.stalled_sweep_count.saturating_add(1) } else { 0 };
+            *time = step.now + backoff.get_delay(self.shards.stalled_sweep_count);
         }
         is_due
     }

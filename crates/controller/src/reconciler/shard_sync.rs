@@ -59,6 +59,9 @@ pub struct ShardState {
     /// Until then finished syncs wait for the others.
     pub batch_end_time: Option<BootTime>,
     pub next_sweep_time: Option<BootTime>,
+    pub filled_bytes_at_sweep: Option<u64>,
+    /// Consecutive sweeps between which the running fill made no progress.
+    pub stalled_sweep_count: u32,
     pub next_repack_time: BootTime,
 }
 
