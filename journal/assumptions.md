@@ -12,7 +12,9 @@ flush was missing.
 | A corrupt manifest is refused | `version/recovery.rs`, `tree/mod.rs` | **Wrong.** The pointer stores a checksum that recovery never reads, and recovery deletes every table that the manifest omits. `verify_manifest` now compares it first. |
 | A tree without a pointer is refused | `tree/mod.rs`, `open` | **Wrong.** It becomes an empty tree. `verify_manifest` refuses it. |
 | Recovery deletes old files only once the pointer is durable | `tree/mod.rs`, `recover_levels` | **No flush**, which matters after a kill between the rename and its flush. The directory is now flushed first. |
+| Runs are listed newest first | `version/mod.rs`, `version/optimize.rs`, `compaction/leveled/mod.rs` | Holds for overlapping tables. |
 | Sequence numbers ascend across a restart | `table/mod.rs`, `get_highest_seqno` | Holds. It includes an ingested table's offset. |
+| A weak tombstone uncovers no older row | `compaction/stream.rs` | Holds, because it is written only over a key's single stored version. |
 | A compaction is never cut short | `compaction/worker.rs` | Holds only because the compacting thread keeps the tree alive. After the stop signal of a dropped tree, the library would publish the partial output. |
 
 ## openraft 0.10.2

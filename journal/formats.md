@@ -28,6 +28,17 @@ it could not have served this release's mounts. Both sides now send a range, in 
 Rows have no version of their own. postcard ignores trailing bytes, so a later release can append fields to a row, and
 tell an old row by its length, without rewriting 100 million of them.
 
-## lsm-tree
+## lsm-tree stays on its hidden interfaces
 
-The store first kept the library's hidden interfaces. [metadata-store.md](metadata-store.md#supported-interfaces-only) has the cost of leaving them.
+Read in lsm-tree and fjall 3.1.14, not measured:
+
+| Need | The supported interface |
+|---|---|
+| Reads that never wait for a flush | `get` and `range` take the lock of the version history. Each ingestion and compaction holds it while it flushes the manifest, its directory and its pointer. Point reads run on the service's threads, and commands read too, so a slow flush would stop both. |
+| A snapshot as files | Neither library lists or pins a version's files. Sending rows decodes and rewrites the whole state. |
+| A verified manifest | Its checksum is stored but never compared. |
+| Weak tombstones | Counting a key's versions needs the tables. |
+
+fjall reads through the same tree. The hidden calls are all in `consensus/src/raft/state`, behind the `View` trait, and the
+version is pinned. The files are in the library's ordinary format 3, so a later release can read them through the supported interface
+and move to another store.

@@ -125,8 +125,8 @@ profiles of the leader and the storage servers are flat, apart from wake-ups and
 
 ## Supported interfaces only
 
-**Conclusion.** The store no longer calls `lsm-tree`'s hidden interfaces, and its files are unchanged. The price is that reads wait for manifest
-flushes again: on a disk with slow flushes, a command can wait for about ten of them.
+**Conclusion.** Built in 00858ee, and reverted. Without `lsm-tree`'s hidden interfaces, reads wait for manifest flushes again. A command can
+wait for about ten of them, which would pass 5 s on a disk that takes 0.5 s for each. Leaving those interfaces therefore needs another store.
 
 | Hidden interface | Replacement |
 |---|---|

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use serde::{Deserialize, Serialize};
 
-use super::state::SnapshotChunk;
+use super::state::FileChunk;
 use super::{LogId, Membership, NodeId, Types, Vote};
 
 /// The first header byte of a Raft frame. A `MetadataRequest` starts with its variant's index.
@@ -41,7 +41,7 @@ pub(super) enum RaftRequest {
         transfer_id: u64,
         index: u64,
         /// `None` ends the transfer.
-        chunk: Option<SnapshotChunk>,
+        chunk: Option<FileChunk>,
     },
 }
 

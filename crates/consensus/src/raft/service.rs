@@ -11,7 +11,7 @@ use stripefs_rpc::{Peer, Responder, Role, Service};
 
 use super::message::{MARKER, RaftRequest, Refusal, Request, VERSION};
 use super::replica::Replica;
-use super::state::{SnapshotChunk, SnapshotData, SnapshotReceiver};
+use super::state::{FileChunk, SnapshotData, SnapshotReceiver};
 use super::{Metrics, Raft, Types, Vote};
 
 /// A follower accepts no entry while it has more committed bytes than this to apply.
@@ -140,7 +140,7 @@ impl Replica {
         vote: Vote,
         transfer_id: u64,
         index: u64,
-        chunk: Option<SnapshotChunk>,
+        chunk: Option<FileChunk>,
     ) -> Result<Frame, Refusal> {
         if self
             .node

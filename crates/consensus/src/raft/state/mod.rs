@@ -23,7 +23,7 @@ use self::checkpoint::{PROGRESS_KEY, is_valid_key};
 pub use self::import::StateImport;
 pub(super) use self::machine::{SnapshotData, StateHandle};
 pub use self::restore::StateBuilder;
-pub(super) use self::transfer::{SnapshotChunk, SnapshotReceiver};
+pub(super) use self::transfer::{FileChunk, SnapshotReceiver};
 use self::tree::Tree;
 use self::view::StateView;
 use super::Entry;

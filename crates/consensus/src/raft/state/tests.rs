@@ -4,8 +4,9 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lsm_tree::AbstractTree;
 use lsm_tree::compaction::Leveled;
+use lsm_tree::file::CURRENT_VERSION_FILE;
+use lsm_tree::{AbstractTree, SeqNo};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -28,6 +29,10 @@ fn write_changes(
     Checkpoint::load(checkpoint.tree.clone()).unwrap()
 }
 
+fn count_stored_versions(checkpoint: &Checkpoint) -> u64 {
+    checkpoint.runs.iter().flatten().map(|table| table.metadata.item_count).sum()
+}
+
 #[test]
 fn no_deleted_row_returns_while_several_levels_are_compacted() {
     let directory = tempfile::tempdir().unwrap();
@@ -44,9 +49,7 @@ fn no_deleted_row_returns_while_several_levels_are_compacted() {
         model.extend(changes.clone());
         checkpoint = write_changes(&checkpoint, changes);
         // The checkpoint keeps reading the tables that these steps replace.
-        (0..round % 4).for_each(|_| {
-            checkpoint.tree.lsm.compact(strategy.clone(), checkpoint.tree.get_oldest_sequence()).unwrap()
-        });
+        (0..round % 4).for_each(|_| checkpoint.tree.lsm.compact(strategy.clone(), SeqNo::MAX).unwrap());
         let rows = model
             .iter()
             .filter_map(|(key, value)| Some((Bytes::from_iter(key.to_be_bytes()), value.clone()?)));
@@ -55,32 +58,16 @@ fn no_deleted_row_returns_while_several_levels_are_compacted() {
             assert_eq!(checkpoint.get_value(&key.to_be_bytes()).unwrap(), *expected);
         }
     }
-    assert!((0..7).filter(|&level| checkpoint.tree.lsm.level_table_count(level) > Some(0)).count() >= 3);
+    assert!(
+        checkpoint.tree.lsm.current_version().iter_levels().filter(|level| !level.is_empty()).count() >= 3
+    );
 }
 
 #[test]
 fn deleting_a_row_that_no_checkpoint_holds_stores_nothing() {
     let directory = tempfile::tempdir().unwrap();
     let checkpoint = write_changes(&open_checkpoint(&directory), (0..100).map(|key| (key, None)));
-    assert_eq!(checkpoint.tree.lsm.approximate_len(), 1, "only the progress is stored");
-}
-
-#[test]
-fn a_checkpoint_keeps_its_rows_until_it_is_dropped() {
-    let directory = tempfile::tempdir().unwrap();
-    let old = write_changes(&open_checkpoint(&directory), [(0, Some("old".into()))]);
-    let overwrite_and_compact = |mut checkpoint: Checkpoint| {
-        for _ in 0..20 {
-            checkpoint = write_changes(&checkpoint, [(0, Some("new".into()))]);
-            while checkpoint.tree.run_compaction_step() {}
-        }
-        checkpoint
-    };
-    let new = overwrite_and_compact(write_changes(&old, [(0, None)]));
-    assert_eq!(old.get_value(&[0, 0]).unwrap().unwrap(), "old");
-    drop(old);
-    let tables = overwrite_and_compact(new).tree.path.join("tables");
-    assert!(fs::read_dir(tables).unwrap().count() < 12, "the compacted tables are not deleted");
+    assert_eq!(count_stored_versions(&checkpoint), 1, "only the progress is stored");
 }
 
 #[test]
@@ -89,22 +76,19 @@ fn checkpoints_wait_for_compaction() {
     let mut checkpoint = open_checkpoint(&directory);
     for _ in 0..=MAX_UNCOMPACTED_RUN_COUNT {
         checkpoint = write_changes(&checkpoint, [(0, Some("value".into()))]);
-        assert!(checkpoint.tree.lsm.l0_run_count() <= MAX_UNCOMPACTED_RUN_COUNT);
+        assert!(checkpoint.runs.len() <= MAX_UNCOMPACTED_RUN_COUNT);
     }
 }
 
 #[test]
 fn a_corrupt_table_stops_the_replica_instead_of_reaching_another() {
     let directory = tempfile::tempdir().unwrap();
-    // The value fills the table's first block, which is not cached with the progress.
-    let value = (0..5000).map(|number| number.to_string()).collect::<String>();
-    let checkpoint = Arc::new(write_changes(&open_checkpoint(&directory), [(0, Some(value.into()))]));
-    let path = fs::read_dir(checkpoint.tree.path.join("tables")).unwrap().next().unwrap().unwrap().path();
-    let table = fs::File::options().write(true).open(path).unwrap();
+    let checkpoint = Arc::new(write_changes(&open_checkpoint(&directory), [(0, Some("value".into()))]));
+    let table = fs::File::options().write(true).open(&*checkpoint.runs[0][0].path).unwrap();
     table.write_all_at(b"damage", 40).unwrap();
     let mut chunks = checkpoint.clone().start_reading();
     let error = std::iter::from_fn(|| chunks.blocking_recv()).find_map(Result::err).unwrap();
-    assert!(error.0.contains("ChecksumMismatch"), "{error}");
+    assert!(error.0.contains("fails its checksum"), "{error}");
     assert!(checkpoint.tree.directory.check_failure().is_err());
 }
 
@@ -113,11 +97,9 @@ fn a_corrupt_manifest_is_refused_and_no_table_is_deleted() {
     let directory = tempfile::tempdir().unwrap();
     let mut checkpoint = write_changes(&open_checkpoint(&directory), [(0, Some("old".into()))]);
     checkpoint = write_changes(&checkpoint, [(0, Some("new".into()))]);
-    let path = checkpoint.tree.path.clone();
+    let (path, version) = (checkpoint.tree.path.clone(), checkpoint.manifest.version);
     drop(checkpoint);
-    let pointer_path = path.join("current");
-    let version = u64::from_le_bytes(*fs::read(&pointer_path).unwrap().first_chunk().unwrap());
-    let manifest_path = path.join(format!("v{version}"));
+    let (manifest_path, pointer_path) = (path.join(format!("v{version}")), path.join(CURRENT_VERSION_FILE));
     let (manifest, pointer) = (fs::read(&manifest_path).unwrap(), fs::read(&pointer_path).unwrap());
     let locked_directory = Directory::open(directory.path()).unwrap();
     let is_refused = || Tree::open(&locked_directory, path.clone()).is_err();

@@ -1,19 +1,19 @@
 //! One LSM tree on disk, in the directory `state/NUMBER`. The highest number is the replica's state.
 
 use std::fs;
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use lsm_tree::checksum::ChecksummedWriter;
 use lsm_tree::compaction::Leveled;
 use lsm_tree::config::{CompressionPolicy, PinningPolicy};
+use lsm_tree::file::CURRENT_VERSION_FILE;
 use lsm_tree::{
     AbstractTree, AnyTree, Cache, CompressionType, DescriptorTable, SeqNo, SequenceNumberCounter,
 };
-use parking_lot::Mutex;
-use xxhash_rust::xxh3::xxh3_128;
 
 use crate::StoreError;
 use crate::raft::directory::{Directory, create_directory, sync_directory};
@@ -38,10 +38,6 @@ pub(super) struct Tree {
     pub directory: Arc<Directory>,
     /// The files are deleted when the tree is dropped.
     pub is_obsolete: AtomicBool,
-    /// Rises with each change of the tree's tables.
-    visible_sequence: SequenceNumberCounter,
-    /// Those of the checkpoints in use, in ascending order.
-    pinned_sequences: Mutex<Vec<Weak<SeqNo>>>,
 }
 
 impl Tree {
@@ -76,8 +72,8 @@ impl Tree {
     }
 
     pub fn open_or_create(directory: &Arc<Directory>, path: PathBuf) -> Result<Arc<Self>, StoreError> {
-        let [sequence, visible_sequence] = <[SequenceNumberCounter; 2]>::default();
-        let lsm = lsm_tree::Config::new(&path, sequence.clone(), visible_sequence.clone())
+        let sequence = SequenceNumberCounter::default();
+        let lsm = lsm_tree::Config::new(&path, sequence.clone(), SequenceNumberCounter::default())
             .use_cache(Arc::new(Cache::with_capacity_bytes(BLOCK_CACHE_SIZE)))
             .use_descriptor_table(Some(Arc::new(DescriptorTable::new(MAX_OPEN_FILE_COUNT))))
             .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4))
@@ -86,32 +82,7 @@ impl Tree {
             .index_block_partitioning_policy(PinningPolicy::all(true))
             .open()?;
         sequence.set(lsm.get_highest_seqno().map_or(1, |highest| highest + 1));
-        visible_sequence.set(sequence.get());
-        Ok(Arc::new(Self {
-            lsm,
-            path,
-            directory: directory.clone(),
-            is_obsolete: false.into(),
-            visible_sequence,
-            pinned_sequences: Mutex::default(),
-        }))
-    }
-
-    /// Returns a sequence number that sees the current rows for as long as it is held.
-    pub fn pin_sequence(&self) -> Arc<SeqNo> {
-        let mut pinned = self.pinned_sequences.lock();
-        let sequence = Arc::new(self.visible_sequence.get());
-        pinned.retain(|sequence| sequence.strong_count() > 0);
-        pinned.push(Arc::downgrade(&sequence));
-        sequence
-    }
-
-    pub fn get_oldest_sequence(&self) -> SeqNo {
-        let pinned = self.pinned_sequences.lock();
-        pinned
-            .iter()
-            .find_map(Weak::upgrade)
-            .map_or_else(|| self.visible_sequence.get(), |sequence| *sequence)
+        Ok(Arc::new(Self { lsm, path, directory: directory.clone(), is_obsolete: false.into() }))
     }
 
     /// Atomically makes the tree in `staging_path` the replica's state, and retires this one.
@@ -140,12 +111,13 @@ impl Tree {
 
     /// Returns whether the tree has changed.
     pub fn run_compaction_step(&self) -> bool {
-        let sequence = self.visible_sequence.get();
+        let version = self.lsm.current_version().id();
         let strategy = Arc::new(Leveled::default().with_table_target_size(TABLE_SIZE));
-        let result = self.lsm.compact(strategy, self.get_oldest_sequence());
+        // A checkpoint holds the tables that it reads, so no older version of a row is needed.
+        let result = self.lsm.compact(strategy, SeqNo::MAX);
         let result =
             result.map_err(|error| self.directory.report_failure(format_args!("cannot compact: {error}")));
-        result.is_ok() && self.visible_sequence.get() != sequence
+        result.is_ok() && self.lsm.current_version().id() != version
     }
 
     /// Blocks until another run may be added.
@@ -169,13 +141,13 @@ impl Drop for Tree {
 }
 
 /// lsm-tree stores the manifest's checksum but never compares it. It would delete the tables that a corrupt
-/// manifest omits, and take a directory without a manifest pointer for a new tree. The file names and
-/// the pointer's layout are those of its disk format 3.
+/// manifest omits, and take a directory without a manifest pointer for a new tree.
 fn verify_manifest(tree_path: &Path) -> io::Result<()> {
-    let pointer = fs::read(tree_path.join("current"))?;
+    let pointer = fs::read(tree_path.join(CURRENT_VERSION_FILE))?;
     let (version, checksum) = pointer.split_first_chunk().ok_or(io::ErrorKind::UnexpectedEof)?;
-    let manifest = fs::read(tree_path.join(format!("v{}", u64::from_le_bytes(*version))))?;
-    if !checksum.starts_with(&xxh3_128(&manifest).to_le_bytes()) {
+    let mut hasher = ChecksummedWriter::new(io::sink());
+    hasher.write_all(&fs::read(tree_path.join(format!("v{}", u64::from_le_bytes(*version))))?)?;
+    if !checksum.starts_with(&hasher.checksum().into_u128().to_le_bytes()) {
         return Err(io::Error::other("it fails its checksum"));
     }
     Ok(())
