@@ -3,8 +3,10 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use futures::future::{BoxFuture, ready};
+use futures::stream::{BoxStream, Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
-use openraft::network::RPCOption;
+use openraft::network::{RPCOption, stream_append_sequential};
 use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -96,6 +98,22 @@ impl RaftNetworkV2<Types> for Connection {
         let lane = if request.entries.is_empty() { Lane::Control } else { Lane::Data(0) };
         let result: StreamAppendResult<Types> = self.call_target(lane, RaftRequest::Append(request)).await?;
         Ok(result.map_err(Into::into))
+    }
+
+    /// Omits the requests that only announce a commit, because the next entry would wait for their round trip. That
+    /// entry or the next heartbeat announces it too.
+    fn stream_append<'s, S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static>(
+        &'s mut self,
+        requests: S,
+        option: RPCOption,
+    ) -> BoxFuture<'s, Result<BoxStream<'s, Result<AppendResult<Types>, RPCError<Types>>>, RPCError<Types>>>
+    {
+        let mut has_sent_entries = false;
+        let is_needed = move |request: &AppendEntriesRequest<Types>| {
+            has_sent_entries |= !request.entries.is_empty();
+            ready(!has_sent_entries || !request.entries.is_empty())
+        };
+        stream_append_sequential(self, requests.filter(is_needed), option)
     }
 
     async fn vote(
