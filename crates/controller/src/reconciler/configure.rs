@@ -19,6 +19,11 @@ use crate::routes::describe_groups;
 /// How long the record of one object's activation waits for the answers of the file's other objects.
 pub const BATCH_DELAY: Duration = Duration::from_millis(100);
 
+/// Rounds `time` up, so that the commands of many files share a log entry.
+pub fn align_to_batch(time: BootTime) -> BootTime {
+    BootTime(time.0.next_multiple_of(BATCH_DELAY.as_nanos() as u64))
+}
+
 #[derive(Default)]
 pub struct ConfigureState {
     /// The generation and the start of the newest call in flight for the current epoch.
@@ -194,6 +199,26 @@ impl Reconciler {
             }
         }
         self.plan_generation_confirmation(step);
+    }
+
+    /// Returns whether the planned observations wait for the next batch. No request waits for those of a new file's
+    /// writes, and their own log entry would delay the writer's next change.
+    pub(super) fn defers_observations(&mut self, step: &mut Step) -> bool {
+        let record = step.record;
+        let is_settled = |object: &ObjectRecord| {
+            object.prior_write_sets.is_empty()
+                && object.replicas.iter().all(|replica| replica.is_complete && object.is_member(replica.id))
+        };
+        let is_deferred = !step.changes.is_empty()
+            && record.seal_state == SealState::Unsealed
+            && record.migration.is_none()
+            && record.queued_migrations.is_empty()
+            && record.backing.is_none()
+            && record.list_shards().next().is_none()
+            && record.objects.iter().all(is_settled)
+            && !step.is_due(*self.observation_time.get_or_insert(align_to_batch(step.now)));
+        self.observation_time.take_if(|_| !is_deferred);
+        is_deferred
     }
 
     pub(super) fn has_recent_configure_call(&self, step: &mut Step) -> bool {

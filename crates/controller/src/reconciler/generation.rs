@@ -13,6 +13,7 @@ use stripefs_planning::groups::needs_groups;
 use stripefs_planning::hash::hash_pair;
 use stripefs_protocol::metadata::MetadataError;
 
+use super::configure::align_to_batch;
 use super::{Reconciler, Step};
 use crate::barrier_pause::BarrierTimer;
 
@@ -151,7 +152,7 @@ impl Reconciler {
         let is_demanded = step.now < state.seal_demand_end && !step.has_writers && !state.has_write_demands();
         if !can_seal {
             step.is_due(step.now + delay);
-        } else if is_demanded || step.is_due(idle_since + delay) {
+        } else if is_demanded || step.is_due(align_to_batch(idle_since + delay)) {
             step.changes.push(FileChange::BeginSeal);
         }
     }

@@ -150,6 +150,8 @@ pub struct Reconciler {
     in_flight: FuturesUnordered<BoxFuture<'static, Event>>,
     is_proposing: bool,
     proposal_backoff: Backoff,
+    /// When the deferred observations are proposed.
+    observation_time: Option<BootTime>,
     objects: BTreeMap<ObjectId, ObjectTracker>,
     generation: generation::GenerationState,
     migration: migration::MigrationState,
@@ -181,6 +183,7 @@ impl Reconciler {
             in_flight: FuturesUnordered::new(),
             is_proposing: false,
             proposal_backoff: Backoff::default(),
+            observation_time: None,
             objects: BTreeMap::new(),
             generation: Default::default(),
             migration: Default::default(),
@@ -451,8 +454,10 @@ impl Reconciler {
             self.plan_migration(step);
             *self.mailbox.wait_reason.lock() = self.migration.wait_reason.take();
         }
-        if step.changes.len() == observation_count && self.has_recent_configure_call(step) {
-            // The other objects are about to answer, and one command records them all.
+        if step.changes.len() == observation_count
+            && (self.has_recent_configure_call(step) || self.defers_observations(step))
+        {
+            // One command records them all, once the other objects have answered.
             step.changes.clear();
         }
     }
