@@ -40,7 +40,7 @@ append may have read, and a new worker retired those sizes after its first updat
 `open`, and wrong for an inherited descriptor. An append that had read the older size then overwrote another mount's.
 
 The first guess, a resent asynchronous append, was too narrow: any append will do, and it need not have been sent. Its remedy (97539a4) inspected
-every write to an inherited file. Without it, 412 replacements under 1,235 contended appends lost nothing. The directed test in
+every write to an inherited file. Without it, 2,061 replacements under contended appends lost nothing. The directed test in
 `inherited_files.rs` lost the append in 3 of 3 runs. It holds the append between the size and its request, on a buffer whose page is on a paused mount.
 
 | State of an inode | Without it | Seen | Now |

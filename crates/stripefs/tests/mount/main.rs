@@ -12,6 +12,7 @@ mod acl;
 mod append_flag;
 mod coded;
 mod coherence;
+mod directory_cache;
 mod extension;
 mod find;
 mod followers;
