@@ -136,6 +136,9 @@ fn check_damage(cluster: &TestCluster, tier: &Path) {
     cluster.archive_and_release("file");
     let [_, chunk, last_chunk, manifest] = list_objects(tier).try_into().unwrap();
     let file = cluster.open_file(0, "file");
+    // Another mount's change recalls the reader's lease. Otherwise its cache would return the intact bytes.
+    let permissions = file.metadata().unwrap().permissions();
+    let recall_lease = || fs::set_permissions(cluster.get_path(1, "file"), permissions.clone()).unwrap();
     let flip_bit = |data: &[u8]| Some([&data[..50], &[data[50] ^ 1], &data[51..]].concat());
     let damages: [(&Path, usize, Damage); 4] = [
         (&manifest, 0, &flip_bit),
@@ -144,8 +147,7 @@ fn check_damage(cluster: &TestCluster, tier: &Path) {
         (&last_chunk, 32 * MIB, &|_| None),
     ];
     for (index, (object, offset, damage)) in damages.into_iter().enumerate() {
-        // Any change recalls the mount's lease. Otherwise its cache would return the intact bytes.
-        file.set_permissions(file.metadata().unwrap().permissions()).unwrap();
+        recall_lease();
         let original = fs::read(object).unwrap();
         damage(&original).map_or_else(|| fs::remove_file(object), |data| fs::write(object, data)).unwrap();
         assert_eq!(file.read_at(&mut [0; 100], offset as u64).unwrap_err().raw_os_error(), Some(libc::EIO));
@@ -167,19 +169,19 @@ fn check_damage(cluster: &TestCluster, tier: &Path) {
     fs::remove_file(&chunk).unwrap();
     assert_contains(&cluster.run_failing_command("release mnt/0/file"), "/1 is missing");
     cluster.archive_and_release("file");
-    file.set_permissions(file.metadata().unwrap().permissions()).unwrap();
+    recall_lease();
     assert_content(&file, &expected);
 }
 
 #[test]
 fn a_damaged_object_in_a_directory_is_named_and_never_read_as_zeros() {
-    let cluster = TestCluster::start(3, 1);
+    let cluster = TestCluster::start(3, 2);
     check_damage(&cluster, &cluster.get_tier_directory());
 }
 
 #[test]
 fn a_damaged_object_on_an_s3_server_is_named_and_never_read_as_zeros() {
-    let (cluster, server) = (TestCluster::start(3, 1), S3Server::start());
+    let (cluster, server) = (TestCluster::start(3, 2), S3Server::start());
     cluster.run_command(&format!("tier configure {}", server.format_arguments()));
     check_damage(&cluster, &server.get_bucket_directory());
 }
