@@ -11,6 +11,7 @@ mod controller_link;
 mod copy;
 mod damage;
 mod driver;
+mod fan_out;
 mod holes;
 mod inventory;
 mod io_class;
