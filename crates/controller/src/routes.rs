@@ -12,10 +12,6 @@ pub fn build_route(cluster: &ClusterMap, object: &ObjectRecord) -> Route {
         object: object.id,
         epoch: object.get_epoch(),
         primary: cluster.get_location(object.get_primary()),
-        backups: [1, 2].map(|index| {
-            let id = object.write_set.members.get(index)?;
-            Some(cluster.get_location(object.replicas.iter().find(|replica| replica.id == *id)?))
-        }),
         is_damaged: !object.damaged_ranges.is_empty(),
         is_lost: is_object_lost(cluster, object),
         is_full: false,

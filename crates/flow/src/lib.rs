@@ -7,7 +7,6 @@ mod backoff;
 mod class;
 mod credit_pool;
 mod fair_queue;
-pub mod inline_work;
 mod link_credits;
 mod rounds;
 mod send_credits;

@@ -507,6 +507,3 @@ pub struct Forward {
     pub extents: Vec<Extent>,
     pub versions: VersionSet,
 }
-
-pub static HAS_FAN_OUT: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("STRIPEFS_FAN_OUT").is_some());

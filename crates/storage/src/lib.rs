@@ -11,7 +11,6 @@ mod controller_link;
 mod copy;
 mod damage;
 mod driver;
-mod fan_out;
 mod holes;
 mod inventory;
 mod io_class;

@@ -54,13 +54,10 @@ impl Node {
 
     pub fn send_message(
         &self,
-        mut message: PeerMessage,
+        message: PeerMessage,
         handover: SubscriptionHandover,
         label: Option<FileLabel>,
     ) {
-        if let Some((_, payload)) = crate::fan_out::find_payload(&mut message) && *stripefs_protocol::storage::HAS_FAN_OUT {
-            *payload = Default::default();
-        }
         let lane = if is_ordered(&message) { Lane::Data(message.from.replica.0) } else { Lane::Control };
         let flow = Flow::for_client(0, message.from.replica.0);
         let (address, frame) =

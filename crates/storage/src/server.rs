@@ -59,7 +59,6 @@ pub struct StorageServer {
     targets: Vec<Arc<Target>>,
     capability_key: CapabilityKey,
     shutdown: SetOnce<()>,
-    joins: parking_lot::Mutex<rustc_hash::FxHashMap<stripefs_layout::ReplicaId, Arc<parking_lot::Mutex<crate::fan_out::PayloadJoin>>>>,
 }
 
 impl StorageServer {
@@ -105,7 +104,6 @@ impl StorageServer {
             node,
             capability_key: registration.capability_key,
             shutdown: SetOnce::new(),
-            joins: Default::default(),
         });
         for target in &server.targets {
             runtime.spawn(run_scrub(target.clone(), metadata.clone()));
@@ -496,21 +494,6 @@ impl Service for StorageServer {
 
 impl StorageServer {
     fn receive_message(self: Arc<Self>, peer: &Peer, message: Frame, credit: Option<Credit>) {
-        let get_join = |replica| self.joins.lock().entry(replica).or_default().clone();
-        let deliver_joined = |join: &mut crate::fan_out::PayloadJoin| {
-            while let Some(PeerEnvelope { message, handover, label }) = join.pop_message() {
-                self.deliver_message(message, handover, label, None);
-            }
-        };
-        let has_fan_out = *stripefs_protocol::storage::HAS_FAN_OUT;
-        if has_fan_out && peer.role != Role::Server {
-            let Ok((replica, id, payload)) = message.decode() else { return };
-            let join = get_join(replica);
-            let payload = Some((id, payload)).filter(|(_, payload)| stripefs_protocol::Payload::is_intact(payload));
-            let mut join = join.lock();
-            join.payloads.extend(payload);
-            return deliver_joined(&mut join);
-        }
         let size = count_attached_bytes(&message);
         let message = message.decode().ok().filter(|envelope: &PeerEnvelope| {
             peer.role == Role::Server && has_intact_data(&envelope.message)
@@ -518,12 +501,7 @@ impl StorageServer {
         let Some(PeerEnvelope { message, handover, label }) = message else {
             return tracing::warn!(peer = %peer.address, "dropped a replication message that is malformed, corrupt or not from a server");
         };
-        if has_fan_out && is_ordered(&message) {
-            let join = get_join(message.to.replica);
-            let mut join = join.lock();
-            join.messages.push_back(PeerEnvelope { message, handover, label });
-            deliver_joined(&mut join);
-        } else if is_ordered(&message) {
+        if is_ordered(&message) {
             let (server, flow) = (self.clone(), Flow::for_client(0, message.to.replica.0));
             let deliver = move || server.deliver_message(message, handover, label, credit);
             self.node.link.queue_transfer(Direction::Receive, flow, size, deliver);

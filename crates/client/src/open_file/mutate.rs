@@ -276,12 +276,6 @@ impl OpenFile {
             if std::mem::replace(&mut was_sent, true) {
                 context.shards.credits.record_resend(size);
             }
-            if let Operation::Write { data, .. } = &call.operation && *stripefs_protocol::storage::HAS_FAN_OUT {
-                for backup in target.route.backups.iter().flatten() {
-                    let frame = stripefs_protocol::Frame::encode(&(backup.replica, id, data));
-                    context.transport.send_frame(backup.address, lane, frame);
-                }
-            }
             let mut extension =
                 DeadlineExtension::new(&call, mutation.lock_epoch, context.runtime.get_boot_time());
             let extend_deadline = || self.extend_deadline(target, &mut extension, &mut record_expiry);

@@ -199,9 +199,7 @@ impl Store for DiskStore {
             data_bytes += payload.data.len() as u64;
             BlobData::from_payload(payload)
         });
-        self.engine
-            .pipeline
-            .submit_change(&self.engine, QueuedOperation { replica, operation, data_bytes, completion });
+        self.engine.pipeline.submit_change(QueuedOperation { replica, operation, data_bytes, completion });
     }
 
     fn commit_entries(&self, replica: ReplicaId, last: Sequence) {

@@ -80,7 +80,6 @@ pub struct Route {
     pub object: ObjectId,
     pub epoch: Epoch,
     pub primary: ReplicaLocation,
-    pub backups: [Option<ReplicaLocation>; 2],
     /// Some bytes have no intact copy on any replica. Until then, a `DataLost` from the primary only says
     /// that the write set has none.
     pub is_damaged: bool,

@@ -249,7 +249,6 @@ impl Connection {
                     self.poll_size.fetch_add(poll_size, Ordering::Relaxed);
                     let (connection, credit) = (Arc::downgrade(self), Some(credit));
                     let call = PendingCall { connection, id, time_offset, poll_size, reply: None, credit };
-                    stripefs_flow::inline_work::begin_inline_work();
                     service.clone().handle_call(peer, frame, Responder::new(|reply| call.send_reply(reply)));
                 }
                 (Kind::Ping, _) => drop(self.message_count.fetch_add(1, Ordering::Relaxed)),
@@ -263,7 +262,6 @@ impl Connection {
                 _ => return Err(wire::create_protocol_error(format!("unexpected packet kind {kind:?}"))),
             }
             finish_packet(has_data);
-            stripefs_flow::inline_work::run_inline_work();
         }
     }
 

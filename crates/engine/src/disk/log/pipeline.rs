@@ -155,10 +155,7 @@ impl Pipeline {
         Self { state: Mutex::new(state), has_work: Condvar::new() }
     }
 
-    pub fn submit_change(&self, engine: &Arc<Engine>, change: QueuedOperation) {
-        let engine = engine.clone();
-        let is_inline =
-            stripefs_flow::inline_work::add_inline_work(move || engine.pipeline.run_once(&engine));
+    pub fn submit_change(&self, change: QueuedOperation) {
         let now = Instant::now();
         let mut state = self.state.lock();
         if change.data_bytes > 0 {
@@ -166,7 +163,7 @@ impl Pipeline {
             state.last_change_time = Some(now);
         }
         state.changes.push_item(Flow::new(Class::Application, change.replica.0), change.data_bytes, change);
-        let needs_wakeup = !is_inline && state.can_write() && state.claim_wakeup();
+        let needs_wakeup = state.can_write() && state.claim_wakeup();
         drop(state);
         if needs_wakeup {
             self.has_work.notify_one();
@@ -235,24 +232,6 @@ impl Pipeline {
     pub fn is_stalled_for(&self, timeout: Duration) -> bool {
         let state = self.state.lock();
         [state.write_start, state.flush_start].iter().flatten().any(|start| start.elapsed() >= timeout)
-    }
-
-    /// Runs each stage at most once on this thread, but no flush that may wait for a disk.
-    fn run_once(&self, engine: &Engine) {
-        let mut state = self.state.lock();
-        for _ in 0..STAGE_COUNT {
-            match state.select_stage(engine) {
-                Some(Stage::Write) => self.run_write_stage(engine, &mut state),
-                Some(Stage::Flush) if state.last_flush_duration < MIN_OVERLAPPED_FLUSH_DURATION => {
-                    self.run_flush_stage(engine, &mut state)
-                }
-                Some(Stage::Apply) => self.run_apply_stage(engine, &mut state),
-                _ => break,
-            }
-        }
-        if state.select_stage(engine).is_some() {
-            self.has_work.notify_one();
-        }
     }
 
     pub fn run_stages(&self, engine: &Engine) {
