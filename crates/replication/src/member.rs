@@ -3,10 +3,10 @@
 use stripefs_layout::Epoch;
 use stripefs_protocol::history::{CommittedPrefix, EpochStarts, ObjectState};
 use stripefs_protocol::object::ReplicaLocation;
-use stripefs_protocol::peer::{Activation, MemberMessage, PrimaryMessage, Refusal};
+use stripefs_protocol::peer::{Activation, MemberMessage, PeerBody, PrimaryMessage, Refusal};
 
 use crate::local::LocalReplica;
-use crate::{Defect, Record};
+use crate::{Defect, Output, Record};
 
 /// Returns whether the history `prefix` includes everything that a replica has committed. It does unless
 /// a later epoch exists, from which the replica has learned other commits.
@@ -97,6 +97,12 @@ impl<T> LocalReplica<T> {
             && self.check_epoch(epoch).is_ok()
             && primary.replica != self.options.location.replica
         {
+            // Acknowledgements are cumulative, so this one replaces one that is not sent yet.
+            self.outputs.pop_back_if(|output| {
+                let Output::Send(message) = output else { return false };
+                message.epoch == epoch
+                    && matches!(message.body, PeerBody::ToPrimary(MemberMessage::Acknowledge { .. }))
+            });
             let (is_complete, is_full) = (self.durable.is_complete, self.conditions.is_full);
             self.send_to_primary(
                 primary,

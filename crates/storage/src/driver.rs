@@ -6,18 +6,17 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stripefs_engine::StoreError;
 use stripefs_flow::Credit;
 use stripefs_layout::{BootTime, ReplicaId};
 use stripefs_protocol::coding::CodingGroup;
 use stripefs_protocol::inventory::FileLabel;
 use stripefs_protocol::storage::StorageError;
 use stripefs_replication::{Conditions, Output, Record, Replica, ReplicaOptions, ReplicaState};
-use stripefs_rpc::batch_sends;
 use tokio::sync::oneshot;
 
 use crate::backing::BackedObject;
 use crate::client_requests::Token;
+use crate::completions::{FinishedRecord, finish_record};
 use crate::copy::{CatchUpProgress, Subscribers};
 use crate::io_class::{QueuedRecord, RecordLoad, RecordQueue};
 use crate::page_leases::Subscriptions;
@@ -193,7 +192,7 @@ impl Driver {
                 target.queued_bytes.fetch_sub(load.size, Ordering::Relaxed);
                 target.write_meter.finish_request(number, load.size, target.node.runtime.get_boot_time());
             }
-            batch_sends(|| finish_record(&slot, load, result))
+            finish_record(FinishedRecord { slot, result: Result::map(result, |()| load) })
         };
         let record = QueuedRecord {
             number: self.submitted_count,
@@ -203,23 +202,17 @@ impl Driver {
         };
         self.records.submit_record(&self.target, self.id, record, self.import_credit.take());
     }
-}
 
-fn finish_record(slot: &Weak<Mutex<SlotState>>, load: RecordLoad, result: Result<(), StoreError>) {
-    let Some(slot) = slot.upgrade() else { return };
-    let mut state = slot.lock();
-    let SlotState::Loaded(driver) = &mut *state else { return };
-    match result {
-        Ok(()) => driver.run_action(|driver| {
-            driver.durable_count += 1;
-            driver.written_bytes += load.record_completion(&driver.target, driver.conditions.now);
-            driver.replica.handle_durable(driver.conditions);
+    pub fn handle_durable_records(&mut self, loads: impl Iterator<Item = RecordLoad>) {
+        self.run_action(|driver| {
+            for load in loads {
+                driver.durable_count += 1;
+                driver.written_bytes += load.record_completion(&driver.target, driver.conditions.now);
+                driver.replica.handle_durable(driver.conditions);
+            }
+            // A waiter expects the commits of the earlier records in the store.
+            driver.perform_outputs();
             driver.wake_flush_waiters();
-        }),
-        Err(error) => {
-            let (target, replica) = (driver.target.clone(), driver.id);
-            tracing::error!(target = %target.id, %replica, %error, "cannot store a record");
-            target.remove_slot(replica, &mut state);
-        }
+        });
     }
 }

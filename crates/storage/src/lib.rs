@@ -7,6 +7,7 @@ mod backing;
 mod client_read;
 mod client_requests;
 mod compare;
+mod completions;
 mod controller_link;
 mod copy;
 mod damage;
@@ -30,6 +31,7 @@ mod target;
 mod traffic;
 mod uncommitted;
 
+pub use completions::batch_completions;
 pub use options::{PageLeaseDefect, StorageOptions};
 pub use server::{StartError, StorageServer};
 pub use stripefs_replication::Defect;

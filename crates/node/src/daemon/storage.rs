@@ -152,8 +152,7 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
             };
             let opened = runtime.run_blocking(move || open_targets(&directories, disk_options)).await?;
             let (directories, disks): (Vec<_>, Vec<_>) = opened.into_iter().unzip();
-            // The replies to one batch then take one system call per connection.
-            disks.iter().for_each(|disk| disk.set_completion_scope(|work| stripefs_rpc::batch_sends(work)));
+            disks.iter().for_each(|disk| disk.set_completion_scope(stripefs_storage::batch_completions));
             let disk_ids: Vec<_> = disks.iter().map(|disk| disk.get_identity().disk).collect();
             options.final_counters = list_final_counters(&disk_ids);
             let stores = disks.iter().map(|disk| disk.clone() as Arc<dyn Store>).collect();
