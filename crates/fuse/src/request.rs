@@ -131,7 +131,8 @@ impl RequestRunner {
         let (id, interrupts) = (request.request_id(), self.interrupts.clone());
         interrupts.lock().insert(id, caller.interrupt.clone());
         let journal = client.open_journal(caller.request_id, id.0 & RESEND_FLAG != 0);
-        let operation = journal.record_call(operation(caller.clone()));
+        // Each future that wraps it would otherwise hold and move its own copy.
+        let operation = journal.record_call(Box::pin(operation(caller.clone())));
         let task = Box::pin(async move {
             // Once the process is gone, its change must not land on its successor's data.
             let result = client.run_until_cancelled(operation, caller.wait_for_kill()).await;

@@ -79,7 +79,7 @@ impl FileSystem {
             if open_file.usage != HandleUse::Append {
                 write.record_unannounced_append();
             }
-            let start = file.append_data(data).await.map_err(to_errno)?;
+            let start = Box::pin(file.append_data(data)).await.map_err(to_errno)?;
             write.complete_write(start..start + length).await;
             return Ok(());
         }
