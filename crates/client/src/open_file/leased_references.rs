@@ -7,26 +7,25 @@ use std::sync::Arc;
 use stripefs_coding::ByteChain;
 use stripefs_layout::{GIB, ObjectId};
 use stripefs_protocol::Payload;
-use stripefs_protocol::coding::ListReferences;
+use stripefs_protocol::coding::{ListReferences, MAX_LOCATED_KEY_COUNT};
 use stripefs_protocol::storage::ReadResponse;
 use stripefs_rpc::Lane;
 
 use super::OpenFile;
-use super::read_pattern::PAGE_SIZE;
 use super::view::LayoutView;
 
 /// A longer read spends most of its time on the data.
 pub(super) const MAX_SMALL_READ_SIZE: u64 = 128 << 10;
 /// A page starts no earlier than a multiple of this, so that random reads share it.
 const PAGE_ALIGNMENT: u64 = 4 * GIB;
-/// After a page, the next waits for 4 KiB of uncached reads per this many slices. Pages that are never used then
-/// transfer fewer bytes than the reads do.
+/// After a page, the next waits for one uncached read per this many slices. Pages that are never used then
+/// cost a primary about as much as those reads do, however many clients share the file.
 const SLICES_PER_READ: usize = 16;
 const FIRST_READ_COUNT: usize = 4;
-const MAX_PENDING_PAGE_COUNT: usize = 8;
+const FULL_PAGE_READ_COUNT: usize = MAX_LOCATED_KEY_COUNT / SLICES_PER_READ;
 
 pub(super) struct PageRequests {
-    /// The uncached reads, in units of 4 KiB, until the next page is fetched.
+    /// The uncached small reads until the next page is fetched.
     remaining_read_count: usize,
     /// A page of each is being fetched.
     pending_objects: BTreeSet<ObjectId>,
@@ -50,7 +49,7 @@ impl OpenFile {
             self.context.cache.lock_state().references.find_slices(lease_number, object, range.clone());
         let Some(references) = references else {
             if range.end - range.start <= MAX_SMALL_READ_SIZE {
-                self.request_page(view, (lease_number, object), &range);
+                self.request_page(view, (lease_number, object), range.start);
             }
             return None;
         };
@@ -62,22 +61,19 @@ impl OpenFile {
         self: &Arc<Self>,
         view: &Arc<LayoutView>,
         (lease_number, object): (u64, ObjectId),
-        range: &Range<u64>,
+        offset: u64,
     ) {
-        let (offset, read_count) = (range.start, (range.end - range.start).div_ceil(PAGE_SIZE) as usize);
         let gap_start =
             self.context.cache.lock_state().references.find_gap_start((lease_number, object, offset));
         let Some(offset) = gap_start.map(|start| start.max(offset - offset % PAGE_ALIGNMENT)) else { return };
         {
             let pages = &mut self.lease_requests.lock().pages;
             let is_due = pages.remaining_read_count == 0;
-            pages.remaining_read_count = pages.remaining_read_count.saturating_sub(read_count);
-            if !is_due
-                || pages.pending_objects.len() >= MAX_PENDING_PAGE_COUNT
-                || !pages.pending_objects.insert(object)
-            {
+            pages.remaining_read_count = pages.remaining_read_count.saturating_sub(1);
+            if !is_due || !pages.pending_objects.insert(object) {
                 return;
             }
+            pages.remaining_read_count = FULL_PAGE_READ_COUNT;
         }
         let (file, view) = (self.clone(), view.clone());
         self.context.runtime.spawn(async move {
@@ -93,7 +89,8 @@ impl OpenFile {
                 file.context.cache.lock_state().references.insert_page((lease_number, object, offset), page);
             }
             let pages = &mut file.lease_requests.lock().pages;
-            pages.remaining_read_count += read_count.max(FIRST_READ_COUNT);
+            let unused_count = FULL_PAGE_READ_COUNT.saturating_sub(read_count.max(FIRST_READ_COUNT));
+            pages.remaining_read_count = pages.remaining_read_count.saturating_sub(unused_count);
             pages.pending_objects.remove(&object);
         });
     }
