@@ -1,6 +1,9 @@
 //! Tells clients and storage servers where a file's objects and shards are.
 
-use stripefs_controller_state::record::{FileRecord, GroupRecord, ObjectRecord, ShardLocation, ShardRecord};
+use stripefs_controller_state::record::{
+    FileRecord, GroupRecord, ObjectRecord, SealState, ShardLocation, ShardRecord,
+};
+use stripefs_layout::SessionId;
 use stripefs_planning::cluster::ClusterMap;
 use stripefs_planning::failover::is_object_lost;
 use stripefs_protocol::coding::{CodingGroup, ShardRoute};
@@ -16,6 +19,18 @@ pub fn build_route(cluster: &ClusterMap, object: &ObjectRecord) -> Route {
         is_lost: is_object_lost(cluster, object),
         is_full: false,
     }
+}
+
+/// Returns `None` for the primary.
+pub fn choose_read_source(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    session: SessionId,
+) -> Option<ReplicaLocation> {
+    let ([object], SealState::Sealed) = (&record.objects[..], record.seal_state) else { return None };
+    let index = session.0.checked_rem(object.write_set.members.len() as u64).filter(|index| *index > 0)?;
+    let backup = object.list_members().nth(index as usize)?;
+    cluster.is_available(backup.target).then(|| cluster.get_location(backup))
 }
 
 pub fn describe_group(cluster: &ClusterMap, group: &GroupRecord) -> CodingGroup {

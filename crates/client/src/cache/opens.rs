@@ -11,7 +11,7 @@ use stripefs_protocol::metadata::{Open, User};
 use super::{Cache, CacheState, CachedFile};
 use crate::Result;
 use crate::context::Context;
-use crate::open_file::OpenFile;
+use crate::open_file::{OpenFile, ReadSource};
 
 /// It counts from the request, so the leader's rate of opens bounds the retained locks of all clients.
 const RETENTION_TIME: Duration = Duration::from_secs(10);
@@ -106,8 +106,12 @@ impl Context {
         let holder = start.map(|start| start.holder).filter(|_| !needs_quorum);
         let build_call = |session| Open { user: user.clone(), session, file, mask, holder };
         let ticket = self.create_grant_ticket();
-        let open_file =
-            OpenFile::attach(self, Box::pin(self.call_in_session(build_call)).await?.grant, ticket);
+        let grant = Box::pin(self.call_in_session(build_call)).await?.grant;
+        let generation = grant.capability.generation;
+        let create_source = |(lease_number, location)| ReadSource { lease_number, generation, location };
+        let read_source = lease_number.zip(grant.read_source).map(create_source);
+        let open_file = OpenFile::attach(self, grant, ticket);
+        open_file.set_read_source(read_source);
         if let Some((lease_number, session)) = lease_number.zip(session) {
             let now = self.runtime.get_boot_time();
             let mut state = self.cache.lock_state();

@@ -17,9 +17,9 @@ use stripefs_protocol::AccessMode;
 use stripefs_protocol::metadata::{LeaseQuery, RequestSeal};
 use stripefs_rpc::batch_sends;
 
-use super::OpenFile;
 use super::leased_references::{MAX_SMALL_READ_SIZE, PageRequests};
 use super::read_pattern::{BLOCK_SIZE, MAX_EXTENT_SIZE, PAGE_SIZE, Prediction, ReadPattern};
+use super::{OpenFile, ReadSource};
 use crate::cache::{Extent, FetchKind, FileLease};
 use crate::{Error, Result};
 
@@ -47,6 +47,7 @@ pub(super) struct LeaseRequests {
     is_idle_writer: bool,
     /// A lease's number, and the sealed generation that a read has confirmed under it.
     pub(super) confirmed_generation: Option<(u64, Generation)>,
+    pub(super) read_source: Option<ReadSource>,
     pub(super) pages: PageRequests,
 }
 

@@ -3,6 +3,7 @@
 mod allowance;
 mod append;
 mod attempt;
+mod backup_read;
 mod cached_read;
 mod coded_read;
 mod coded_write;
@@ -33,6 +34,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use backup_read::ReadSource;
 use cached_read::LeaseRequests;
 pub(crate) use lease_holder::LeaseHolder;
 pub use locks::LockRequest;

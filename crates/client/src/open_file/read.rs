@@ -85,6 +85,9 @@ impl OpenFile {
             {
                 return Ok(data);
             }
+            if let Some(data) = self.read_from_backup(&view, lease_number, range.clone()).await {
+                return Ok(fit_to_size(data.into(), &range, view.size));
+            }
             let proof = Some((lease_number, view.get_generation()));
             let is_leased = self.lease_requests.lock().confirmed_generation == proof;
             if let Some(response) = self.send_read(&view, object, range.clone(), is_leased).await? {

@@ -38,6 +38,7 @@ impl OpenFile {
             has_page_lease: false,
             has_pending_page_recalls: false,
             has_many_writers: false,
+            read_source: None,
             quota_revision: Default::default(),
         };
         Self::attach(context, grant, context.create_grant_ticket())

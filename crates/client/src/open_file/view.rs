@@ -180,6 +180,7 @@ mod tests {
             has_page_lease: false,
             has_pending_page_recalls: false,
             has_many_writers: false,
+            read_source: None,
             quota_revision: Default::default(),
         };
         LayoutView::new(grant, previous, |_| Arc::default())

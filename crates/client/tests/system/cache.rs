@@ -459,3 +459,34 @@ async fn the_leader_queries_the_size_for_many_clients() {
         assert_eq!(take_count() == 1, index >= 8, "reader {index}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn many_readers_of_a_small_file_use_its_backup_unless_that_fails() {
+    let cluster = Cluster::start().await;
+    let file = open_striped(&cluster.start_client(WaitPolicy::Timeout).0, 1).await;
+    file.write_at(0, create_data(1, 1)).await.unwrap();
+    file.close().await.unwrap();
+    let readers = Vec::from_iter((0..8).map(|_| cluster.start_client(WaitPolicy::Timeout)));
+    for (reader, _) in &readers {
+        reader.enable_cache();
+        reader.get_attributes(FileId::ROOT).await.unwrap();
+    }
+    sleep_seconds(10).await;
+    let (sender, receiver) = std::sync::mpsc::channel();
+    for (index, (reader, link)) in readers.iter().enumerate() {
+        let sender = sender.clone();
+        link.set_interceptor(move |request| match request {
+            Request::Storage(StorageRequest::Read(read)) if read.is_leased && index >= 6 => Fault::Refuse,
+            Request::Storage(StorageRequest::Read(read)) => {
+                sender.send(read.access.replica).unwrap();
+                Fault::None
+            }
+            _ => Fault::None,
+        });
+        reader.stat_path(ROOT, "/file").await.unwrap();
+        open_and_read(reader).await;
+    }
+    let replicas = Vec::from_iter(receiver.try_iter());
+    assert_eq!(replicas.len(), readers.len());
+    assert_eq!(replicas.iter().filter(|replica| **replica != replicas[0]).count(), 2);
+}

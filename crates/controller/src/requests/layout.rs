@@ -13,7 +13,7 @@ use stripefs_protocol::metadata::{GetLayout, LayoutGrant, MetadataError, Route};
 
 use crate::Controller;
 use crate::reconciler::{Demand, Mailbox, Progress};
-use crate::routes::{build_route, describe_groups};
+use crate::routes::{build_route, choose_read_source, describe_groups};
 
 /// After this long a request fails with `Unavailable`, and its sender repeats it.
 pub(crate) const MAX_WAIT: Duration = Duration::from_secs(1);
@@ -165,6 +165,7 @@ impl Controller {
             has_page_lease: false,
             has_pending_page_recalls: false,
             has_many_writers: false,
+            read_source: request.session.and_then(|session| choose_read_source(&cluster, record, session)),
             quota_revision: Default::default(),
         }
     }

@@ -9,6 +9,5 @@ mod scheduling;
 mod server;
 mod status;
 mod stop_check;
-mod stored_bytes;
 mod striping;
 mod totals;

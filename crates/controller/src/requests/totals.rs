@@ -1,4 +1,4 @@
-//! The exact size and times of an unsealed file.
+//! Asks the objects of a file that may have writers for its size, data and times.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,45 +6,65 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use stripefs_layout::FileId;
 use stripefs_protocol::AccessMode;
-use stripefs_protocol::metadata::{FileTotals, GetLayout, LayoutGrant};
+use stripefs_protocol::metadata::{FileError, FileTotals, GetLayout, LayoutGrant, MetadataError, Route};
 use stripefs_protocol::storage::{ObjectAccess, StatObject};
 use stripefs_rpc::Lane;
 
+use super::layout::MAX_WAIT;
 use crate::Controller;
 
 const STAT_TIMEOUT: Duration = Duration::from_millis(400);
 
+fn create_request(file: FileId) -> GetLayout {
+    GetLayout { session: None, file, mode: AccessMode::Read, write_range: None, failures: Vec::new() }
+}
+
 impl Controller {
-    /// Returns `None` unless all objects answer promptly.
-    pub async fn query_file_totals(self: &Arc<Self>, file: FileId) -> Option<FileTotals> {
-        let request = GetLayout {
-            session: None,
-            file,
-            mode: AccessMode::Read,
-            write_range: None,
-            failures: Vec::new(),
+    /// Omits lost objects. Returns `None` if another object fails.
+    async fn stat_objects(&self, grant: &LayoutGrant) -> Option<FileTotals> {
+        let LayoutGrant { capability, size, backed_bytes, modification_time, change_time, .. } = *grant;
+        // IDs ascend, so the layout's objects are newer than those that they replaced.
+        let first_object = grant.layout.list_objects().min();
+        let is_queried =
+            |route: &&Route| !route.is_lost && first_object.is_some_and(|first| route.object >= first);
+        let calls = grant.routes.iter().filter(is_queried).map(|&Route { epoch, primary, .. }| {
+            let access = ObjectAccess { target: primary.target, replica: primary.replica, epoch, capability };
+            self.call_storage(primary.address, Lane::Control, StatObject { access })
+        });
+        let stats = try_join_all(Vec::from_iter(calls)).await.ok()?;
+        Some(
+            FileTotals { size, stored_bytes: backed_bytes, modification_time, change_time }
+                .include_objects(&stats),
+        )
+    }
+
+    /// Returns the data of `file` without copies and parities, or `None` unless all of its objects answer in time.
+    pub async fn measure_stored_bytes(self: &Arc<Self>, file: FileId) -> Option<u64> {
+        let measurement = async {
+            match self.get_layout(&create_request(file)).await {
+                Err(MetadataError::File(FileError::StaleHandle)) => Some(0),
+                result => Some(self.stat_objects(&result.ok()?).await?.stored_bytes),
+            }
         };
+        self.runtime.run_with_timeout(MAX_WAIT, measurement).await.ok()?
+    }
+
+    /// Returns exact totals, or `None` unless all objects answer promptly.
+    pub async fn query_file_totals(self: &Arc<Self>, file: FileId) -> Option<FileTotals> {
         let query = async {
-            let mut failed_generation = None;
+            let mut last_generation = None;
             loop {
-                let grant = self.get_layout(&request).await.ok()?;
-                let LayoutGrant { capability, size, backed_bytes, modification_time, change_time, .. } =
-                    grant;
-                // The first writes of a shared file bring new generations.
-                (failed_generation.replace(capability.generation) < Some(capability.generation))
-                    .then_some(())?;
-                // The objects confirm the generation, and are newer than those that they have replaced.
-                let first_object = grant.layout.list_objects().min()?;
-                let calls = grant.routes.iter().filter(|route| route.object >= first_object).map(|route| {
-                    let (primary, epoch) = (route.primary, route.epoch);
-                    let access =
-                        ObjectAccess { target: primary.target, replica: primary.replica, epoch, capability };
-                    self.transport.call(primary.address, Lane::Control, StatObject { access })
-                });
-                if let Ok(stats) = try_join_all(calls).await {
-                    let totals =
-                        FileTotals { size, stored_bytes: backed_bytes, modification_time, change_time };
-                    return Some(totals.include_objects(&stats));
+                let grant = self.get_layout(&create_request(file)).await.ok()?;
+                // Only objects can confirm the generation, which the first writes of a shared file raise.
+                let generation = grant.capability.generation;
+                if last_generation.replace(generation) == Some(generation)
+                    || grant.layout.list_objects().next().is_none()
+                    || grant.routes.iter().any(|route| route.is_lost)
+                {
+                    return None;
+                }
+                if let Some(totals) = self.stat_objects(&grant).await {
+                    return Some(totals);
                 }
             }
         };

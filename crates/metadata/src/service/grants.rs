@@ -42,7 +42,12 @@ impl Leader {
             });
             table.locks.end_grant(file, pending_grant);
             let has_many_writers = mode == AccessMode::ReadWrite && table.locks.has_many_writers(file);
-            result.map(|grant| LayoutGrant { has_many_writers, ..grant })
+            let has_many_holders = table.locks.has_many_holders(file);
+            result.map(|grant| LayoutGrant {
+                has_many_writers,
+                read_source: grant.read_source.filter(|_| has_many_holders),
+                ..grant
+            })
         })?;
         if mode == AccessMode::ReadWrite {
             self.begin_page_recalls(session, &mut grant);

@@ -9,6 +9,8 @@ use stripefs_protocol::metadata::{FileError, LayoutLock, LayoutLockSummary};
 
 /// Each extending write waits for every holder of the size, so further writers should hold no lease.
 const MAX_LEASED_WRITER_COUNT: usize = 8;
+/// Up to this many readers share the primary's page cache, and need no other server.
+const MAX_PRIMARY_READER_COUNT: usize = 2;
 
 /// A request that may take a layout lock, numbered in order of arrival.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -122,6 +124,10 @@ impl LayoutLockIndex {
 
     pub fn has_active_writer(&self, file: FileId) -> bool {
         self.files.get(&file).is_some_and(|state| state.writer_count > state.idle_writers.len())
+    }
+
+    pub fn has_many_holders(&self, file: FileId) -> bool {
+        self.files.get(&file).is_some_and(|state| state.locks.len() > MAX_PRIMARY_READER_COUNT)
     }
 
     pub fn has_many_writers(&self, file: FileId) -> bool {

@@ -120,6 +120,8 @@ pub struct LayoutGrant {
     pub has_pending_page_recalls: bool,
     /// So many sessions have the file open for writing that this one should avoid a lease on its size.
     pub has_many_writers: bool,
+    /// A backup of the sealed file's only object, which should get the leased reads after this open.
+    pub read_source: Option<ReplicaLocation>,
     pub quota_revision: super::QuotaRevision,
 }
 
