@@ -22,8 +22,6 @@ pub enum Lane {
     /// Application data. The transport maps each key to one of a bounded number of connections.
     Data(u64),
     Background,
-    /// The fragments of a moving shard. TCP divides a link by connections, so these have several of their own, like `Data`.
-    ShardCopy(u64),
 }
 
 /// How a call that may carry or fetch file data waits for the network.

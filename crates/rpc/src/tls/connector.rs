@@ -206,7 +206,6 @@ impl TlsTransport {
         let lane = match lane {
             Lane::Poll => Lane::Control,
             Lane::Data(key) => Lane::Data(mix_bits(key) % self.0.options.data_connection_count),
-            Lane::ShardCopy(key) => Lane::ShardCopy(key % self.0.options.data_connection_count),
             other => other,
         };
         self.use_channel(address, lane, |channel| channel.queue_frame(kind, flow_key, frame, reply))

@@ -322,7 +322,6 @@ impl Drop for PendingCall {
 impl Endpoint {
     fn get_route(&self, address: SocketAddr, lane: Lane) -> (Host, Host, Lane) {
         let lane = match lane {
-            Lane::ShardCopy(key) => Lane::ShardCopy(key % DATA_CONNECTION_COUNT),
             Lane::Data(key) => Lane::Data(key % DATA_CONNECTION_COUNT),
             Lane::Poll => Lane::Control,
             other => other,

@@ -145,8 +145,7 @@ impl<'a> FragmentFetcher<'a> {
                 key,
                 range: 0..length,
             };
-            let lane = Lane::ShardCopy(key.codeword.0[0].into());
-            match self.node.transport.call(location.address, lane, request).await {
+            match self.node.transport.call(location.address, Lane::Background, request).await {
                 Ok(data) if !data.is_intact() => failure = ReadError::Unavailable,
                 Ok(data) if data.checksum == checksum && data.data.len() == length as usize => {
                     return Ok(data);
