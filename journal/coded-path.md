@@ -1,11 +1,120 @@
 # Speed of coded writes and reads
 
-**Conclusion.** On one disk, 512 writers reach 97% of a minimal program with the same scheme, and
-[the disk is the limit](#drain-mpi-on-disk). On tmpfs,
-with one writer and for cold reads the goals are missed: each MiB costs five requests where it cost one or two.
-Hedging is what bounds the tail. Fragments stay at 128 KiB or more. [performance.md](../docs/performance.md#main-job) has the main job.
+**Conclusion.** On one disk, 512 writers reach the rate of a minimal program with the same scheme, and
+[the disk is the limit](#drain-mpi-on-disk). On tmpfs, with one writer and for cold reads the goals are missed. There
+[the CPUs are the limit](#cpu-time-of-a-write), and each MiB costs five requests where it cost one or two. No single variant gains over 11%.
+Fragments stay at 128 KiB or more. [performance.md](../docs/performance.md#main-job) has the current figures.
 
-The variants are in `651819f`. Unless stated, each figure is the median MiB/s of three alternating runs, built without LTO, with 8 servers
+The variants of the second round are in `c4d5654`. They ran in random order, three times each, with 8 servers and 4 mounts. Figures are median MiB/s.
+"8 cores" is a virtual machine with AVX-512 and builds without LTO, whose speed changed by up to 2 times between series. "32 cores" has VAES without AVX-512, and release builds.
+
+## CPU time of a write
+
+µs per MiB with 512 writers on tmpfs, from `perf record -a -g` on 8 cores, all of which were busy:
+
+| Work | Coded | Bytes that it touches per byte | With two copies, calculated |
+|---|--:|--:|--:|
+| Allocating and filling tmpfs pages | 1,263 | 1.25 | 2,020 |
+| TCP, both ends | 846 | 1.25 | 1,350 |
+| AES-GCM, both ends | 379 | 1.25 | 610 |
+| CRC-32C | 258 | 4.75 | 270 |
+| The kernel's and the mount's copy of the request | 372 | 1 | 372 |
+| Page faults for 512 MiB in flight | 378 | 1 | 378 |
+| The copies within rustls | 256 | 1.25 | None in 0.1.0 |
+| The allocator | 240 | | |
+| All other code of the nodes, with no function above 30 | 1,220 | | |
+| Wake-ups, interrupts, the benchmark's generator, and 50 for the code | 750 | | |
+| Total | 5,962 | | 6,700 measured, in 0.1.0 |
+
+Only the first three rows shrink with coding, by 2 / 1.25 = 1.6. The first six, which every implementation with FUSE, TLS and checksums has, allow 5,000 / 3,500 = 1.43.
+So **1.7 times on tmpfs needs 3,940 µs, which leaves 440 for everything else**, of which the generator takes 140. The minimal program gains 1.26 there.
+
+| Variant, each by itself, on 32 cores | `drain-growing`, 6 GiB | CPU s/GB | Read back | One writer |
+|---|--:|--:|--:|--:|
+| None (six runs) | 3,355 (2,680–3,463) | 7.6 | 4,768 | 298 |
+| AES-GCM from `ring`, which uses VAES without AVX-512 | 3,462 (3,361–3,574) | 7.3 | 4,939 | 332 |
+| A stack of freed large buffers in front of the allocator | 3,386 (3,248–3,453) | 7.5 | 4,849 | 310 |
+| The thread that has a fragment encrypts and sends it | 3,377 (3,304–3,439) | 7.6 | 4,634 | 285 |
+| One data connection per server | 3,297 (3,130–3,396) | 7.7 | 4,694 | 326 |
+| `SCHED_BATCH` for the log's threads | 3,219 (3,147–3,493) | 8.0 | 4,805 | 309 |
+| No preallocated segments | 3,006 (2,906–3,017) | 7.6 | 4,570 | 285 |
+
+3% do not pay for a second cryptographic library. On 8 cores, huge pages for the whole heap gave 8% with 512 writers and nothing with 64; on 32 cores 2%.
+Never returning free memory gave 3 to 4%, and CUBIC in place of BBR nothing. With three servers on each core, `SCHED_BATCH` did not change the rate either.
+
+**Wrong guesses.** We expected cold buffers to dominate, but neither reusing them nor sending from the thread that had written them gained anything.
+A long `drain` on tmpfs seemed to show a cost of ours, but 36% of its CPU time was the first touch of memory that the virtual machine had returned to its host.
+
+## Latency of one writer
+
+The median write of a trace of all system calls, on 8 cores. Tracing about doubles it.
+
+| ms since the call | Event |
+|--:|---|
+| 0.6 | The mount has read the request. |
+| 1.7 | It has copied, checksummed and encoded the data, and encrypted the first fragment. |
+| 2.4 | Five servers have received their fragments, in parallel. |
+| 3.7 | The mount has all five replies. |
+| 5.2 | The reference is committed: four messages and six wake-ups. |
+| 5.6 | The call returns. |
+
+Coding shortens only the transfers and appends, which are 36% of this, and adds the reference's 27%. In the same minutes the minimal program gained 1.11 times from coding
+(412 against 371, and 277 against 250), and stripefs 1.12 to 1.26. So 2 times is out of reach while a write is durable when it returns.
+
+| `fs.fuse.max_pages_limit`, on 8 cores | 256 | 2,048, as the package sets it |
+|---|--:|--:|
+| One writer of 1 MiB from a `malloc` buffer | 226 | 221 (202–292) |
+| 512 such writers | 1,455 | 1,474 |
+| One writer of 8 MiB | 306 | 543 |
+
+So the split of 16 bytes costs nothing that we can measure, and the limit matters for larger calls, whose stripe units then run in parallel.
+
+## CPU time of a read
+
+µs per MiB with 512 readers of an uncached file on disk, on 8 busy cores, before the changes below:
+
+| | MiB/s | Disk requests per MiB | TCP, AES-GCM, CRC and FUSE | Copies | Allocator | Wake-ups | File system | The rest |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0.1.0 | 3,321–3,857 | 2.1 | 1,261 | 124 | 55 | 104 | 61 | 420 |
+| Coded | 2,563–2,848 | 8.1 | 1,253 | 344 | 181 | 202 | 174 | 884 |
+
+Coding saves a read no byte, so four more requests and the copies of rustls can only make it slower. 90% would leave them 225 µs, and they took 1,010.
+
+| Change, each by itself | Without | With |
+|---|--:|--:|
+| A fragment and its checksums in one direct read | 1,346 | 1,488 |
+| Huge pages for direct I/O. The allocator had turned them off for the whole process, in 0.1.0 too. | 1,424; writes 1,283 | 1,488; 1,398 |
+| The reply to the kernel comes from the fragments' buffers | About 110 µs per MiB | Not measured by itself |
+
+## Choice, hedging and fragment size in random order
+
+128 writers of 1 MiB on tmpfs and 8 cores, with the [one rule for slow targets](slow-disks.md). The choice now includes that rule, which also replaces a running transfer.
+
+| | 7 equal servers | One of 8 at 12 MiB/s, for 3 s | Its slowest write (ms) |
+|---|--:|--:|--:|
+| Both (kept) | 1,382 | 1,045 (981–1,367) | 492–1,211 |
+| Choice alone | 1,426 | 1,349 (1,267–1,424) | 421–565 |
+| Hedging alone | 1,550 | 1,087 (1,071–1,208) | 1,166–1,302 |
+| Neither | 1,395 | 220 (147–383) | 3,414–3,739 |
+
+Each gains 5 to 6 times by itself. Hedging adds nothing to the choice here, and two of its three runs were worse. It stays for single late transfers, such as a
+retransmission, which the rule notices only after 0.3 to 0.6 s.
+
+64 writers of 512 MiB on disk, with the read-back in parentheses. Small writes did not yet share codewords.
+
+| Smallest fragment | Records of 128 KiB | 256 KiB | 512 KiB |
+|---|--:|--:|--:|
+| None: two copies | 655 (966) | 673 (1,007) | 754 (1,131) |
+| 32 KiB | 412 (480) | 626 (662) | 792 (672) |
+| 64 KiB | 491 (624) | 681 (594) | 724 (745) |
+| 128 KiB (kept) | inline: 616 (931) | 668 (746) | 765 (718) |
+| 256 KiB | inline: 584 (902) | inline: 753 (1,037) | 739 (787) |
+
+Coding loses 25% or more at 128 KiB, and breaks even from 256 KiB, which is the threshold.
+
+# First round
+
+Its variants are in `651819f`. Unless stated, each figure is the median MiB/s of three alternating runs, built without LTO, with 8 servers
 and 4 mounts on an 8-core virtual machine. **The variants always ran in the same order**, and these machines
 [slow down on fresh memory](write-path.md#long-runs-measure-the-hypervisors-memory). Two settings that both leave a record inline
 differed by up to 1.8 times on tmpfs, so smaller differences in write rates prove nothing.
@@ -78,7 +187,7 @@ The trace also showed that a fragment of 256 KiB exceeded the TLS buffer by its 
 instead of two, for no gain in time that we could measure.
 
 The last 16 bytes of a write from a `malloc` buffer are one inline mutation, on the connection without file data. The rest keeps its
-code, and a read gets the 16 bytes with the reference. The package removes the split, which we did not measure.
+code, and a read gets the 16 bytes with the reference.
 
 ## Cold reads
 

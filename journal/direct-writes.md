@@ -42,6 +42,8 @@ comparison of 14 GiB with Ceph's 9 did not.
 
 ## Decision
 
+The buffers below were not huge pages [until much later](coded-path.md#cpu-time-of-a-read).
+
 A segment is written directly if the mean flush of the previous one covered 2 MiB. The write stage copies into huge pages in
 place of the page cache, and the flush stage writes them with one call, so the pipeline is unchanged. One writer, and the 64 of
 `drain-small`, stay buffered and are read back from memory. The choice is per segment because a buffered and a direct write to
