@@ -18,6 +18,30 @@ Only the chosen designs were built. The others were rejected on paper.
 | A rebuild finds too few fragments | The failed disks stay referenced. | Ending the sync: a disk that returned would be emptied, with the only means of recovery. |
 | Which shards sync after a reboot? | Those written since their last sync, whose end records the disk's counter | All: a listing of every object on the disk |
 
+## The pace of a copy
+
+A sync had 32 MiB in flight, whatever the writers had. Where CPUs or links are the limit, no fair queue applies, so that set its share. Beside 64 writers on one machine, six
+syncs wrote a third of all bytes. Beside 512 writers on 12 machines, the drain ended 4 to 7 s after them.
+
+| Attempt | Result |
+|---|---|
+| Half a byte of copy for each written byte | `drain-growing` on tmpfs ended up to 0.09 s after its writers in 12 of 24 runs. |
+| 4 bytes for growth and a quarter for overwrites, which the client tells apart (kept) | In `drain` on 8 cores the copy is 14% of the bytes, and takes 4.4 s in place of 2.0. |
+| The copy's lag counts as the shard's load (kept) | Measured only with the above, in the table below |
+| Skipping the fragments that are freed after the listing (kept) | Each had cost a failed copy and a failed decode. A test's migration of 15 s ends within 8. |
+
+`drain-mpi` on 12 storage machines, whose links were the limit. These are single runs within ten minutes:
+
+| | MiB/s | Slowest write (s) | Drain (s) | Its end, after the last writer's (s) |
+|---|--:|--:|--:|--:|
+| Before | 921 | 2.4 | 14.3 | 3.0 |
+| Paced (kept), among other changes | 832 | 2.2 | 15.4 | 0.8 |
+| … and copied on four connections (reverted) | 722, 673, 845 | 4.6, 2.8, 4.3 | 8.9, 10.9, 12.2 | Before it twice; 0.5 |
+
+**On machines the drain still ends after the writers.** A shard has one destination, which must receive a quarter of a server's final data while the writers send
+it three quarters. So the copy needs 25% of that link, and TCP gives one connection beside eight clients 11% (calculated). Four connections get it, but bring writes close to the 5 s
+limit, and clients come first. Smaller shards would spread the copy over more destinations; that was not built.
+
 ## Mistakes in the first draft
 
 - The probe of a damaged range only asked the primary, which answers with references. It would have cleared every loss of coded data.
