@@ -22,6 +22,10 @@ pub use virtual_time::VirtualEnvironment;
 pub trait Environment: Send + Sync + 'static {
     fn get_boot_time(&self) -> BootTime;
     fn get_wall_time(&self) -> Timestamp;
+    /// Returns the CPU time that this process has used. Tasks in virtual time use none.
+    fn get_cpu_time(&self) -> Duration {
+        Duration::ZERO
+    }
     fn get_random(&self) -> u64;
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
     fn spawn(&self, task: BoxFuture<'static, ()>);
@@ -49,6 +53,10 @@ impl Runtime {
 
     pub fn get_boot_time(&self) -> BootTime {
         self.0.get_boot_time()
+    }
+
+    pub fn get_cpu_time(&self) -> Duration {
+        self.0.get_cpu_time()
     }
 
     pub fn get_wall_time(&self) -> Timestamp {

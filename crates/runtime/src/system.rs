@@ -10,11 +10,19 @@ use crate::Environment;
 
 pub(crate) struct SystemEnvironment(pub(crate) tokio::runtime::Handle);
 
+fn read_clock(id: ClockId) -> Duration {
+    let time = clock_gettime(id);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
 impl Environment for SystemEnvironment {
     fn get_boot_time(&self) -> BootTime {
         // Unlike `Instant`, this clock advances during a suspend, as a lease requires.
-        let time = clock_gettime(ClockId::Boottime);
-        BootTime::default() + Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+        BootTime::default() + read_clock(ClockId::Boottime)
+    }
+
+    fn get_cpu_time(&self) -> Duration {
+        read_clock(ClockId::ProcessCPUTime)
     }
 
     fn get_wall_time(&self) -> Timestamp {

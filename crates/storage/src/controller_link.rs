@@ -67,7 +67,7 @@ pub(crate) async fn send_heartbeats(
             targets.iter().map(|target| target.read_meter.get_served_bytes()).sum(),
         ],
     };
-    let (mut meter, mut is_late) = (NodeMeter::new(get_progress()), false);
+    let mut meter = NodeMeter::new(get_progress());
     loop {
         let (start_time, interval) = (node.runtime.get_boot_time(), node.runtime.sleep(HEARTBEAT_INTERVAL));
         let create_heartbeat = |target: &Arc<Target>| TargetHeartbeat {
@@ -87,11 +87,12 @@ pub(crate) async fn send_heartbeats(
             targets: reports,
             node_speed: meter.get_speed(),
             round_trip: meter.get_min_round_trip(),
-            is_leader_slow: meter.is_delayed_by(DelayCause::Leader),
+            leader_delay: meter.get_leader_delay(),
             tier_revision,
             evidence: node.seen_metadata.get_evidence(),
         };
-        let probe = async { is_late && metadata.probe_followers(HEARTBEAT_DELAY_THRESHOLD / 2).await };
+        let probe =
+            async { meter.expects_delay() && metadata.probe_followers(HEARTBEAT_DELAY_THRESHOLD / 2).await };
         let (result, is_follower_fast) =
             join(metadata.call(heartbeat, Some(SILENCE_TIMEOUT * 2)), probe).await;
         let (round_trip, has_reply) = (node.runtime.get_boot_time() - start_time, result.is_ok());
@@ -116,7 +117,7 @@ pub(crate) async fn send_heartbeats(
         interval.await;
         let progress = get_progress();
         let timer_delay = (progress.time - start_time).saturating_sub(round_trip.max(HEARTBEAT_INTERVAL));
-        is_late = has_reply && round_trip + timer_delay >= HEARTBEAT_DELAY_THRESHOLD;
+        let is_late = has_reply && round_trip + timer_delay >= HEARTBEAT_DELAY_THRESHOLD;
         let cause = match is_follower_fast && round_trip >= HEARTBEAT_DELAY_THRESHOLD {
             true => DelayCause::Leader,
             false => DelayCause::ThisServer,

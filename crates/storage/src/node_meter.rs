@@ -8,7 +8,8 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use stripefs_flow::BacklogThreshold;
 use stripefs_layout::{BootTime, MIB};
-use stripefs_protocol::metadata::Speed;
+use stripefs_protocol::metadata::{LeaderDelay, Speed};
+use stripefs_protocol::timing::HEARTBEAT_DELAY_THRESHOLD;
 
 /// The delay is low, because one call can wait for several writes in turn: an activation, a generation and its data.
 pub(crate) const WRITE_BACKLOG_THRESHOLD: BacklogThreshold =
@@ -110,6 +111,8 @@ pub(crate) struct NodeMeter {
     /// The highest averages of writes and of reads, which can be several times as fast. Each decays during saturation.
     capacities: [u64; 2],
     backlog_rate: Option<u64>,
+    /// One bit for each of the last 8 heartbeats, which is set if the leader has delayed it.
+    leader_delay_bits: u8,
     /// Of the last heartbeats, which span about a second.
     round_trips: [Duration; 4],
 }
@@ -124,6 +127,7 @@ impl NodeMeter {
             current_rates: [0; 2],
             capacities: [INITIAL_RATE; 2],
             backlog_rate: None,
+            leader_delay_bits: 0,
             round_trips: Default::default(),
         }
     }
@@ -143,6 +147,8 @@ impl NodeMeter {
             (self.heartbeat_count, self.series_start) = (0, previous);
         }
         self.heartbeat_count = self.heartbeat_count.saturating_add(1);
+        self.leader_delay_bits =
+            self.leader_delay_bits << 1 | u8::from(delay_cause == Some(DelayCause::Leader));
         let rates = progress.compute_rates_since(previous);
         self.current_rates = [0, 1].map(|index| update_average(self.current_rates[index], rates[index]));
         let index = self.get_capacity_index();
@@ -167,7 +173,22 @@ impl NodeMeter {
         self.round_trips.into_iter().min().unwrap_or_default()
     }
 
-    pub fn is_delayed_by(&self, cause: DelayCause) -> bool {
+    /// Returns whether the next heartbeat is likely to be late, so that a follower's answer is worth comparing.
+    pub fn expects_delay(&self) -> bool {
+        self.round_trips[0] >= HEARTBEAT_DELAY_THRESHOLD || self.leader_delay_bits != 0
+    }
+
+    pub fn get_leader_delay(&self) -> LeaderDelay {
+        if self.is_delayed_by(DelayCause::Leader) {
+            LeaderDelay::Constant
+        } else if self.leader_delay_bits.count_ones() >= BACKLOG_HEARTBEAT_COUNT {
+            LeaderDelay::Frequent
+        } else {
+            LeaderDelay::Rare
+        }
+    }
+
+    fn is_delayed_by(&self, cause: DelayCause) -> bool {
         self.delay_cause == Some(cause)
             && self.heartbeat_count >= BACKLOG_HEARTBEAT_COUNT
             && self.latest.time - self.series_start.time >= BACKLOG_DURATION
@@ -247,6 +268,16 @@ mod tests {
             (4, 180, late, (180, true)),
         ] {
             assert_eq!(run_heartbeats(meter, heartbeat_count, [rate, 0], cause, false), expected);
+        }
+    }
+
+    #[test]
+    fn a_leader_that_delays_every_other_heartbeat_is_reported() {
+        let meter = &mut create_meter();
+        for expected in [LeaderDelay::Rare, LeaderDelay::Rare, LeaderDelay::Frequent] {
+            run_heartbeats(meter, 1, [0; 2], Some(DelayCause::Leader), false);
+            run_heartbeats(meter, 1, [0; 2], None, false);
+            assert_eq!((meter.get_leader_delay(), meter.expects_delay()), (expected, true));
         }
     }
 

@@ -129,7 +129,7 @@ pub async fn start_stub_servers(cluster: &LocalCluster, population: &Population)
                 let heartbeat = Heartbeat {
                     node_speed: Default::default(),
                     round_trip: Default::default(),
-                    is_leader_slow: false,
+                    leader_delay: Default::default(),
                     server: registration.server,
                     registration: registration.epoch,
                     targets: vec![report],

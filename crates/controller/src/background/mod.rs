@@ -29,7 +29,7 @@ pub fn start_tasks(controller: &Arc<Controller>) {
     controller.spawn_task(monitor::record_heartbeats);
     controller.spawn_task(monitor::measure_quorum_rounds);
     controller.spawn_task(monitor::leave_isolation);
-    controller.spawn_task(monitor::leave_slow_link);
+    controller.spawn_task(monitor::transfer_slow_leadership);
     controller.spawn_task(scan::scan_unfinished_work);
     for priority in [CopyPriority::Restore, CopyPriority::Drain, CopyPriority::Rebalance] {
         controller.spawn_task(|controller| queue::scan_migration_queue(controller, priority));

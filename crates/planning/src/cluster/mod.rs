@@ -15,7 +15,9 @@ use rustc_hash::FxBuildHasher;
 use stripefs_controller_state::command::membership::HeartbeatSample;
 use stripefs_controller_state::record::{ObjectRecord, Replica, ServerRecord, TargetLineage, TargetRecord};
 use stripefs_layout::{Epoch, ServerId, TargetId};
-use stripefs_protocol::metadata::{DamageState, DiskHealth, Heartbeat, ServerState, TargetUsage};
+use stripefs_protocol::metadata::{
+    DamageState, DiskHealth, Heartbeat, LeaderDelay, ServerState, TargetUsage,
+};
 use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::timing::SILENCE_TIMEOUT;
 
@@ -67,7 +69,7 @@ pub struct Server {
     pub is_up: bool,
     /// The registered process has announced its exit. Its last heartbeats may still arrive.
     has_stopped: bool,
-    reports_slow_leader: bool,
+    leader_delay: LeaderDelay,
 }
 
 #[derive(Clone, Debug)]
@@ -161,7 +163,7 @@ impl ClusterMap {
                         last_heartbeat_tick: (self.tick > 0).then_some(self.tick),
                         last_relay_tick: None,
                         has_stopped: false,
-                        reports_slow_leader: false,
+                        leader_delay: LeaderDelay::Rare,
                         heartbeat_count: 0,
                         relayed_heartbeat_count: 0,
                         regular_since_tick: self.tick,
@@ -200,7 +202,7 @@ impl ClusterMap {
         let mut has_changed = !server.is_up;
         (server.is_up, server.last_heartbeat_tick) = (true, Some(self.tick));
         server.heartbeat_count += 1;
-        server.reports_slow_leader = heartbeat.is_leader_slow;
+        server.leader_delay = heartbeat.leader_delay;
         for report in &heartbeat.targets {
             if let Some(target) = self.targets.get_mut(&report.target)
                 && target.record.server == heartbeat.server

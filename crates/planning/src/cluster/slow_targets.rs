@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use stripefs_flow::{Slowdown, compute_reference_rate, convert_latency, find_slowdown};
 use stripefs_layout::TargetId;
-use stripefs_protocol::metadata::{Heartbeat, SlowCause, Speed, TargetHeartbeat};
+use stripefs_protocol::metadata::{Heartbeat, LeaderDelay, SlowCause, Speed, TargetHeartbeat};
 
 use crate::cluster::{ClusterMap, Target};
 
@@ -22,6 +22,8 @@ const QUARANTINE_TICKS: [u64; 4] = [100, 400, 1600, 6400];
 const PROBATION_TICKS: u64 = 30;
 /// Without a backlog a server reports the bandwidth that it remembers, so only time shows that it has recovered.
 const BANDWIDTH_PROBATION_TICKS: u64 = 600;
+/// From this many backlogged servers on, their median is the reference.
+const MIN_SATURATED_SERVER_COUNT: usize = 3;
 /// A call beside a migration can need 20 round trips in sequence, so a longer one counts as a backlog.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(150);
 
@@ -106,9 +108,9 @@ impl SpeedState {
 
 impl ClusterMap {
     /// Returns whether most servers get far quicker answers from a follower than from this leader.
-    pub fn is_leader_slow(&self) -> bool {
+    pub fn is_leader_slow(&self, min_delay: LeaderDelay) -> bool {
         let servers = self.servers.values().filter(|server| server.is_up);
-        servers.clone().filter(|server| server.reports_slow_leader).count() * 2 > servers.count()
+        servers.clone().filter(|server| server.leader_delay >= min_delay).count() * 2 > servers.count()
     }
 
     fn compute_pool_rate(&self, pool: &Option<String>, resource: Resource) -> u64 {
@@ -126,6 +128,15 @@ impl ClusterMap {
         let max_count = if is_disk { peers.len().div_ceil(2) - 1 } else { peers.len() * 3 / 4 };
         if backlog_count > max_count.max(1) {
             return 0;
+        }
+        // An idle server remembers its peak under another mix of requests, which a saturated one does not reach.
+        let saturated = peers
+            .iter()
+            .filter(|peer| !peer.is_slow)
+            .map(|peer| peer.get_speed(resource))
+            .filter(|speed| speed.is_backlogged);
+        if resource == Resource::ServerBandwidth && saturated.clone().count() >= MIN_SATURATED_SERVER_COUNT {
+            return compute_reference_rate(saturated.filter_map(|speed| speed.rate));
         }
         // Only primaries serve reads, and a disk reads at least as fast as it writes.
         let fallback = if resource == Resource::DiskReads { Resource::DiskWrites } else { resource };

@@ -59,6 +59,7 @@ pub struct Fixture {
     pub stalled_targets: Vec<TargetId>,
     /// The speeds of writes and of reads that each target reports.
     pub speeds: std::collections::BTreeMap<TargetId, [stripefs_protocol::metadata::Speed; 2]>,
+    pub node_speeds: std::collections::BTreeMap<TargetId, stripefs_protocol::metadata::Speed>,
 }
 
 impl Fixture {
@@ -70,6 +71,7 @@ impl Fixture {
             silent_targets: Vec::new(),
             stalled_targets: Vec::new(),
             speeds: Default::default(),
+            node_speeds: Default::default(),
         };
         (0..server_count)
             .for_each(|index| fixture.register_server(build_registration(index, 0, 10)).unwrap());
@@ -164,9 +166,9 @@ impl Fixture {
                 let usage = self.cluster.get_target(target).usage;
                 let [write_speed, read_speed] = self.speeds.get(&target).copied().unwrap_or_default();
                 self.cluster.record_heartbeat(&Heartbeat {
-                    node_speed: Default::default(),
+                    node_speed: self.node_speeds.get(&target).copied().unwrap_or_default(),
                     round_trip: Default::default(),
-                    is_leader_slow: false,
+                    leader_delay: Default::default(),
                     evidence: Default::default(),
                     tier_revision: 0,
                     server: self.cluster.get_server_id(target),

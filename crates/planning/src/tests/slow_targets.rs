@@ -57,6 +57,19 @@ fn a_brief_suspicion_of_other_disks_delays_the_avoidance_by_under_a_second() {
 }
 
 #[test]
+fn a_backlogged_server_is_compared_with_other_saturated_ones() {
+    let mut fixture = Fixture::new(60);
+    let get_speed = |id| match id {
+        0 => SLOW,
+        1..5 => Speed { rate: Some(80 * MIB), ..SLOW },
+        _ => FAST,
+    };
+    fixture.node_speeds = (0..60).map(|id| (TargetId(id), get_speed(id))).collect();
+    fixture.advance_ticks(50);
+    assert_eq!(Vec::from_iter((0..60).filter(|id| !fixture.cluster.is_available(TargetId(*id)))), [0]);
+}
+
+#[test]
 fn a_disk_stays_out_of_use_for_longer_until_it_has_been_fast_again() {
     let (mut fixture, target) = (Fixture::new(4), TargetId(0));
     let measure_quarantine = |fixture: &mut Fixture| {

@@ -131,6 +131,15 @@ pub struct TargetHeartbeat {
     pub read_speed: Speed,
 }
 
+/// How many of the last heartbeats were late, while another metadata replica answered at once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LeaderDelay {
+    #[default]
+    Rare,
+    Frequent,
+    Constant,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub server: ServerId,
@@ -140,8 +149,7 @@ pub struct Heartbeat {
     pub node_speed: Speed,
     /// The shortest of the last heartbeats.
     pub round_trip: std::time::Duration,
-    /// The last heartbeats were late, while another metadata replica answered at once.
-    pub is_leader_slow: bool,
+    pub leader_delay: LeaderDelay,
     /// The revision of the archive tier's configuration that the server has, or zero.
     pub tier_revision: u64,
     pub evidence: MetadataEvidence,
