@@ -31,6 +31,8 @@ pub struct RestripeState {
     /// When the current try began to seal the file, and whether the file had writers.
     seal: Option<(BootTime, bool)>,
     next_try: BootTime,
+    /// Since when only the pause after a slow barrier has delayed the seal.
+    ready_time: Option<BootTime>,
     awaits_space: bool,
     /// What the fill of the last plan needs.
     pub reservations: Reservations,
@@ -127,6 +129,11 @@ impl Reconciler {
             if !step.is_due(state.next_try) {
                 return Ok(false);
             }
+            let ready_time = *state.ready_time.get_or_insert(step.now);
+            if step.has_writers && !step.is_due(self.generation.barriers.postpone_start(ready_time)) {
+                return Ok(false);
+            }
+            state.ready_time = None;
             state.seal = Some((step.now, step.has_writers));
             step.changes.push(FileChange::BeginSeal);
             return Ok(true);

@@ -117,24 +117,19 @@ impl ClusterMap {
         let is_peer = |id| self.is_reachable(id) && self.get_server(id).record.pool == *pool;
         let is_disk = resource <= Resource::DiskReads;
         let mut servers = BTreeSet::new();
-        let peers = self
-            .targets
-            .iter()
-            .filter(|(id, peer)| is_peer(**id) && (is_disk || servers.insert(peer.record.server)));
+        let peers = self.targets.iter().filter(|(id, peer)| {
+            is_peer(**id) && !peer.speed.is_slow && (is_disk || servers.insert(peer.record.server))
+        });
         let peers: Vec<_> = peers.map(|(_, peer)| &peer.speed).collect();
         // Those that share a saturated device or machine get rates in proportion to their queues. A slow target soon holds all
         // callers that cannot avoid it, which ends the backlog of the others.
         let backlog_count = peers.iter().filter(|peer| peer.get_speed(resource).is_backlogged).count();
-        let max_count = if is_disk { peers.len().div_ceil(2) - 1 } else { peers.len() * 3 / 4 };
+        let max_count = if is_disk { peers.len().saturating_sub(1) / 2 } else { peers.len() * 3 / 4 };
         if backlog_count > max_count.max(1) {
             return 0;
         }
         // An idle server remembers its peak under another mix of requests, which a saturated one does not reach.
-        let saturated = peers
-            .iter()
-            .filter(|peer| !peer.is_slow)
-            .map(|peer| peer.get_speed(resource))
-            .filter(|speed| speed.is_backlogged);
+        let saturated = peers.iter().map(|peer| peer.get_speed(resource)).filter(|speed| speed.is_backlogged);
         if resource == Resource::ServerBandwidth && saturated.clone().count() >= MIN_SATURATED_SERVER_COUNT {
             return compute_reference_rate(saturated.filter_map(|speed| speed.rate));
         }
