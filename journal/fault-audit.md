@@ -269,7 +269,7 @@ The other, 73077, is a false difference in `mirror verify`: a covered version wa
 One run of 30 minutes at 33f9868, with two parities, 5 metadata, 12 storage and 2 client machines, and 8 saturating threads. It had 4.8 million calls, 138 finished
 drains, five power losses of all servers, and two servers destroyed at once. **No result was wrong.** `fsck` was clean, and no replica remained. The cluster had no archive tier.
 
-**Open: a truncate can wait for a whole page lease without a fault.** Seven times, calls on one small file took about 3.7 s. Six times they included a truncate and a
+**A truncate could wait for a whole page lease without a fault**, which is [fixed](parked-reads.md). Seven times, calls on one small file took about 3.7 s. Six times they included a truncate and a
 read through a mapping or `sendfile` on the same mount, and mostly an asynchronous write on either mount. It is [a cycle of waits](lease-waits.md#a-raise-that-waits-for-a-parked-read) that only the lease's expiry ends. Once two such waits followed
 each other, and a punch and a read took 7.6 s. Those are the run's two violations.
 
@@ -285,9 +285,7 @@ created, which is fixed. Six runs of 270 s at 1a8b893, all with `--servers 8`, h
 | 70 | `pages`, all storage servers paused for 12 s | A mapped read failed at the second page after 13.9 s, beside a truncate on its mount from 131,008 to 9,312 bytes. |
 | 72, two parities | `append-flag`, the soft mount paused repeatedly | A mapped read of the second page failed after 1.2 s, although the size was at least 4,896. |
 
-**Both are open.** 1a8b893 [changed how a size is raised](lease-waits.md#a-raise-that-waits-for-a-parked-read), and is reverted. The second scenario has no
-truncate, so that change may not be the cause.
-From the source, the likelier one is `park_read`, which answers `EIO` once the size has not settled for 0.5 s.
+1a8b893 was reverted, but was not the cause. [parked-reads.md](parked-reads.md) has the cycles and their fix.
 
 ## A lost append
 

@@ -33,3 +33,4 @@ and none of 10 after. From the source, the first cycle remains possible while an
 
 The attempt was reverted because two of six harness runs with it had a wrong result, and none of six without it. See
 [fault-audit.md](fault-audit.md#coded-files-on-one-machine).
+It was not their cause; [parked-reads.md](parked-reads.md) has the fix of both.
