@@ -88,9 +88,11 @@ fn build_configuration(step: &Step, object: &ObjectRecord) -> ObjectConfiguratio
     }
 }
 
-fn build_label(step: &Step) -> FileLabel {
-    let (owner, change_time) = step.owner;
-    LayoutSummary::new(step.record, owner, step.cluster.servers.len() as u32).encode_label(change_time)
+/// Returns `None` if the read of the inode fails, which ends the term.
+fn build_label(step: &Step) -> Option<FileLabel> {
+    let owner = (step.controller.get_owner)(&*step.controller.get_view(), step.file).ok()?;
+    let (owner, change_time) = owner.unwrap_or_default();
+    Some(LayoutSummary::new(step.record, owner, step.cluster.servers.len() as u32).encode_label(change_time))
 }
 
 impl Reconciler {
@@ -113,6 +115,7 @@ impl Reconciler {
                     && (record.confirmed_generation < generation || record.seal_state == SealState::Sealing));
             let is_in_flight = state.call.is_some_and(|(sent_generation, _)| sent_generation >= generation);
             if is_needed && !is_in_flight && step.is_due(state.backoff.next_attempt) {
+                let Some(label) = label.get_or_insert_with(|| build_label(step)).clone() else { return };
                 state.call = Some((generation, step.now));
                 state.is_requested |= std::mem::take(&mut state.needs_label);
                 let address = step.cluster.get_location(object.get_primary()).address;
@@ -127,7 +130,7 @@ impl Reconciler {
                     is_provisional: object.write_set.is_read_only() && !record.is_immutable(),
                     is_frozen: object.freeze.is_some() && record.get_freeze_generation() == freed_generation,
                     last_epoch: if has_agreed { step.last_epoch } else { Epoch::default() },
-                    label: label.get_or_insert_with(|| build_label(step)).clone(),
+                    label,
                 };
                 let (object, epoch) = (object.id, object.get_epoch());
                 let reply = step.controller.call_storage(address, Lane::Control, call);

@@ -38,10 +38,8 @@ use stripefs_controller_state::command::file::{FileChange, UpdateFile};
 use stripefs_controller_state::command::object::ObjectChange;
 use stripefs_controller_state::command::pause::find_pause;
 use stripefs_controller_state::record::tables::{FILES, MIGRATIONS};
-use stripefs_controller_state::record::{FileOwner, FileRecord, MigrationIntent, ObjectRecord};
-use stripefs_layout::{
-    BootTime, Epoch, FileId, Generation, MigrationId, ObjectId, ReplicaId, ShardId, Timestamp,
-};
+use stripefs_controller_state::record::{FileRecord, MigrationIntent, ObjectRecord};
+use stripefs_layout::{BootTime, Epoch, FileId, Generation, MigrationId, ObjectId, ReplicaId, ShardId};
 use stripefs_planning::cluster::{ClusterMap, TICK_INTERVAL};
 use stripefs_protocol::backing::FillStatus;
 use stripefs_protocol::coding::SyncStatus;
@@ -97,8 +95,6 @@ struct Step<'a> {
     cluster: &'a ClusterMap,
     file: FileId,
     record: &'a FileRecord,
-    /// With the change time of the inode.
-    owner: (FileOwner, Timestamp),
     /// The cluster's last epoch, in the snapshot that `record` is from.
     last_epoch: Epoch,
     /// `None` while it is paused.
@@ -262,10 +258,9 @@ impl Reconciler {
             };
             let first_queued = first_queued
                 .filter(|(_, intent)| find_pause(intent, counters.are_migrations_paused).is_none());
-            let owner = (controller.get_owner)(view, file)?.unwrap_or_default();
-            Ok(Some((record, owner, counters, first_queued)))
+            Ok(Some((record, counters, first_queued)))
         });
-        let (record, owner, counters, first_queued_migration) = snapshot?.ok_or(FileError::StaleHandle)?;
+        let (record, counters, first_queued_migration) = snapshot?.ok_or(FileError::StaleHandle)?;
         let now = controller.runtime.get_boot_time();
         self.track_epochs(&record);
         self.shards.track_syncs(&record);
@@ -281,7 +276,6 @@ impl Reconciler {
             cluster: &cluster,
             file,
             record: &record,
-            owner,
             last_epoch: counters.last_epoch,
             first_queued_migration,
             are_migrations_paused: counters.are_migrations_paused,
