@@ -114,6 +114,10 @@ impl Pacer {
 
     /// Returns when the next migration may begin.
     pub async fn wait_for_admission(&self, runtime: &Runtime, priority: CopyPriority) {
+        // Each handover in a queue waits for the scheduler, which would limit the rate by itself.
+        if !self.is_busy(runtime.get_boot_time()) {
+            return;
+        }
         let positions =
             if priority == CopyPriority::Drain { &self.drain_positions } else { &self.other_positions };
         let _position = positions.acquire().await;
