@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 
 /// Copying a small file costs round trips rather than bandwidth, so this many share a slot. Small files have
 /// slots of their own, and never wait for large ones.
-const SMALL_FILES_PER_SLOT: usize = 256;
+const SMALL_FILES_PER_SLOT: usize = 64;
 /// The targets of a wide file may never be free at once. After this many attempts it may double their load.
 const MAX_MISS_COUNT: u32 = 8;
 

@@ -17,8 +17,6 @@ use crate::repair::repair_range;
 use crate::target::Target;
 
 const MAX_FETCH_BYTES: u64 = 16 * MIB;
-/// Stands for the seek, and so bounds the small reads that a slow disk has queued.
-const MIN_READ_COST_BYTES: u64 = MIB / 4;
 
 pub(crate) fn count_data_bytes(extents: &[Extent]) -> u64 {
     extents.iter().filter_map(|extent| extent.data.as_ref()).map(Content::get_encoded_size).sum()
@@ -55,12 +53,11 @@ pub(crate) async fn serve_fetch(
         // A serving primary always has records in flight, and none that the caller needs.
         (
             driver.replica.get_state().get_last_sequence(),
-            driver.replica.get_state().committed.attributes.size,
             skipped_bytes,
             (!driver.replica.is_serving()).then(|| driver.wait_until_flushed()),
         )
     });
-    let (last_sequence, object_size, skipped_bytes, flush) = preparation.await?;
+    let (last_sequence, skipped_bytes, flush) = preparation.await?;
     if let Some(flush) = flush {
         flush.await?;
     }
@@ -70,9 +67,7 @@ pub(crate) async fn serve_fetch(
     let credit = if fetch.versions.is_empty() {
         None
     } else {
-        // Credit for a whole chunk would admit only a few small objects at a time.
-        let cost = fetch.max_bytes.min(object_size.max(MIN_READ_COST_BYTES));
-        Some(target.read_credits.acquire_credit(flow, cost).await)
+        Some(target.read_credits.acquire_credit(flow, fetch.max_bytes).await)
     };
     let indexes = target.version_indexes.clone();
     let response = target.read_store(move |store| read_response(store, &indexes, &fetch)).await;
