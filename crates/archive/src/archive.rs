@@ -1,6 +1,5 @@
 //! One cluster's objects in a tier.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,17 +7,17 @@ use bytes::Bytes;
 use stripefs_layout::ArchiveCopyId;
 use stripefs_protocol::archive::{ArchiveCopy, ArchiveError, ArchiveId, ChunkRun, ExtentTable};
 
-use crate::blocks::{decode_blocks, encode_blocks, get_stored_length, get_stored_range};
+use crate::blocks::{decode_blocks, encode_blocks, get_stored_range};
 use crate::chunk::{Chunk, encode_content};
 use crate::manifest::{create_corruption_error, decode_document, encode_document};
-use crate::{BackupDirectory, CopyReader, Manifest, Result, Tier, get_chunk_range};
+use crate::{BackupDirectory, Manifest, Result, Tier, get_chunk_range};
 
 /// Copies are grouped by ID, which bounds the size of a directory and of its listing.
 pub const COPIES_PER_GROUP: u64 = 4096;
 
 #[derive(Clone)]
 pub struct Archive {
-    tier: Arc<dyn Tier>,
+    pub(crate) tier: Arc<dyn Tier>,
     id: ArchiveId,
 }
 
@@ -58,7 +57,7 @@ impl Archive {
         format!("{}/{}/{copy}", self.id, copy.0 / COPIES_PER_GROUP)
     }
 
-    fn get_manifest_key(&self, copy: ArchiveCopyId) -> String {
+    pub(crate) fn get_manifest_key(&self, copy: ArchiveCopyId) -> String {
         format!("{}/manifest", self.get_directory(copy))
     }
 
@@ -84,7 +83,7 @@ impl Archive {
 
     /// Returns the result of `decode` on an object. A failure is reported only the second time, because the
     /// first may come from the network or from a file system that was unmounted for a moment.
-    async fn read_object<T>(
+    pub(crate) async fn read_object<T>(
         &self,
         key: &str,
         range: Option<Range<u64>>,
@@ -142,40 +141,6 @@ impl Archive {
         let key = self.get_manifest_key(manifest.copy.id);
         self.check_presence().await?;
         self.tier.write_object(&key, manifest.encode_manifest(&key)).await
-    }
-
-    pub async fn open_copy(&self, copy: ArchiveCopyId) -> Result<CopyReader> {
-        let key = self.get_manifest_key(copy);
-        let manifest =
-            self.read_object(&key, None, |data| Manifest::decode_manifest(&key, copy, data)).await?;
-        Ok(CopyReader::new(self.clone(), manifest))
-    }
-
-    /// Returns the chunks with data. Fails if the manifest describes another file size or chunk size.
-    pub async fn list_chunks(&self, copy: ArchiveCopy) -> Result<Vec<ChunkRun>> {
-        let reader = self.open_copy(copy.id).await?;
-        let Manifest { copy: stored, chunks, .. } = reader.get_manifest();
-        if *stored != copy {
-            let reason = format!("it describes {stored:?}, expected {copy:?}");
-            return Err(create_corruption_error(&self.get_manifest_key(copy.id), reason));
-        }
-        Ok(chunks.clone())
-    }
-
-    /// Checks the manifest, and that every chunk exists with its size. It reads no chunk.
-    pub async fn check_copy(&self, copy: ArchiveCopyId) -> Result<()> {
-        let (reader, directory) = (self.open_copy(copy).await?, self.get_directory(copy));
-        let entries = self.tier.list_directory(&directory).await?.into_iter();
-        let sizes: BTreeMap<_, _> =
-            entries.filter_map(|(name, size)| Some((format!("{directory}/{name}"), size?))).collect();
-        for chunk in reader.list_chunks(0..u64::MAX) {
-            let length = chunk.get_content_length();
-            if sizes.get(&chunk.key) != Some(&get_stored_length(length)) {
-                // A read distinguishes a damaged chunk from an incomplete listing.
-                self.read_content(&chunk, length - 1..length).await?;
-            }
-        }
-        Ok(())
     }
 
     pub async fn delete_copy(&self, copy: ArchiveCopyId) -> Result<()> {

@@ -8,6 +8,7 @@ mod archive;
 mod backups;
 mod blocks;
 mod chunk;
+mod copies;
 mod manifest;
 mod reader;
 mod tier;
@@ -19,7 +20,8 @@ pub use manifest::Manifest;
 pub use reader::CopyReader;
 #[cfg(any(test, feature = "testing"))]
 pub use tier::memory::{MemoryTier, TierFaults};
+pub use tier::opener::TierOpener;
 pub use tier::store::open_tier;
-pub use tier::{Listing, Tier, TierOpener};
+pub use tier::{Listing, Tier};
 
 pub type Result<T> = std::result::Result<T, stripefs_protocol::archive::ArchiveError>;

@@ -2,6 +2,7 @@
 
 mod assembly;
 mod disk;
+mod error;
 mod extent_map;
 #[cfg(any(test, feature = "testing"))]
 mod memory;
@@ -11,6 +12,7 @@ mod store;
 mod stored_content;
 
 pub use disk::{DiskOptions, DiskStore, OpenError};
+pub use error::StoreError;
 #[cfg(any(test, feature = "testing"))]
 pub use memory::MemoryStore;
 pub use overwrites::OverwrittenCodeword;

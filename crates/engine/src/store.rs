@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
-use stripefs_layout::{FileId, Generation, ObjectId, ReplicaId, Sequence};
+use stripefs_layout::{Generation, ObjectId, ReplicaId, Sequence};
 use stripefs_protocol::coding::FragmentKey;
 use stripefs_protocol::coding::ReferenceSlice;
 use stripefs_protocol::history::{CommittedPrefix, Extent, ObjectAttributes};
@@ -15,23 +14,7 @@ use stripefs_protocol::storage::StoredReplica;
 use stripefs_protocol::{Payload, VersionSet};
 use stripefs_replication::{Record, ReplicaState};
 
-use crate::{OverwrittenCodeword, ShardChange, ShardInfo, StoredFragment};
-
-#[derive(Clone, Debug, thiserror::Error)]
-pub enum StoreError {
-    #[error("replica {0} does not exist")]
-    MissingReplica(ReplicaId),
-    #[error("bytes {range:?} of version {sequence} do not match their checksum")]
-    Corrupt { range: Range<u64>, sequence: Sequence },
-    #[error("the shard does not hold the fragment")]
-    MissingFragment,
-    #[error("the fragment's stamp is below the shard's fence {fence}")]
-    FragmentFenced { fence: Generation },
-    #[error("the shard does not belong to file {file}")]
-    ForeignShard { file: FileId },
-    #[error("the disk has failed: {0}")]
-    Failed(Arc<std::io::Error>),
-}
+use crate::{OverwrittenCodeword, ShardChange, ShardInfo, StoreError, StoredFragment};
 
 #[derive(Clone, Debug)]
 pub enum Change {

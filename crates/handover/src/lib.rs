@@ -4,6 +4,7 @@
 //! [`Record`] is atomic. Changes make no system call, except to grow or shrink the memory by a segment.
 
 mod blocks;
+mod format;
 mod mapping;
 
 use std::collections::BTreeMap;
@@ -19,21 +20,8 @@ use serde::de::DeserializeOwned;
 
 pub use crate::blocks::MAX_RECORD_SIZE;
 use crate::blocks::{Allocator, Block, SEGMENT_SIZE};
+pub use crate::format::{FORMAT_VERSION, StoreError};
 use crate::mapping::Mapping;
-
-/// Covers the layout of the memory and the encoding of every [`RecordKind`]. A worker must read the version of
-/// the previous release.
-pub const FORMAT_VERSION: u64 = 2;
-
-#[derive(Debug, thiserror::Error)]
-pub enum StoreError {
-    #[error("cannot map the mount's state")]
-    Io(#[from] io::Error),
-    #[error("the mount's state has format version {0}; this build supports versions 1 to {FORMAT_VERSION}")]
-    UnknownVersion(u64),
-    #[error("the mount's state is malformed: {0}")]
-    Malformed(String),
-}
 
 /// The numbers are part of the format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

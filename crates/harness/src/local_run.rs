@@ -158,7 +158,7 @@ impl RunArguments {
         let injection_result = self.inject_faults(Injector { cluster, administrator, disks, random, output });
         let fsck_failures = injection_result.inspect_err(|_| drop(workload.kill()))?;
         workload.wait()?;
-        crate::check_files(&history_path, Some(&faults_path))?;
+        crate::check::check_files(&history_path, Some(&faults_path))?;
         fsck_failures.into_iter().try_for_each(Err)?;
         administrator.settle_cluster(&cluster.get_mount_point(0))?;
         check_processes(cluster)

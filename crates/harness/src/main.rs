@@ -10,10 +10,10 @@ mod injector;
 mod local_run;
 mod workload;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::Parser;
 
 use crate::administrator::Administrator;
@@ -46,20 +46,12 @@ enum Command {
     },
 }
 
-fn check_files(history_path: &Path, faults_path: Option<&Path>) -> Result<()> {
-    let faults = faults_path.map(fault::load_faults).transpose()?.unwrap_or_default();
-    let report = check::check_history(&history::History::load(history_path)?, &faults);
-    println!("{report}");
-    ensure!(report.violations.is_empty(), "{history_path:?} violates the guarantees");
-    Ok(())
-}
-
 fn run_command(command: Command) -> Result<()> {
     match command {
         Command::Run(arguments) => arguments.run_command(),
         Command::Workload(arguments) => arguments.run_command(),
         Command::Caller => workload::serve_requests(),
-        Command::Check { history, faults } => check_files(&history, faults.as_deref()),
+        Command::Check { history, faults } => check::check_files(&history, faults.as_deref()),
         Command::Settle { cluster, mount_point } => {
             Administrator::connect(&cluster)?.settle_cluster(&mount_point)
         }

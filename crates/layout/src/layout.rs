@@ -4,8 +4,17 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::stripe::compute_rotation;
 use crate::{ObjectId, Striping};
+
+/// Returns the index of the object that has the first unit of `row`, which is 0 for row 0.
+///
+/// Without it, ranks whose regions are a multiple of a row apart would all use one object at a time. The hash is
+/// part of the storage format.
+pub(crate) fn compute_rotation(row: u64, object_count: u64) -> u64 {
+    const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+    let product = row.wrapping_mul(MULTIPLIER);
+    ((product ^ (product >> 32)).wrapping_mul(MULTIPLIER) >> 32) % object_count
+}
 
 /// A byte range of a file, striped over `objects`. Each row of `objects.len()` units goes round-robin to all of
 /// them, and starts at an object that depends on the row's number.

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::layout::compute_rotation;
 use crate::{Component, Layout, ObjectId, intersect_ranges};
 
 /// One object's share of a component.
@@ -14,16 +15,6 @@ pub struct Stripe {
     stripe_size: u64,
     index: u16,
     count: u16,
-}
-
-/// Returns the index of the object that has the first unit of `row`, which is 0 for row 0.
-///
-/// Without it, ranks whose regions are a multiple of a row apart would all use one object at a time. The hash is
-/// part of the storage format.
-pub(crate) fn compute_rotation(row: u64, object_count: u64) -> u64 {
-    const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
-    let product = row.wrapping_mul(MULTIPLIER);
-    ((product ^ (product >> 32)).wrapping_mul(MULTIPLIER) >> 32) % object_count
 }
 
 impl Component {

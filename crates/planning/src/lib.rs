@@ -12,6 +12,7 @@ pub mod failover;
 pub mod groups;
 pub mod hash;
 pub mod hot_file;
+mod move_plan;
 pub mod moves;
 pub mod object_sizes;
 pub mod placement;

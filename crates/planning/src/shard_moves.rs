@@ -11,7 +11,7 @@ use stripefs_layout::{Placement, ShardId, TargetId};
 
 use crate::cluster::ClusterMap;
 use crate::hash::hash_pair;
-use crate::moves::{MovePlan, is_misplaced};
+use crate::move_plan::{MovePlan, is_misplaced};
 use crate::object_sizes::ObjectSizes;
 use crate::placement::{Candidates, Load};
 

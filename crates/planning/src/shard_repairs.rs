@@ -7,7 +7,7 @@ use stripefs_controller_state::record::{FileRecord, SyncReason};
 use stripefs_layout::ShardId;
 
 use crate::cluster::ClusterMap;
-use crate::moves::is_misplaced;
+use crate::move_plan::is_misplaced;
 use crate::object_sizes::ObjectSizes;
 use crate::shard_moves::ShardPlanner;
 use crate::shards::{find_restart_reason, has_domain_conflict, list_needed_targets};

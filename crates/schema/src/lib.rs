@@ -3,39 +3,18 @@
 //! postcard encodes fields and variants by position. Reordering them, or upgrading a library whose types are
 //! stored, still compiles and passes every round-trip test, but misreads the data of an earlier release.
 
+mod definition;
 mod tracer;
 
 use std::any::type_name;
-use std::collections::BTreeMap;
 use std::fmt;
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
 
+pub use crate::definition::Schema;
+use crate::definition::{Definition, remove_module_paths};
 use crate::tracer::Tracer;
-
-#[derive(Clone, Default)]
-struct Variant {
-    /// The name and the fields.
-    shape: String,
-    /// Every variant of every enum within it has been traced.
-    is_complete: bool,
-}
-
-enum Definition {
-    Struct(String),
-    Enum(Vec<Variant>),
-}
-
-/// The types that some roots contain. They must not be recursive.
-#[derive(Default)]
-pub struct Schema {
-    roots: Vec<String>,
-    /// By the displayed name, and then by the full name.
-    definitions: BTreeMap<(String, &'static str), Definition>,
-    /// The current trace has passed an enum that needs another one.
-    is_incomplete: bool,
-}
 
 impl Schema {
     /// `label` says where values of `T` are stored or sent.
@@ -81,18 +60,10 @@ impl fmt::Display for Schema {
     }
 }
 
-/// Turns `a::B<c::D>` into `B<D>`, so that moving a type changes no schema.
-fn remove_module_paths(name: &str) -> String {
-    let is_separator = |character: char| !character.is_alphanumeric() && character != '_';
-    let mut parts: Vec<_> = name.split("::").collect();
-    let last_part = parts.pop();
-    let parts = parts.into_iter().map(|part| part.trim_end_matches(|character| !is_separator(character)));
-    parts.chain(last_part).collect()
-}
-
 #[cfg(test)]
 #[allow(dead_code, reason = "the types are only traced")]
 mod tests {
+    use std::collections::BTreeMap;
     use std::num::NonZeroU64;
 
     use serde::Deserialize;

@@ -8,7 +8,7 @@ use serde::de::{
     VariantAccess, Visitor,
 };
 
-use crate::{Definition, Schema, Variant, remove_module_paths};
+use crate::definition::{Definition, Schema, Variant, remove_module_paths};
 
 type Result<T> = std::result::Result<T, Error>;
 

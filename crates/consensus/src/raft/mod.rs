@@ -14,51 +14,17 @@ mod replica;
 mod service;
 mod state;
 mod store;
-
-use std::fmt;
-use std::net::SocketAddr;
-
-use bytes::Bytes;
-use openraft::type_config::alias;
-use serde::{Deserialize, Serialize};
+mod types;
 
 pub use options::RaftOptions;
 pub use state::StateBuilder;
 #[cfg(any(test, feature = "testing"))]
 pub use state::StateImport;
 pub use store::RaftStore;
+pub use types::MAX_COMMAND_SIZE;
+use types::{BATCH_SIZE, CommandBatch, Entry, LeaderId, LogId, Membership, Metrics, NodeId, Types, Vote};
 
-/// A larger command is refused, because its log entry would not fit in a message header.
-pub const MAX_COMMAND_SIZE: usize = 8 << 20;
-/// A batch of commands, an append request or a snapshot chunk ends once it reaches this size.
-const BATCH_SIZE: usize = 1 << 20;
-
-/// The commands of one log entry.
-#[derive(Clone, Serialize, Deserialize)]
-struct CommandBatch(Vec<Bytes>);
-
-impl fmt::Display for CommandBatch {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} commands", self.0.len())
-    }
-}
-
-impl fmt::Debug for CommandBatch {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        fmt::Display::fmt(self, formatter)
-    }
-}
-
-openraft::declare_raft_types!(Types: D = CommandBatch, R = Vec<Vec<u8>>, Node = SocketAddr);
-
-type NodeId = u64;
 type Raft = openraft::Raft<Types, state::StateHandle>;
-type Entry = alias::EntryOf<Types>;
-type LeaderId = alias::LeaderIdOf<Types>;
-type LogId = alias::LogIdOf<Types>;
-type Membership = alias::StoredMembershipOf<Types>;
-type Metrics = openraft::RaftMetrics<Types>;
-type Vote = alias::VoteOf<Types>;
 
 impl From<std::io::Error> for crate::StoreError {
     fn from(error: std::io::Error) -> Self {

@@ -10,24 +10,16 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use stripefs_rpc::Lane;
 
 use super::addresses::LocatedReply;
+use super::log::Fence;
 use super::message::{ProbeReply, Refusal, Request};
 use super::node::Node;
 use super::{LeaderId, LogId, Membership, NodeId, Vote};
 
 /// Covers a flush on a saturated disk. The transport detects a silent peer sooner.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
-
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Fence {
-    /// Refuses everything until the fenced replica reports its vote. `nonce` identifies the fence.
-    Unresolved { address: SocketAddr, nonce: u64 },
-    /// Refuses this leader ID and earlier ones.
-    Resolved(Option<LeaderId>),
-}
 
 pub(super) struct ProbeOutcome {
     leader_id: Option<LeaderId>,

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::{Range, RangeInclusive};
 
+use super::calls::list_observations;
 use super::freshness::{Store, check_freshness};
 use super::linearizability::{Access, Effect, ZEROS, check_unit};
 use super::size::{SizeAccess, SizeEffect, check_size};
@@ -21,13 +22,6 @@ fn split_range(range: Range<u64>, stripe_size: u64) -> impl Iterator<Item = Rang
         let piece = offset..(offset + 1).next_multiple_of(stripe_size).min(request_end).min(range.end);
         offset = piece.end;
         (!piece.is_empty()).then_some(piece)
-    })
-}
-
-fn list_run_ranges(offset: u64, runs: &[Run]) -> impl Iterator<Item = (Range<u64>, Content)> {
-    runs.iter().scan(offset, |end, run| {
-        *end += run.length;
-        Some((*end - run.length..*end, run.content))
     })
 }
 
@@ -52,13 +46,6 @@ fn find_origins(calls: &[BoundedCall]) -> HashMap<WriteId, u64> {
         }
     }
     origins
-}
-
-pub fn list_observations(call: &Call) -> impl Iterator<Item = (Range<u64>, Content)> {
-    match &call.operation {
-        Operation::Read { offset, runs, .. } => list_run_ranges(*offset, runs),
-        _ => list_run_ranges(0, &[]),
-    }
 }
 
 /// Finds what is wrong in any order of the calls.

@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use super::content::list_observations;
+use super::calls::list_observations;
 use super::linearizability::ZEROS;
 use super::{BoundedCall, Violation, ViolationKind, describe_context, sort_endpoints};
 use crate::cell::{CELL_SIZE, Content, WriteId, encode_cell};

@@ -1,6 +1,7 @@
 //! Checks a history against the guarantees in docs/guarantees.md.
 
 mod availability;
+mod calls;
 mod content;
 mod failovers;
 mod freshness;
@@ -8,52 +9,24 @@ mod linearizability;
 mod size;
 #[cfg(test)]
 mod tests;
+mod violation;
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
 
 use self::availability::Stalls;
+use self::calls::{BoundedCall, describe_context, sort_endpoints};
+pub use self::violation::{Violation, ViolationKind};
 use crate::cell::FileNumber;
-use crate::fault::Fault;
-use crate::history::{Call, Event, History, Interface, NANOSECONDS_PER_SECOND, Operation, Time};
+use crate::fault::{Fault, load_faults};
+use crate::history::{Call, Event, History, Interface, NANOSECONDS_PER_SECOND, Operation};
 
 /// A write whose mount was killed may take effect until its last attempt has timed out.
 const FAILED_MUTATION_LIFETIME_SECONDS: f64 = 7.0;
-const MAX_DESCRIBED_CALL_COUNT: usize = 12;
 const MAX_PRINTED_VIOLATION_COUNT: usize = 5;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum ViolationKind {
-    /// Bytes that no write produced.
-    Corrupt,
-    /// A write's bytes at another offset or in another file.
-    Misplaced,
-    /// Zeros or the end of the file in place of an acknowledged write.
-    Zeros,
-    /// Bytes that an acknowledged mutation had replaced before the read began.
-    Stale,
-    /// No order of the calls in one stripe unit explains the reads, as with a torn write.
-    NotLinearizable,
-    WrongSize,
-    /// An AIO or `io_uring` read returned the end of the file, although an earlier call on its mount had seen a running write there.
-    NonmonotonicEnd,
-    LostAppend,
-    /// A scenario found a wrong result by itself.
-    Mismatch,
-    Error,
-    Stall,
-    /// Many failovers that no fault explains.
-    FailoverStorm,
-    /// The history is too incomplete or too concurrent to prove anything.
-    Inconclusive,
-}
-
-#[derive(Debug)]
-pub struct Violation {
-    pub kind: ViolationKind,
-    pub time: Time,
-    pub description: String,
-}
 
 #[derive(Default)]
 pub struct Report {
@@ -61,13 +34,6 @@ pub struct Report {
     unix_origin: f64,
     stalls: Stalls,
     counters: BTreeMap<String, u64>,
-}
-
-/// A call with the last time at which it may take effect.
-#[derive(Clone, Copy)]
-struct BoundedCall<'a> {
-    call: &'a Call,
-    deadline: Time,
 }
 
 impl<'a> BoundedCall<'a> {
@@ -85,37 +51,6 @@ impl<'a> BoundedCall<'a> {
             deadline: history.convert_from_unix_time(recovery_time + FAILED_MUTATION_LIFETIME_SECONDS),
         }
     }
-}
-
-/// Returns (time, is end, index) in order of time. Intervals that touch count as concurrent.
-fn sort_endpoints(intervals: impl Iterator<Item = (Time, Time)>) -> Vec<(Time, bool, usize)> {
-    let list_endpoints = |(index, (start, end))| [(start, false, index), (end, true, index)];
-    let mut endpoints: Vec<_> = intervals.enumerate().flat_map(list_endpoints).collect();
-    endpoints.sort_unstable();
-    endpoints
-}
-
-/// Lists the last of the `related` calls that started before `wrong_call` ended, each with its effect.
-fn describe_context<'a>(
-    wrong_call: &Call,
-    related: impl Iterator<Item = (BoundedCall<'a>, impl fmt::Debug)>,
-) -> String {
-    let mut related: Vec<_> = related.filter(|(bounded, _)| bounded.call.start <= wrong_call.end).collect();
-    related.sort_by_key(|(bounded, _)| bounded.deadline);
-    let mut text = String::from("the last calls, in microseconds from the start of the marked one:");
-    for (BoundedCall { call, deadline }, effect) in
-        &related[related.len().saturating_sub(MAX_DESCRIBED_CALL_COUNT)..]
-    {
-        let [start, end] = [call.start, *deadline].map(|time| (time as i64 - wrong_call.start as i64) / 1000);
-        let marker = if std::ptr::eq(*call, wrong_call) { '*' } else { ' ' };
-        text += &format!(
-            "\n   {marker}{start}..{end} mount {} {:?} {:.200}",
-            call.mount_index,
-            call.interface,
-            format!("{effect:?}")
-        );
-    }
-    text
 }
 
 fn count_events(history: &History) -> BTreeMap<String, u64> {
@@ -192,6 +127,14 @@ pub fn check_history(history: &History, faults: &[Fault]) -> Report {
     }
     violations.sort_by_key(|violation| (violation.kind, violation.time));
     Report { violations, unix_origin: history.unix_origin, stalls, counters }
+}
+
+pub fn check_files(history_path: &Path, faults_path: Option<&Path>) -> Result<()> {
+    let faults = faults_path.map(load_faults).transpose()?.unwrap_or_default();
+    let report = check_history(&History::load(history_path)?, &faults);
+    println!("{report}");
+    ensure!(report.violations.is_empty(), "{history_path:?} violates the guarantees");
+    Ok(())
 }
 
 impl fmt::Display for Report {

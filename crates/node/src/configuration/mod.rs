@@ -2,6 +2,7 @@
 
 mod address;
 mod bandwidth;
+mod metrics_address;
 mod settings;
 
 use std::fs;
@@ -12,6 +13,7 @@ use std::path::{Path, PathBuf};
 pub use address::{resolve_address, validate_address};
 use anyhow::{Context, Result, ensure};
 pub use bandwidth::Bandwidth;
+pub use metrics_address::MetricsAddress;
 use serde::{Deserialize, Serialize};
 use settings::is_default;
 pub use settings::{LogFormat, MetadataSettings, MountSettings, ProcessSettings, ServerSettings};
@@ -20,7 +22,6 @@ use stripefs_rpc::{AddressFile, Credential};
 use stripefs_terminal::output::print_diagnostic;
 
 use crate::monitoring::logging::parse_log_filter;
-pub use crate::monitoring::metrics::MetricsAddress;
 
 pub const CONFIGURATION_FILE_NAME: &str = "stripefs.toml";
 pub const ADDRESS_FILE_NAME: &str = "metadata-addresses";

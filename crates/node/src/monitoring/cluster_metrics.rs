@@ -3,7 +3,7 @@
 use stripefs_protocol::metadata::{ClusterStatus, DrainProgress, ServerState, ServerStatus};
 
 use super::health::evaluate_health_checks;
-use super::metrics::Scrape;
+use super::scrape::Scrape;
 use super::servers::{count_replicas, get_state_name, is_server_needed, sum_targets};
 
 fn get_progress(server: &ServerStatus) -> DrainProgress {

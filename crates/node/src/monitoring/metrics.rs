@@ -1,106 +1,19 @@
 //! The Prometheus endpoint of a node. Each scrape reads the node's own counters, so no series outlives its subject.
 
-use std::net::{IpAddr, SocketAddr};
-use std::str::FromStr;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
 use futures::future::BoxFuture;
 use hyper::StatusCode;
-use prometheus::core::Collector;
-use prometheus::{CounterVec, GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
-use serde::{Deserialize, Serialize};
-use stripefs_terminal::output::escape_text;
+use prometheus::TEXT_FORMAT;
 use tokio::net::TcpListener;
 
 use super::http::{Response, build_error_response, build_response, serve_http};
 use super::logging::LogCounters;
 use super::node_metrics::add_process_metrics;
+use super::scrape::Scrape;
+use crate::configuration::MetricsAddress;
 use crate::kind::NodeKind;
-
-/// The nodes of one kind that can share an IP address without a port.
-const PORT_COUNT_PER_KIND: u16 = 10;
-
-/// `IP:PORT`, or an IP address alone, with which each node takes the first free port of its kind.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(untagged, expecting = "expected IP or IP:PORT, such as 0.0.0.0 or 10.0.0.5:9750")]
-pub enum MetricsAddress {
-    Socket(SocketAddr),
-    Ip(IpAddr),
-}
-
-impl FromStr for MetricsAddress {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let address = text.parse().map(Self::Socket).or_else(|_| text.parse().map(Self::Ip));
-        address.ok().with_context(|| format!("{text:?} is not IP or IP:PORT"))
-    }
-}
-
-impl MetricsAddress {
-    fn list_candidates(self, kind: NodeKind) -> Vec<SocketAddr> {
-        let first_port = match kind {
-            NodeKind::Metadata => 9740,
-            NodeKind::Storage => 9750,
-            NodeKind::Mount => 9760,
-        };
-        match self {
-            Self::Socket(address) => vec![address],
-            Self::Ip(ip) => {
-                (first_port..first_port + PORT_COUNT_PER_KIND).map(|port| (ip, port).into()).collect()
-            }
-        }
-    }
-}
-
-/// The metrics of one scrape.
-#[derive(Clone, Default)]
-pub struct Scrape(Registry);
-
-impl Scrape {
-    pub fn add_collector(&self, collector: impl Collector + 'static) {
-        self.0.register(Box::new(collector)).expect("each metric is added once");
-    }
-
-    pub fn add_gauge(&self, name: &str, help: &str, value: u64) {
-        self.add_gauges(name, help, [], [([""; 0], value)]);
-    }
-
-    pub fn add_gauges<const N: usize>(
-        &self,
-        name: &str,
-        help: &str,
-        labels: [&str; N],
-        series: impl IntoIterator<Item = ([impl AsRef<str>; N], u64)>,
-    ) {
-        let gauges = GaugeVec::new(Opts::new(name, help), &labels).expect("the names are valid");
-        for (values, value) in series {
-            gauges.with_label_values(&values.map(|value| escape_text(value.as_ref()))).set(value as f64);
-        }
-        self.add_collector(gauges);
-    }
-
-    pub fn add_counter(&self, name: &str, help: &str, value: f64) {
-        self.add_counters(name, help, [], [([], value)]);
-    }
-
-    pub fn add_counters<const N: usize>(
-        &self,
-        name: &str,
-        help: &str,
-        labels: [&str; N],
-        series: impl IntoIterator<Item = ([&'static str; N], f64)>,
-    ) {
-        let counters = CounterVec::new(Opts::new(name, help), &labels).expect("the names are valid");
-        series.into_iter().for_each(|(values, value)| counters.with_label_values(&values).inc_by(value));
-        self.add_collector(counters);
-    }
-
-    pub fn encode_text(&self) -> prometheus::Result<String> {
-        TextEncoder::new().encode_to_string(&self.0.gather())
-    }
-}
 
 type Source = Box<dyn Fn(Scrape) -> BoxFuture<'static, ()> + Send + Sync>;
 

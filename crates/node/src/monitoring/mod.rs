@@ -9,6 +9,7 @@ pub mod logging;
 pub mod metrics;
 pub mod node_metrics;
 mod process;
+pub mod scrape;
 pub mod servers;
 #[cfg(any(test, feature = "testing"))]
 pub mod testing;

@@ -10,8 +10,8 @@ use stripefs_storage::StorageServer;
 use super::cluster_events::fetch_leader_status;
 use super::cluster_metrics::add_cluster_metrics;
 use super::logging::LogCounters;
-use super::metrics::Scrape;
 use super::process::measure_process;
+use super::scrape::Scrape;
 use crate::kind::NodeKind;
 
 #[rustfmt::skip]

@@ -1,12 +1,13 @@
 //! Sessions, layout locks and file locks.
 
-use std::ops::Range;
-
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{ClientId, FileId, Generation, SessionId};
 
-use super::{ClientDescription, MetadataError, MetadataRequest, ReportActivity, RequestAllowance, RequestId};
-use crate::{AccessMode, define_requests};
+use super::{
+    ClientDescription, FileLock, LayoutLock, MetadataError, MetadataRequest, ReportActivity,
+    RequestAllowance, RequestId,
+};
+use crate::define_requests;
 
 define_requests! {
     SessionRequest within MetadataRequest::Session, MetadataError {
@@ -41,14 +42,6 @@ pub struct ListMetadataAddresses;
 pub struct OpenSession {
     pub client: ClientId,
     pub description: ClientDescription,
-}
-
-/// Keeps the file's objects of `generation` and later, and the file itself once it is unlinked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LayoutLock {
-    pub generation: Generation,
-    /// A file is not sealed while a client holds it for writing.
-    pub mode: AccessMode,
 }
 
 /// The lock that a client now needs on a file.
@@ -115,31 +108,6 @@ pub struct WaitForPageRecalls {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CloseSession {
     pub session: SessionId,
-}
-
-/// The two families do not conflict with each other, as on a local file system.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum LockFamily {
-    Fcntl,
-    Flock,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum LockKind {
-    Shared,
-    Exclusive,
-    Unlock,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FileLock {
-    pub session: SessionId,
-    /// Distinguishes the processes or open files of one session.
-    pub owner: u64,
-    pub pid: u32,
-    pub family: LockFamily,
-    pub kind: LockKind,
-    pub range: Range<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ mod inspection;
 mod nodes;
 mod placement;
 mod quota;
+mod runtime;
 mod setup;
 
 use std::path::PathBuf;
@@ -16,21 +17,17 @@ use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 use inspection::{client, df, find, fsck, status, top, wait, web};
 use nodes::{metadata, mount, mount_helper, server};
 use placement::{getstripe, migrate, migration, mirror, rebalance, setstripe};
+use runtime::run_async;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use setup::{cluster, credential, generate, join};
 use stripefs_cli_common::connection::ClusterSelector;
-use stripefs_cli_common::failure::AlreadyReported;
+use stripefs_cli_common::failure::{AlreadyReported, ExitStatus};
 use stripefs_terminal::output::{OutputClosed, print_diagnostic};
 use stripefs_terminal::signals::Interrupted;
 
 /// The statuses with which a shell reports SIGINT and SIGPIPE.
 const EXIT_INTERRUPTED: u8 = 130;
 const EXIT_OUTPUT_CLOSED: u8 = 141;
-
-/// The command has printed its result, for which it documents this status.
-#[derive(Debug, thiserror::Error)]
-#[error("exit status {0}")]
-struct ExitStatus(u8);
 
 /// A striped parallel file store whose files move between servers while programs keep writing
 #[derive(Parser)]
@@ -114,11 +111,6 @@ enum Command {
     /// Generate man pages and shell completions
     #[command(subcommand)]
     Generate(generate::GenerateCommand),
-}
-
-/// Runs a command that needs few threads. Nodes build their own runtime.
-fn run_async(command: impl Future<Output = Result<()>>) -> Result<()> {
-    tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(command)
 }
 
 fn run_command(matches: &ArgMatches) -> Result<()> {

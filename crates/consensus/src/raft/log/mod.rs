@@ -5,6 +5,7 @@ mod storage;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::Instant;
@@ -16,13 +17,20 @@ use serde::{Deserialize, Serialize};
 
 use self::segment::{Location, Segments};
 use super::directory::Directory;
-use super::probe::Fence;
-use super::{Entry, LogId, Membership, NodeId, Types, Vote};
+use super::{Entry, LeaderId, LogId, Membership, NodeId, Types, Vote};
 use crate::{decode_value, encode_value};
 
 const SEGMENT_SIZE: usize = 16 << 20;
 /// Recent entries of this total size stay in memory.
 const CACHE_SIZE: usize = 16 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Fence {
+    /// Refuses everything until the fenced replica reports its vote. `nonce` identifies the fence.
+    Unresolved { address: SocketAddr, nonce: u64 },
+    /// Refuses this leader ID and earlier ones.
+    Resolved(Option<LeaderId>),
+}
 
 /// Everything durable except the entries. Each segment starts with a copy.
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -8,13 +8,12 @@ mod worker_process;
 
 use anyhow::Result;
 pub use cleaner::{CLEANER_NAME, run_cleaner};
+use worker_process::WORKER_NAME;
 
 use crate::configuration::Configuration;
 
 /// Starts the error of a mount that fails because this machine or user has no FUSE.
 pub const FUSE_UNAVAILABLE_MESSAGE: &str = "FUSE is unavailable";
-/// A worker has this name, and its supervisor's arguments. The package's `postinst` looks for it.
-const WORKER_NAME: &std::ffi::CStr = c"stripefs-worker";
 
 pub fn run_mount(configuration: &Configuration) -> Result<()> {
     if std::env::args_os().next().is_some_and(|name| name.as_encoded_bytes() == WORKER_NAME.to_bytes()) {

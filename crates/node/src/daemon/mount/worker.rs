@@ -16,8 +16,8 @@ use stripefs_runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{sleep, timeout};
 
-use super::WORKER_NAME;
 use super::channel::{Channel, MountDescription, SupervisorMessage, WorkerMessage};
+use super::worker_process::WORKER_NAME;
 use crate::configuration::{Configuration, MetricsAddress, ProcessSettings};
 use crate::daemon::{NodeContext, run_node};
 use crate::kind::NodeKind;

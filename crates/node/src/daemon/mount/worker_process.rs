@@ -16,9 +16,10 @@ use rustix::process::{Pid, Signal, getpid, getppid, kill_process, set_parent_pro
 use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 
-use super::WORKER_NAME;
 use super::channel::{Channel, SupervisorMessage, WorkerMessage};
 
+/// A worker has this name, and its supervisor's arguments. The package's `postinst` looks for it.
+pub(super) const WORKER_NAME: &std::ffi::CStr = c"stripefs-worker";
 const STOP_TIMEOUT: Duration = Duration::from_millis(100);
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(20);

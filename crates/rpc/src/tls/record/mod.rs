@@ -4,20 +4,24 @@
 //! where the streams of rustls read 4 KiB. `journal/transport.md` has the measurements.
 
 mod buffer;
+mod header;
 mod reader;
 mod session;
 #[cfg(test)]
 mod tests;
 mod writer;
 
+use header::MAX_CONTENT_SIZE;
+pub(super) use header::{HEADER_SIZE, parse_body_size};
 pub(super) use reader::RecordReader;
-pub(super) use session::{Endpoint, create_streams};
+pub(super) use session::Endpoint;
 pub(super) use writer::RecordWriter;
 
-pub(super) const HEADER_SIZE: usize = 5;
-const MAX_CONTENT_SIZE: usize = 1 << 14;
-
-/// Returns the size of the record's body.
-pub(super) fn parse_body_size(header: &[u8; HEADER_SIZE]) -> usize {
-    usize::from(u16::from_be_bytes([header[3], header[4]]))
+/// Returns the two directions of `endpoint`, whose handshake is complete.
+pub(super) fn create_streams<R, W>(
+    endpoint: impl Endpoint,
+    (reader, writer): (R, W),
+) -> (RecordReader<R>, RecordWriter<W>) {
+    let session = session::create_session(endpoint);
+    (RecordReader::new(reader, session.clone()), RecordWriter::new(writer, session))
 }

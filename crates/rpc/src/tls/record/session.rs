@@ -9,7 +9,6 @@ use rustls::client::{ClientConnectionData, UnbufferedClientConnection};
 use rustls::server::{ServerConnectionData, UnbufferedServerConnection};
 use rustls::unbuffered::{ConnectionState, UnbufferedConnectionCommon, UnbufferedStatus};
 
-use super::{RecordReader, RecordWriter};
 use crate::tls::wire::{convert_tls_error, create_protocol_error};
 
 /// The type and version of every record after the handshake. rustls authenticates these, and not the received ones.
@@ -98,11 +97,6 @@ impl<E: Endpoint> Session for SharedEndpoint<E> {
     }
 }
 
-/// Returns the two directions of `endpoint`, whose handshake is complete.
-pub(in crate::tls) fn create_streams<R, W>(
-    endpoint: impl Endpoint,
-    (reader, writer): (R, W),
-) -> (RecordReader<R>, RecordWriter<W>) {
-    let session = Arc::new(SharedEndpoint(Mutex::new(Some(endpoint))));
-    (RecordReader::new(reader, session.clone()), RecordWriter::new(writer, session))
+pub(super) fn create_session(endpoint: impl Endpoint) -> Arc<dyn Session> {
+    Arc::new(SharedEndpoint(Mutex::new(Some(endpoint))))
 }

@@ -10,6 +10,7 @@ use indicatif::ProgressBar;
 use serde::Serialize;
 use serde_json::json;
 use stripefs_cli_common::connection::{ClusterSelector, retry_query};
+use stripefs_cli_common::failure::ExitStatus;
 use stripefs_cli_common::named_file::NamedFile;
 use stripefs_cli_common::server_list::select_servers;
 use stripefs_client::Administration;
@@ -19,8 +20,6 @@ use stripefs_protocol::metadata::{
     CheckCursor, CheckTarget, Inconsistency, InconsistencyKind, ReplicaOwner, ServerStatus,
 };
 use stripefs_terminal::output::{ProgressUnit, create_progress_bar, escape_text, print_json, print_line};
-
-use crate::commands::ExitStatus;
 
 /// Bounds the load on the metadata leader, which compares one page for each.
 const CONCURRENT_TARGET_COUNT: usize = 8;

@@ -12,7 +12,7 @@ use stripefs_protocol::timing::{MEMBERSHIP_POLL_INTERVAL, SILENCE_TIMEOUT};
 use stripefs_terminal::output::print_line;
 
 use super::metadata_backup::{BackupArguments, RestoreArguments};
-use crate::commands::run_async;
+use crate::commands::runtime::run_async;
 
 #[derive(Subcommand)]
 pub enum MetadataCommand {

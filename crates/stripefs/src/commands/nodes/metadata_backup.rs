@@ -8,6 +8,7 @@ use clap::Args;
 use serde_json::json;
 use stripefs_archive::{BackupDirectory, open_tier};
 use stripefs_cli_common::connection::ClusterSelector;
+use stripefs_cli_common::failure::ExitStatus;
 use stripefs_local::NodeKind;
 use stripefs_node::configuration::MetadataSettings;
 use stripefs_node::daemon::metadata_restore::{
@@ -18,7 +19,6 @@ use stripefs_protocol::backup::{StoreBackup, copy_backup};
 use stripefs_terminal::host_list::parse_host_list;
 use stripefs_terminal::output::{escape_text, join_items, print_diagnostic, print_json, print_line};
 
-use crate::commands::ExitStatus;
 use crate::commands::archiving::tier::location::{TierArguments, load_keys};
 
 const CLUSTER_TIER_NAME: &str = "tier";

@@ -21,7 +21,7 @@ use stripefs_terminal::output::{
 };
 
 use super::server_checks::{CheckArguments, list_stop_blockers};
-use crate::commands::run_async;
+use crate::commands::runtime::run_async;
 use crate::commands::setup::cluster::LocalServerArguments;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(30);

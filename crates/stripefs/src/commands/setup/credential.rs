@@ -93,7 +93,9 @@ impl CredentialCommand {
     pub fn run_command(self, selector: &ClusterSelector) -> Result<()> {
         let (role, holders, output_directory) = match self {
             Self::Issue { role, holders, output_directory } => (role, holders, output_directory),
-            Self::Revoke(arguments) => return crate::commands::run_async(arguments.run_command(selector)),
+            Self::Revoke(arguments) => {
+                return crate::commands::runtime::run_async(arguments.run_command(selector));
+            }
         };
         let (names, issuer) = (holders.list_names()?, Issuer::open(&selector.get_directory())?);
         let output = escape_path(&output_directory);

@@ -1,0 +1,46 @@
+//! Opens and checks the copies of an archive.
+
+use std::collections::BTreeMap;
+
+use stripefs_layout::ArchiveCopyId;
+use stripefs_protocol::archive::{ArchiveCopy, ChunkRun};
+
+use crate::blocks::get_stored_length;
+use crate::manifest::create_corruption_error;
+use crate::{Archive, CopyReader, Manifest, Result};
+
+impl Archive {
+    pub async fn open_copy(&self, copy: ArchiveCopyId) -> Result<CopyReader> {
+        let key = self.get_manifest_key(copy);
+        let manifest =
+            self.read_object(&key, None, |data| Manifest::decode_manifest(&key, copy, data)).await?;
+        Ok(CopyReader::new(self.clone(), manifest))
+    }
+
+    /// Returns the chunks with data. Fails if the manifest describes another file size or chunk size.
+    pub async fn list_chunks(&self, copy: ArchiveCopy) -> Result<Vec<ChunkRun>> {
+        let reader = self.open_copy(copy.id).await?;
+        let Manifest { copy: stored, chunks, .. } = reader.get_manifest();
+        if *stored != copy {
+            let reason = format!("it describes {stored:?}, expected {copy:?}");
+            return Err(create_corruption_error(&self.get_manifest_key(copy.id), reason));
+        }
+        Ok(chunks.clone())
+    }
+
+    /// Checks the manifest, and that every chunk exists with its size. It reads no chunk.
+    pub async fn check_copy(&self, copy: ArchiveCopyId) -> Result<()> {
+        let (reader, directory) = (self.open_copy(copy).await?, self.get_directory(copy));
+        let entries = self.tier.list_directory(&directory).await?.into_iter();
+        let sizes: BTreeMap<_, _> =
+            entries.filter_map(|(name, size)| Some((format!("{directory}/{name}"), size?))).collect();
+        for chunk in reader.list_chunks(0..u64::MAX) {
+            let length = chunk.get_content_length();
+            if sizes.get(&chunk.key) != Some(&get_stored_length(length)) {
+                // A read distinguishes a damaged chunk from an incomplete listing.
+                self.read_content(&chunk, length - 1..length).await?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,34 @@
+//! What the planners of replica moves and of shard moves share.
+
+use stripefs_controller_state::command::shard::ShardMove;
+use stripefs_controller_state::migration::begin::Move;
+use stripefs_controller_state::record::MigrationIntent;
+use stripefs_layout::TargetId;
+
+use crate::cluster::ClusterMap;
+
+#[derive(Clone, Debug, Default)]
+pub struct MovePlan {
+    pub moves: Vec<Move>,
+    pub shard_moves: Vec<ShardMove>,
+    /// The targets of the replicas that must move and have no destination.
+    pub blocked_targets: Vec<TargetId>,
+    /// A replica without a destination may get one once the running copies and deletions have ended.
+    pub awaits_space: bool,
+}
+
+impl MovePlan {
+    pub fn has_moves(&self) -> bool {
+        !(self.moves.is_empty() && self.shard_moves.is_empty())
+    }
+}
+
+/// Returns whether `intent` has a placement that excludes `target`.
+pub(crate) fn is_misplaced(cluster: &ClusterMap, intent: &MigrationIntent, target: TargetId) -> bool {
+    intent.get_placement().is_some_and(|placement| {
+        let is_listed =
+            placement.servers.is_empty() || placement.servers.contains(&cluster.get_server_id(target));
+        let is_in_pool = placement.pool.is_none() || placement.pool == cluster.get_server(target).record.pool;
+        !(is_listed && is_in_pool)
+    })
+}
