@@ -53,6 +53,38 @@ that tree was added afterwards and not measured by itself.
 load. Each of a drain's files still gets its own migration record and three commands; one record for a batch
 is the next step. A new small file costs five commands and two calls from the controller.
 
+### 20,000 objects a second: missed
+
+No change made the drain faster. It is bound by CPU time that is spread over all nodes. These runs had the whole cluster on one 8-core
+virtual machine, without LTO, on which an object costs twice the CPU time of the table above. The ranges are of two or three runs.
+
+| Build | Files | Objects/s | µs for each object: leader | Follower | Source | Other old server | Destination |
+|---|--:|---|---|---|---|---|---|
+| a02e94c | 24,000 | 2,350 to 2,550 | 630 to 690 | 220 to 230 | 270 to 290 | 380 to 410 | 550 to 600 |
+| With labels on the targets; 1,024 files at once instead of 256; the owner is read only for a label | 30,000 | 2,250 to 2,280 | 670 to 700 | 220 to 240 | | 410 to 430 | 620 to 640 |
+| Also a fetch's credit by its object's size instead of 4 MiB | 30,000 | 2,170 to 2,180 | 700 to 730 | 240 to 250 | | 430 to 440 | 630 to 660 |
+| Also no queue in an idle pacer | 24,000 | 2,080 to 2,270 | 700 to 740 | 240 to 260 | 300 to 330 | 450 to 480 | 670 to 730 |
+
+**Wrong guesses: the slots, the source's read credits, or the pacer's lock limit the rate.** The first two changes were reverted.
+One run with 100,000 files, before any of them, reached only 1,440 a second.
+
+At 2.5 ms for each object, the goal needs 50 of these cores. The leader's apply thread takes 94 µs, which alone bounds a drain at 10,600 a second.
+
+| Part of the leader | Samples |
+|---|--:|
+| The reconciler's steps, of which reading the record, planning and sending are 9 or 10 points each | 34% |
+| Applying three commands | 17% |
+| Writing checkpoints | 9% |
+
+On the other old server, system calls are 36%. Loading and updating migration records is under a tenth of the apply thread, so a drain without them gains little.
+The goal needs one task, one copy, one `Configure` and one command for a batch of sealed files. That is a second migration protocol, and was not built.
+
+### The pacer beside busy clients
+
+The pacer compared each quorum round with the fastest of its term, so latency that clients caused drove it to its floor. It now compares with the
+mean at its lowest rate. Its one queue also put a drain behind every waiting rebalance; a drain now gets seven of eight starts.
+Both are tested with modelled latencies only.
+
 ## Rebalancing
 
 **The measure** is stored bytes over capacity. Free space is equal for all targets on one file system, so it

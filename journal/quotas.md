@@ -1,7 +1,7 @@
 # Quotas, ACLs and `find`
 
 **Conclusion.** Each file has a charge that follows its rows, and writers take byte allowances from the leader. Twelve writers
-overshot a limit of 256 MiB by at most 0.6%. The loss of the main job is below what one machine can resolve. `find` searches 340,000 to
+overshot a limit of 256 MiB by at most 0.6%. A checkpoint loses nothing measurable under a limit of 1 TiB, and 4% under one of 16 GiB. `find` searches 340,000 to
 1,100,000 entries a second, but only about 190,000 with both `--user` and a size or time.
 
 All timings are from one 8-core virtual machine that ran the whole cluster in memory, built without LTO. An option without a figure was not built.
@@ -29,13 +29,16 @@ A strided checkpoint by 64 processes on 4 mounts, in MiB/s, with interleaved run
 |---|---|---|---|
 | 6 GiB during a drain, with three quotas: median and range of 6 | 793 (765 to 834) | 793 (706 to 859) | 795 (428 to 870; the slowest was the machine's first run) |
 | 2 GiB without a drain: mean and standard error of 20 | 1,514 ± 32 | 1,445 ± 35 | 1,414 ± 41 |
+| The same, with early renewals: 30 runs | 1,792 ± 17 | 1,798 ± 13 | 1,723 ± 19 |
 
-Both rows are from a build in which all writers of a file waited whenever the allowance ran out. Because of the second, one writer now renews it when a third is left.
+In the first two rows all writers of a file waited whenever the allowance ran out. Now one writer renews it when a third is left.
+A small limit still costs requests, because all allowances together are 1/43 of it.
 
 | Other load | Result |
 |---|---|
 | The first count, of 677,000 files | 21 and 24 s. A `mkdir` with its `rmdir` took 31 and 37 ms instead of 4, and at most 85 ms. |
-| 75,000 creates by 64 processes, before and just after that count | 10.5 and 16.1 s; 11.9 and 21.5 s |
+| 32,000 creates by 64 processes in a new cluster, without and with a quota | 3.3 to 3.4 s, and 3.5 to 3.9 s |
+| 75,000 creates by 64 processes, before and just after that count | 10.5 and 16.1 s; 11.9 and 21.5 s. This larger loss was not profiled. |
 
 ## ACLs
 
