@@ -3,6 +3,7 @@
 use super::ViolationKind::*;
 use super::*;
 use crate::cell::{Content, Run, WriteId, encode_cell};
+use crate::history::Time;
 
 const UNIT: u64 = 64;
 const SECOND: Time = 1_000_000_000;
