@@ -1,5 +1,9 @@
 # Real applications, the kernel's cache, and fuzzing
 
+**Conclusion.** MPI-IO, HDF5, PnetCDF, gfortran and the netCDF tools gave the right bytes under migration on their first run.
+The mount's wrong results came from the kernel's cached size. Refreshing that size by storing the file's last byte lost data,
+which fsx found.
+
 This describes 0.1.0. [kernel-cache.md](kernel-cache.md) replaced its polls and its refreshes of the kernel's size and pages.
 
 **Problem.** Climate software must give the same bytes as on a local disk while its files migrate, and the mount had

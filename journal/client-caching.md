@@ -1,5 +1,9 @@
 # Client caching
 
+**Conclusion.** Clients cache under read leases, which the leader recalls before a commit. Cold streaming reads became about
+5 times as fast, `stat` 7 times and `ls -l` over 16 times, in builds that also differ otherwise. Most of the remaining time
+is thread wake-ups in FUSE round trips, and polling did not reduce it.
+
 The section "The kernel's size" describes 0.1.0. [kernel-cache.md](kernel-cache.md) has the design that replaced it.
 
 **Problem.** Nothing was cached. An open at depth d cost 2d + 2 metadata requests, each confirmed by a quorum, and

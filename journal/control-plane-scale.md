@@ -1,9 +1,13 @@
 # The control plane at 400 servers and 3,000 clients
 
+**Conclusion.** On one machine, one leader served 400 servers and 3,000 clients, after fewer keepalives, queued handshakes
+and a bounded placement search. The slowest of 3,000 simultaneous opens fell from 3.2 to 0.6 s. The leader misses its goal of
+2 cores during mass migration, where it used 3.6.
+
 **Problem.** The largest test had 200 clients and 8 servers. The target has 3,400 nodes on one metadata leader, and
 a run on that many machines is too expensive to debug on.
 
-**Method.** `crates/stripefs/examples/control_plane_benchmark` runs five real metadata replicas, 20 processes with 20
+**Method.** `crates/bench/examples/control_plane_benchmark` runs five real metadata replicas, 20 processes with 20
 storage servers each (disks in memory) and 30 processes with 100 library clients each, all over TLS on one 32-core
 virtual machine. A rack has one thread, so steps that keep storage servers busy are slower than on 400 machines. A
 thread wake-up costs 100-180 µs here, which is most of a lightly loaded process's CPU time.

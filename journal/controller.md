@@ -1,5 +1,9 @@
 # The controller
 
+**Conclusion.** A file's objects are part of its one record, which one reconciler changes with commands that are conditional
+on its revision. A migration's phase follows from the write sets, so failover needs no case for each phase.
+[no-spare-domain.md](no-spare-domain.md) later extended reads from a lone copy to unsealed files.
+
 The controller must fail over, repair and migrate while its own leader may change at any step. Unless a
 figure is given, an alternative below was considered and not built.
 

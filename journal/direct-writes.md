@@ -1,5 +1,10 @@
 # Direct writes
 
+**Conclusion.** A saturated target writes with `O_DIRECT`, chosen for each segment. That raised a 14 GiB checkpoint on one
+disk from 502 to 604 MiB/s, and coded writes on 12 machines from 1,553 to 1,840 in single runs. The read-back is slower,
+because it no longer finds the data in memory. With two copies, the goals for the tail and for overwrites during a drain
+stayed missed.
+
 **Problem.** In runs of 15 s or more on disk, 1 MiB records were slower than in Ceph ([main-job.md](main-job.md#runs-of-at-least-15-s)).
 
 All figures are MiB/s on a 32-vCPU virtual machine with Linux 6.18 and ext4 without a journal on one virtio disk. Builds are

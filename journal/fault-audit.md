@@ -1,5 +1,9 @@
 # The fault audit
 
+**Conclusion.** Checking the recorded calls of real mounts found wrong results and stalls, above all under saturation, on
+slow disks and in the kernel's cache. Runs and findings are in chronological order. [guarantees.md](../docs/guarantees.md)
+has the current state.
+
 The audit is independent of the product's code. It lists the promises (docs/guarantees.md),
 records every POSIX call on real mounts while nodes fail, and checks the record.
 

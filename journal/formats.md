@@ -1,5 +1,9 @@
 # Formats that later releases can read
 
+**Conclusion.** A tracing deserializer writes each serialized format to a `.schema` file, so a test notices a change. Peers
+exchange a range of wire versions, which permits a later rolling upgrade. `lsm-tree` stays pinned and on its hidden
+interfaces, because reads through the supported ones wait for flushes.
+
 The first release fixes every disk and wire format. This review asked what could change one unnoticed, and what would keep
 a later release from changing one on purpose.
 

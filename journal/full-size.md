@@ -1,5 +1,10 @@
 # Runs on 400 storage machines
 
+**Conclusion.** No run that reported had a wrong byte or a failed call. The runs found two bottlenecks. Queued migrations
+left the jobs 60% of their throughput, and 96% in a build whose migration rate follows the leader's latency. Drains timed out
+on slow destinations, which replacing those did not fully solve; [hot-files.md](hot-files.md#one-object-of-many) has the
+later rule.
+
 **Problem.** Everything about scale was argued on paper or measured on one machine. `docs/scaling.md` describes the
 machines and the commands. This file has every run, and what the failed ones changed.
 

@@ -1,5 +1,9 @@
 # The mount
 
+**Conclusion.** The mount uses fuser, with direct I/O and zero timeouts. Inflating the kernel's size lets extending writes
+share the inode lock, which doubles the bandwidth, but each call that could expose that size needs a rule. Polling a request
+first on the session thread gained nothing.
+
 This describes 0.1.0. [kernel-cache.md](kernel-cache.md) replaced its rules for the inflated size, and [late-writes.md](late-writes.md) its wait after a kill.
 
 **Problem.** Hundreds of processes per node extend one file through FUSE, and every mount must see their bytes

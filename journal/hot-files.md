@@ -1,5 +1,9 @@
 # Hot files
 
+**Conclusion.** A migration forwards new writes and then mirrors them, and so ends in 0.7 to 1.1 times size / copy rate.
+Resync passes alone did not end under writes at twice that rate. If the destination is too slow, the migration backs off, and
+writers keep 99 to 100% of their rate.
+
 A file may be written faster than its migration copies it. All figures are from `migration_benchmark`, with data in
 `/dev/shm`, on a 32-core machine under other load (load average 90 to 200). Each is one run unless it is a range.
 The variants were temporary switches, and are not in the code.

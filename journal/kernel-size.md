@@ -1,5 +1,9 @@
 # Calls that end at the kernel's size
 
+**Conclusion.** The mount read `RWF_APPEND` from `/proc/PID/syscall`, and inflated the kernel's size for readers without a
+read lease. That corrected appends, asynchronous reads and `copy_file_range`. Mappings, and `sendfile` from cached pages,
+stayed stale.
+
 This describes 0.1.0. [kernel-cache.md](kernel-cache.md) has the design that replaced it.
 
 **Problem.** Through a descriptor that was opened before another mount's write, `RWF_APPEND` overwrote that write, and

@@ -1,15 +1,20 @@
 # The main job
 
+**Conclusion.** With two copies, in runs of at least 15 s on disk, the target of twice Ceph's bandwidth was met with small
+records (2.6 x) and missed with 1 MiB records (0.75 x), where the disk is the limit. The short runs of the first table
+overstate the lead. [coded-writes.md](coded-writes.md) has the next step, and [performance.md](../docs/performance.md) the
+current figures.
+
 **Job.** A parallel program writes one checkpoint file through 4 mounts while 2 of 8 storage servers are drained:
 `drain-growing` (512 writers of 1 MiB) and `drain-small` (64 writers of 47,008 B), 4 GiB each.
 
 **Target.** Twice the write bandwidth of the fastest peer in its fastest configuration, with stripefs at its defaults.
 
-**Start.** The tag `baseline` is `ce5f36d`. The figures are MiB/s on an idle 32-core VM, as the median and range of three
+**Start.** The first complete version is the commit `ce5f36d`. The figures are MiB/s on an idle 32-core VM, as the median and range of three
 alternating rounds. The `stripefs` column is the state after [write-path.md](write-path.md) and the I/O classes. Ceph
 ran with `LAZYIO=1`. To save time, some peer cases ran once and the empty ones not at all.
 
-| Medium | Case | stripefs | baseline | ceph | moosefs |
+| Medium | Case | stripefs | `ce5f36d` | ceph | moosefs |
 |---|---|--:|--:|--:|--:|
 | disk | `drain-growing` | 1,119 (959–1,413) | 941 (837–950) | 617 (606–664) | 117 (one run) |
 | disk | `drain-small` | 561 (488–573) | 531 (526–547) | 176 (one run) |  |
@@ -23,20 +28,20 @@ ran with `LAZYIO=1`. To save time, some peer cases ran once and the empty ones n
 | tmpfs | `wide-strided` | 2,552 (2,328–2,697) | 1,684 (1,641–1,694) |  | 883 (759–897) |
 | tmpfs | `small-strided` | 1,111 (886–1,184) | 970 (742–1,152) |  | 256 (243–280) |
 
-`baseline` passed every case. With 512 writers on disk its p99 was 3.0 to 3.7 s at a median of 0.13 to 0.19 s, and its
+`ce5f36d` passed every case. With 512 writers on disk its p99 was 3.0 to 3.7 s at a median of 0.13 to 0.19 s, and its
 slowest write took 4.5 s.
 
 The target is met for `drain-small` (3.2 x) and missed for `drain-growing` (1.8 x; 2.1, 1.8 and 1.6 by round). An earlier
 survey had Ceph at 383 there, against which the target would have looked met.
 
-`drain` is slower than in `baseline`. Its drain now takes 5.4 to 8.7 s instead of 2.4 to 4.2 s, so more of the run falls
+`drain` is slower than in `ce5f36d`. Its drain now takes 5.4 to 8.7 s instead of 2.4 to 4.2 s, so more of the run falls
 after the point at which the disk slows down. We did not isolate the change; the I/O classes are the likely one.
 
 ## Runs of at least 15 s
 
 The runs above last 2 to 12 s. At `95169e5` we sized the disk runs for 15 s at the rates that we expected, and they took 26
 to 47 s. Against Ceph, `drain-growing` reached 351 and 399 MiB/s, `drain` 232 and 323, and `drain-small` 327 and 117. So `drain-small` kept its lead (2.8 x), but
-`drain-growing` fell from 1.8 x Ceph to 0.88 x, level with `baseline`, and its slowest writes took 5.9 to 9.7 s.
+`drain-growing` fell from 1.8 x Ceph to 0.88 x, level with `ce5f36d`, and its slowest writes took 5.9 to 9.7 s.
 
 [direct-writes.md](direct-writes.md) has the later profile. What the figures showed at the time:
 
@@ -49,7 +54,7 @@ to 47 s. Against Ceph, `drain-growing` reached 351 and 399 MiB/s, `drain` 232 an
   5 to 6, and yet the writers kept only 47% of `overwrite`. That reference ran for 15 s and varied from 262 to 600 MiB/s.
 
 With equal sizes and direct writes ([performance.md](../docs/performance.md#main-job)), Ceph is still ahead in `drain-growing`. Without a drain the two are level, at the
-disk's limit. Ceph's drain ends in 2 to 5 s and ours in 12 to 28, during which a quarter of the replicas have a third copy. `baseline` has the same rate,
+disk's limit. Ceph's drain ends in 2 to 5 s and ours in 12 to 28, during which a quarter of the replicas have a third copy. `ce5f36d` has the same rate,
 so the direct writes' gain is not visible at this size; its slowest write is 2 to 3 times as long.
 
 ## The last figures with two copies
@@ -59,14 +64,14 @@ so the direct writes' gain is not visible at this size; its slowest write is 2 t
 Up to 512 processes write one file through 4 mounts, while 2 of 8 storage servers are drained.
 [bench/README.md](../bench/README.md) defines the cases. stripefs runs at default settings: two durable copies,
 coherent reads and TLS. CephFS (`LAZYIO=1`) and MooseFS buffer writes in the client and give up coherence, and
-MooseFS's `fsync` does not wait for the disk. `baseline` is the tag of the first complete version.
+MooseFS's `fsync` does not wait for the disk.
 
 **On disk, stripefs is 2.3 to 2.6 x as fast as Ceph with small records, and slower than Ceph with 1 MiB records.**
 
 Write bandwidth in MiB/s, as the median and range of three alternating runs. Sizes are in GiB, and the peers' files are
 smaller where noted. Every byte was verified, except in the write-only [roofline](write-path.md#a-measured-limit).
 
-| Disk | Size | stripefs | `baseline` | Ceph |
+| Disk | Size | stripefs | `ce5f36d` | Ceph |
 |---|--:|--:|--:|--:|
 | `drain-growing` | 16 | 474 (460–481) | 455 (388–635) | 633 (526–661) |
 | `drain-small` | 9 | 449 (383–454) | 413 (325–507) | 176 (169–178), 3 GiB |
@@ -76,7 +81,7 @@ smaller where noted. Every byte was verified, except in the write-only [roofline
 | `wide-strided` | 16 | 534 (449–630) | | 563 (535–649) |
 | `small-strided` | 7.5 to 9 | 402 (384–510) | | 174 (167–180), 3 GiB, two runs |
 
-| tmpfs | Size | stripefs | `baseline` | MooseFS | Roofline |
+| tmpfs | Size | stripefs | `ce5f36d` | MooseFS | Roofline |
 |---|--:|--:|--:|--:|--:|
 | `drain-growing` | 6 | 2,655 (2,591–2,703) | 1,659 (1,484–1,794) | | |
 | `drain-small` | 6 | 1,155 (1,148–1,265) | 1,009 (984–1,051) | | |
@@ -111,7 +116,7 @@ favour the peer in the rows where its size differs.
 | tmpfs, `small-strided` | 4.2–5.0 | | 1.6–2.0 | 6.4–7.2 | 30–45 | 12–16 |
 
 Every drain ended before the writes, except in one tmpfs run of `drain-growing`. In `drain`, the writes continue until it does.
-Ceph's drains took 2 to 5 s. On disk, the slowest write of `drain-growing` took 4.5 to 5.9 s in Ceph, and 16 to 28 s in `baseline`; that
+Ceph's drains took 2 to 5 s. On disk, the slowest write of `drain-growing` took 4.5 to 5.9 s in Ceph, and 16 to 28 s in `ce5f36d`; that
 of `drain` took 6.9 to 17 s in Ceph. CPU time is the whole machine's. Ceph used 9 to 11 s/GB with 1 MiB records and 51 with small ones, and MooseFS 15 to 17 and 34 to 50.
 
 | Goal | Result | | Journal |
@@ -140,7 +145,7 @@ of `drain` took 6.9 to 17 s in Ceph. CPU time is the whole machine's. Ceph used 
 
 On a saturated disk a write can thus take over 5 s: [time in a server's queue is not bounded](../docs/guarantees.md#limits).
 
-A saturated disk is written past the page cache, so the read-back of the 1 MiB cases counts as cold; the peer's cache was not dropped. `baseline`
+A saturated disk is written past the page cache, so the read-back of the 1 MiB cases counts as cold; the peer's cache was not dropped. `ce5f36d`
 reads `drain-growing` back from memory, at 5,307 MiB/s. [`server.write_cache_bytes`](../docs/configuration.md) chooses that behaviour.
 
 Only Ceph ran on disk, and only MooseFS on tmpfs, where its drains did not end within 40 s. The tmpfs runs are short because these virtual

@@ -1,5 +1,9 @@
 # The metadata store
 
+**Conclusion.** The state is a buffer in memory that is written to `lsm-tree` as sorted runs, and the Raft log, in our own
+segment files, is the only journal. redb was 2.8 times as large, and stopped its writer during each flush. A restarted
+replica probes the others and fences those that do not answer, which needs no clock.
+
 The metadata service needs an ordered key-value store on Raft: 100 million files (25 GB), tens of thousands
 of commands a second, failover in about a second, and no lost command when a disk comes back old or empty.
 

@@ -1,5 +1,9 @@
 # The migration scheduler
 
+**Conclusion.** A copy takes all of its slots at once, and never waits for a less urgent one. Small sealed files skip the
+mirror phase. A rebalance plans once, with a quota for each target. The goal of draining 20,000 objects a second is missed:
+the leader's apply thread alone bounds a drain near 10,000.
+
 Draining a server means up to a million migrations, and a rebalance thousands at once, beside applications.
 All figures come from `migration_benchmark` on one 32-core machine at a load average of 75 to 190 from other
 jobs, and are single runs. Elapsed times there say little, so the comparisons use CPU time. An alternative

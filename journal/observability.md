@@ -1,5 +1,9 @@
 # Observability
 
+**Conclusion.** Clients count their own load and report it to the leader every 2 s; the counters take 0.2% of a mount's CPU
+time. An evicted session ends like an expired one, because releasing its locks at once admits two holders. The Grafana
+dashboard was never rendered.
+
 **Problem.** An administrator of 400 servers and 3,000 clients had `status` and text logs. `status` grew to 30
 lines with five metadata replicas. Nothing said who caused a load or held a lock, and a failing disk could log one
 error per request.

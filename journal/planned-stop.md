@@ -1,5 +1,8 @@
 # A planned stop of a storage server
 
+**Conclusion.** A server that gets SIGTERM tells the leader, which starts the ordinary failover at once. The longest write
+takes 10 to 16 ms, against 542 to 966 ms after SIGKILL.
+
 **Problem.** SIGTERM ended a server as a crash does. Writers to its primaries then waited until the leader had
 missed its heartbeats, although the server knew that it was leaving.
 

@@ -1,5 +1,9 @@
 # Replication and reconfiguration
 
+**Conclusion.** A primary orders the writes, and one reconfiguration step serves migration, abort, failover, repair and
+restart. The exhaustive model found a stale read, and the simulator a loss of data from a source that was rolled back during
+a copy. Both are fixed.
+
 ## Problem
 
 A write must be durable on two disks before it returns, a read must never be stale, and both must hold

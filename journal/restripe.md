@@ -1,5 +1,8 @@
 # Restripe through backed objects
 
+**Conclusion.** A restripe swaps the layout first, and then fills the new objects with extents that lose to every write. It
+therefore ends at any write rate and needs no second commit protocol, but cannot be aborted after the swap.
+
 ## Problem
 
 A migration moves replicas, and a replica keeps its object's stripe. Another stripe count or size needs other

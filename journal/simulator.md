@@ -1,5 +1,9 @@
 # Simulator
 
+**Conclusion.** The simulator runs the production code on its own executor, and checks linearizability for each stripe unit
+and bounds for the size. Several bugs, including one that lost data, appeared in only a few of 100,000 seeds, so a few
+thousand seeds do not suffice.
+
 **Problem.** The exhaustive model covers one object. Bugs between the client, the controller and several
 objects need the whole system under faults, and a failure must be reproducible.
 

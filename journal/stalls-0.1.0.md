@@ -1,5 +1,8 @@
 # Stalls of 0.1.0
 
+**Conclusion.** In two runs of 30 minutes, no call took over 3.0 s under a single fault. A repetition on 14 machines had 49
+calls over 5 s, and one of 8.7 s, under saturation during drains. None of these runs had a wrong result.
+
 These runs precede page leases.
 
 Each figure is the slowest call of any checked client during a fault and its recovery, in seconds, over all faults of that

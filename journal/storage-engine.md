@@ -1,5 +1,9 @@
 # Storage engine
 
+**Conclusion.** A target is a log with a lazily written index in redb. With a million replicas it opens in 446 ms and 18 MiB
+after a crash. Sustained writes were limited by the growing page cache, which is now bounded, and cold reads by the kernel's
+read-ahead. [Direct writes](direct-writes.md) later replaced buffered ones on saturated disks.
+
 ## Problem
 
 Each write must be durable and crash-atomic on two targets, unaligned, and near the disk's sequential

@@ -1,5 +1,10 @@
 # Speed of the write path
 
+**Conclusion.** On tmpfs, rotated rows gained 40% for `segmented`, and preallocated segments 12 to 20%. The tail with 512
+writers came from the kernel's inode lock. Small records and single writers missed their goals, because each write waits for
+about seven thread wake-ups. Two decisions below were later reversed: saturated disks get [direct writes](direct-writes.md),
+and [rustls has replaced our record layer](transport.md#the-record-layer-is-rustlss).
+
 The first section describes 0.1.0. [kernel-cache.md](kernel-cache.md) replaced its delay of a burst of opens.
 
 All figures are MiB/s on idle 32-core VMs, with 8 servers and 4 mounts. Unless stated, each is one run of 2 to 4 GiB, and
