@@ -114,6 +114,8 @@ impl ReadAhead {
             ReadPlan::Measured
         } else if self.balance > 0 {
             window.prefetch_time = Some(now);
+            // The window's earlier reads were not spared, so the later ones must pay for it again.
+            self.balance -= position.map_or(0, |_| 2 * WINDOW_COST);
             ReadPlan::Prefetch(index * WINDOW_BYTES..(index + 1) * WINDOW_BYTES)
         } else {
             ReadPlan::Buffered
