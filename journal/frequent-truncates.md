@@ -17,6 +17,9 @@ a generation lasts. Slowest call in 40 s of virtual time, with three clients tha
 | 2 | 5 barriers, up to 2.5 s | 1.6 s | 2.6 s | 2.5 s |
 | 4 | None | 2.6 s | 13.8 s | 2.6 s |
 | 4 | 5 barriers, up to 2.5 s | 2.6 s | **7.2 s** | 3.4 s |
+| 4 | The same, and a read drops a size query whose generation has ended | 2.4 s | 3.4 s | 3.4 s |
+
+The read had first finished its size query in the new generation, which proves nothing about the old read and took 1 s of the pause.
 
 Serving reads of an old generation was not built. It cannot help a read at the end of the file, which compares the sizes of all objects
 in one generation. A client whose own link is slow gets no pause, because the barriers are then fast; that case was not run.

@@ -1,5 +1,7 @@
 # Slow and saturated disks
 
+[slow-targets.md](slow-targets.md) has the current rule.
+
 The fault audit found calls of over 5 s on one slow disk, and under saturation alone. All figures here are from virtual machines
 with 2 cores per server and a tunnelled network, under the harness's workload with 32 saturating threads on each of two clients. Their speeds vary by
 a factor of 2. Each version ran once per row, on different machines than the audit's, so small differences mean nothing.
