@@ -7,7 +7,7 @@ is thread wake-ups in FUSE round trips, and polling did not reduce it.
 The section "The kernel's size" describes 0.1.0. [kernel-cache.md](kernel-cache.md) has the design that replaced it.
 
 **Problem.** Nothing was cached. An open at depth d cost 2d + 2 metadata requests, each confirmed by a quorum, and
-each small read was a confirmed round trip. [protocol.md](../docs/protocol.md#read-leases) describes the leases.
+each small read was a confirmed round trip. [leases.md](../docs/leases.md#read-leases) describes the leases.
 
 ## Gains
 
