@@ -22,6 +22,9 @@ use super::view::LayoutView;
 
 /// Bounds the wait for a batch while the running writes are stalled.
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(50);
+/// Bounds it, as a multiple, while they end slowly. Inline writes collect at the slowest object, and would stay inline for good
+/// if that ended too few of them in one delay to fill a batch.
+const MAX_DELAY_COUNT: u32 = 8;
 /// A write below this fraction of the shortest codeword, 8 KiB by default, costs little more than its reference.
 const MIN_WRITE_DIVISOR: u64 = 32;
 /// Batching starts when the running writes would fill this many of the shortest codewords.
@@ -175,7 +178,7 @@ impl OpenFile {
             batcher.is_batching &= limits.is_some();
             if let Some(limits) = limits.filter(|_| batcher.is_batching && batcher.running_bytes > 0) {
                 if batcher.waiting.is_empty() {
-                    runtime.spawn(self.expire_batch(batcher.batch_number));
+                    runtime.spawn(self.expire_batch(batcher.batch_number, batcher.running_bytes));
                 }
                 let (sender, receiver) = oneshot::channel();
                 batcher.waiting.push(WaitingWrite { offset: range.start, data: data.clone(), sender });
@@ -198,16 +201,33 @@ impl OpenFile {
         self.batcher.lock().is_allocating_groups = false;
     }
 
-    fn expire_batch(self: &Arc<Self>, number: u64) -> impl Future<Output = ()> + use<> {
-        let (file, delay) = (Arc::downgrade(self), self.context.runtime.sleep(MAX_BATCH_DELAY));
+    fn expire_batch(
+        self: &Arc<Self>,
+        number: u64,
+        mut running_bytes: u64,
+    ) -> impl Future<Output = ()> + use<> {
+        let (file, mut delay) = (Arc::downgrade(self), self.context.runtime.sleep(MAX_BATCH_DELAY));
         async move {
-            delay.await;
-            let Some(file) = file.upgrade() else { return };
-            file.update_batcher(|batcher| {
-                if batcher.batch_number == number {
-                    (batcher.running_bytes, batcher.period) = (0, batcher.period + 1);
+            for delay_count in 1.. {
+                delay.await;
+                let Some(file) = file.upgrade() else { return };
+                let is_waiting = file.update_batcher(|batcher| {
+                    if batcher.batch_number != number {
+                        return false;
+                    }
+                    let has_progress =
+                        batcher.running_bytes < mem::replace(&mut running_bytes, batcher.running_bytes);
+                    let is_waiting = has_progress && delay_count < MAX_DELAY_COUNT;
+                    if !is_waiting {
+                        (batcher.running_bytes, batcher.period) = (0, batcher.period + 1);
+                    }
+                    is_waiting
+                });
+                if !is_waiting {
+                    return;
                 }
-            });
+                delay = file.context.runtime.sleep(MAX_BATCH_DELAY);
+            }
         }
     }
 

@@ -1,6 +1,8 @@
 //! Concurrent small writes share codewords.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -90,6 +92,34 @@ async fn stalled_writes_delay_the_others_only_briefly() {
     };
     timeout(Duration::from_millis(200), writes).await.unwrap();
     stalled.await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn writers_that_a_slow_object_releases_one_by_one_still_share_codewords() {
+    let test = CodedFile::start_with_groups().await;
+    let (mut idle_time, coded_count) = (Instant::now(), Arc::new(AtomicU64::new(0)));
+    let counter = coded_count.clone();
+    test.link.set_interceptor(move |request| match request {
+        Request::Storage(StorageRequest::Mutate(Mutate {
+            operation: Operation::Write { offset, .. } | Operation::WriteReference { offset, .. },
+            ..
+        })) if *offset < RECORD_COUNT * RECORD_SIZE => {
+            idle_time += Duration::from_millis(12);
+            Fault::Delay(idle_time - Instant::now())
+        }
+        _ => {
+            counter.fetch_add(is_reference(request).into(), Ordering::Relaxed);
+            Fault::None
+        }
+    });
+    let write_twice = async |index| {
+        test.write_record(1000, index).await;
+        test.write_record(1000, RECORD_COUNT + index).await;
+    };
+    let is_in_one_unit = |index: &u64| index * RECORD_SIZE % UNIT + RECORD_SIZE <= UNIT;
+    join_all((0..RECORD_COUNT).filter(is_in_one_unit).map(write_twice)).await;
+    let coded_count = coded_count.load(Ordering::Relaxed);
+    assert!(coded_count > RECORD_COUNT / 2, "{coded_count}");
 }
 
 #[tokio::test(start_paused = true)]
