@@ -1,6 +1,6 @@
 # Assumptions about libraries and the kernel
 
-Each row was checked by reading the named source, not by a power-loss test. Two assumptions were wrong, and one
+**Conclusion.** Each row was checked by reading the named source, not by a power-loss test. Two assumptions were wrong, and one
 flush was missing.
 
 ## lsm-tree 3.1.14

@@ -1,6 +1,6 @@
 # Disk errors
 
-Every lasting read error is damage. The engine turns unreadable bytes into zeros, so that the checksum alone decides, and
+**Conclusion.** Every lasting read error is damage. The engine turns unreadable bytes into zeros, so that the checksum alone decides, and
 each target keeps a list of damaged replicas until they are repaired. Version 0.1.0 took only `EIO`, `ENODATA` and `EBADMSG`
 for damage, and forgot a repair that failed.
 

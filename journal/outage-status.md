@@ -1,6 +1,6 @@
 # Counting what an outage affects
 
-The leader counts degraded objects and unavailable files on demand, from the indexes of the offline targets.
+**Conclusion.** The leader counts degraded objects and unavailable files on demand, from the indexes of the offline targets.
 
 The status added up one stored counter for each offline target. An object with both members offline counted twice, and
 nothing told that its file was unreadable.

@@ -1,6 +1,6 @@
 # Verifying before a release, and restoring fragmented files
 
-A release reads every block of the archive copy first, with no switch to skip it. A restore keeps at most 256
+**Conclusion.** A release reads every block of the archive copy first, with no switch to skip it. A restore keeps at most 256
 extents of an object in flight, and stores each once.
 
 ## Release
