@@ -5,6 +5,7 @@
 is thread wake-ups in FUSE round trips, and polling did not reduce it.
 
 The section "The kernel's size" describes 0.1.0. [kernel-cache.md](kernel-cache.md) has the design that replaced it.
+[small-files.md](small-files.md) later let the kernel cache directories.
 
 **Problem.** Nothing was cached. An open at depth d cost 2d + 2 metadata requests, each confirmed by a quorum, and
 each small read was a confirmed round trip. [leases.md](../docs/leases.md#read-leases) describes the leases.

@@ -63,3 +63,5 @@ The same reading found three races that need no kill. None appeared in a run.
 
 It also found why contended appends were rare in the stress runs: each waited 100 ms for the inode lock that it held itself. Four
 threads on two mounts made 22 to 24 appends a second, and 370 to 420 without that wait.
+
+With these fixes, the harness found no violation in four runs with 159 kills of workers.
