@@ -95,12 +95,27 @@ Large files are now coded, which changes the first row too.
 - **One window per server** made a write to another file wait 0.7 s behind those whose backup was slow. Shrinking the window more gently
   helped little. With a second window for a file's only write, its slowest call took 81 ms instead of 1.4 s.
 
+## During a drain
+
+The figures in the docs are of `1a6890c` and the half hour after it. The drain takes a third of the writers' rate, and causes the tail:
+p99 is 0.5 s without it, and 0.9 to 2.0 s with it. We suppose that fragments queue for the destinations, which then hold two shards
+and take the copies. That was not profiled.
+
+- **A hedge budget of 3% instead of 5% gained nothing:** 1.33 and 1.31 bytes sent per byte, against 1.32, where 4+1 needs 1.25. It was not
+  kept. The runs with 2.5 and 3.0 s had it; with 5%, the slowest of four took 2.2 s.
+- **Small records fell back to inline writes for good** in three of four runs. Inline writers collect at the slowest object, which released
+  too few in 50 ms to fill a batch. A batch now stays open while running writes end: 368 became 514 MiB/s, and with a killed server 272
+  became 414, and its slowest write 1.0 instead of 2.5 s. The small records' other rows precede this.
+- **Unexplained:** in two runs one client had half to three quarters of the others' rate, and needed 27 s instead of 11. Its machine had 8% steal
+  time, and a new mount was no faster. A window that follows delay may give such a machine less than TCP would; that was not compared.
+- The slowest of the first 512 writes after a barrier took 0.45 to 0.61 s in four runs, and 0.54 to 0.96 s before link credits.
+
 ## Not built
 
 - **Credits that servers grant in replies.** A server cannot see a client's own link, and thousands of idle grants would have to be revoked.
   Delay shows every bottleneck, and the listener's limit bounds the memory.
 - **Classes in the engine.** The simulator replaces the engine, so it would not have run them.
-- The target latencies were chosen by reasoning, and not compared with others.
+- The other target latencies were chosen by reasoning, and not compared with others.
 
 ## Open
 

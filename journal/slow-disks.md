@@ -98,5 +98,5 @@ its last backlog. If a follower answers at once, the delay is the leader's, whic
 
 Rejected untried: a rate per second of receiving, because a small frame arrives at the speed of memory on an idle server, and a saturated one then looks slow.
 
-**A slow client is not solved.** At 150 Mbit/s, 128 writers reached 6.7 MiB/s of a possible 14.3, and their slowest write took 23 s. The fix that gave 10.8 in a
+**This rule does not help a slow client**, which needed [link credits](flow-control.md#link-credits). At 150 Mbit/s, 128 writers reached 6.7 MiB/s of a possible 14.3, and their slowest write took 23 s. The fix that gave 10.8 in a
 network namespace gave 5.9 and 29 s on these machines. Neither run made the leader avoid a healthy server.
