@@ -1,5 +1,8 @@
 # Slow and saturated disks
 
+**Conclusion.** Latency alone cannot identify a slow disk, because clients gather at the slowest server however small the difference. Its rate per second of
+busy time must also be under a quarter of its pool's median. The stalls under saturation came from one FIFO queue for each disk.
+
 [slow-targets.md](slow-targets.md) has the current rule.
 
 The fault audit found calls of over 5 s on one slow disk, and under saturation alone. All figures here are from virtual machines
