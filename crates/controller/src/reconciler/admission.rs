@@ -79,7 +79,7 @@ impl Admission {
     ) {
         let (controller, priority) = (step.controller.clone(), request.priority);
         // While a large file that is being written waits, it adds to the bytes that must move.
-        let is_paced = priority >= CopyPriority::Drain && (request.is_small || !step.has_writers);
+        let is_paced = priority >= CopyPriority::Drain && (request.is_small() || !step.has_writers);
         let mut ticket = controller.slots.request_slots(request);
         let busy_server = ticket.busy_target.map(|target| step.cluster.get_server_id(target));
         let window = scan_permit.map(|permit| permit.semaphore().clone());
@@ -124,7 +124,11 @@ pub fn build_request(
     priority: CopyPriority,
     targets: impl Iterator<Item = TargetId>,
 ) -> SlotRequest {
-    SlotRequest { targets: targets.collect(), priority, is_small: is_small_file(record) }
+    SlotRequest {
+        targets: targets.collect(),
+        priority,
+        small_size: is_small_file(record).then_some(record.stored_bytes),
+    }
 }
 
 impl Step<'_> {

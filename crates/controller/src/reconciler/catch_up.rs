@@ -13,7 +13,6 @@ use stripefs_rpc::{CallError, Lane};
 
 use super::failure_reports::FailureKind;
 use super::{Backoff, CallResult, Event, ObjectTracker, Reconciler, Step};
-use crate::scheduler::slots::SlotRequest;
 
 /// Progress is reported, and priorities and limits apply, at this interval.
 pub const CALL_DURATION: Duration = Duration::from_millis(500);
@@ -201,8 +200,7 @@ impl Reconciler {
                     .collect();
                 let targets = sources.iter().take(1).map(|source| source.target).chain([replica.target]);
                 let slots = (priority == CopyPriority::Repair).then(|| {
-                    let request =
-                        SlotRequest { targets: targets.collect(), priority, is_small: is_small_file(record) };
+                    let request = super::admission::build_request(record, priority, targets);
                     let mut ticket = step.controller.slots.request_slots(request);
                     async move { ticket.wait_for_permit().await }
                 });

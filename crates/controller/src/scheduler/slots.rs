@@ -11,9 +11,11 @@ use stripefs_layout::TargetId;
 use stripefs_protocol::storage::CopyPriority;
 use tokio::sync::oneshot;
 
-/// Copying a small file costs round trips rather than bandwidth, so this many share a slot. Small files have
+/// Copying a small file costs round trips rather than bandwidth, so up to this many share a slot. Small files have
 /// slots of their own, and never wait for large ones.
 const SMALL_FILES_PER_SLOT: usize = 64;
+/// A small file counts once for each of these bytes. A saturated link or CPU divides itself by the bytes in flight.
+const SMALL_FILE_UNIT_BYTES: u64 = 16 << 10;
 /// The targets of a wide file may never be free at once. After this many attempts it may double their load.
 const MAX_MISS_COUNT: u32 = 8;
 
@@ -21,7 +23,18 @@ const MAX_MISS_COUNT: u32 = 8;
 pub struct SlotRequest {
     pub targets: BTreeSet<TargetId>,
     pub priority: CopyPriority,
-    pub is_small: bool,
+    /// The size of a small file, or `None` for a large one.
+    pub small_size: Option<u64>,
+}
+
+impl SlotRequest {
+    pub fn is_small(&self) -> bool {
+        self.small_size.is_some()
+    }
+
+    fn count_units(&self) -> usize {
+        (self.small_size.unwrap_or(0) / SMALL_FILE_UNIT_BYTES).clamp(1, SMALL_FILES_PER_SLOT as u64) as usize
+    }
 }
 
 struct Waiter {
@@ -46,12 +59,12 @@ struct Table {
 
 impl Table {
     fn get_class(&mut self, target: TargetId, request: &SlotRequest) -> &mut Class {
-        self.classes.entry((target, request.is_small)).or_default().entry(request.priority).or_default()
+        self.classes.entry((target, request.is_small())).or_default().entry(request.priority).or_default()
     }
 
     fn has_free_slot(&self, target: TargetId, request: &SlotRequest, miss_count: u32) -> bool {
-        let Some(classes) = self.classes.get(&(target, request.is_small)) else { return true };
-        let files_per_slot = if request.is_small { SMALL_FILES_PER_SLOT } else { 1 };
+        let Some(classes) = self.classes.get(&(target, request.is_small())) else { return true };
+        let files_per_slot = if request.is_small() { SMALL_FILES_PER_SLOT } else { 1 };
         let slot_count = self.slot_count * if miss_count < MAX_MISS_COUNT { 1 } else { 2 };
         let running_count: usize =
             classes.range(..=request.priority).map(|(_, class)| class.running_count).sum();
@@ -60,7 +73,10 @@ impl Table {
     }
 
     fn take_slots(&mut self, request: &SlotRequest) {
-        request.targets.iter().for_each(|&target| self.get_class(target, request).running_count += 1);
+        request
+            .targets
+            .iter()
+            .for_each(|&target| self.get_class(target, request).running_count += request.count_units());
     }
 
     /// Returns the waiter if it now has its slots, and otherwise the target for which it waits.
@@ -86,10 +102,13 @@ impl Table {
 
     /// Returns the waiters that have taken the slots over.
     fn release_slots(&mut self, request: &SlotRequest) -> Vec<Waiter> {
-        request.targets.iter().for_each(|&target| self.get_class(target, request).running_count -= 1);
+        request
+            .targets
+            .iter()
+            .for_each(|&target| self.get_class(target, request).running_count -= request.count_units());
         let mut admitted = Vec::new();
         for &target in &request.targets {
-            while let Some((ticket, mut waiter)) = self.pop_waiter(target, request.is_small) {
+            while let Some((ticket, mut waiter)) = self.pop_waiter(target, request.is_small()) {
                 waiter.miss_count = waiter.miss_count.saturating_add(1);
                 if !waiter.sender.is_closed() {
                     admitted.extend(self.try_to_admit(ticket, waiter));
@@ -190,7 +209,7 @@ mod tests {
 
     fn request_slots(slots: &TargetSlots, targets: &[u32], priority: CopyPriority) -> SlotTicket {
         let targets = targets.iter().copied().map(TargetId).collect();
-        slots.request_slots(SlotRequest { targets, priority, is_small: false })
+        slots.request_slots(SlotRequest { targets, priority, small_size: None })
     }
 
     fn poll_ticket(ticket: &mut SlotTicket) -> Option<SlotPermit> {
@@ -224,6 +243,17 @@ mod tests {
         assert!(poll_ticket(&mut waiting).is_none());
         rebalances.pop();
         assert!(poll_ticket(&mut waiting).is_some());
+    }
+
+    #[test]
+    fn small_files_share_a_slot_by_their_size() {
+        for (size, expected_count) in [(0, 64), (16 << 10, 64), (256 << 10, 4), (4 << 20, 1)] {
+            let slots = TargetSlots::new(1);
+            let request =
+                SlotRequest { targets: [TargetId(1)].into(), priority: Drain, small_size: Some(size) };
+            let tickets = [(); 100].map(|()| slots.request_slots(request.clone()));
+            assert_eq!(tickets.iter().filter(|ticket| ticket.busy_target.is_none()).count(), expected_count);
+        }
     }
 
     #[test]
