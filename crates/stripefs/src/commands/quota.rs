@@ -39,7 +39,7 @@ pub enum QuotaCommand {
         group = ArgGroup::new("limits").required(true).multiple(true),
         after_help = "Examples:
   stripefs quota set --bytes 50T --files 1000000 /mnt/scratch/climate
-  stripefs quota set --bytes 2T --user alice
+  stripefs quota set --bytes 2T --user 1001
   stripefs quota set --bytes 0 --files 0 --group physics"
     )]
     Set {
@@ -55,7 +55,7 @@ pub enum QuotaCommand {
     /// Show usage and limits: all of them, those of a user or group, or those that apply to the caller in DIR
     #[command(after_help = "Examples:
   stripefs quota show
-  stripefs quota show --user alice
+  stripefs quota show --user 1001
   stripefs quota show /mnt/scratch/climate")]
     Show {
         /// Print JSON

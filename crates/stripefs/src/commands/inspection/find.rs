@@ -30,7 +30,7 @@ const TIME_UNITS: [(char, i64); 6] =
 /// Search directory trees on the metadata service, and print the files that meet all conditions
 #[derive(Args)]
 #[command(after_help = "Examples:
-  stripefs find /mnt/scratch --user alice --size +1G
+  stripefs find /mnt/scratch --user 1001 --size +1G
   stripefs find /mnt/scratch --type f --mtime +30 --print0 | xargs -0 rm
   stripefs find stripefs:/ --ost 4-7 --print0 | stripefs migrate -0")]
 pub struct FindArguments {
