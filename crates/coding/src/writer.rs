@@ -128,10 +128,9 @@ impl ShardClient {
                 Some(current) => current,
                 None => codeword.insert(self.encode_data(access, data, &failed_codes)?),
             };
-            let is_last = failed_codes.len() + 1 == MAX_FAILED_CODEWORD_COUNT;
             let mut open_groups = access.groups.iter().filter(|group| !group.is_frozen);
             if let Some(group) = open_groups.find(|group| get_first_shard(group) == Some(current.first_shard))
-                && let Some(slice) = self.store_fragments(access, group, stamp, current, is_last).await
+                && let Some(slice) = self.store_fragments(access, group, stamp, current).await
             {
                 return Some(slice);
             }
@@ -220,14 +219,12 @@ impl ShardClient {
         shards
     }
 
-    /// With `is_last`, a failure makes the caller write whole copies.
     async fn store_fragments(
         &self,
         access: ShardAccess<'_>,
         group: &CodingGroup,
         stamp: Generation,
         codeword: &mut Codeword,
-        is_last: bool,
     ) -> Option<ReferenceSlice> {
         for placement in &mut codeword.placements {
             placement.take_if(|placement| {
@@ -252,8 +249,7 @@ impl ShardClient {
         let mut late_shards = Vec::new();
         let (mut unsent, mut hedge_time) = (missing, start_time);
         let mut speed_check = self.runtime.sleep(SPEED_CHECK_INTERVAL);
-        let can_narrow = !is_last && usize::from(codeword.geometry.data_count) > MIN_DATA_COUNT;
-        let has_other_groups = !is_last && access.groups.iter().filter(|group| !group.is_frozen).count() > 1;
+        let has_other_groups = access.groups.iter().filter(|group| !group.is_frozen).count() > 1;
         loop {
             for index in unsent.drain(..) {
                 if unused.is_empty() && codeword.is_fenced(stamp) {
@@ -335,7 +331,7 @@ impl ShardClient {
                 () = &mut speed_check => {
                     speed_check = self.runtime.sleep(SPEED_CHECK_INTERVAL);
                     let mut loads = self.loads.lock();
-                    let has_alternative = !unused.is_empty() || has_other_groups || can_narrow;
+                    let has_alternative = !unused.is_empty() || has_other_groups || usize::from(codeword.geometry.data_count) > MIN_DATA_COUNT;
                     if let Some(slow) = loads.find_slow_shard(group, Direction::Write, self.runtime.get_boot_time())
                         && let Some(&(index, _)) = running.iter().find(|(_, route)| route.shard == slow.shard)
                         && codeword.placements[index].is_none()
