@@ -63,7 +63,7 @@ While the background work runs, the clients still send only 1,300 to 2,300 MiB/s
 queue for large packets divide a server by connection, and it has about 60 connections from servers and 8 from writers. The next thing to try is a window for a
 server's fetches that follows the class's share of the programs' bytes in flight.
 
-The slowest writes hedge twice, fall back to three whole copies, and wait 3 to 4 s for those. Waiting longer for the last codeword (HEDGECOMMIT) reduced such writes
+The slowest writes hedge twice, fall back to three whole copies, and wait 3 to 4 s for those. Waiting longer for the last codeword (52869c3) reduced such writes
 from 541 in one run to 244 in two, but not their maximum.
 
 ## Against the minimal program
