@@ -1,11 +1,27 @@
 # Programs with many small files
 
 **Conclusion.** The goal was 2.5 times the speed of `5b332e5` in `tar`, `rsync`, `pip`, `rm -r` and parallel creates. It is missed in all
-of them: [the programs](../docs/performance.md#small-files) that resolve many paths run about twice as fast, `tar` 1.5 times, `rm -r` a little, and
+of them: with a cache of directories that is now reverted, the programs that resolve many paths ran about twice as fast, `tar` 1.5 times, `rm -r` a little, and
 parallel creates do not gain. Those in one directory were 6 to 24% slower than two runs of `5b332e5` (665 and 708 a second), for an unknown reason.
 The requests that only read are nearly gone. What remains is a sequence of durable commits, and a commit got no faster.
 
 The virtual machine's speed varied within minutes, so that one binary's times often differ by 30%, and twice by a factor above 2. The ratios are therefore rough.
+
+## Programs, with the kernel's cache of directories
+
+`bench/workloads bench/adapter /dev/shm/state --group trees --idle-seconds 0`, with 8 servers on tmpfs and 4 mounts on a virtual machine with 8 cores.
+The ranges cover [two alternating runs](../bench/results/trees.jsonl). Other guests loaded the host unevenly, most of all during MooseFS's slower `tar`.
+The second run of `5b332e5` has no results after `pip`, whose speedup leaves out that run as an outlier.
+
+| Work | Unit | stripefs | `5b332e5` | MooseFS | Speedup over `5b332e5` |
+|---|---|--:|--:|--:|--:|
+| `tar x` of 3,372 entries | s | 40–50 | 55–77 | 10–47 | 1.5 |
+| `rsync -aHAX` of the same | s | 52–65 | 105–141 | 25–37 | 2.1 |
+| `pip install xarray netCDF4 zarr` | s | 84–107 | 187–512 | 58–78 | 2.0 |
+| Their first import, on another mount | s | 4.4–5.6 | 9.5 | 3.3–4.4 | 1.9 |
+| `rm -r` of 15,300 entries | s | 19–25 | 26 | 8.1–11 | 1.2 |
+| 24 processes create empty files, a directory each | files/s | 4,930–5,250 | 4,940 | 10,800–16,600 | 1.0 |
+| 24 processes create files of 3,901 B in one directory | files/s | 538–624 | 708 | 2,400–2,640 | 0.8 |
 
 ## Changes
 
@@ -20,8 +36,9 @@ The times are medians of 200 calls, in each of two runs. The first two rows comp
 
 ## Directories in the kernel
 
-[client-caching.md](client-caching.md) rejected kernel timeouts, because a daemon that is paused before its reply extends one past the lease. A timer now kills such a worker,
-and the supervisor replaces it. A suspended machine, or a caller's thread that does not run between the reply and the lease's end, [remains](../docs/semantics.md#the-kernels-cache).
+[client-caching.md](client-caching.md) rejected kernel timeouts, because a daemon that is paused before its reply extends one past the lease. In ae30267, a timer kills such a worker,
+and the supervisor replaces it. A suspended machine, or a caller's thread that does not run between the reply and the lease's end, could still use an old name or old permissions for 25 ms.
+A pause must never cost a right answer, so **that commit is reverted**. The programs were not timed without it.
 
 `INVAL_ENTRY` takes the parent's lock, whose holder may wait for another mount, so a recall waits for the name's timeout instead. That is why the timeout is only 25 ms,
 and why the names of regular files are not cached: each unlink by another mount would wait for it.

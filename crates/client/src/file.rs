@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -18,7 +19,7 @@ use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 use crate::context::Context;
 use crate::open_file::{LockEpoch, LockRequest, OpenFile, OwnBlocks, ReadPattern, SeekTarget};
 use crate::session::LayoutLockReference;
-use crate::{Account, Client, Error, PageCache, PageLease, Result};
+use crate::{Account, Client, Error, LeaseListener, PageCache, PageLease, Result};
 
 /// The longest append. It is stored as one record.
 pub const MAX_APPEND_SIZE: u64 = MAX_STRIPE_SIZE;
@@ -292,6 +293,14 @@ impl File {
     #[doc(hidden)]
     pub async fn poll_size_and_modification_time(&self) -> Result<(u64, stripefs_layout::Timestamp)> {
         self.get_handle()?.file.poll_size_and_modification_time().await
+    }
+
+    /// Makes a recall of the file's read lease call `listener`, in place of any earlier one. Returns the time
+    /// until the lease expires without a call, or `None` if there is no lease.
+    #[doc(hidden)]
+    pub fn set_lease_listener(&self, listener: Weak<dyn LeaseListener>) -> Option<Duration> {
+        let context = &self.get_handle().ok()?.file.context;
+        context.cache.set_listener(self.id, listener, context.runtime.get_boot_time())
     }
 
     /// Fails with [`Error::LockLost`] if this handle was open when the session lost its locks on the file.

@@ -91,7 +91,7 @@ impl Dispatcher {
             let user = caller.get_user();
             let result =
                 file_system.client.create_entry(&user, to_file_id(parent), &name, mode, new_file).await;
-            file_system.report_attributes(result).await.map(Into::into)
+            file_system.report_attributes(result).await
         });
     }
 
@@ -133,7 +133,7 @@ impl Filesystem for Dispatcher {
 
     fn getattr(&self, request: &Request, node: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         run!(self, request, reply, |file_system, caller| match handle {
-            Some(handle) => file_system.get_attributes_for_seek(caller, handle).await.map(Into::into),
+            Some(handle) => file_system.get_attributes_for_seek(caller, handle).await,
             None => file_system.get_attributes(caller, to_file_id(node)).await,
         });
     }
@@ -148,7 +148,7 @@ impl Filesystem for Dispatcher {
     ) {
         let changes = to_attribute_changes(changes, clears_privileges);
         run!(self, request, reply, |file_system, caller| {
-            file_system.set_attributes(caller, to_file_id(node), changes, handle).await.map(Into::into)
+            file_system.set_attributes(caller, to_file_id(node), changes, handle).await
         });
     }
 
@@ -213,7 +213,7 @@ impl Filesystem for Dispatcher {
     fn link(&self, request: &Request, node: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = copy_name(name);
         run!(self, request, reply, |file_system, caller| {
-            file_system.create_link(caller, to_file_id(node), to_file_id(parent), &name).await.map(Into::into)
+            file_system.create_link(caller, to_file_id(node), to_file_id(parent), &name).await
         });
     }
 

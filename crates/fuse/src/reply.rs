@@ -8,9 +8,10 @@ use stripefs_client::{ByteChain, Bytes, Capacity, FileLock};
 use stripefs_protocol::metadata::MAX_NAME_LENGTH;
 
 use crate::convert::{PREFERRED_IO_SIZE, to_lock_type};
-use crate::directory_cache::CachePermit;
 use crate::operations::{Listing, to_fuse_lock_range};
 
+/// The kernel caches no name and no attribute, because another client may change either at any time.
+const CACHE_TIMEOUT: Duration = Duration::ZERO;
 /// Node IDs are never reused.
 const NODE_GENERATION: Generation = Generation(0);
 /// The kernel ignores these for a directory.
@@ -20,15 +21,6 @@ const FILE_OPEN_FLAGS: FopenFlags =
 const FRAGMENT_SIZE: u32 = 4096;
 /// Files are not preallocated, so `statfs` reports a constant that no program takes for scarce.
 const FREE_FILE_COUNT: u64 = 1 << 30;
-
-/// The kernel caches it only with a permit, because another client may change the file at any time otherwise.
-pub(crate) struct AttributeReply(pub(crate) FileAttr, pub(crate) Option<CachePermit>);
-
-impl From<FileAttr> for AttributeReply {
-    fn from(attributes: FileAttr) -> Self {
-        Self(attributes, None)
-    }
-}
 
 pub(crate) trait Respond: Send + 'static {
     type Value: Send;
@@ -60,16 +52,14 @@ implement_respond! {
     ReplyWrite: |reply, length: u32| reply.written(length);
     ReplyLseek: |reply, offset: u64| reply.offset(offset);
     ReplyCopyFileRange: |reply, length: u64| reply.copied(length);
-    ReplyEntry: |reply, value: AttributeReply| {
-        reply.entry_with_ttls(&Duration::ZERO, &CachePermit::get_timeout(&value.1), &value.0, NODE_GENERATION)
-    };
-    ReplyAttr: |reply, value: AttributeReply| reply.attr(&CachePermit::get_timeout(&value.1), &value.0);
-    ReplyStatx: |reply, value: AttributeReply| {
-        reply.statx(&CachePermit::get_timeout(&value.1), &StatxAttr { btime: Some(value.0.crtime), ..value.0.into() })
+    ReplyEntry: |reply, attributes: FileAttr| reply.entry(&CACHE_TIMEOUT, &attributes, NODE_GENERATION);
+    ReplyAttr: |reply, attributes: FileAttr| reply.attr(&CACHE_TIMEOUT, &attributes);
+    ReplyStatx: |reply, attributes: FileAttr| {
+        reply.statx(&CACHE_TIMEOUT, &StatxAttr { btime: Some(attributes.crtime), ..attributes.into() })
     };
     ReplyOpen: |reply, handle: FileHandle| reply.opened(handle, FILE_OPEN_FLAGS);
     ReplyCreate: |reply, (attributes, handle): (FileAttr, FileHandle)| {
-        reply.created(&Duration::ZERO, &attributes, NODE_GENERATION, handle, FILE_OPEN_FLAGS)
+        reply.created(&CACHE_TIMEOUT, &attributes, NODE_GENERATION, handle, FILE_OPEN_FLAGS)
     };
     ReplyDirectory: |reply, listing: Listing| send_listing(reply, &listing);
     ReplyStatfs: |reply, capacity: Capacity| send_capacity(reply, &capacity);

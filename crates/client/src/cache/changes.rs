@@ -27,7 +27,6 @@ impl CacheState {
     fn suspend_lease(&mut self, file: FileId) -> Option<u64> {
         let cached = self.files.get_mut(&file).filter(|cached| !cached.is_suspended)?;
         cached.is_suspended = true;
-        cached.listener.iter().for_each(|listener| listener.handle_own_change(file));
         Some(cached.lease_number)
     }
 

@@ -45,7 +45,6 @@ impl Context {
         self.cache.enablement.wait().await;
         self.cache.lock_state().last_use_time = self.runtime.get_boot_time();
         loop {
-            self.cache.wait_for_listener().await;
             // The leases count from the send, because the reply may be delayed.
             let send_time = self.runtime.get_boot_time();
             let call = {

@@ -5,7 +5,6 @@
 mod changes;
 mod extents;
 mod leases;
-mod listener;
 mod listings;
 mod opens;
 mod own_writes;
@@ -13,12 +12,12 @@ mod queries;
 mod references;
 
 use std::collections::VecDeque;
+use std::sync::Weak;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use extents::ExtentCache;
 pub(crate) use extents::{Extent, FetchKind};
-pub use listener::LeaseListener;
 use listings::Listings;
 use opens::RetainedOpen;
 pub(crate) use own_writes::OwnVersion;
@@ -38,7 +37,6 @@ pub(crate) struct Cache {
     expired_use: Notify,
     state: Mutex<CacheState>,
     listings: Mutex<Listings>,
-    listener: OnceLock<Arc<dyn LeaseListener>>,
 }
 
 #[derive(Default)]
@@ -80,7 +78,22 @@ struct CachedFile {
     /// Set once this client has created or written the file under this lease, which then covers no extents.
     own_writes: Option<Box<OwnWrites>>,
     retained_open: Option<Box<RetainedOpen>>,
-    listener: Option<Arc<dyn LeaseListener>>,
+    listener: Option<Weak<dyn LeaseListener>>,
+}
+
+/// A cache of the mount that is valid only under a file's read lease.
+#[doc(hidden)]
+pub trait LeaseListener: Send + Sync {
+    /// Runs before the client returns the lease. It must neither wait nor call the client.
+    fn handle_lease_end(&self);
+}
+
+impl Drop for CachedFile {
+    fn drop(&mut self) {
+        if let Some(listener) = self.listener.as_ref().and_then(Weak::upgrade) {
+            listener.handle_lease_end();
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -127,6 +140,18 @@ impl Cache {
         drop(state);
         self.expired_use.notify_one();
         None
+    }
+
+    /// Returns the time from `now` until the lease expires. It is not a use that keeps the renewals running.
+    pub(crate) fn set_listener(
+        &self,
+        file: FileId,
+        listener: Weak<dyn LeaseListener>,
+        now: BootTime,
+    ) -> Option<Duration> {
+        let mut state = self.state.lock();
+        state.files.get_mut(&file).filter(|cached| !cached.is_suspended)?.listener = Some(listener);
+        (now < state.expiry).then(|| state.expiry - now)
     }
 
     pub(crate) fn record_leader_term(&self, term: u64) {

@@ -15,9 +15,7 @@ use parking_lot::Mutex;
 use stripefs_flow::Rounds;
 use stripefs_layout::{BootTime, SessionId};
 use stripefs_protocol::Call;
-use stripefs_protocol::metadata::{
-    CloseSession, MetadataError, OpenSession, QuotaRevision, RenewSession, RenewalId,
-};
+use stripefs_protocol::metadata::{CloseSession, MetadataError, OpenSession, QuotaRevision, RenewSession};
 use stripefs_protocol::timing::{SESSION_TIMEOUT, UNREACHABLE_TIMEOUT};
 use stripefs_rpc::Lane;
 use tokio::sync::Notify;
@@ -226,18 +224,12 @@ impl Context {
                     self.record_session(session);
                     // The acknowledgement tells a new leader that it need not wait for this client's leases.
                     renewal.id.inspect(|id| self.cache.record_leader_term(id.leader_term));
-                    let is_new_term = acknowledged
-                        .zip(renewal.id)
-                        .is_none_or(|(old, new): (RenewalId, _)| old.leader_term != new.leader_term);
                     acknowledged = renewal.id;
                     self.sessions.record_quota_revision(renewal.quota_revision);
                     self.apply_page_renewal(&renewal, send_time);
                     let revoked_files = self.sessions.layout_locks.lock().apply_renewal(&renewal);
                     for (file, generation) in revoked_files {
                         file.upgrade().inspect(|file| file.handle_revocation(generation));
-                    }
-                    if is_new_term {
-                        self.cache.wait_for_listener().await;
                     }
                 }
                 Err(error) => {

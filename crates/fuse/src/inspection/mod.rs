@@ -104,21 +104,6 @@ impl Thread {
         Some(ThreadStatus::read(self)?.find_state()? == 'R')
     }
 
-    /// Returns whether a thread that a reply has woken has since exited, slept or used a whole tick of CPU time.
-    /// `first_tick_count` keeps that time from the first call.
-    pub(crate) fn has_run(self, first_tick_count: &mut Option<u64>) -> bool {
-        let text = match self.find_path(&format!("task/{}/stat", self.0)).map(std::fs::read) {
-            Some(Ok(bytes)) => String::from_utf8_lossy(&bytes).into_owned(),
-            Some(Err(error)) => return matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ESRCH)),
-            None => return false,
-        };
-        let mut fields = text.rsplit_once(") ").unwrap_or_default().1.split(' ');
-        let has_slept = fields.next().is_some_and(|state| !matches!(state, "R" | "D"));
-        // `utime` and `stime`, which are each rounded down.
-        let tick_count = fields.skip(10).take(2).filter_map(|field| field.parse::<u64>().ok()).sum();
-        has_slept || tick_count > *first_tick_count.get_or_insert(tick_count) + 2
-    }
-
     pub(crate) fn waits_for_lock_in_lseek(self) -> Option<bool> {
         let line = std::fs::read_to_string(self.find_path("syscall")?).ok()?;
         let is_in_lseek = line.split(' ').next()?.parse() == Ok(libc::SYS_lseek);

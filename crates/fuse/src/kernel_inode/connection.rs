@@ -94,7 +94,7 @@ impl Connection {
     }
 
     /// Makes the kernel discard the attribute replies in flight. It does not block.
-    pub(crate) fn displace_replies(&self, file: FileId) -> io::Result<()> {
+    pub(super) fn displace_replies(&self, file: FileId) -> io::Result<()> {
         self.notifier.inval_inode(INodeNo(file.0), -1, 0)
     }
 

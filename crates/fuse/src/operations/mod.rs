@@ -25,11 +25,9 @@ pub(crate) use self::position::TransferHistory;
 use crate::MountOptions;
 use crate::accounting::Accounting;
 use crate::convert::{to_errno, to_fuse_attributes};
-use crate::directory_cache::DirectoryCache;
 use crate::handles::{FileRecord, HandleTable, OpenFile};
 use crate::kernel_inode::{Context, InodeTable, KernelInode, LockHolder, SECRET_DIRECTORY};
 use crate::lock_waits::LockWaits;
-use crate::reply::AttributeReply;
 use crate::request::Caller;
 
 type Result<T> = std::result::Result<T, Errno>;
@@ -48,7 +46,6 @@ pub(crate) struct FileSystem {
     files: HandleTable<OpenFile, FileRecord>,
     directories: HandleTable<directory::OpenDirectory, directory::DirectoryRecord>,
     inodes: Mutex<InodeTable>,
-    directory_cache: Arc<DirectoryCache>,
 }
 
 impl FileSystem {
@@ -58,10 +55,7 @@ impl FileSystem {
         accounting: Arc<Accounting>,
         options: &MountOptions,
     ) -> Self {
-        let directory_cache = Arc::new(DirectoryCache::new(context.connection.clone()));
-        context.client.set_lease_listener(directory_cache.clone());
         Self {
-            directory_cache,
             client: context.client.clone(),
             cluster_id,
             accounting,
@@ -85,23 +79,19 @@ impl FileSystem {
         self.inodes.lock().acquire_inode(file, &self.context)
     }
 
-    pub(crate) async fn get_attributes(&self, caller: &Caller, file: FileId) -> Result<AttributeReply> {
-        self.directory_cache.record_request(caller.thread_id);
+    pub(crate) async fn get_attributes(&self, caller: &Caller, file: FileId) -> Result<FileAttr> {
         if file == SECRET_DIRECTORY {
             return Ok(to_fuse_attributes(
                 &self.context.connection.find_directory_attributes().ok_or(Errno::ENOENT)?,
-            )
-            .into());
+            ));
         }
         if let Some(inode) = self.find_inode(file) {
             inode.record_request(caller.thread_id);
             if let Some(attributes) = inode.take_creation_attributes(caller.thread_id).await {
-                return self.report_attributes(Ok(attributes)).await.map(Into::into);
+                return self.report_attributes(Ok(attributes)).await;
             }
         }
-        let attributes = self.client.get_attributes(file).await.map_err(to_errno)?;
-        let reply = self.prepare_reply(&attributes, false).await?;
-        Ok(AttributeReply(reply, self.directory_cache.permit_attributes(&self.client, &attributes)))
+        self.report_attributes(self.client.get_attributes(file).await).await
     }
 
     /// Answers the attribute request of `lseek(SEEK_END)`, the only one with a handle.

@@ -7,7 +7,6 @@ use stripefs_layout::MAX_FILE_SIZE;
 use super::{FileSystem, Result};
 use crate::convert::{to_errno, to_fuse_attributes};
 use crate::kernel_inode::{LockHolder, LockedRequest, SECRET_DIRECTORY};
-use crate::reply::AttributeReply;
 use crate::request::Caller;
 
 impl FileSystem {
@@ -16,22 +15,19 @@ impl FileSystem {
         caller: &Caller,
         parent: FileId,
         name: &[u8],
-    ) -> Result<AttributeReply> {
-        self.directory_cache.record_request(caller.thread_id);
+    ) -> Result<FileAttr> {
         let connection = &self.context.connection;
         if connection.is_secret_directory(parent, name) {
             return self.get_attributes(caller, SECRET_DIRECTORY).await;
         } else if parent == SECRET_DIRECTORY {
-            return Ok(to_fuse_attributes(&connection.resolve_own_name(name).ok_or(Errno::ENOENT)?).into());
+            return Ok(to_fuse_attributes(&connection.resolve_own_name(name).ok_or(Errno::ENOENT)?));
         }
         // The kernel has just checked the search permission, with the caller's groups.
         let result = match self.client.find_cached_name((caller.uid, caller.gid), parent, name) {
             Some(result) => result,
             None => self.client.look_up_name(&caller.get_user(), parent, name).await,
         };
-        let attributes = result.map_err(to_errno)?;
-        let reply = self.prepare_reply(&attributes, parent == FileId::ROOT).await?;
-        Ok(AttributeReply(reply, self.directory_cache.permit_name(&self.client, caller, parent, &attributes)))
+        self.prepare_reply(&result.map_err(to_errno)?, parent == FileId::ROOT).await
     }
 
     pub(crate) async fn set_attributes(

@@ -12,7 +12,6 @@ mod acl;
 mod append_flag;
 mod coded;
 mod coherence;
-mod directory_cache;
 mod extension;
 mod find;
 mod followers;
