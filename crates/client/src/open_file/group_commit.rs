@@ -3,10 +3,10 @@
 //! Each write remains a mutation of its own, which refers to its slice of the codeword. A write waits for a batch only
 //! while enough others are running to fill one.
 
-use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{iter, mem};
 
 use bytes::Bytes;
 use stripefs_coding::get_data_count;
@@ -29,10 +29,12 @@ const MAX_DELAY_COUNT: u32 = 8;
 const MIN_WRITE_DIVISOR: u64 = 32;
 /// Batching starts when the running writes would fill this many of the shortest codewords.
 const START_CODEWORD_COUNT: u64 = 4;
-/// A batch has this fraction of the running bytes, so that several overlap.
+/// A batch leaves when this fraction of the running bytes waits, so that several overlap.
 const BATCH_DIVISOR: u64 = 2;
 /// A full batch has fragments of this many times the minimum length.
 const MAX_FRAGMENT_FACTOR: u64 = 2;
+/// A write that this many batches have passed goes first.
+const MAX_SKIPPED_BATCH_COUNT: u64 = 4;
 /// How long writes stay inline after a primary has reported overwrites, which leave codewords partly dead.
 const OVERWRITE_PAUSE: Duration = Duration::from_secs(10);
 
@@ -76,6 +78,8 @@ pub(super) struct Admission {
 }
 
 struct WaitingWrite {
+    /// The number of the first batch that could take it.
+    first_batch: u64,
     offset: u64,
     data: Bytes,
     sender: oneshot::Sender<Admission>,
@@ -90,17 +94,24 @@ impl WriteBatcher {
     }
 
     fn is_batch_due(&self) -> bool {
-        let BatchLimits { min_bytes, max_bytes } = self.limits;
-        self.running_bytes == 0
-            || self.waiting_bytes >= (self.running_bytes / BATCH_DIVISOR).min(max_bytes).max(min_bytes)
+        let min_bytes = (self.running_bytes / BATCH_DIVISOR).max(self.limits.min_bytes);
+        !self.waiting.is_empty() && (self.running_bytes == 0 || self.waiting_bytes >= min_bytes)
     }
 
+    /// Takes the lowest offsets first. That slows the drift of a strided job's ranks, so a batch has fewer objects.
     fn take_batch(&mut self, file: &Arc<OpenFile>) -> Batch {
-        if !self.waiting.is_empty() {
-            self.is_batching = mem::take(&mut self.waiting_bytes) >= self.limits.min_bytes;
-            self.batch_number += 1;
-        }
-        let waiting = mem::take(&mut self.waiting);
+        let number = self.batch_number;
+        self.waiting
+            .sort_by_key(|write| (number < write.first_batch + MAX_SKIPPED_BATCH_COUNT, write.offset));
+        let mut size = 0;
+        let is_taken = |write: &mut WaitingWrite| {
+            let fits = size < self.limits.max_bytes;
+            size += if fits { write.data.len() as u64 } else { 0 };
+            fits
+        };
+        let waiting: Vec<_> = self.waiting.extract_if(.., is_taken).collect();
+        (self.is_batching, self.batch_number) = (size >= self.limits.min_bytes, number + 1);
+        self.waiting_bytes -= size;
         let start_write = |write: WaitingWrite| {
             let running = self.start_write(file, write.data.len() as u64);
             (write, running)
@@ -128,16 +139,21 @@ impl LayoutView {
 }
 
 impl OpenFile {
-    /// Runs `update`, and then starts the batch if that is due.
+    /// Runs `update`, and then starts the batches that are due.
     fn update_batcher<T>(self: &Arc<Self>, update: impl FnOnce(&mut WriteBatcher) -> T) -> T {
         let mut batcher = self.batcher.lock();
-        let output = update(&mut batcher);
-        let batch = if batcher.is_batch_due() { batcher.take_batch(self) } else { Vec::new() };
+        let get_timer_number =
+            |batcher: &WriteBatcher| (!batcher.waiting.is_empty()).then_some(batcher.batch_number);
+        let (old_number, output) = (get_timer_number(&batcher), update(&mut batcher));
+        let batches: Vec<_> =
+            iter::from_fn(|| batcher.is_batch_due().then(|| batcher.take_batch(self))).collect();
+        let (new_number, running_bytes) = (get_timer_number(&batcher), batcher.running_bytes);
         drop(batcher);
-        if !batch.is_empty() {
-            // A task, because any of the writes may be cancelled.
-            self.context.runtime.spawn(self.clone().store_batch(batch));
+        if let Some(number) = new_number.filter(|_| new_number != old_number) {
+            self.context.runtime.spawn(self.expire_batch(number, running_bytes));
         }
+        // Tasks, because any of the writes may be cancelled.
+        batches.into_iter().for_each(|batch| self.context.runtime.spawn(self.clone().store_batch(batch)));
         output
     }
 
@@ -177,11 +193,13 @@ impl OpenFile {
             }
             batcher.is_batching &= limits.is_some();
             if let Some(limits) = limits.filter(|_| batcher.is_batching && batcher.running_bytes > 0) {
-                if batcher.waiting.is_empty() {
-                    runtime.spawn(self.expire_batch(batcher.batch_number, batcher.running_bytes));
-                }
                 let (sender, receiver) = oneshot::channel();
-                batcher.waiting.push(WaitingWrite { offset: range.start, data: data.clone(), sender });
+                batcher.waiting.push(WaitingWrite {
+                    first_batch: batcher.batch_number,
+                    offset: range.start,
+                    data: data.clone(),
+                    sender,
+                });
                 (batcher.waiting_bytes, batcher.limits) = (batcher.waiting_bytes + size, limits);
                 return Err(receiver);
             }
