@@ -107,7 +107,8 @@ impl<'a> RunReader<'a> {
             return self.blobs.append_run(run, blob, buffer);
         }
         let prefetch = |reader: &mut BlobReader, window| reader.0.prefetch_range(segment, window);
-        let request = ReadRequest { space: WindowSpace::Segment(segment), offset };
+        let request =
+            ReadRequest { space: WindowSpace::Segment(segment), offset, size: run.get_data_length() };
         self.engine.run_planned_read(&mut self.blobs, (request, blob), prefetch, |reader| {
             reader.prefetch_parts(run.get_data_part().into_iter());
             reader.append_run(run, blob, buffer)

@@ -23,6 +23,8 @@ const PREFETCH_DURATION: Duration = Duration::from_secs(1);
 pub(super) const MAX_WINDOW_COUNT: usize = 512;
 /// A window takes about as long as this many further reads, which it must spare.
 pub(super) const WINDOW_COST: i32 = 3;
+/// A prefetch after a window's first read costs one further read for this many bytes of the request.
+const BYTES_PER_LATE_COST: u64 = 48 << 10;
 /// Limits how long the previous access pattern decides.
 const MAX_BALANCE: i32 = 6 * WINDOW_COST;
 
@@ -38,6 +40,7 @@ pub(super) enum WindowSpace {
 pub(super) struct ReadRequest {
     pub space: WindowSpace,
     pub offset: u64,
+    pub size: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -114,8 +117,9 @@ impl ReadAhead {
             ReadPlan::Measured
         } else if self.balance > 0 {
             window.prefetch_time = Some(now);
-            // The window's earlier reads were not spared, so the later ones must pay for it again.
-            self.balance -= position.map_or(0, |_| 2 * WINDOW_COST);
+            // The window's earlier reads were not spared, and the larger they are, the fewer can follow.
+            self.balance -=
+                position.map_or(0, |_| (request.size / BYTES_PER_LATE_COST).min(MAX_BALANCE as u64) as i32);
             ReadPlan::Prefetch(index * WINDOW_BYTES..(index + 1) * WINDOW_BYTES)
         } else {
             ReadPlan::Buffered
@@ -146,7 +150,7 @@ mod tests {
     const SEEK_DURATION: Duration = Duration::from_millis(7);
 
     fn create_request(offset: u64) -> ReadRequest {
-        ReadRequest { space: WindowSpace::Shard(1), offset }
+        ReadRequest { space: WindowSpace::Shard(1), offset, size: FRAGMENT_BYTES }
     }
 
     /// Returns the number of windows that reads at `offsets` prefetch. `get_duration` takes a read's index.
