@@ -176,8 +176,9 @@ pub fn plan_groups(
     let candidates = Candidates::new(cluster, &placement, 0, false)
         .include_slow_targets(true)
         .include_full_pools(data_bytes > 0);
-    let spread =
-        cluster.compute_spread(candidates.list_targets(0).filter(|&target| candidates.is_listed(target)));
+    // But a shard on one whose repair has begun would cause the next repair or repack at once.
+    let is_usable = |target| candidates.is_listed(target) && !cluster.needs_repair(target);
+    let spread = cluster.compute_spread(candidates.list_targets(0).filter(|&target| is_usable(target)));
     let (shard_count, max_group_count) = choose_shape(record, geometry, spread);
     let group_count =
         if file_size > cluster.coding.get_single_group_length() { max_group_count.max(1) } else { 1 };
@@ -196,7 +197,7 @@ pub fn plan_groups(
                         load.get_counts(cluster, target),
                         cluster.busy_targets.contains_target(target),
                     );
-                    candidates.is_listed(target).then_some(penalty)
+                    is_usable(target).then_some(penalty)
                 })?;
             load.add_target(cluster, target);
             load.reserve_space(target, shard_bytes);

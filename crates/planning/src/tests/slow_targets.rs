@@ -1,9 +1,10 @@
-use stripefs_layout::{MIB, TargetId};
+use stripefs_layout::{Geometry, MIB, TargetId};
 use stripefs_protocol::metadata::Speed;
 
 use super::fixture::*;
 use crate::allocation::plan_component;
 use crate::failover::ObjectFailures;
+use crate::groups::plan_groups;
 
 const FAST: Speed = Speed { rate: Some(400 * MIB), is_backlogged: false };
 const SLOW: Speed = Speed { rate: Some(5 * MIB), is_backlogged: true };
@@ -67,6 +68,19 @@ fn a_backlogged_server_is_compared_with_other_saturated_ones() {
     fixture.node_speeds = (0..60).map(|id| (TargetId(id), get_speed(id))).collect();
     fixture.advance_ticks(50);
     assert_eq!(Vec::from_iter((0..60).filter(|id| !fixture.cluster.is_available(TargetId(*id)))), [0]);
+}
+
+#[test]
+fn a_slow_disk_gets_new_shards_only_until_its_repair_begins() {
+    let mut fixture = Fixture::with_file(6, 1);
+    let mut record = fixture.get_record();
+    record.striping.geometry = Some(Geometry { data_count: 4, parity_count: 1 });
+    report_speeds(&mut fixture, &[TargetId(0)], [SLOW, FAST]);
+    for expected_count in [6, 5] {
+        let group = plan_groups(&fixture.cluster, &record, MIB, 0, 1).groups.remove(0);
+        assert_eq!((group.len(), group.contains(&TargetId(0))), (expected_count, expected_count == 6));
+        fixture.advance_ticks(610);
+    }
 }
 
 #[test]
