@@ -95,8 +95,12 @@ impl Engine {
                 .filter(|run| window.contains(&run.origin));
             reader.prefetch_neighbours(blob, neighbours.filter_map(|run| run.get_bytes().copied()).collect());
         };
-        let request =
-            ReadRequest { space: WindowSpace::Shard(*map_id), offset: fragment.start, size: length };
+        let request = ReadRequest {
+            space: WindowSpace::Shard(*map_id),
+            offset: fragment.start,
+            size: length,
+            may_prefetch: true,
+        };
         self.run_planned_read(&mut reader, (request, blob), prefetch, read)
     }
 

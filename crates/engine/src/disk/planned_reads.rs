@@ -16,6 +16,8 @@ pub(super) const MIN_PLANNED_READ_BYTES: u64 = 32 << 10;
 /// A destination's disk takes this much at once, so that it writes while the source reads the next band.
 const BAND_BYTES: u64 = 4 * WINDOW_BYTES;
 const SAMPLED_RUN_COUNT: usize = 32;
+/// A window for each record would make a request four times as long, for the benefit of later ones.
+const MAX_WINDOWS_PER_REQUEST: usize = 3;
 
 impl Engine {
     /// See [`crate::Store::find_band_length`].
@@ -65,6 +67,7 @@ pub(super) struct RunReader<'a> {
     /// The disk may be bound by seeks.
     is_planned: bool,
     previous_blob: Option<Blob>,
+    window_count: usize,
 }
 
 impl<'a> RunReader<'a> {
@@ -84,7 +87,13 @@ impl<'a> RunReader<'a> {
 
     fn new(engine: &'a Engine, is_large: bool) -> Self {
         let is_planned = is_large && !engine.read_ahead.lock().is_fast(Instant::now());
-        Self { engine, blobs: BlobReader(engine.create_segment_reader()), is_planned, previous_blob: None }
+        Self {
+            engine,
+            blobs: BlobReader(engine.create_segment_reader()),
+            is_planned,
+            previous_blob: None,
+            window_count: 0,
+        }
     }
 
     /// Returns whether `blob` is far from that of the previous run.
@@ -106,9 +115,17 @@ impl<'a> RunReader<'a> {
         if !self.is_planned || (!needs_seek && previous_window == Some(offset / WINDOW_BYTES)) {
             return self.blobs.append_run(run, blob, buffer);
         }
-        let prefetch = |reader: &mut BlobReader, window| reader.0.prefetch_range(segment, window);
-        let request =
-            ReadRequest { space: WindowSpace::Segment(segment), offset, size: run.get_data_length() };
+        let may_prefetch = self.window_count < MAX_WINDOWS_PER_REQUEST;
+        let request = ReadRequest {
+            space: WindowSpace::Segment(segment),
+            offset,
+            size: run.get_data_length(),
+            may_prefetch,
+        };
+        let prefetch = |reader: &mut BlobReader, window| {
+            self.window_count += 1;
+            reader.0.prefetch_range(segment, window)
+        };
         self.engine.run_planned_read(&mut self.blobs, (request, blob), prefetch, |reader| {
             reader.prefetch_parts(run.get_data_part().into_iter());
             reader.append_run(run, blob, buffer)

@@ -41,6 +41,7 @@ pub(super) struct ReadRequest {
     pub space: WindowSpace,
     pub offset: u64,
     pub size: u64,
+    pub may_prefetch: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -115,7 +116,7 @@ impl ReadAhead {
         if !is_seek_bound {
             self.running.get_or_insert((0, now)).0 += 1;
             ReadPlan::Measured
-        } else if self.balance > 0 {
+        } else if request.may_prefetch && self.balance > 0 {
             window.prefetch_time = Some(now);
             // The window's earlier reads were not spared, and the larger they are, the fewer can follow.
             self.balance -=
@@ -150,7 +151,7 @@ mod tests {
     const SEEK_DURATION: Duration = Duration::from_millis(7);
 
     fn create_request(offset: u64) -> ReadRequest {
-        ReadRequest { space: WindowSpace::Shard(1), offset, size: FRAGMENT_BYTES }
+        ReadRequest { space: WindowSpace::Shard(1), offset, size: FRAGMENT_BYTES, may_prefetch: true }
     }
 
     /// Returns the number of windows that reads at `offsets` prefetch. `get_duration` takes a read's index.
