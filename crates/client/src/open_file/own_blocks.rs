@@ -28,7 +28,8 @@ struct State {
     max_size: Option<u64>,
     /// Each with its offset, oldest first. A short block has the end of the file.
     blocks: VecDeque<(u64, Vec<u8>)>,
-    last_read_offset: u64,
+    /// Of the latest reads. A program that moves data alternates between two regions.
+    read_offsets: [u64; 4],
 }
 
 fn get_block_start(offset: u64) -> u64 {
@@ -44,7 +45,7 @@ fn get_indexes(range: &Range<u64>, offset: u64, length: usize) -> Range<usize> {
 impl State {
     fn set_version(&mut self, version: Option<OwnVersion>) {
         if self.version != version {
-            *self = Self { version, last_read_offset: self.last_read_offset, ..Self::default() };
+            *self = Self { version, read_offsets: self.read_offsets, ..Self::default() };
         }
     }
 
@@ -91,11 +92,13 @@ impl OpenFile {
         let mut reads_blocks = {
             let mut state = blocks.0.lock();
             state.set_version(version);
-            let distance = std::mem::replace(&mut state.last_read_offset, range.start).abs_diff(range.start);
+            let is_near = state.read_offsets.iter().any(|offset| offset.abs_diff(range.start) <= BLOCK_SIZE);
+            state.read_offsets.rotate_right(1);
+            state.read_offsets[0] = range.start;
             if let Some(data) = state.find_data(&range) {
                 return Ok(data.into());
             }
-            version.is_some() && distance <= BLOCK_SIZE && range.end - range.start < BLOCK_SIZE
+            version.is_some() && is_near && range.end - range.start < BLOCK_SIZE
         };
         loop {
             let block_range = get_block_start(range.start)..range.end.next_multiple_of(BLOCK_SIZE);

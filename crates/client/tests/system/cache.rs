@@ -430,6 +430,7 @@ async fn the_only_writer_reads_its_blocks_and_the_end_of_the_file_without_reques
         expected[offset..end].copy_from_slice(&data);
         let content = file.read_at(offset as u64 - 1000, 3000).await.unwrap();
         assert!(content == expected[offset - 1000..expected.len().min(offset + 2000)], "at {offset}");
+        assert_eq!(file.read_at(index, 1).await.unwrap(), expected[index as usize..][..1]);
     }
     assert!(take_count() < 30);
     let offset = expected.len() as u64;
