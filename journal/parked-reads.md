@@ -32,6 +32,13 @@ hung for good, because the lease's expiry no longer restarted the update. It als
 The same load hung without any fault when its files were in the root directory. `O_CREAT` holds that directory's lock during its lookup, the
 lookup waited for an update, and the mount's first call on itself needed the lock. A lookup there now waits only for new permissions, and for at most 100 ms.
 
+## A starved `sendfile`
+
+Under saturation and without a fault, a `sendfile` of 4,672 bytes took 5.3 s, while that machine logged no slow write or page fault on the file. After an asynchronous read-ahead
+the caller looks its pages up again, and an invalidation that has waited for them can drop them first, any number of times. The mount now declines `FUSE_ASYNC_READ`, so the caller unlocks them itself.
+Beside four writers of the same pages, the 99th percentile fell from 6.5 and 12.8 ms to 2.2 and 2.6 ms. Reading 32 MiB through a mapping took 0.4 s either way, on one machine.
+The stall of seconds was not reproduced.
+
 ## What remains
 
 - **A punch or `copy_file_range` cannot lower the size with its reply.** If the size is too large then, and the call waits for the last page, no answer to that

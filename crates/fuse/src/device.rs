@@ -68,8 +68,8 @@ impl KernelFeatures {
     /// Fails if this build would negotiate other flags, which only a new mount can change.
     pub fn check_compatibility(&self, config: &Config) -> io::Result<()> {
         let flags = SocketSession::new(Negotiator::default(), self, config)?.negotiated_flags;
-        // On a mount from before ACLs, only the metadata service checks them.
-        if flags != self.negotiated_flags | ACL_FLAGS.bits() {
+        // On a mount from before ACLs, only the metadata service checks them. Its read-ahead stays asynchronous.
+        if flags != (self.negotiated_flags | ACL_FLAGS.bits()) & !InitFlags::FUSE_ASYNC_READ.bits() {
             let old_flags = self.negotiated_flags;
             let reason =
                 format!("this build needs the FUSE flags {flags:#x}, but the mount has {old_flags:#x}");
@@ -240,7 +240,9 @@ mod tests {
         let negotiator = Negotiator(Arc::new(OLD_KERNEL.into()));
         let mut features = negotiator.get_features(&config, InitFlags::empty()).unwrap();
         features.check_compatibility(&config).unwrap();
+        assert_eq!(features.negotiated_flags & InitFlags::FUSE_ASYNC_READ.bits(), 0);
         features.negotiated_flags &= !ACL_FLAGS.bits();
+        features.negotiated_flags |= InitFlags::FUSE_ASYNC_READ.bits();
         features.check_compatibility(&config).unwrap();
         features.negotiated_flags ^= InitFlags::FUSE_POSIX_LOCKS.bits();
         assert!(features.check_compatibility(&config).unwrap_err().to_string().contains("FUSE flags"));

@@ -54,6 +54,9 @@ pub(crate) fn configure_kernel(config: &mut KernelConfig) -> io::Result<()> {
     config.add_capabilities(required | (optional & config.capabilities())).map_err(|missing| {
         io::Error::other(format!("the kernel lacks {missing:?}; stripefs needs Linux 5.11 or later"))
     })?;
+    // After an asynchronous read-ahead, `sendfile` looks its pages up again. An invalidation that has waited for
+    // them often drops them first, so frequent writes could starve it.
+    config.remove_capabilities(InitFlags::FUSE_ASYNC_READ);
     config.set_max_write(MAX_REQUEST_SIZE).map_err(|_| io::ErrorKind::InvalidInput)?;
     config.set_max_background(MAX_BACKGROUND_REQUEST_COUNT).map_err(|_| io::ErrorKind::InvalidInput)?;
     Ok(())
