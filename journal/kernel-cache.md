@@ -93,6 +93,19 @@ So the first writes are as fast as a presized file's, but small records on tmpfs
 differ in the supervisor, the leases and the servers, and the loss was not attributed. A profile of the mounts showed no single cause: no
 function of this design has over 0.3% of the samples. In the last row, which takes about a second, the slowest write alone explains half.
 
+With the code 4+1, on tmpfs and one virtual machine with 8 cores, in the same format:
+
+| Case | 5b332e5 | Later |
+|---|---|---|
+| `drain-mpi` | 635 (569-848), 5,370 | 964 (874-1,052), 1,103 |
+| The same, presized | | 977 (956-1,096), 1,276 |
+| 32 mounts, `O_RDWR`, 512 processes, 1 MiB | 657 (631-842), 2,923 | 850 (792-918), 1,380 |
+| The same, 32 processes, 1 MiB | 794 (761-865), 117 | 789 (756-824), 124 |
+| The same, 64 processes, 47,008 B | 349 (329-355), 90 | 278 (266-286), 124 |
+
+The last row is still 20% slower, with 24.8 instead of 19.8 CPU seconds per GB and a flat profile. The first two rows had no link-time optimization. Without it the
+other three were up to 57% slower than 5b332e5.
+
 ## `io_uring` at the offset -1
 
 `fuse_direct_IO` advances a local copy of the position (`file.c:3070`, `3127`), and `io_uring` stores the old one (`rw.c:586`).
