@@ -3,7 +3,7 @@
 **Decision.** One fair queue with a window sized by delay stands before each disk, and before each client's sends. It replaces the latency
 feedback and guaranteed ratios of [io-classes.md](io-classes.md), the disk's two-halves queue, the import window and the priority of overdue
 attempts. [flow-control.md](../docs/flow-control.md) has the rules. **Saturation beside a throttled server or frequent fences can still
-pass 5 s**; see the last section.
+pass 5 s**; see [slow-targets.md](slow-targets.md#open).
 
 ## Problem
 
@@ -116,12 +116,3 @@ and take the copies. That was not profiled.
   Delay shows every bottleneck, and the listener's limit bounds the memory.
 - **Classes in the engine.** The simulator replaces the engine, so it would not have run them.
 - The other target latencies were chosen by reasoning, and not compared with others.
-
-## Open
-
-`stripefs-simulator --overload --seeds 0..40` has 8 seeds with a call over 5 s, the slowest write taking 8.1 s, and no wrong result.
-A ninth fails because `ok-to-stop` permits a stop after which a new leader cannot verify its state.
-
-There were 11 such stalls while fenced fragments led to an inline write, which was then refused too. Most of those were beside a throttled
-server, which the controller avoided in only one. In several traces, drains and sweeps raised a fence about once a second, and each voided
-much of the data in flight.
