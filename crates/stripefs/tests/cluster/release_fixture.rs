@@ -29,6 +29,9 @@ const DISKS: [&str; 5] = [
     "nodes/archive",
 ];
 const CODED_NAMES: [&str; 3] = ["overwritten", "archived", "filling"];
+const ACL_NAME: &str = "system.posix_acl_access";
+/// `u::rw-,u:5001:r--,g::---,m::r--,o::---`, as the version and then each entry's tag, permissions and two halves of an ID.
+const ACL_WORDS: [u16; 22] = [2, 0, 1, 6, !0, !0, 2, 4, 5001, 0, 4, 0, !0, !0, 16, 4, !0, !0, 32, 0, !0, !0];
 /// Exceeds the changes after which a metadata replica writes a checkpoint.
 const CHECKPOINTED_CHANGE_SIZE: usize = 56 * MIB;
 
@@ -48,8 +51,10 @@ fn list_tree(directory: &Path) -> Vec<PathBuf> {
 fn read_extended_attributes(path: &Path) -> BTreeMap<String, Vec<u8>> {
     let (mut names, mut value) = ([0; 1024], [0; 1024]);
     let length = llistxattr(path, &mut names[..]).unwrap();
-    let names =
-        str::from_utf8(&names[..length]).unwrap().split('\0').filter(|name| name.starts_with("user."));
+    let names = str::from_utf8(&names[..length])
+        .unwrap()
+        .split('\0')
+        .filter(|name| name.starts_with("user.") || *name == ACL_NAME);
     let read_value = |name: &str| {
         let length = lgetxattr(path, name, &mut value[..]).unwrap();
         (name.to_owned(), value[..length].to_vec())
@@ -136,6 +141,11 @@ impl Writer<'_> {
         run("archive", "released");
         run("release", "released");
         self.write_coded_files(&get_name("coded"));
+        self.change_path(&get_name("limited"), |path| fs::create_dir(path));
+        self.write_range(&get_name("limited/file"), 0, 100);
+        let acl = ACL_WORDS.map(u16::to_le_bytes).concat();
+        setxattr(self.roots[0].join(get_name("limited/file")), ACL_NAME, &acl, XattrFlags::empty()).unwrap();
+        run("quota set --files 1", "limited");
     }
 
     /// `filling` is left in a paused restripe, so it has frozen groups too.
@@ -252,6 +262,11 @@ fn verify_fixture(archive: &Path) -> TestCluster {
     assert_eq!(Vec::from_iter(actual.keys()), Vec::from_iter(expected.keys()));
     expected.iter().for_each(|(name, description)| assert_eq!(&actual[name], description, "{name}"));
     assert_eq!(actual["logged/released"]["residency"], "released");
+    // Quotas exist from format version 3.
+    for directory in expected.keys().filter(|name| name.ends_with("/limited")) {
+        let error = File::create(cluster.get_path(0, directory).join("excess")).unwrap_err();
+        assert_eq!(error.kind(), std::io::ErrorKind::QuotaExceeded);
+    }
     // Format version 1 has no coded files.
     for directory in expected.keys().filter(|name| name.ends_with("/coded")) {
         for name in CODED_NAMES {
