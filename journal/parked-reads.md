@@ -44,8 +44,27 @@ The stall of seconds was not reproduced.
 - **A punch or `copy_file_range` cannot lower the size with its reply.** If the size is too large then, and the call waits for the last page, no answer to that
   page's read suits both callers. A read-ahead fails, which the kernel hides. A page fault gets the data, and `sendfile` gets `EIO` instead of zeros.
   That needs a call that starts without a lease, or one that outlasts a remote truncate by 0.5 s. It was logged three times in the runs with outages, and no program saw an error.
-- From the source: an `unlink` or `rename` in the root directory can still block the mount's own call, if the kernel has not cached the secret directory and a call
-  that holds the same file's inode lock waits for a refresh.
+
+## Open: a deadlock in the root directory
+
+`lseek(SEEK_END)` holds a file's inode lock and waits for a refresh. `unlink` or `rename` holds the root directory's lock and waits for that inode lock.
+The refresh needs the root directory's lock if the secret directory is not in the dentry cache: before a worker's first call on itself, and after an eviction.
+
+To reproduce it, open a file on a new mount, change its mode on another mount, and pause the storage servers. Start the `lseek`, then the `unlink`, and resume the servers.
+
+| Case, one run each | After 20 s |
+|---|---|
+| `unlink` in the root directory | Deadlock |
+| `rename` in the root directory | Deadlock |
+| `unlink` in a subdirectory | Returned |
+| `unlink` in the root directory, after an earlier refresh | Returned |
+| The same, after a remount has evicted the dentries | Deadlock |
+
+`SIGKILL` for the process in `lseek` ended the deadlock within 3 s, and the file's content was intact. These fixes were considered, and none was built:
+
+- **A lookup of the secret directory at the start** does not survive an eviction.
+- **A descriptor of the secret directory** pins its dentry, but makes `umount` fail with `EBUSY`.
+- **A timeout for the refresh** returns an error or an old size whenever the root directory's lock is held for long, as in an outage.
 
 ## Other timers
 
