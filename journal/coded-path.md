@@ -1,12 +1,47 @@
 # Speed of coded writes and reads
 
 **Conclusion.** On one disk, 512 writers reach the rate of a minimal program with the same scheme, and
-[the disk is the limit](#drain-mpi-on-disk). On tmpfs, with one writer and for cold reads the goals are missed. There
+[the disk is the limit](#drain-mpi-on-disk). On tmpfs and with one writer the goals are missed, and reads are slower than with two copies. There
 [the CPUs are the limit](#cpu-time-of-a-write), and each MiB costs five requests where it cost one or two. No single variant gains over 11%.
 Fragments stay at 128 KiB or more. [performance.md](../docs/performance.md#main-job) has the current figures.
 
 The variants of the second round are in `c4d5654`. They ran in random order, three times each, with 8 servers and 4 mounts. Figures are median MiB/s.
 "8 cores" is a virtual machine with AVX-512 and builds without LTO, whose speed changed by up to 2 times between series. "32 cores" has VAES without AVX-512, and release builds.
+
+## Goals
+
+Against 0.1.0, at `f9b6d07c` on 32 cores:
+
+| Goal | Result | |
+|---|---|---|
+| Disk: 1.6 times, and twice Ceph | `drain-mpi` 2.6 and 2.7 | Met |
+| | `drain-growing` 2.2 and 1.5 at `77bdbd2`, with 97% of the minimal program; not repeated | Met |
+| | `drain` 1.37 and 1.31 | **Missed** |
+| At most 1.45 disk bytes per byte | 1.35 to 1.38 | Met |
+| 16 servers at 8+2: faster than two copies | 2.2 times | Met |
+| tmpfs: 1.7 times | `drain-mpi` 1.68, `drain-growing` 1.46, `drain` 1.34 | [Missed](#cpu-time-of-a-write) |
+| Writers keep 90% during a drain | 90 to 91% growing; 90, 85 and 90% overwriting | Met by the medians |
+| A growing file's drain ends first | Always on one machine; [0.8 s late on 12](shard-syncs.md#the-pace-of-a-copy) | Missed there |
+| One writer and `cp`: 2 times | 1.41 and 1.44 | [Missed](#latency-of-one-writer) |
+| Cold read: 90%; 60% with a server down | 97% by the medians, but 88, 82 and 97% by round; 88% | [Marginal](#cpu-time-of-a-read); met |
+| Small files and reads at equal protection: 95% | See below | Missed in part |
+
+**`drain` on disk** runs wholly in the disk's slow state, because its first pass uses up the allowance. From the counters, the overwrites and the copy then wrote 1.4 bytes per byte at about
+670 MiB/s, and 0.1.0 wrote 2.7 at about 920. Under 4 of the 32 cores were busy. So we write half as much, but get less from the disk. This disk is
+[slow only for new blocks](direct-writes.md#profile), and a coded segment is reused up to 9 s after its last overwrite: 4 for the free and 5 for the checkpoint.
+We suspect that delay, and did not try a shorter one.
+
+| `bench/workloads` on tmpfs, per second | stripefs | 0.1.0 |
+|---|--:|--:|
+| `write-1k`; `write-8k` | 1,743; 1,806 | 1,858; 1,805 |
+| `read-1k-cold`; `read-8k-cold` | 24,519; 26,882 | 19,940; 33,700 |
+| `read-1k-warm`; `read-8k-warm` | 24,385; 34,495 (15,699–38,990) | 26,167; 51,449 |
+| `random-4k-cold`, which needs a second round trip; warm | 2,486; 49,814 | 3,055; 48,429 |
+| `stat-cold`; `open-read-cold` | 23,416; 7,366 | 14,401; 7,304 |
+| `create` | 446, 483, 1,046 | 981, 978, 1,033 |
+| `unlink` | 491, 462, 930 | 1,003, 987, 1,053 |
+
+The warm reads, creates and unlinks were not profiled. That commit still had the [kernel's directory cache](small-files.md), which was reverted afterwards.
 
 ## CPU time of a write
 
@@ -24,7 +59,7 @@ The variants of the second round are in `c4d5654`. They ran in random order, thr
 | The allocator | 240 | | |
 | All other code of the nodes, with no function above 30 | 1,220 | | |
 | Wake-ups, interrupts, the benchmark's generator, and 50 for the code | 750 | | |
-| Total | 5,962 | | 6,700 measured, in 0.1.0 |
+| Total | 5,962 | | 6,700 for 0.1.0, in the next series |
 
 Only the first three rows shrink with coding, by 2 / 1.25 = 1.6. The first six, which every implementation with FUSE, TLS and checksums has, allow 5,000 / 3,500 = 1.43.
 So **1.7 times on tmpfs needs 3,940 µs, which leaves 440 for everything else**, of which the generator takes 140. The minimal program gains 1.26 there.

@@ -30,7 +30,7 @@ syncs wrote a third of all bytes. Beside 512 writers on 12 machines, the drain e
 | The copy's lag counts as the shard's load (kept) | Measured only with the above, in the table below |
 | Skipping the fragments that are freed after the listing (kept) | Each had cost a failed copy and a failed decode. A test's migration of 15 s ends within 8. |
 
-`drain-mpi` on 12 storage machines, whose links were the limit. These are single runs within ten minutes:
+`drain-mpi` on 12 storage machines, whose links were the limit. These are single runs within ten minutes, of 12 GiB except for 14 in the second row:
 
 | | MiB/s | Slowest write (s) | Drain (s) | Its end, after the last writer's (s) |
 |---|--:|--:|--:|--:|
