@@ -40,7 +40,7 @@ pub enum QuotaCommand {
         after_help = "Examples:
   stripefs quota set --bytes 50T --files 1000000 /mnt/scratch/climate
   stripefs quota set --bytes 2T --user 1001
-  stripefs quota set --bytes 0 --files 0 --group physics"
+  stripefs quota set --bytes 0 --files 0 --group 2001"
     )]
     Set {
         /// The limit on data, without copies and parities; 0 removes it
