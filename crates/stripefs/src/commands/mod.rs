@@ -199,7 +199,8 @@ mod tests {
         let mut example_count = 0;
         while let Some(command) = commands.pop() {
             let help = command.get_after_help().map(ToString::to_string).unwrap_or_default();
-            for example in help.lines().map(str::trim).filter(|line| line.starts_with("stripefs ")) {
+            for example in help.split(['\n', '|']).map(str::trim).filter(|line| line.starts_with("stripefs "))
+            {
                 let words = example.split_whitespace().take_while(|word| *word != "#");
                 Arguments::try_parse_from(words).unwrap_or_else(|error| panic!("{example}: {error}"));
                 example_count += 1;
