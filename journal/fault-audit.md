@@ -297,3 +297,33 @@ One of 12 runs of 20 s with `--faults kill-worker` reported `LostAppend` in `app
 mount's worker. That run had 1a8b893, and its history was not kept.
 
 A directed test now loses an append in the same way. [mount-supervisor.md](mount-supervisor.md#state-that-died-with-the-worker) has the cause and the fix.
+
+## Three runs with saturation
+
+**None is clean at f4df2482, but no check found a wrong result or an unpermitted error.** On separate machines 812 calls passed 5 s. Each run lasted 30 minutes, ran once,
+had an archive tier, and ended with full redundancy, a clean `fsck` and no leak.
+
+| Run | Machines | Seeds | Faults | Calls | Finished drains | Violations |
+|---|---|---|---|---|---|---|
+| 35 | One, with disk images, 8 servers and 32 saturating threads | 1640 | 186 | 4.2 million | 142 | 1 `Inconclusive`; slowest 3.64 s under a single fault |
+| 36 | 3 metadata, 8 storage, 4 clients | 1641 to 1644, as in run 21 | 67 | 7.0 million | 127 | 125 stalls of up to 7.1 s, 1 `Inconclusive` |
+| 37 | 5 metadata, 10 storage, 4 clients; two parities | 2751 to 2754 | 66 | 5.6 million | 125 | 687 stalls of up to 11.1 s, 4 `Inconclusive` |
+
+Runs 36 and 37 ran in parallel. Each client had two hard mounts, a soft one and 24 saturating threads, which used all of the storage machines' 2 cores. The schedule of run 21 was not kept, so
+theirs is new; [guarantees.md](../docs/guarantees.md#measured-stalls) lists its kinds. A fault began about every 24 s, without a wait for full redundancy. Each run had three power losses of all servers.
+Run 37 lost two servers for good 100 s before its end, and had no degraded object 19 s after their removal. The harness skips `settle` after a violation, so for run 35 we restarted the kept disks and ran it then.
+
+| | Finding | Evidence |
+|---|---|---|
+| 31 | **Concurrent small records stall, also without a fault** (open). | About 710 of the stalls are writes of 47,008 or 100,000 bytes in `coded-checkpoint`, and 20 more are `fsync` calls beside them. The 136 that were inspected were on the mount with the read-only descriptor, began together and ended one by one. That suggests the kernel's exclusive inode lock; no directed test confirms it. |
+| 32 | **`sendfile` stalls.** | 14 calls, of up to 7.0 s without a fault. cc656ecc is a probable fix; it did not reproduce the stall, and no audit followed it. |
+| 33 | **A server with a tenth of its CPU time stalls calls** (open). | Four of five faults of 10 s, two of them without saturation: writes, appends, truncates and 52 `open` calls, up to 8.6 s. Run 36 avoided the server after 5.4, 1.8 and 4.9 s. Run 37 did not avoid it in either fault. |
+| 34 | **Impaired links pass 5 s under saturation** (open). | Eight writes of 1 MiB took up to 6.2 s when their client's link fell to 150 Mbit/s. Its bytes in flight were not measured, so the documented exception may apply. One append took 5.02 s beside a server with 50 ms of delay and 5% loss. |
+| 35 | **The search for an order exceeds 200,000 states** (open, in the harness). | Six stripe units of `coded-checkpoint`. From the source, one read that overlaps many pending, disjoint writes makes the search try each subset of them. A temporary build applied the per-byte rule to those units' 539 reads, and all passed. Their atomicity is unchecked. |
+
+Two false alarms:
+- A rehearsal stalled for 9 s at a paused leader. Each replica had asked whether it led at a different moment, so the injector paused the new leader too.
+- `check` on the history of a running workload reports `LostAppend`, `Misplaced`, `Zeros` and `WrongSize` near its end, because calls in flight and final reads are missing. None remained in the complete histories.
+  Those checks ran twice on the machines under load, at a low priority.
+
+Beside [the usual gaps](#not-covered), the runs do not cover quotas, ACLs, a restore of the metadata, hard disks, a client's power loss, or any later commit.
