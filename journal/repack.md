@@ -25,6 +25,9 @@ The alternatives were compared by reasoning, unless stated.
   began. The leader now gives that lock the generation that it has granted.
 - **7 s of waiting outlast a short outage.** A writer avoids a failed target for up to 8 s, so after an outage of 2 s the whole
   test file was stored inline.
+- **A fill always outruns the sweeps.** In seed 2468 (1 of 1,500), a sweep every 0.58 s restarted one fill piece of 565 KB about
+  4,500 times. The sweep interval now doubles, up to 16 times, while the fill makes no progress. The general fix is not built: a fill
+  that keeps its stored fragments across a `NotReady`.
 
 ## Known costs
 
