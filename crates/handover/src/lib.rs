@@ -77,7 +77,7 @@ impl SharedMemory {
     pub fn open(file: OwnedFd) -> Result<Self, StoreError> {
         let memory = Self { header: Mapping::new(&file, 0, size_of::<Header>())?, file };
         match memory.get_header().format_version.load(Ordering::SeqCst) {
-            1..=FORMAT_VERSION => Ok(memory),
+            FORMAT_VERSION => Ok(memory),
             version => Err(StoreError::UnknownVersion(version)),
         }
     }
@@ -119,9 +119,8 @@ impl Store {
         Ok(Self(Arc::new(StoreState { memory, allocator, recovered_blocks })))
     }
 
-    /// Deletes the records that were dropped so far. From now on, a worker of an earlier format cannot take over.
+    /// Deletes the records that were dropped so far.
     pub fn finish_recovery(&self) {
-        self.get_header().format_version.store(FORMAT_VERSION, Ordering::SeqCst);
         self.0.allocator.lock().enable_deletion();
     }
 

@@ -68,9 +68,11 @@ fn deleting_records_returns_their_memory() {
 #[test]
 fn another_format_version_is_refused() {
     let memory = SharedMemory::create().unwrap();
-    memory.get_header().format_version.store(FORMAT_VERSION + 1, Ordering::SeqCst);
-    let result = SharedMemory::open(memory.as_fd().try_clone_to_owned().unwrap());
-    assert!(matches!(result, Err(StoreError::UnknownVersion(version)) if version == FORMAT_VERSION + 1));
+    for other_version in [1, 2, FORMAT_VERSION + 1] {
+        memory.get_header().format_version.store(other_version, Ordering::SeqCst);
+        let result = SharedMemory::open(memory.as_fd().try_clone_to_owned().unwrap());
+        assert!(matches!(result, Err(StoreError::UnknownVersion(version)) if version == other_version));
+    }
 }
 
 #[test]

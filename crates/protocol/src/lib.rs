@@ -37,7 +37,7 @@ pub use payload::{Payload, compute_checksum};
 pub use version_set::VersionSet;
 
 /// The version of all messages. Peers exchange the range of versions that they support when they connect.
-pub const WIRE_VERSION: u16 = 3;
+pub const WIRE_VERSION: u16 = 4;
 
 #[cfg(test)]
 mod tests {
