@@ -45,7 +45,9 @@ The stall of seconds was not reproduced.
   page's read suits both callers. A read-ahead fails, which the kernel hides. A page fault gets the data, and `sendfile` gets `EIO` instead of zeros.
   That needs a call that starts without a lease, or one that outlasts a remote truncate by 0.5 s. It was logged three times in the runs with outages, and no program saw an error.
 
-## Open: a deadlock in the root directory
+## A deadlock in the root directory
+
+It was fixed later; see [bug-K17_root_directory_deadlock.md](bug-K17_root_directory_deadlock.md).
 
 `lseek(SEEK_END)` holds a file's inode lock and waits for a refresh. `unlink` or `rename` holds the root directory's lock and waits for that inode lock.
 The refresh needs the root directory's lock if the secret directory is not in the dentry cache: before a worker's first call on itself, and after an eviction.

@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use fuser::{Errno, FileHandle, OpenAccMode};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use stripefs_client::File;
 use stripefs_handover::{Persistent, Record, RecordKind};
 
-use crate::kernel_inode::{HandleUse, KernelInode};
+use crate::kernel_inode::{DirectoryReference, HandleUse, KernelInode};
 use crate::operations::TransferHistory;
 use crate::ring_position::RingPosition;
 
@@ -63,6 +63,8 @@ impl Persistent for FileRecord {
 
 /// An open file description of a regular file.
 pub(crate) struct OpenFile {
+    /// `RELEASE` drops it at once, because it can make the mount busy.
+    pub(crate) secret_directory: Mutex<Option<DirectoryReference>>,
     pub(crate) file: File,
     pub(crate) inode: Arc<KernelInode>,
     pub(crate) access_mode: OpenAccMode,

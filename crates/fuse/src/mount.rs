@@ -2,12 +2,14 @@
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixDatagram;
 use std::path::{Path, PathBuf};
 
 use fuser::{InitFlags, Session};
 
 use crate::MountOptions;
 use crate::device::{KernelFeatures, Negotiator, clone_device};
+use crate::inspection::get_identity;
 
 pub(crate) const DEVICE_PATH: &str = "/dev/fuse";
 
@@ -38,6 +40,8 @@ pub struct Mount {
     session: Session<Negotiator>,
     mount_point: PathBuf,
     features: KernelFeatures,
+    device_number: (u32, u32),
+    directory_sockets: [UnixDatagram; 2],
 }
 
 impl Mount {
@@ -61,7 +65,19 @@ impl Mount {
         })?;
         let hidden_flags = if options.uses_resend { InitFlags::empty() } else { InitFlags::FUSE_HAS_RESEND };
         let features = negotiator.get_features(&config, hidden_flags).map_err(to_mount_error)?;
-        Ok(Self { session, mount_point: mount_point.into(), features })
+        let (device_number, _) = get_identity(mount_point).map_err(to_mount_error)?;
+        let directory_sockets = UnixDatagram::pair().map_err(to_mount_error)?.into();
+        Ok(Self { session, mount_point: mount_point.into(), features, device_number, directory_sockets })
+    }
+
+    /// Returns the major and minor number, which identify the file system after its mount point has changed.
+    pub fn get_device_number(&self) -> (u32, u32) {
+        self.device_number
+    }
+
+    /// Returns the ends of a socket in which workers store a descriptor of a directory of this file system.
+    pub fn get_directory_sockets(&self) -> [BorrowedFd<'_>; 2] {
+        self.directory_sockets.each_ref().map(AsFd::as_fd)
     }
 
     pub fn get_features(&self) -> KernelFeatures {

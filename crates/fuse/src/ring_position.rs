@@ -18,7 +18,7 @@ use stripefs_handover::{Persistent, Record, RecordKind, Store};
 use tokio::sync::watch;
 
 use crate::inspection::{Direction, RingEntry, Thread, Transfer, copy_descriptor};
-use crate::kernel_inode::close_descriptors;
+use crate::isolated_thread::retain_descriptors;
 use crate::request::Caller;
 
 /// The offset of the mount's own `lseek(SEEK_DATA)`. It is past the largest file size.
@@ -211,7 +211,7 @@ impl RingPosition {
         let ((id_sender, id_receiver), (result_sender, result_receiver)) = (mpsc::channel(), mpsc::channel());
         // Closing the copy sends a request, and a thread without descriptors cannot wake the runtime.
         let seek = move || {
-            let copy = close_descriptors()
+            let copy = retain_descriptors([])
                 .and_then(|()| copy_descriptor(process.ok_or(io::ErrorKind::NotFound)?, descriptor));
             _ = id_sender.send(Thread(get_thread_id()));
             let result = copy.as_ref().map_err(|error| error.kind().into()).and_then(|copy| {

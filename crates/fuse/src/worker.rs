@@ -16,7 +16,8 @@ use tokio::time::sleep;
 use crate::accounting::{Accounting, RequestMetrics};
 use crate::device::{KernelFeatures, Negotiator, SocketSession};
 use crate::dispatch::Dispatcher;
-use crate::kernel_inode::{Connection, Context, close_descriptors};
+use crate::isolated_thread::retain_descriptors;
+use crate::kernel_inode::{Connection, Context, SecretDirectory};
 use crate::lock_waits::LockWait;
 use crate::operations::FileSystem;
 use crate::request::RequestRunner;
@@ -43,6 +44,10 @@ pub enum Predecessor {
 pub struct Devices {
     pub requests: OwnedFd,
     pub notifications: OwnedFd,
+    /// See [`crate::Mount::get_directory_sockets`].
+    pub directory_sockets: [OwnedFd; 2],
+    /// See [`crate::Mount::get_device_number`].
+    pub device_number: (u32, u32),
 }
 
 pub struct Worker {
@@ -77,10 +82,12 @@ impl Worker {
             (session.notifier(), session.as_fd().as_raw_fd())
         };
         let accounting = Arc::new(Accounting::start(client.clone())?);
+        let secret_directory =
+            Arc::new(SecretDirectory::new(devices.device_number, devices.directory_sockets));
         let connection = Connection::new(
             (notifier.clone(), notifier_descriptor),
             devices.notifications,
-            std::path::absolute(mount_point)?,
+            secret_directory.clone(),
         );
         let context =
             Context { client: client.clone(), store: store.clone(), connection: Arc::new(connection) };
@@ -96,6 +103,7 @@ impl Worker {
         )?;
         client.enable_cache();
         file_system.restore_handles()?;
+        secret_directory.start_mount_table_watch()?;
         let lock_waits = store.take_records::<LockWait>()?.into_iter();
         let lock_waits = lock_waits.filter(|_| predecessor == Predecessor::Drained);
         requests.extend(lock_waits.map(|(_, wait)| wait.encode_request()));
@@ -176,7 +184,7 @@ impl Worker {
 /// Sends a request, because nothing else ends an idle session thread's `read`.
 fn start_probe(mount_point: PathBuf) -> io::Result<std::thread::JoinHandle<()>> {
     std::thread::Builder::new().name("fuse-probe".into()).spawn(move || {
-        if close_descriptors().is_ok() {
+        if retain_descriptors([]).is_ok() {
             _ = rustix::fs::statfs(&mount_point);
         }
     })

@@ -1,46 +1,17 @@
 //! Finds stripefs mounts in the kernel's mount table, which answers even if a mount's process does not.
 
-use std::ffi::OsString;
-use std::fs;
-use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::mount::{UnmountFlags, unmount};
-
-const FILE_SYSTEM_TYPE: &[u8] = b"fuse.stripefs";
-
-#[derive(Debug, PartialEq)]
-pub struct MountEntry {
-    id: u64,
-    pub mount_point: PathBuf,
-}
-
-/// Decodes the octal escapes with which the kernel writes white space and backslashes.
-fn decode_field(field: &[u8]) -> Vec<u8> {
-    let mut parts = field.split(|&byte| byte == b'\\');
-    let mut decoded = parts.next().unwrap_or_default().to_vec();
-    for (digits, rest) in parts.filter_map(<[u8]>::split_first_chunk::<3>) {
-        decoded.push(digits.iter().fold(0, |value, digit| (value << 3) | (digit & 7)));
-        decoded.extend(rest);
-    }
-    decoded
-}
-
-/// Parses a line in the format of proc_pid_mountinfo(5). Returns `None` for other file systems.
-fn parse_entry(line: &[u8]) -> Option<MountEntry> {
-    let mut fields = line.split(|&byte| byte == b' ');
-    let id = str::from_utf8(fields.next()?).ok()?.parse().ok()?;
-    let mount_point = OsString::from_vec(decode_field(fields.nth(3)?)).into();
-    let file_system_type = fields.skip_while(|field| *field != b"-").nth(1)?;
-    (file_system_type == FILE_SYSTEM_TYPE).then_some(MountEntry { id, mount_point })
-}
+pub use stripefs_fuse::mount_table::MountEntry;
+use stripefs_fuse::mount_table::{self, OWN_MOUNT_TABLE};
 
 fn list_mounts() -> Result<Vec<MountEntry>> {
-    let table = fs::read("/proc/self/mountinfo").context("cannot read /proc/self/mountinfo")?;
-    Ok(table.split(|&byte| byte == b'\n').filter_map(parse_entry).collect())
+    mount_table::list_mounts(OWN_MOUNT_TABLE.as_ref())
+        .with_context(|| format!("cannot read {OWN_MOUNT_TABLE}"))
 }
 
 /// Returns the stripefs mount that contains `path`.
@@ -81,17 +52,4 @@ pub fn detach_mounts(mount_point: &Path) -> Result<()> {
         }
     }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn escapes_in_mount_points_are_decoded() {
-        let line = br"41 22 0:39 / /a\040b\134c rw shared:7 - fuse.stripefs /etc/stripefs rw";
-        let expected = MountEntry { id: 41, mount_point: "/a b\\c".into() };
-        assert_eq!(parse_entry(line), Some(expected));
-        assert_eq!(parse_entry(b"23 22 0:21 / /run rw - tmpfs tmpfs rw"), None);
-    }
 }

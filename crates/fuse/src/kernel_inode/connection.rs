@@ -4,26 +4,22 @@
 //! name in a secret directory, which its own `LOOKUP` resolves to the file. Such a lookup can wait for a page while it
 //! holds its directory's lock, so it must not be in a directory that programs change.
 
-use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::ops::Range;
-use std::os::fd::{AsRawFd, OwnedFd, RawFd};
-use std::path::{Path, PathBuf};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::{Arc, Weak};
 
 use fuser::{INodeNo, Notifier};
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, CWD, Statx, StatxFlags};
-use stripefs_client::{Attributes, FileId, FileKind};
+use rustix::fs::{AtFlags, Statx, StatxFlags};
+use stripefs_client::{Attributes, FileId};
 
 use super::KernelInode;
-use crate::inspection::{Device, get_identity};
+use super::secret_directory::SecretDirectory;
 use crate::notification_thread::run_notification;
 
 /// The kernel checks no permission for a name in `system.`, and sends the request under the inode lock.
 pub(crate) const LOCK_ATTRIBUTE: &str = "system.stripefs.lock";
-/// The node of the secret directory. No file has this ID.
-pub(crate) const SECRET_DIRECTORY: FileId = FileId(u64::MAX);
 /// `FUSE_NOTIFY_STORE`.
 const STORE_CODE: i32 = 4;
 
@@ -54,10 +50,8 @@ pub(crate) struct Connection {
     notifier: Notifier,
     notifier_descriptor: RawFd,
     fuse_device: OwnedFd,
-    mount_point: PathBuf,
-    device: Device,
-    directory_name: String,
-    /// A name in the secret directory is an index into this. Lookups of different names do not wait for each other.
+    pub(crate) secret_directory: Arc<SecretDirectory>,
+    /// A name in the secret directory ends with an index into this. Lookups of different names do not wait for each other.
     own_calls: Mutex<Vec<Option<OwnCall>>>,
 }
 
@@ -65,24 +59,9 @@ impl Connection {
     pub(crate) fn new(
         (notifier, notifier_descriptor): (Notifier, RawFd),
         fuse_device: OwnedFd,
-        mount_point: PathBuf,
+        secret_directory: Arc<SecretDirectory>,
     ) -> Self {
-        let device = get_identity(&mount_point).map(|(device, _)| device).unwrap_or_else(|error| {
-            tracing::warn!(
-                "cannot reach the mount point {mount_point:?}, so extending writes are serialized: {error}"
-            );
-            Device::default()
-        });
-        let directory_name = format!(".stripefs-{:016x}", RandomState::new().hash_one(()));
-        Self {
-            notifier,
-            notifier_descriptor,
-            fuse_device,
-            mount_point,
-            device,
-            directory_name,
-            own_calls: Mutex::default(),
-        }
+        Self { notifier, notifier_descriptor, fuse_device, secret_directory, own_calls: Mutex::default() }
     }
 
     /// Runs a notification that may wait for a page, and thus for another request of this mount.
@@ -130,24 +109,9 @@ impl Connection {
         if error.raw_os_error() == Some(libc::EFAULT) { Ok(()) } else { Err(error) }
     }
 
-    pub(crate) fn is_secret_directory(&self, parent: FileId, name: &[u8]) -> bool {
-        parent == FileId::ROOT && name == self.directory_name.as_bytes()
-    }
-
-    /// The secret directory exists while the mount calls itself.
-    pub(crate) fn find_directory_attributes(&self) -> Option<Attributes> {
-        let attributes = self.own_calls.lock().iter().flatten().next()?.attributes.clone();
-        Some(Attributes {
-            file: SECRET_DIRECTORY,
-            kind: FileKind::Directory,
-            mode: 0o111,
-            link_count: 2,
-            ..attributes
-        })
-    }
-
     pub(super) fn find_own_call(&self, name: &[u8]) -> Option<OwnCall> {
-        let index: usize = str::from_utf8(name).ok()?.parse().ok()?;
+        let index: usize =
+            str::from_utf8(name).ok()?.strip_prefix(self.secret_directory.get_name())?.parse().ok()?;
         self.own_calls.lock().get(index)?.clone()
     }
 
@@ -156,47 +120,35 @@ impl Connection {
         self: &Arc<Self>,
         call: OwnCall,
     ) -> impl Future<Output = io::Result<Statx>> + use<> {
-        self.start_own_call(call, |path| {
-            Ok(rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::BASIC_STATS)?)
+        self.start_own_call(call, |directory, name| {
+            Ok(rustix::fs::statx(directory, name, AtFlags::STATX_DONT_SYNC, StatxFlags::BASIC_STATS)?)
         })
     }
 
     /// Makes the kernel send the removal of [`LOCK_ATTRIBUTE`], and waits for its reply.
     pub(super) async fn pass_inode_lock(self: &Arc<Self>, call: OwnCall) -> io::Result<()> {
-        self.start_own_call(call, |path| Ok(rustix::fs::removexattr(path, LOCK_ATTRIBUTE)?)).await
+        self.start_own_call(call, |directory, name| {
+            let path = format!("/proc/thread-self/fd/{}/{name}", directory.as_raw_fd());
+            Ok(rustix::fs::removexattr(path, LOCK_ATTRIBUTE)?)
+        })
+        .await
     }
 
     fn start_own_call<T: Send + 'static>(
         self: &Arc<Self>,
         call: OwnCall,
-        run: fn(&Path) -> io::Result<T>,
+        run: fn(BorrowedFd, &str) -> io::Result<T>,
     ) -> impl Future<Output = io::Result<T>> + use<T> {
         let name = OwnName::register(self.clone(), call);
-        let (mount_point, device) = (self.mount_point.clone(), self.device);
-        let path = name.get_path();
-        let run_call = move || {
-            close_descriptors()?;
-            if get_identity(&mount_point)? != (device, FileId::ROOT) {
-                return Err(io::Error::other(format!("{mount_point:?} is no longer this mount")));
-            }
-            run(&path)
-        };
-        // A thread without descriptors cannot wake the runtime.
-        let task = tokio::task::spawn_blocking(move || {
+        let directory = self.secret_directory.clone();
+        // The prefix keeps a resent lookup of an earlier worker from resolving.
+        let text = format!("{}{}", directory.get_name(), name.index);
+        let task = tokio::spawn(async move {
             let _name = name;
-            let thread = std::thread::Builder::new().name("fuse-own-call".into()).spawn(run_call)?;
-            thread.join().map_err(|_| io::Error::other("the call panicked"))?
+            directory.run_call(move |descriptor| run(descriptor, &text)).await
         });
         async move { task.await? }
     }
-}
-
-/// Gives the calling thread its own, empty descriptor table. If this process were killed, a thread that shared
-/// `/dev/fuse` would keep the connection open, and wait for its reply forever.
-pub(crate) fn close_descriptors() -> io::Result<()> {
-    // SAFETY: the descriptors stay open in all other threads, and this one uses none.
-    let result = unsafe { libc::syscall(libc::SYS_close_range, 0, u32::MAX, libc::CLOSE_RANGE_UNSHARE) };
-    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 /// A secret name, which resolves until it is dropped.
@@ -215,10 +167,6 @@ impl OwnName {
         calls[index] = Some(call);
         drop(calls);
         Self { connection, index }
-    }
-
-    fn get_path(&self) -> PathBuf {
-        self.connection.mount_point.join(&self.connection.directory_name).join(self.index.to_string())
     }
 }
 

@@ -12,6 +12,7 @@ mod growth;
 mod page_copies;
 mod pages;
 mod parking;
+mod secret_directory;
 mod state;
 mod table;
 mod truncation;
@@ -29,9 +30,10 @@ use stripefs_client::{Attributes, Client, File, FileId, PageLease};
 use stripefs_handover::{Record, Store};
 use tokio::sync::{Notify, watch};
 
-pub(crate) use self::connection::{Connection, LOCK_ATTRIBUTE, SECRET_DIRECTORY, close_descriptors};
+pub(crate) use self::connection::{Connection, LOCK_ATTRIBUTE};
 pub(crate) use self::page_copies::PageCopy;
 use self::pages::Pages;
+pub(crate) use self::secret_directory::{DirectoryReference, SECRET_DIRECTORY, SecretDirectory};
 pub(crate) use self::state::{AppendRecord, LockHolder, WritePosition};
 use self::state::{CacheState, INFLATED_SIZE, LOCK_TIMEOUT, ReplyCondition, Version};
 pub(crate) use self::table::InodeTable;
@@ -65,8 +67,6 @@ pub(crate) struct KernelInode {
     /// A task runs the steps of `state`. It changes only under the lock of `state`.
     has_update_task: AtomicBool,
     has_lock_call: AtomicBool,
-    /// A refresh has reached the file through the mount point.
-    has_called_itself: AtomicBool,
     /// The number of failed steps, and the latest error.
     failures: Mutex<(u64, Errno)>,
     /// The attributes of the latest reply.
@@ -89,7 +89,6 @@ impl KernelInode {
             pages: Mutex::new(Pages::new(file)),
             has_update_task: AtomicBool::new(false),
             has_lock_call: AtomicBool::new(false),
-            has_called_itself: AtomicBool::new(false),
             failures: Mutex::new((0, Errno::EIO)),
             attributes: Mutex::default(),
             creator: Mutex::default(),
@@ -191,19 +190,19 @@ impl KernelInode {
         self.change_state(|state| state.record_request(thread_id));
     }
 
-    /// Precedes the reply to `GETATTR` or `LOOKUP`. The caller of a lookup in the root directory `may_lock_root`,
-    /// and so block the mount's own calls.
+    /// Precedes the reply to `GETATTR` or `LOOKUP`. The caller of a lookup `may_block_own_calls` while the secret
+    /// directory is not open, because it can hold the lock of that directory's parent.
     pub(crate) async fn prepare_reply(
         self: &Arc<Self>,
         attributes: &Attributes,
-        may_lock_root: bool,
+        may_block_own_calls: bool,
     ) -> Result<()> {
         *self.attributes.lock() = Some(attributes.clone());
         match self.change_state(|state| state.prepare_reply(attributes.size, attributes.into())) {
             ReplyCondition::None => return Ok(()),
             ReplyCondition::Displace => {}
             // No call returns the size of a lookup, and the metadata service checks the permissions too.
-            ReplyCondition::Update(_) if may_lock_root => {
+            ReplyCondition::Update(_) if may_block_own_calls => {
                 let refresh = self.wait_until(|state| !state.needs_refresh() || !state.has_handles());
                 tokio::time::timeout(LOCK_TIMEOUT, refresh).await.unwrap_or(Ok(()))?;
             }

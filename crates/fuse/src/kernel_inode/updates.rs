@@ -186,21 +186,20 @@ impl KernelInode {
     async fn refresh_attributes(self: &Arc<Self>) -> Result<()> {
         let attributes = self.query_attributes().await?;
         if self.wait_for_truncations(attributes.size).await {
-            self.apply_attributes(attributes).await;
-            return Ok(());
+            return self.apply_attributes(attributes).await;
         }
         // The size was inflated again while an earlier refresh waits for a parked read. That refresh's size
         // releases the read, and the next update raises it.
         let has_parked_reads = self.pages.lock().has_parked_reads();
         if has_parked_reads && self.state.lock().may_be_inflated() {
             let size = self.state.lock().limit_to_truncations(attributes.size);
-            self.apply_attributes(Attributes { size, ..attributes }).await;
+            self.apply_attributes(Attributes { size, ..attributes }).await?;
         }
         self.state.lock().restart_update();
         Ok(())
     }
 
-    async fn apply_attributes(self: &Arc<Self>, attributes: Attributes) {
+    async fn apply_attributes(self: &Arc<Self>, attributes: Attributes) -> Result<()> {
         let old_size = self.state.lock().get_min_size().filter(|size| *size < attributes.size);
         let growth = OptionFuture::from(old_size.map(|size| self.begin_growth(size))).await;
         let refresh = Arc::new(());
@@ -219,7 +218,6 @@ impl KernelInode {
             }
             match timeout(REFRESH_CALL_TIMEOUT, calls.next()).await {
                 Ok(Some(Ok(status))) => {
-                    self.has_called_itself.store(true, Ordering::Relaxed);
                     let reply = (attributes.size, (&attributes).into());
                     let cached = (status.stx_size, has_permissions(&status, &attributes));
                     if self.state.lock().record_refresh(reply, cached, Instant::now()) {
@@ -236,11 +234,12 @@ impl KernelInode {
                 }
                 Ok(Some(Err(error))) => {
                     tracing::warn!(file = %self.file, "cannot refresh the kernel's attributes: {error}");
-                    self.state.lock().abandon_refresh(attributes.size, Instant::now());
+                    return Err(Errno::EIO);
                 }
                 Ok(None) | Err(_) => {}
             }
         }
+        Ok(())
     }
 
     pub(super) async fn build_passive_call(self: &Arc<Self>) -> Result<OwnCall> {
@@ -263,7 +262,7 @@ impl KernelInode {
         // Only a call on the mount itself can restore the true size.
         let result = match self.build_passive_call().await {
             // Until the size is inflated, each writer that starts chooses the exclusive lock.
-            Ok(_) if self.has_called_itself.load(Ordering::Relaxed) => Ok(()),
+            Ok(_) if connection.secret_directory.is_open() => Ok(()),
             Ok(call) => connection.query_cached_status(call).await.map(drop),
             Err(errno) => Err(io::Error::from_raw_os_error(errno.code())),
         };
@@ -333,7 +332,8 @@ impl KernelInode {
 
     async fn wait_for_acknowledgement(&self, version: Version) {
         let is_done = |state: &CacheState| state.is_acknowledged(version) || !state.has_handles();
-        while self.wait_until(is_done).await == Err(Errno::EAGAIN) {}
+        // The update is repeated after these errors, and the kernel lacks the change until it succeeds.
+        while matches!(self.wait_until(is_done).await, Err(Errno::EAGAIN | Errno::EIO)) {}
     }
 }
 

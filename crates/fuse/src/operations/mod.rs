@@ -26,7 +26,7 @@ use crate::MountOptions;
 use crate::accounting::Accounting;
 use crate::convert::{to_errno, to_fuse_attributes};
 use crate::handles::{FileRecord, HandleTable, OpenFile};
-use crate::kernel_inode::{Context, InodeTable, KernelInode, LockHolder, SECRET_DIRECTORY};
+use crate::kernel_inode::{Context, InodeTable, KernelInode, LockHolder, SECRET_DIRECTORY, SecretDirectory};
 use crate::lock_waits::LockWaits;
 use crate::request::Caller;
 
@@ -81,9 +81,7 @@ impl FileSystem {
 
     pub(crate) async fn get_attributes(&self, caller: &Caller, file: FileId) -> Result<FileAttr> {
         if file == SECRET_DIRECTORY {
-            return Ok(to_fuse_attributes(
-                &self.context.connection.find_directory_attributes().ok_or(Errno::ENOENT)?,
-            ));
+            return Ok(SecretDirectory::get_attributes());
         }
         if let Some(inode) = self.find_inode(file) {
             inode.record_request(caller.thread_id);
@@ -115,10 +113,10 @@ impl FileSystem {
         self.prepare_reply(&result.map_err(to_errno)?, false).await
     }
 
-    async fn prepare_reply(&self, attributes: &Attributes, may_lock_root: bool) -> Result<FileAttr> {
+    async fn prepare_reply(&self, attributes: &Attributes, may_block_own_calls: bool) -> Result<FileAttr> {
         let inode = self.inodes.lock().record_attributes(attributes);
         if let Some(inode) = inode {
-            inode.prepare_reply(attributes, may_lock_root).await?;
+            inode.prepare_reply(attributes, may_block_own_calls).await?;
         }
         Ok(to_fuse_attributes(attributes))
     }

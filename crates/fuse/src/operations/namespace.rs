@@ -17,7 +17,7 @@ impl FileSystem {
         name: &[u8],
     ) -> Result<FileAttr> {
         let connection = &self.context.connection;
-        if connection.is_secret_directory(parent, name) {
+        if name == connection.secret_directory.get_name().as_bytes() {
             return self.get_attributes(caller, SECRET_DIRECTORY).await;
         } else if parent == SECRET_DIRECTORY {
             return Ok(to_fuse_attributes(&connection.resolve_own_name(name).ok_or(Errno::ENOENT)?));
@@ -27,7 +27,7 @@ impl FileSystem {
             Some(result) => result,
             None => self.client.look_up_name(&caller.get_user(), parent, name).await,
         };
-        self.prepare_reply(&result.map_err(to_errno)?, parent == FileId::ROOT).await
+        self.prepare_reply(&result.map_err(to_errno)?, !connection.secret_directory.is_open()).await
     }
 
     pub(crate) async fn set_attributes(

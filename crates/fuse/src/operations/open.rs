@@ -14,6 +14,7 @@ use tokio::runtime::Handle;
 use super::{FileSystem, Result};
 use crate::convert::{to_errno, to_fuse_attributes};
 use crate::handles::{FileRecord, OpenFile};
+use crate::inspection::Thread;
 use crate::kernel_inode::{HandleUse, KernelInode, Writer};
 use crate::request::Caller;
 use crate::ring_position::RingPosition;
@@ -76,11 +77,15 @@ impl FileSystem {
     /// The kernel implements `O_TRUNC` with a separate request, under its inode lock.
     pub(crate) async fn open(&self, caller: &Caller, file: FileId, flags: OpenFlags) -> Result<FileHandle> {
         self.check_caller(caller)?;
+        let secret_directory = &self.context.connection.secret_directory;
+        let _reference = secret_directory.add_reference(caller.get_thread());
         let file = self
             .client
             .open_file(&caller.get_user(), file, get_access_mask(flags))
             .await
             .map_err(to_errno)?;
+        // With a handle, a request can wait for an own call while its caller holds a directory's lock.
+        secret_directory.wait_for_opening().await;
         let inode = self.acquire_inode(file.get_id());
         let handle = self.insert_file(caller, file, flags)?;
         let pending_open = PendingOpen(self, handle);
@@ -99,6 +104,8 @@ impl FileSystem {
         clears_privileges: bool,
     ) -> Result<(FileAttr, FileHandle)> {
         self.check_caller(caller)?;
+        // The caller holds the lock of `parent`, so the directory's opening can only be queued behind it.
+        let _reference = self.context.connection.secret_directory.add_reference(caller.get_thread());
         let user = &caller.get_user();
         let access = if is_writable(flags) { AccessMode::ReadWrite } else { AccessMode::Read };
         let (file, attributes) = loop {
@@ -166,8 +173,18 @@ impl FileSystem {
         }
         let (transfers, has_checked_capabilities) = Default::default();
         let position = Arc::new(RingPosition::new(self.store.clone(), value.handle));
-        let open_file =
-            OpenFile { file, inode, access_mode, usage, transfers, position, has_checked_capabilities };
+        let secret_directory =
+            Some(self.context.connection.secret_directory.add_reference(Thread(thread_id))).into();
+        let open_file = OpenFile {
+            secret_directory,
+            file,
+            inode,
+            access_mode,
+            usage,
+            transfers,
+            position,
+            has_checked_capabilities,
+        };
         self.files.insert(FileHandle(value.handle), Arc::new(open_file), record);
     }
 
@@ -197,6 +214,7 @@ impl FileSystem {
         }
         open_file.inode.count_writable_mapping(-isize::from(open_file.access_mode == OpenAccMode::O_RDWR));
         open_file.inode.remove_handle(open_file.usage);
+        open_file.secret_directory.lock().take();
         self.inodes.lock().record_close(&open_file.inode);
         let pending_release = PendingRelease::new(&open_file.inode);
         let close = async move {

@@ -28,7 +28,7 @@ fn get_mode(path: impl AsRef<Path>) -> u32 {
 
 #[test]
 fn another_mount_enforces_each_change_of_an_acl_at_once() {
-    let directory = SharedDirectory::create();
+    let directory = SharedDirectory::create_as_root();
     // Only the kernel checks the permissions of a FIFO.
     for (name, file_type) in [("file", FileType::RegularFile), ("fifo", FileType::Fifo)] {
         let path = directory.get_path(0, name);
@@ -55,7 +55,7 @@ fn another_mount_enforces_each_change_of_an_acl_at_once() {
 
 #[test]
 fn default_acl_is_inherited_and_replaces_the_umask() {
-    let directory = SharedDirectory::create();
+    let directory = SharedDirectory::create_as_root();
     let path = directory.get_path(0, "");
     fs::set_permissions(&path, Permissions::from_mode(0o777)).unwrap();
     let create_tree = |name: &str| {

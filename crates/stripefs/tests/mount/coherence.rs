@@ -162,7 +162,7 @@ fn asynchronous_write_from_a_bad_buffer_does_not_truncate_remote_data() {
     let preparations: [fn(&File); 4] = [
         |_| {},
         |file| file.set_len(1).unwrap(),
-        |file| std::os::unix::fs::fchown(file, Some(0), None).unwrap(),
+        |file| std::os::unix::fs::fchown(file, Some(rustix::fs::fstat(file).unwrap().st_uid), None).unwrap(),
         |file| rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, 1).unwrap(),
     ];
     for (index, (prepare, write)) in

@@ -20,7 +20,7 @@ fn sort_paths(output: &str) -> Vec<&str> {
 
 #[test]
 fn find_prints_the_same_paths_as_gnu_find() {
-    let directory = SharedDirectory::create();
+    let directory = SharedDirectory::create_as_root();
     let (cluster, root) = (&directory.cluster, directory.get_path(0, "tree"));
     // The tree needs several pages, both for its depth and for the length of its names.
     fs::create_dir_all(root.join("d/".repeat(70))).unwrap();
@@ -73,7 +73,7 @@ fn find_prints_the_same_paths_as_gnu_find() {
 
 #[test]
 fn find_shows_only_what_the_user_may_list() {
-    let directory = SharedDirectory::create();
+    let directory = SharedDirectory::create_as_root();
     let root = directory.get_path(0, "");
     for mode in [0o700, 0o711, 0o744, 0o755] {
         fs::create_dir_all(root.join(format!("{mode:o}/child-{mode:o}/leaf-{mode:o}"))).unwrap();

@@ -19,6 +19,7 @@ mod inherited_files;
 mod locks;
 mod mapped_end;
 mod outage;
+mod own_calls;
 mod page_reads;
 mod permissions;
 mod posix;

@@ -31,7 +31,7 @@ fn make_public(directory: &SharedDirectory) -> [PathBuf; 2] {
 
 #[test]
 fn stranger_cannot_reach_the_files_of_another_user() {
-    let directory = SharedDirectory::create();
+    let directory = SharedDirectory::create_as_root();
     let [local, _] = make_public(&directory);
     run_as_user(OWNER, &[], &local, || {
         fs::write("file", "secret").unwrap();
@@ -66,7 +66,7 @@ fn stranger_cannot_reach_the_files_of_another_user() {
 
 #[test]
 fn supplementary_group_grants_access() {
-    let directory = SharedDirectory::create();
+    let directory = SharedDirectory::create_as_root();
     let [local, remote] = make_public(&directory);
     run_as_user(OWNER, &[GROUP], &local, || {
         fs::write("file", "shared").unwrap();
@@ -80,7 +80,7 @@ fn supplementary_group_grants_access() {
 fn unprivileged_change_of_content_clears_set_id_bits_and_capabilities() {
     /// Revision 2 of the format, with `CAP_CHOWN` permitted.
     const CAPABILITIES: [u8; 20] = [0, 0, 0, 2, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
-    let directory = SharedDirectory::create();
+    let directory = SharedDirectory::create_as_root();
     let [local, remote] = make_public(&directory);
     let path = local.join("program");
     let changes: [fn(&File); 3] = [

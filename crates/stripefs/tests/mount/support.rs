@@ -8,11 +8,14 @@ use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::thread;
 
 use rustix::mount::{UnmountFlags, unmount};
+use stripefs_client::{AttributeChanges, Client, ClientOptions, FileId, WaitPolicy, get_current_user};
 use stripefs_fuse::control::get_file_identity;
-use stripefs_local::NodeKind;
+use stripefs_local::{ClusterOptions, NodeKind, NodeName};
+use stripefs_node::configuration::Configuration;
 
 use crate::fixture::CommandRunner;
 pub use crate::fixture::{TestCluster, wait_until};
+use crate::security::{load_client_options, run_future};
 
 pub const MIB: usize = 1 << 20;
 const SERVER_COUNT: usize = 3;
@@ -22,21 +25,95 @@ pub fn start_cluster(mount_count: usize) -> TestCluster {
     TestCluster::start(SERVER_COUNT, mount_count)
 }
 
+/// Starts a cluster that squashes root, as production does by default, and in whose root directory anyone may write.
+/// The first mount has `options`.
+pub fn start_squashing_cluster(mount_count: usize, options: &str) -> TestCluster {
+    let cluster = TestCluster::create(&ClusterOptions {
+        server_count: SERVER_COUNT,
+        mount_count,
+        ..ClusterOptions::default()
+    });
+    let change_configuration = |node, change: &dyn Fn(&mut Configuration)| {
+        let directory = cluster.get_node_directory(node);
+        let mut configuration = Configuration::read(&directory).unwrap();
+        change(&mut configuration);
+        configuration.save(&directory).unwrap();
+    };
+    for node in cluster.list_nodes(NodeKind::Metadata).unwrap() {
+        change_configuration(node, &|configuration| configuration.metadata.squash_root = None);
+    }
+    let first_mount = NodeName { kind: NodeKind::Mount, index: 0 };
+    change_configuration(first_mount, &|configuration| configuration.mount.options.push(options.into()));
+    cluster.start().unwrap();
+    let open_root_directory = async {
+        let options = load_client_options(cluster.get_directory());
+        let client = Client::connect(&ClientOptions { wait_policy: WaitPolicy::Forever, ..options }).await?;
+        let changes = AttributeChanges { mode: Some(0o777), ..AttributeChanges::default() };
+        client.set_attributes(&get_current_user(), FileId::ROOT, changes, false).await?;
+        client.close().await
+    };
+    run_future(open_root_directory).unwrap();
+    cluster
+}
+
+/// Makes this thread, and those that it starts, access files as an ordinary user until it is dropped. They keep
+/// `CAP_DAC_OVERRIDE` for the nodes' directories, which the metadata service ignores.
+pub struct OrdinaryUser(());
+
+impl OrdinaryUser {
+    /// Child processes are root again, whom the cluster squashes to this user.
+    pub const ID: u32 = 65_534;
+
+    pub fn switch_thread() -> Self {
+        set_file_system_ids(Self::ID, Self::ID);
+        let mut sets = rustix::thread::capabilities(None).unwrap();
+        sets.effective |= sets.permitted & rustix::thread::CapabilitySet::DAC_OVERRIDE;
+        rustix::thread::set_capabilities(None, sets).unwrap();
+        Self(())
+    }
+}
+
+impl Drop for OrdinaryUser {
+    fn drop(&mut self) {
+        set_file_system_ids(rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw());
+    }
+}
+
+/// It has no effect in a test process that is unprivileged already.
+fn set_file_system_ids(uid: u32, gid: u32) {
+    // SAFETY: the calls have no preconditions.
+    unsafe {
+        libc::setfsgid(gid);
+        libc::setfsuid(uid);
+    }
+}
+
 /// An empty directory in a cluster with two mounts, which the tests that run at the same time share.
 pub struct SharedDirectory {
+    /// It is dropped first, because only root can delete the cluster.
+    _user: Option<OrdinaryUser>,
     pub cluster: Arc<TestCluster>,
     pub name: String,
 }
 
 impl SharedDirectory {
+    /// The calling thread becomes an [`OrdinaryUser`], and the cluster squashes root.
     pub fn create() -> Self {
-        static SHARED_CLUSTER: Mutex<Weak<TestCluster>> = Mutex::new(Weak::new());
-        let mut shared = SHARED_CLUSTER.lock().unwrap_or_else(PoisonError::into_inner);
-        let cluster = shared.upgrade().unwrap_or_else(|| Arc::new(start_cluster(2)));
-        *shared = Arc::downgrade(&cluster);
+        static CLUSTER: Mutex<Weak<TestCluster>> = Mutex::new(Weak::new());
+        let cluster = share_cluster(&CLUSTER, || start_squashing_cluster(2, "defaults"));
+        Self::create_in_cluster(cluster, Some(OrdinaryUser::switch_thread()))
+    }
+
+    /// The cluster does not squash root.
+    pub fn create_as_root() -> Self {
+        static CLUSTER: Mutex<Weak<TestCluster>> = Mutex::new(Weak::new());
+        Self::create_in_cluster(share_cluster(&CLUSTER, || start_cluster(2)), None)
+    }
+
+    fn create_in_cluster(cluster: Arc<TestCluster>, user: Option<OrdinaryUser>) -> Self {
         let name = format!("{:?}", thread::current().id());
         fs::create_dir(cluster.get_path(0, &name)).unwrap();
-        Self { cluster, name }
+        Self { _user: user, cluster, name }
     }
 
     pub fn get_path(&self, mount_index: usize, name: &str) -> PathBuf {
@@ -46,6 +123,13 @@ impl SharedDirectory {
     pub fn open_on_both_mounts(&self, name: &str) -> [File; 2] {
         [0, 1].map(|mount_index| open_file(&self.get_path(mount_index, name)))
     }
+}
+
+fn share_cluster(shared: &Mutex<Weak<TestCluster>>, start: fn() -> TestCluster) -> Arc<TestCluster> {
+    let mut shared = shared.lock().unwrap_or_else(PoisonError::into_inner);
+    let cluster = shared.upgrade().unwrap_or_else(|| Arc::new(start()));
+    *shared = Arc::downgrade(&cluster);
+    cluster
 }
 
 /// Keeps all storage servers stopped until it is dropped.

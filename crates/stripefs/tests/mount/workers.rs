@@ -11,21 +11,20 @@ use std::time::Duration;
 use libc::{EAGAIN, F_OFD_SETLK, F_OFD_SETLKW, F_RDLCK, F_SETLK, F_UNLCK, F_WRLCK};
 use rustix::fs::{FallocateFlags, FlockOperation, flock};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, kill_process, pidfd_getfd, pidfd_open};
-use stripefs_local::{ClusterOptions, Launcher, LocalCluster, NodeKind, NodeName};
-use stripefs_node::configuration::Configuration;
+use stripefs_local::{Launcher, LocalCluster, NodeKind, NodeName};
 
 use crate::fixture::{CommandRunner, get_launcher, isolate_descriptors};
 use crate::support::*;
 use crate::system_calls::*;
 use crate::threads::*;
 
-const MOUNT: NodeName = NodeName { kind: NodeKind::Mount, index: 0 };
+pub const MOUNT: NodeName = NodeName { kind: NodeKind::Mount, index: 0 };
 const PAGE_SIZE: usize = 4096;
 
 type Fault = fn(&LocalCluster, NodeName) -> anyhow::Result<()>;
 pub const KILL: Fault = LocalCluster::kill_worker;
-const PAUSE: Fault = LocalCluster::pause_worker;
-const REPLACE: Fault = LocalCluster::replace_worker;
+pub const PAUSE: Fault = LocalCluster::pause_worker;
+pub const REPLACE: Fault = LocalCluster::replace_worker;
 
 /// Runs `test` on a cluster with two mounts, of which the first has `options`.
 pub fn run_with_cluster(options: &str, test: impl Fn(&TestCluster) + Sync) {
@@ -33,19 +32,14 @@ pub fn run_with_cluster(options: &str, test: impl Fn(&TestCluster) + Sync) {
 }
 
 pub fn run_with_mounts(mount_count: usize, options: &str, test: impl Fn(&TestCluster) + Sync) {
-    let cluster =
-        TestCluster::create(&ClusterOptions { server_count: 3, mount_count, ..ClusterOptions::default() });
-    let directory = cluster.get_node_directory(MOUNT);
-    let mut configuration = Configuration::read(&directory).unwrap();
-    configuration.mount.options.push(options.into());
-    configuration.save(&directory).unwrap();
-    cluster.start().unwrap();
+    let cluster = start_squashing_cluster(mount_count, options);
     run_in_parallel(1, |_| {
         // SAFETY: this thread is new, and has no descriptors yet. `CLONE_FS` unshares its working directory.
         unsafe {
             isolate_descriptors();
             assert_eq!(libc::unshare(libc::CLONE_FS), 0);
         }
+        let _user = OrdinaryUser::switch_thread();
         test(&cluster);
     });
 }

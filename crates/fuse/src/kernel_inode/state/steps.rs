@@ -266,23 +266,12 @@ impl CacheState {
             return false;
         }
         (self.size, self.permissions) = (Bounds::new(max_size), Some(permissions));
-        self.end_refresh(now);
-        true
-    }
-
-    /// Gives up a refresh because the mount cannot call itself. A size that is too large loses no data.
-    pub(crate) fn abandon_refresh(&mut self, size: u64, now: Instant) {
-        self.size = Bounds::new(size);
-        self.disable_inflation();
-        self.end_refresh(now);
-    }
-
-    fn end_refresh(&mut self, now: Instant) {
         (self.is_size_unknown, self.needs_refresh, self.is_probe_cached) = (false, false, false);
         self.deferred_version = Version::default();
         if let Some(update) = &mut self.update {
             update.phase = Phase::RetiringOffsets { deadline: now + LOCK_TIMEOUT };
         }
+        true
     }
 
     /// Records that the mount cannot call itself, and so could not restore the true size.

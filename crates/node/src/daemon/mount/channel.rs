@@ -17,7 +17,7 @@ use tokio::io::Interest;
 use tokio::net::UnixDatagram;
 
 const MAX_MESSAGE_SIZE: usize = 64 << 10;
-const ANCILLARY_SIZE: usize = rustix::cmsg_space!(ScmRights(2));
+const ANCILLARY_SIZE: usize = rustix::cmsg_space!(ScmRights(4));
 
 /// What a later change of the configuration file must not change.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,10 +43,11 @@ pub enum SupervisorMessage {
         mount: MountDescription,
         checks_credential: bool,
     },
-    /// Carries the request device and the notification device.
+    /// Carries the request device, the notification device and the two directory sockets.
     Start {
         features: KernelFeatures,
         predecessor: Predecessor,
+        device_number: (u32, u32),
     },
     Drain,
     /// Close the session and exit, although files are still open.

@@ -321,8 +321,12 @@ impl Supervisor {
     }
 
     async fn start_worker(&mut self, predecessor: Predecessor) -> Result<(), WorkerEnd> {
-        let message = SupervisorMessage::Start { features: self.mount.get_features(), predecessor };
-        self.worker.send_message(&message, &[self.device.as_fd(), self.mount.get_notification_device()]);
+        let (features, device_number) = (self.mount.get_features(), self.mount.get_device_number());
+        let [sender, receiver] = self.mount.get_directory_sockets();
+        self.worker.send_message(
+            &SupervisorMessage::Start { features, predecessor, device_number },
+            &[self.device.as_fd(), self.mount.get_notification_device(), sender, receiver],
+        );
         expect_message(&mut self.worker, WorkerMessage::Started).await?;
         tracing::info!(worker = self.worker.id, ?predecessor, "a worker has started");
         self.executable = self.worker.executable.clone();

@@ -70,17 +70,21 @@ async fn serve_mount(configuration: &Configuration, context: &NodeContext, chann
     }
     channel.send_message(&WorkerMessage::Prepared, &[])?;
 
-    let (SupervisorMessage::Start { features, predecessor }, descriptors) = channel.receive_message().await?
+    let (SupervisorMessage::Start { features, predecessor, device_number }, descriptors) =
+        channel.receive_message().await?
     else {
         bail!("the supervisor's second message is not Start");
     };
-    let [requests, notifications] = take_descriptors(descriptors)?;
+    let [requests, notifications, sender, receiver] = take_descriptors(descriptors)?;
     let store = Store::recover(memory)?;
     context.runtime.spawn(send_heartbeats(context.runtime.clone(), client.clone(), store.clone()));
     let worker = Worker::start(
         (client.clone(), mount.cluster_id.clone()),
         (&mount.get_mount_point(), &options),
-        (&features, Devices { requests, notifications }),
+        (
+            &features,
+            Devices { requests, notifications, directory_sockets: [sender, receiver], device_number },
+        ),
         store,
         predecessor,
     )?;

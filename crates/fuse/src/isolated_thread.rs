@@ -1,0 +1,37 @@
+//! Threads with their own descriptor table, for calls that wait for this mount's replies.
+//!
+//! If this process were killed, a waiting thread that shared `/dev/fuse` would keep the connection open, and wait forever.
+
+use std::io;
+use std::os::fd::RawFd;
+
+/// Gives the calling thread its own descriptor table, with only `descriptors`.
+pub(crate) fn retain_descriptors<const N: usize>(mut descriptors: [RawFd; N]) -> io::Result<()> {
+    descriptors.sort_unstable();
+    let mut end = u32::MAX;
+    // The highest range is first, because the kernel then copies only the descriptors below it.
+    for start in descriptors.into_iter().rev().map(|descriptor| descriptor.unsigned_abs() + 1).chain([0]) {
+        if start < end {
+            // SAFETY: the descriptors stay open in all other threads, and this one uses none of them.
+            let result =
+                unsafe { libc::syscall(libc::SYS_close_range, start, end - 1, libc::CLOSE_RANGE_UNSHARE) };
+            (result == 0).then_some(()).ok_or_else(io::Error::last_os_error)?;
+        }
+        end = start.saturating_sub(1);
+    }
+    Ok(())
+}
+
+/// Runs `call` on a new thread that has only `descriptors`.
+pub(crate) async fn run_isolated<const N: usize, T: Send + 'static>(
+    descriptors: [RawFd; N],
+    call: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    // A thread without the runtime's descriptors cannot wake a task.
+    tokio::task::spawn_blocking(move || {
+        let run_call = move || retain_descriptors(descriptors).and_then(|()| call());
+        let thread = std::thread::Builder::new().name("fuse-own-call".into()).spawn(run_call)?;
+        thread.join().map_err(|_| io::Error::other("the call panicked"))?
+    })
+    .await?
+}
