@@ -312,13 +312,20 @@ fn both_locations_of_a_moving_shard_are_needed_until_its_abort_has_ended() {
     // These fragments exist only on the destinations.
     expected[8 * MIB..16 * MIB].copy_from_slice(&generate_data(2, 8 * MIB));
     cluster.open_file(0, "file").write_all_at(&expected[8 * MIB..16 * MIB], 8 * MIB as u64).unwrap();
-    let shards = cluster.list_shards("file");
-    let (source, other_destination) =
-        (shards[0]["sources"][0].as_u64().unwrap(), shards[1]["server"].as_u64().unwrap());
-    assert_contains(
-        &cluster.get_refusal("ok-to-stop", &[source, other_destination]),
-        "too few of its shards",
-    );
+    // Writers choose shards by load, so one may have so few fragments that its copy ends at once.
+    let mut stored_bytes = Vec::new();
+    wait_until("the sources have reported their fragments", || {
+        stored_bytes = cluster.sum_target_field("stored_bytes");
+        stored_bytes[..4].iter().sum::<u64>() >= FILE_SIZE as u64
+    });
+    let source = (0..4).max_by_key(|&server| stored_bytes[server as usize]).unwrap();
+    let mut other_shards = cluster.list_shards("file");
+    other_shards.retain(|shard| shard["sources"][0] != source);
+    assert_eq!(other_shards.len(), 3);
+    for other_destination in other_shards.iter().map(|shard| shard["server"].as_u64().unwrap()) {
+        let refusal = cluster.get_refusal("ok-to-stop", &[source, other_destination]);
+        assert_contains(&refusal, "too few of its shards");
+    }
     for server in 0..8 {
         assert_contains(&cluster.get_refusal("safe-to-destroy", &[server]), "that files depend on");
     }
