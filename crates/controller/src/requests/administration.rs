@@ -77,7 +77,7 @@ impl Controller {
                     blockers.get(&id).filter(|(_, time)| is_draining && now - *time < BLOCKER_LIFETIME);
                 let drain_progress = match meters.get(&id).filter(|_| is_draining) {
                     _ if server.record.state != ServerState::Draining => None,
-                    Some(meter) => Some(meter.progress),
+                    Some(meter) => meter.get_progress(),
                     None => DRAIN_SIZES.get_row(view, &id)?.map(|total_bytes| {
                         let stored_bytes = targets.iter().map(|target| target.usage.stored_bytes).sum();
                         let remaining_bytes = if is_draining { total_bytes.min(stored_bytes) } else { 0 };

@@ -26,7 +26,7 @@ struct Remainder {
 
 #[derive(Default)]
 pub struct DrainMeter {
-    pub progress: DrainProgress,
+    progress: DrainProgress,
     /// The total in the replicated state, from which the next leader continues.
     recorded_bytes: u64,
     /// The remaining bytes within [`RATE_INTERVAL`], the oldest first.
@@ -34,9 +34,15 @@ pub struct DrainMeter {
 }
 
 impl DrainMeter {
-    /// Returns the total if it exceeds the recorded one by 1%.
+    /// Reports only the recorded total, so that the next leader reports the same share.
+    pub fn get_progress(&self) -> Option<DrainProgress> {
+        let total_bytes = Some(self.recorded_bytes).filter(|bytes| *bytes > 0)?;
+        let remaining_bytes = self.progress.remaining_bytes.min(total_bytes);
+        Some(DrainProgress { total_bytes, remaining_bytes, ..self.progress })
+    }
+
     fn find_unrecorded_total(&self) -> Option<u64> {
-        Some(self.progress.total_bytes).filter(|bytes| bytes - bytes / 100 > self.recorded_bytes)
+        Some(self.progress.total_bytes).filter(|bytes| *bytes > self.recorded_bytes)
     }
 
     fn record_remainder(&mut self, now: BootTime, remainder: Remainder) {
@@ -117,6 +123,19 @@ impl Controller {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_total_is_reported_only_once_it_is_recorded() {
+        let mut meter = DrainMeter::default();
+        for bytes in [999, 1000] {
+            let get_total =
+                |meter: &DrainMeter| meter.get_progress().map_or(0, |progress| progress.total_bytes);
+            meter.record_remainder(BootTime(0), Remainder { bytes, has_retired_replicas: false });
+            assert_eq!(get_total(&meter), meter.recorded_bytes);
+            meter.recorded_bytes = meter.find_unrecorded_total().unwrap();
+            assert_eq!(get_total(&meter), bytes);
+        }
+    }
 
     #[test]
     fn retired_replicas_do_not_undo_progress_and_a_stall_has_no_rate() {

@@ -121,7 +121,6 @@ fn the_progress_of_a_drain_advances_within_a_file_and_survives_a_leader_change()
         &cluster.run_command("status"),
         "drain of storage-0: 0% of 32 MiB moved, 0 B/s, waiting: ",
     );
-    // The command also gives the leader the time to record the total.
     cluster.run_command("wait");
     fs::remove_file(cluster.get_path(0, "deleted")).unwrap();
     wait_until("half of the data is gone", || get_drain()["moved_percent"] == 50);
