@@ -62,12 +62,19 @@ fn can_return(cluster: &ClusterMap, target: TargetId) -> bool {
 }
 
 /// Returns the unreachable targets that hold the only copies of some of the file's bytes. A lost target cannot
-/// return, so its bytes count as damaged instead.
-pub fn list_needed_targets(cluster: &ClusterMap, record: &FileRecord) -> Vec<TargetId> {
+/// return, so its bytes count as damaged instead. `is_damaged` tells which replicas have unreadable bytes.
+pub fn list_needed_targets(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    is_damaged: impl Fn(&Replica) -> bool,
+) -> Vec<TargetId> {
     let are_frozen_objects_read = record.are_frozen_objects_read();
     let objects = record.objects.iter().filter(|object| object.freeze.is_none() || are_frozen_objects_read);
     objects
-        .flat_map(|object| list_needed_replicas(cluster, record, object))
+        .flat_map(|object| {
+            let repair_sources = list_awaited_repair_sources(cluster, object, &is_damaged);
+            list_needed_replicas(cluster, record, object).into_iter().chain(repair_sources)
+        })
         .map(|replica| replica.target)
         .chain(list_live_groups(record).flat_map(|group| list_needed_shard_targets(cluster, group)))
         .collect()
@@ -83,6 +90,21 @@ fn list_needed_shard_targets(cluster: &ClusterMap, group: &GroupRecord) -> Vec<T
         return Vec::new();
     }
     missing.flat_map(shards::list_needed_targets).filter(|&target| can_return(cluster, target)).collect()
+}
+
+/// Returns the unreachable replicas of an object whose reachable, complete members are all damaged.
+fn list_awaited_repair_sources<'a>(
+    cluster: &ClusterMap,
+    object: &'a ObjectRecord,
+    is_damaged: impl Fn(&Replica) -> bool,
+) -> Vec<&'a Replica> {
+    let is_readable =
+        |member: &&Replica| cluster.is_reachable(member.target) && cluster.is_complete(object, member);
+    let mut members = object.list_members().filter(is_readable).peekable();
+    if members.peek().is_none() || !members.all(is_damaged) {
+        return Vec::new();
+    }
+    object.replicas.iter().filter(|replica| !replica.is_new && can_return(cluster, replica.target)).collect()
 }
 
 fn list_needed_replicas<'a>(

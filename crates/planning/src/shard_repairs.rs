@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use stripefs_controller_state::command::shard::ShardChange;
-use stripefs_controller_state::record::{FileRecord, SyncReason};
+use stripefs_controller_state::record::{FileRecord, GroupRecord, ShardRecord, SyncReason};
 use stripefs_layout::ShardId;
 
 use crate::cluster::ClusterMap;
@@ -31,6 +31,32 @@ pub struct RepairPlan {
     pub is_blocked: bool,
 }
 
+fn must_leave_location(cluster: &ClusterMap, group: &GroupRecord, shard: &ShardRecord) -> bool {
+    cluster.needs_repair(shard.location.target) || has_domain_conflict(cluster, group, shard)
+}
+
+/// Returns whether the file lacks redundancy that no running sync restores.
+pub fn needs_relocation(cluster: &ClusterMap, record: &FileRecord) -> bool {
+    record.list_live_shards().any(|(group, shard)| must_leave_location(cluster, group, shard))
+}
+
+/// Returns whether a repair without any destination proceeds once the running migration has returned its shards.
+pub fn is_unblocked_by_abort(
+    cluster: &ClusterMap,
+    record: &FileRecord,
+    sizes: &ObjectSizes,
+    seed: u64,
+) -> bool {
+    let mut reverted = record.clone();
+    for shard in reverted.list_shards_mut() {
+        if let Some(origin) = shard.get_origin() {
+            (shard.location, shard.sources, shard.movement) = (origin, Vec::new(), None);
+        }
+    }
+    let plan = plan_shard_repairs(cluster, &reverted, sizes, &BTreeMap::new(), seed);
+    !plan.is_blocked || plan.changes.iter().any(|change| matches!(change, ShardChange::Relocate(..)))
+}
+
 pub fn plan_shard_repairs(
     cluster: &ClusterMap,
     record: &FileRecord,
@@ -43,7 +69,7 @@ pub fn plan_shard_repairs(
     for (group, shard) in record.list_live_shards() {
         let (target, failure) = (shard.location.target, failures.get(&shard.id).copied());
         let has_failed = cluster.needs_repair(target);
-        let must_leave = has_failed || has_domain_conflict(cluster, group, shard);
+        let must_leave = must_leave_location(cluster, group, shard);
         // A destination has few fragments of its own, so nothing is gained by waiting for its return.
         let is_unusable_destination = (!shard.sources.is_empty() && !cluster.is_reachable(target))
             || (shard.movement.is_some() && cluster.is_draining(target))

@@ -46,3 +46,14 @@ pub fn has_domain_conflict(cluster: &ClusterMap, group: &GroupRecord, shard: &Sh
         .iter()
         .any(|other| other.id < shard.id && cluster.get_domain(other.location.target) == domain)
 }
+
+/// Returns whether the loss of one failure domain would take fragments of `shard` and of another shard of `group`.
+/// Unlike [`has_domain_conflict`], this lasts until the fragments have left a moving shard's sources.
+pub fn shares_domain(cluster: &ClusterMap, group: &GroupRecord, shard: &ShardRecord) -> bool {
+    let list_domains = |shard| {
+        let targets = list_needed_targets(shard).filter(|&target| !cluster.is_lost(target));
+        targets.map(|target| cluster.get_domain(target))
+    };
+    let others = group.shards.iter().filter(|other| other.id != shard.id);
+    others.flat_map(list_domains).any(|other| list_domains(shard).any(|domain| domain == other))
+}

@@ -201,7 +201,8 @@ async fn a_read_waits_neither_for_slots_nor_for_the_queue() {
     let start_time = Instant::now();
     assert_eq!(list_runs(&fixture.file.read_at(SIZE / 2, 100).await.unwrap()), [(1, 100)]);
     assert!(start_time.elapsed() < Duration::from_millis(100));
-    sleep_seconds(10).await;
+    // The limited restores ahead of this one each keep their slots for 2 s.
+    sleep_seconds(1).await;
     let residency = fixture.get_residency().await;
     assert!(
         matches!(&residency, Residency::Restoring { wait_reason: Some(reason), .. } if reason.contains("slots")),

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use stripefs_client::*;
+use stripefs_engine::Store;
 use stripefs_protocol::metadata::{FilePage, ListUnreadableFiles, UnreadableCause};
 
 use crate::fixture::*;
@@ -48,4 +49,31 @@ async fn the_counts_and_the_list_span_all_pages() {
         }
     }
     assert_eq!(listed, Vec::from_iter(expected));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_is_unavailable_while_its_only_reachable_copy_is_damaged() {
+    let cluster = Cluster::start().await;
+    let client = cluster.start_client(WaitPolicy::Timeout).0;
+    let (administration, file) = (client.get_administration(), open_striped(&client, 1).await);
+    file.write_at(0, create_data(1, UNIT)).await.unwrap();
+    file.close().await.unwrap();
+    sleep_seconds(30).await;
+    let Ok(StripingReport::File { objects, .. }) = client.get_striping(file.get_id()).await else {
+        panic!("the file has no layout");
+    };
+    let [primary, backup] = [0, 1].map(|index| objects[0].replicas[index].server);
+    let reconnect_backup = cluster.disconnect_server(get_address(backup.0 as u8 + 1));
+    let disk = &cluster.disks[primary.0 as usize];
+    assert!(disk.corrupt_range(disk.list_replicas(None, 1).unwrap()[0].replica, 0..1));
+    let file = client.open_file(ROOT, file.get_id(), libc::R_OK as u8).await.unwrap();
+    assert!(file.read_at(0, 1).await.unwrap_err().is_retryable());
+
+    let data = administration.get_status().await.unwrap().data;
+    assert_eq!((data.unavailable_files, data.needed_servers), (vec![file.get_id()], vec![backup]));
+    let request = ListUnreadableFiles { cause: UnreadableCause::Unavailable, after: None };
+    assert_eq!(administration.call(request).await.unwrap().files, [file.get_id()]);
+    reconnect_backup();
+    sleep_seconds(10).await;
+    assert_eq!(administration.get_status().await.unwrap().data.unavailable_file_count, 0);
 }

@@ -6,12 +6,14 @@ use stripefs_protocol::storage::CopyPriority;
 
 use crate::UpdateError;
 use crate::migration::update_intent;
-use crate::record::MigrationIntent;
 use crate::record::tables::{COUNTERS, Counters};
+use crate::record::{MigrationIntent, MigrationKind, RepackCause};
 
 pub fn find_pause(intent: &MigrationIntent, are_all_paused: bool) -> Option<WaitReason> {
     if intent.is_paused {
         Some(WaitReason::Paused)
+    } else if matches!(intent.kind, MigrationKind::Repack { cause: RepackCause::Repair, .. }) {
+        None
     } else {
         (are_all_paused && intent.get_priority() >= CopyPriority::Drain).then_some(WaitReason::AllPaused)
     }

@@ -116,6 +116,11 @@ impl MigrationIntent {
         if let MigrationKind::Job(job) = &self.kind { Some(job) } else { None }
     }
 
+    /// Returns whether a drain or a repair waits for this repack.
+    pub fn is_urgent_repack(&self) -> bool {
+        self.is_restripe() && self.get_priority() <= CopyPriority::Drain
+    }
+
     /// Returns whether the migration replaces the file's objects.
     pub fn is_restripe(&self) -> bool {
         matches!(self.kind, MigrationKind::Restripe { .. } | MigrationKind::Repack { .. })

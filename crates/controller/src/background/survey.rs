@@ -32,7 +32,8 @@ const PAUSE_FACTOR: u32 = 4;
 /// One state of the metadata, and the targets that are offline.
 pub(crate) struct Outage {
     view: Arc<dyn View>,
-    pub cluster: ClusterMap,
+    cluster: ClusterMap,
+    damaged_replicas: BTreeMap<TargetId, BTreeSet<ReplicaId>>,
     /// Those that are offline and hold a replica.
     targets: BTreeMap<TargetId, TargetCounts>,
 }
@@ -81,7 +82,15 @@ impl Outage {
             let counts = TargetCounts::load(&*view, target)?;
             targets.extend((counts.referenced_replica_count > 0).then_some((target, counts)));
         }
-        Ok(Self { view, cluster, targets })
+        Ok(Self { view, cluster, damaged_replicas: BTreeMap::new(), targets })
+    }
+
+    fn is_damaged(&self, target: TargetId, replica: ReplicaId) -> bool {
+        self.damaged_replicas.get(&target).is_some_and(|replicas| replicas.contains(&replica))
+    }
+
+    pub fn list_needed_targets(&self, record: &FileRecord) -> Vec<TargetId> {
+        list_needed_targets(&self.cluster, record, |replica| self.is_damaged(replica.target, replica.id))
     }
 
     /// Visits one page of the files after `after` that may have lost more than one copy, in ascending order.
@@ -92,16 +101,18 @@ impl Outage {
         mut visit: impl FnMut(FileId, &FileRecord),
     ) -> Result<Option<FileId>, StoreError> {
         let view = &*self.view;
-        // A file's value is its first offline target, or `None` if it has several.
+        // A file's value is the target of its first offline or damaged replica, or `None` if it has several.
         let (mut files, mut end) = (BTreeMap::new(), None::<FileId>);
-        for &target in self.targets.keys() {
+        for &target in self.targets.keys().chain(self.damaged_replicas.keys()) {
             let after = after.map(|file| (target, (file, ReplicaId(u64::MAX))));
             let rows = TARGET_REPLICAS.scan_rows(view, &target, after.as_ref(), PAGE_SIZE)?;
             if let Some(&((_, (last, _)), ())) = rows.get(PAGE_SIZE - 1) {
                 end = Some(end.map_or(last, |end| end.min(last)));
             }
-            for ((_, (file, _)), ()) in rows {
-                files.entry(file).or_insert(Some(target)).take_if(|first| *first != target);
+            for ((_, (file, replica)), ()) in rows {
+                if self.targets.contains_key(&target) || self.is_damaged(target, replica) {
+                    files.entry(file).or_insert(Some(target)).take_if(|first| *first != target);
+                }
             }
         }
         for (&file, only_target) in files.range(..=end.unwrap_or(FileId(u64::MAX))) {
@@ -142,7 +153,7 @@ impl Outage {
         let mut add_file = |file, record: &FileRecord| {
             let repeated_count = count_repeated_members(cluster, record);
             survey.degraded_object_count = survey.degraded_object_count.saturating_sub(repeated_count);
-            let needed_targets = list_needed_targets(cluster, record);
+            let needed_targets = self.list_needed_targets(record);
             if !needed_targets.is_empty() {
                 survey.unavailable_file_count += 1;
                 survey.unavailable_files.push(file);
@@ -170,7 +181,7 @@ pub async fn run_surveys(controller: Arc<Controller>) {
             *started_count
         };
         let start_time = runtime.get_boot_time();
-        let result = controller.read_outage(Outage::survey_files).await;
+        let result = controller.read_outage_with_damage(Outage::survey_files).await;
         let duration = runtime.get_boot_time() - start_time;
         surveys.state.lock().1 = log_failure("survey the offline targets", result).map(|survey| Survey {
             number,
@@ -183,21 +194,33 @@ pub async fn run_surveys(controller: Arc<Controller>) {
 }
 
 impl Controller {
-    pub(crate) async fn read_outage<T: Send + 'static>(
+    pub(crate) async fn read_outage_with_damage<T: Send + 'static>(
         self: &Arc<Self>,
         read: impl FnOnce(&Outage) -> Result<T, StoreError> + Send + 'static,
+    ) -> Result<T, MetadataError> {
+        let mut damaged_replicas = self.collect_known_damage().await.into_confirmed_replicas();
+        self.read_outage(move |outage| {
+            damaged_replicas.retain(|_, replicas| !replicas.is_empty() && !outage.targets.is_empty());
+            read(&Outage { damaged_replicas, ..outage })
+        })
+        .await
+    }
+
+    async fn read_outage<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl FnOnce(Outage) -> Result<T, StoreError> + Send + 'static,
     ) -> Result<T, MetadataError> {
         // The view is taken first, so that the cluster map knows all of its targets.
         let (controller, view) = (self.clone(), self.get_view());
         self.read_state_in_background(move |_, _| {
-            read(&Outage::load(view, controller.get_confirmed_cluster())?)
+            read(Outage::load(view, controller.get_confirmed_cluster())?)
         })
         .await
     }
 
     /// Returns the counts, and whether they were taken after this call began.
     pub(crate) async fn get_survey(self: &Arc<Self>) -> Result<(Survey, bool), MetadataError> {
-        let read = |outage: &Outage| {
+        let read = |outage: Outage| {
             Ok((outage.estimate_counts()?, outage.targets.keys().copied().collect::<BTreeSet<_>>()))
         };
         let ((estimate, is_exact), targets) = self.read_outage(read).await?;

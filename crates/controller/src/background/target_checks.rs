@@ -9,7 +9,7 @@ use stripefs_controller_state::record::tables::{FILES, PENDING_FILES, TARGET_REP
 use stripefs_controller_state::record::{FileRecord, TargetCheck};
 use stripefs_layout::{FileId, ServerId, TargetId};
 use stripefs_planning::cluster::ClusterMap;
-use stripefs_planning::shards::{find_restart_reason, has_domain_conflict};
+use stripefs_planning::shards::{find_restart_reason, list_needed_targets, shares_domain};
 use stripefs_planning::trust::{awaits_comparison, find_domain_conflict};
 use stripefs_protocol::metadata::MetadataError;
 use stripefs_protocol::storage::FindOutdatedReplicas;
@@ -32,8 +32,8 @@ pub async fn run_target_check(
                 find_restart_reason(cluster, group, shard).is_some()
             }
             TargetCheck::FailureDomain => {
-                cluster.get_domain(shard.location.target) == cluster.get_domain(target)
-                    && has_domain_conflict(cluster, group, shard)
+                list_needed_targets(shard).any(|needed| needed == target)
+                    && shares_domain(cluster, group, shard)
             }
         });
         fails_for_shard
@@ -121,6 +121,11 @@ async fn visit_outdated_files(
 }
 
 impl Controller {
+    pub(crate) fn has_pending_domain_check(&self) -> bool {
+        let cluster = self.cluster.read();
+        cluster.targets.values().any(|target| target.lineage.needs_check(TargetCheck::FailureDomain))
+    }
+
     pub(crate) fn list_shared_domain_servers(&self) -> Vec<ServerId> {
         let (cluster, conflicts) = (self.cluster.read(), self.domain_conflicts.lock());
         let targets = conflicts.iter().filter(|(_, file_count)| **file_count > 0);

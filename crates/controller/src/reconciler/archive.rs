@@ -5,7 +5,6 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{AbortHandle, Aborted, abortable};
 use stripefs_controller_state::command::file::FileChange;
-use stripefs_controller_state::command::pause::find_pause;
 use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::migration::backing::BackingChange;
 use stripefs_controller_state::record::archive::ArchiveJob;
@@ -25,6 +24,8 @@ use crate::scheduler::slots::SlotRequest;
 
 /// A job that cannot proceed holds no slots for this long.
 const JOB_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A restore with a bandwidth limit can last for days, so it returns to the end of the queue after this time.
+const LIMITED_RESTORE_TIME_SLICE: Duration = Duration::from_secs(2);
 /// The read that starts a restore has the tier to itself for this long.
 const FILL_DELAY: Duration = Duration::from_millis(250);
 const SMALL_RESTORE_BYTES: u64 = 4 * MIB;
@@ -68,6 +69,7 @@ impl JobState {
 
 #[derive(Default)]
 pub struct RestoreState {
+    admission_time: Option<BootTime>,
     /// The bandwidth limit of a requested restore that has not started.
     pub demand: Option<Option<u64>>,
     fill_start_time: BootTime,
@@ -212,19 +214,25 @@ impl Reconciler {
             StorageError::Archive(error @ ArchiveError::Unavailable(_)) => Some(error.to_string()),
             _ => None,
         });
-        let mut pause = find_pause(&fill.intent, step.are_migrations_paused);
+        let (mut pause, priority) = (self.find_fill_pause(step), self.get_fill_priority(&fill.intent));
         if pause.is_none() && !self.has_restore_space() {
             pause = Some(WaitReason::NoSpace);
             step.is_due(step.now + JOB_RETRY_DELAY);
         }
         let are_all_failing = self.list_fill_errors(record).all(|error| error.is_some());
-        let admission = &mut self.restore.admission;
+        let RestoreState { admission, admission_time, .. } = &mut self.restore;
+        *admission_time = admission.is_admitted().then(|| admission_time.unwrap_or(step.now));
+        if fill.intent.bandwidth_limit.is_some()
+            && admission_time.take_if(|time| step.is_due(*time + LIMITED_RESTORE_TIME_SLICE)).is_some()
+        {
+            *admission = Admission::Unrequested;
+        }
         if pause.is_some() || are_all_failing {
             *admission = Admission::Unrequested;
-        } else if admission.needs_request(fill.intent.get_priority()) {
+        } else if admission.needs_request(priority) {
             let request = SlotRequest {
                 targets: record.list_current_objects().map(|object| object.get_primary().target).collect(),
-                priority: fill.intent.get_priority(),
+                priority,
                 small_size: Some(record.get_backed_bytes()).filter(|&size| size <= SMALL_RESTORE_BYTES),
             };
             admission.request_slots(step, request, None, Event::RestoreSlots);

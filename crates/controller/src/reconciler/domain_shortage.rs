@@ -1,4 +1,4 @@
-//! Repacks a file whose groups have more shards than failure domains remain.
+//! Frees failure domains for a file whose shards find none, or repacks it to fewer shards.
 
 use std::time::Duration;
 
@@ -8,14 +8,46 @@ use stripefs_controller_state::record::{MigrationIntent, MigrationKind, RepackCa
 use stripefs_layout::Placement;
 use stripefs_planning::restripe::{RestripeBlocker, plan_restripe};
 use stripefs_planning::shard_moves::lacks_domains;
-use stripefs_protocol::storage::CopyPriority;
+use stripefs_planning::shard_repairs::is_unblocked_by_abort;
 
 use super::{Reconciler, Step};
 
 /// The pause before a file is repacked again, in case the last repack was aborted.
 const REPACK_RETRY_DELAY: Duration = Duration::from_secs(1);
 
+impl Step<'_> {
+    fn needs_narrower_groups(&self) -> bool {
+        // Drains and repairs leave the file's list of servers if they must.
+        let placement = Placement { servers: Vec::new(), ..self.record.get_placement() };
+        lacks_domains(self.cluster, self.record, &placement)
+    }
+
+    /// Returns whether a drain needs a repack of the file, which can only follow the running fill.
+    pub(super) fn is_drain_waiting_for_fill(&self) -> bool {
+        !self.are_migrations_paused
+            && self
+                .record
+                .list_live_shards()
+                .any(|(_, shard)| self.cluster.is_draining(shard.location.target))
+            && self.needs_narrower_groups()
+    }
+}
+
 impl Reconciler {
+    /// A move back copies only the fragments that were written meanwhile, so it ends sooner than the move itself.
+    pub(super) fn unblock_repair(&mut self, step: &mut Step, seed: u64) {
+        let (cluster, record) = (step.cluster, step.record);
+        let is_repack_queued = self.plan_narrower_groups(step, RepackCause::Repair) == Ok(true);
+        if let Some(migration) = record.migration.as_ref().filter(|running| running.swap_generation.is_none())
+            && !record.is_aborting()
+            && (is_repack_queued || is_unblocked_by_abort(cluster, record, &self.space.sizes, seed))
+        {
+            let reason = "a repair of the file needs its failure domains".to_owned();
+            tracing::warn!(file = %step.file, migration = %migration.id, reason, "aborting a migration");
+            step.changes.push(FileChange::Migration(MigrationChange::Abort { id: migration.id, reason }));
+        }
+    }
+
     /// Returns whether a repack is queued or about to be, or else why the one that the file needs is impossible.
     pub(super) fn plan_narrower_groups(
         &mut self,
@@ -23,9 +55,7 @@ impl Reconciler {
         cause: RepackCause,
     ) -> Result<bool, String> {
         let (cluster, record) = (step.cluster, step.record);
-        // Drains and repairs leave the file's list of servers if they must.
-        let placement = Placement { servers: Vec::new(), ..record.get_placement() };
-        if step.are_migrations_paused || !lacks_domains(cluster, record, &placement) {
+        if !step.needs_narrower_groups() {
             return Ok(false);
         } else if record.has_backing_work() {
             return Err("it is repacked for fewer failure domains once its fill has ended".into());
@@ -41,8 +71,7 @@ impl Reconciler {
             return Err(format!("it must be repacked for fewer failure domains, but {reason}"));
         }
         let queued = step.first_queued_migration.as_ref();
-        let is_queued = queued
-            .is_some_and(|(_, intent)| intent.is_restripe() && intent.get_priority() <= CopyPriority::Drain);
+        let is_queued = queued.is_some_and(|(_, intent)| intent.is_urgent_repack());
         if !is_queued && step.is_due(self.shards.next_repack_time) {
             tracing::info!(file = %step.file, ?cause, "repacking a file for fewer failure domains");
             self.shards.next_repack_time = step.now + REPACK_RETRY_DELAY;

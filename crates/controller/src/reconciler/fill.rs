@@ -7,15 +7,15 @@ use stripefs_controller_state::command::file::FileChange;
 use stripefs_controller_state::command::pause::find_pause;
 use stripefs_controller_state::migration::backing::BackingChange;
 use stripefs_controller_state::record::freed::FreedObject;
-use stripefs_controller_state::record::{FileRecord, ObjectRecord, SourceRecord};
+use stripefs_controller_state::record::{FileRecord, MigrationIntent, ObjectRecord, SourceRecord};
 use stripefs_layout::{BootTime, Generation, ObjectId};
 use stripefs_planning::cluster::TICK_INTERVAL;
 use stripefs_planning::failover::is_object_lost;
 use stripefs_protocol::backing::{
     Backing, BackingSource, FillObject, FillStatus, FrozenLayout, FrozenObject,
 };
-use stripefs_protocol::metadata::Erasures;
-use stripefs_protocol::storage::StorageError;
+use stripefs_protocol::metadata::{Erasures, WaitReason};
+use stripefs_protocol::storage::{CopyPriority, StorageError};
 use stripefs_rpc::{CallError, Lane};
 
 use super::{Backoff, CallResult, Event, Reconciler, Step};
@@ -99,6 +99,27 @@ impl Reconciler {
         record.list_current_objects().filter(|object| !is_filled(object.id)).collect()
     }
 
+    /// A fill cannot be aborted, so it never pauses while a repair waits for its end.
+    pub(super) fn find_fill_pause(&self, step: &Step) -> Option<WaitReason> {
+        let pause = find_pause(&step.record.get_fill()?.intent, step.are_migrations_paused);
+        pause.filter(|_| !self.shards.is_repair_blocked)
+    }
+
+    pub(super) fn get_fill_priority(&self, intent: &MigrationIntent) -> CopyPriority {
+        if self.shards.is_repair_blocked { CopyPriority::Repair } else { intent.get_priority() }
+    }
+
+    /// Returns whether the fill has an object that does more than wait or retry a failure.
+    pub(super) fn can_fill_proceed(&self, step: &Step) -> bool {
+        self.list_unfilled_objects(step.record).into_iter().any(|object| {
+            let state = &self.objects[&object.id].fill;
+            object.is_activated
+                && object.get_primary().is_complete
+                && state.source_error.is_none()
+                && state.failure_start.is_none_or(|start| step.now - start < CODED_FILL_TIMEOUT)
+        })
+    }
+
     /// Returns whether a client may still have a mutation in flight to a frozen object.
     pub(super) fn has_frozen_lock(&self, record: &FileRecord) -> bool {
         let generation = record.get_freeze_generation();
@@ -177,14 +198,16 @@ impl Reconciler {
                 step.is_due(step.now + TICK_INTERVAL);
             }
         }
-        if self.progress.committed_generation < generation
-            || find_pause(&fill.intent, step.are_migrations_paused).is_some()
-        {
+        if self.progress.committed_generation < generation || self.find_fill_pause(step).is_some() {
             return;
         }
         let objects = self.list_unfilled_objects(record);
-        let bandwidth_limit =
-            fill.intent.bandwidth_limit.map(|limit| (limit / objects.len().max(1) as u64).max(1));
+        // Any user can limit a restore, which must not let them hold up a drain.
+        let ignores_limit = self.shards.is_repair_blocked
+            || (record.get_restore().is_some() && step.is_drain_waiting_for_fill());
+        let bandwidth_limit = fill.intent.bandwidth_limit.filter(|_| !ignores_limit);
+        let bandwidth_limit = bandwidth_limit.map(|limit| (limit / objects.len().max(1) as u64).max(1));
+        let priority = self.get_fill_priority(&fill.intent);
         for object in
             objects.into_iter().filter(|object| object.is_activated && object.get_primary().is_complete)
         {
@@ -203,7 +226,7 @@ impl Reconciler {
             let call = FillObject {
                 primary,
                 generation,
-                priority: fill.intent.get_priority(),
+                priority,
                 bandwidth_limit,
                 duration: CALL_DURATION,
                 permits_inline: step.now < state.inline_end,

@@ -41,6 +41,7 @@ use stripefs_controller_state::record::tables::{FILES, MIGRATIONS};
 use stripefs_controller_state::record::{FileRecord, MigrationIntent, ObjectRecord};
 use stripefs_layout::{BootTime, Epoch, FileId, Generation, MigrationId, ObjectId, ReplicaId, ShardId};
 use stripefs_planning::cluster::{ClusterMap, TICK_INTERVAL};
+use stripefs_planning::shard_repairs::needs_relocation;
 use stripefs_protocol::backing::FillStatus;
 use stripefs_protocol::coding::SyncStatus;
 use stripefs_protocol::metadata::{FileError, MetadataError};
@@ -256,8 +257,6 @@ impl Reconciler {
                 Some(id) => MIGRATIONS.get_row(view, id)?.map(|report| (*id, report.intent)),
                 None => None,
             };
-            let first_queued = first_queued
-                .filter(|(_, intent)| find_pause(intent, counters.are_migrations_paused).is_none());
             Ok(Some((record, counters, first_queued)))
         });
         let (record, counters, first_queued_migration) = snapshot?.ok_or(FileError::StaleHandle)?;
@@ -271,6 +270,10 @@ impl Reconciler {
         let has_frozen_lock = self.has_frozen_lock(&record);
 
         let cluster = controller.cluster.read();
+        let first_queued_migration = first_queued_migration.filter(|(_, intent)| {
+            find_pause(intent, counters.are_migrations_paused).is_none()
+                || (intent.is_urgent_repack() && needs_relocation(&cluster, &record))
+        });
         let mut step = Step {
             controller: &controller,
             cluster: &cluster,

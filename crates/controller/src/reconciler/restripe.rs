@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use stripefs_controller_state::command::file::FileChange;
-use stripefs_controller_state::command::pause::find_pause;
 use stripefs_controller_state::migration::MigrationChange;
 use stripefs_controller_state::migration::backing::BackingChange;
 use stripefs_controller_state::migration::restripe::{Restripe, RestripePlan};
@@ -22,12 +21,16 @@ use super::{Event, Reconciler, Step};
 /// Writers wait at most this long for the seal, and then run for as long before the next try.
 const SEAL_TIMEOUT: Duration = Duration::from_secs(1);
 const SPACE_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Outlasts the activation of the new objects, and a failover.
+const FILL_STALL_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_REFUSAL_COUNT: u32 = 2;
 
 #[derive(Default)]
 pub struct RestripeState {
-    /// Held until the fill ends. A fill that an earlier leader admitted runs without slots.
+    /// Held until the fill ends, pauses or stalls. A fill that resumes, also under a new leader, runs without slots.
     pub admission: Admission,
+    /// Since when no object of the fill can proceed.
+    stall_time: Option<BootTime>,
     /// When the current try began to seal the file, and whether the file had writers.
     seal: Option<(BootTime, bool)>,
     next_try: BootTime,
@@ -55,12 +58,7 @@ impl Reconciler {
             });
         let Some((id, intent)) = queued.filter(|_| is_ready) else {
             self.restripe.seal = None;
-            if record
-                .get_fill()
-                .is_none_or(|fill| find_pause(&fill.intent, step.are_migrations_paused).is_some())
-            {
-                self.restripe.admission = Admission::Unrequested;
-            }
+            self.update_fill_slots(step);
             return false;
         };
         self.continue_restripe(step, id, &intent).unwrap_or_else(|blocker| {
@@ -79,6 +77,20 @@ impl Reconciler {
             (self.restripe.seal, self.restripe.admission) = (None, Admission::Unrequested);
             true
         })
+    }
+
+    fn update_fill_slots(&mut self, step: &mut Step) {
+        let is_filling = step.record.get_fill().is_some();
+        let stall_time = self.restripe.stall_time.unwrap_or(step.now);
+        self.restripe.stall_time = (is_filling && !self.can_fill_proceed(step)).then_some(stall_time);
+        let is_stalled = self.restripe.stall_time.is_some_and(|time| step.is_due(time + FILL_STALL_TIMEOUT));
+        if !is_filling || is_stalled || self.find_fill_pause(step).is_some() {
+            self.restripe.admission = Admission::Unrequested;
+        }
+        let error = self.objects.values().find_map(|tracker| tracker.fill.source_error.as_ref());
+        if let Some(error) = error.filter(|_| is_filling) {
+            self.set_wait_reason(WaitReason::Retry(error.to_string()));
+        }
     }
 
     /// Returns the file's last known size, and the part of it that is data.
@@ -111,14 +123,14 @@ impl Reconciler {
                 return Err(blocker);
             }
         }
-        let state = &mut self.restripe;
+        let (priority, state) = (self.get_fill_priority(intent), &mut self.restripe);
         state.awaits_space = false;
-        if state.admission.needs_request(intent.get_priority()) {
+        if state.admission.needs_request(priority) {
             // The size of an unsealed file is not known yet.
             let size = if record.is_immutable() { record.size } else { u64::MAX };
             let (_, plan) = create_plan((size, 0))?;
             let sources = record.objects.iter().map(|object| object.get_primary().target);
-            let request = build_request(record, intent.get_priority(), sources.chain(plan.list_targets()));
+            let request = build_request(record, priority, sources.chain(plan.list_targets()));
             state.admission.request_slots(step, request, self.scan_permit.as_ref(), Event::RestripeSlots);
         }
         if let Some(reason) = state.admission.get_wait_reason() {

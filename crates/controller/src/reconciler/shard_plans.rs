@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use stripefs_controller_state::command::file::FileChange;
 use stripefs_controller_state::command::shard::ShardChange;
-use stripefs_controller_state::record::RepackCause;
 use stripefs_planning::hash::hash_pair;
-use stripefs_planning::shard_repairs::plan_shard_repairs;
+use stripefs_planning::shard_repairs::{needs_relocation, plan_shard_repairs};
 
 use super::configure::BATCH_DELAY;
 use super::shard_sync::ShardTracker;
@@ -21,6 +20,7 @@ impl Reconciler {
     pub(super) fn plan_shard_changes(&mut self, step: &mut Step) {
         let (cluster, record) = (step.cluster, step.record);
         if record.striping.groups.is_empty() {
+            self.shards.is_repair_blocked = false;
             return;
         }
         let failures = record.list_live_shards().filter_map(|(group, shard)| {
@@ -30,6 +30,7 @@ impl Reconciler {
         let seed = hash_pair(self.seed, record.revision);
         let plan = plan_shard_repairs(cluster, record, &self.space.sizes, &failures, seed);
         let mut changes = plan.changes;
+        self.shards.is_repair_blocked = changes.is_empty() && needs_relocation(cluster, record);
         if changes.is_empty() {
             changes = self.list_finished_syncs(step);
         }
@@ -38,7 +39,7 @@ impl Reconciler {
         }
         step.changes.extend(changes.into_iter().map(FileChange::Shards));
         if plan.is_blocked && step.changes.is_empty() {
-            _ = self.plan_narrower_groups(step, RepackCause::Repair);
+            self.unblock_repair(step, seed);
         }
     }
 

@@ -10,7 +10,7 @@ use stripefs_controller_state::record::{
 };
 use stripefs_layout::{BootTime, Epoch, Generation, ObjectId, ReplicaId, ShardId};
 use stripefs_planning::shard_repairs::ShardFailure;
-use stripefs_planning::shards::compute_margin;
+use stripefs_planning::shards::{compute_margin, shares_domain};
 use stripefs_protocol::AccessMode;
 use stripefs_protocol::coding::{ShardIdentity, SyncShard, SyncStatus};
 use stripefs_protocol::defect::CodingDefect;
@@ -63,6 +63,8 @@ pub struct ShardState {
     /// Consecutive sweeps between which the running fill made no progress.
     pub stalled_sweep_count: u32,
     pub next_repack_time: BootTime,
+    /// The last plan found no destination for a shard that must leave its location.
+    pub is_repair_blocked: bool,
 }
 
 impl ShardTracker {
@@ -145,8 +147,8 @@ impl ShardState {
 }
 
 /// Returns whether the running migration decides when and how fast `shard` copies.
-fn is_migrating(shard: &ShardRecord) -> bool {
-    shard.movement.is_some() && !shard.is_degraded()
+fn is_migrating(step: &Step, group: &GroupRecord, shard: &ShardRecord) -> bool {
+    shard.movement.is_some() && !shard.is_degraded() && !shares_domain(step.cluster, group, shard)
 }
 
 /// Orders repairs by how many more failures their groups survive. An object with one of two copies has a margin of 0 too.
@@ -166,7 +168,7 @@ impl Reconciler {
             let tracker = &self.shards.trackers[&shard.id];
             // A sync that cannot proceed delays no other file.
             shard.sync >= Some(SyncReason::Move)
-                && !is_migrating(shard)
+                && !is_migrating(step, group, shard)
                 && cluster.is_reachable(shard.location.target)
                 && (tracker.call_time.is_some() || now >= tracker.backoff.next_attempt)
                 && !self.list_listable_objects(record, group, tracker).is_empty()
@@ -224,7 +226,7 @@ impl Reconciler {
                 continue;
             }
             let lacks_fragments = tracker.status.as_ref().is_some_and(|status| status.missing_bytes > 0);
-            let (priority, may_copy) = match intent.filter(|_| is_migrating(shard)) {
+            let (priority, may_copy) = match intent.filter(|_| is_migrating(step, group, shard)) {
                 Some(intent) => (intent.get_priority(), may_migrate),
                 None if reason >= SyncReason::Move => (CopyPriority::Repair, are_repairs_admitted),
                 None if lacks_fragments => (CopyPriority::Repair, true),
@@ -252,7 +254,7 @@ impl Reconciler {
                 objects: objects.map(|object| build_route(cluster, object)).collect(),
                 referring_objects: record.list_referring_objects(group).map(|object| object.id).collect(),
                 priority,
-                bandwidth_limit: compute_bandwidth_share(record, group, shard),
+                bandwidth_limit: compute_bandwidth_share(step, group, shard),
                 duration: if is_first { Duration::ZERO } else { CALL_DURATION },
             };
             let address = cluster.get_server(shard.location.target).record.address;
@@ -323,9 +325,10 @@ impl Reconciler {
 
 /// Returns the part of the running migration's limit that `shard` gets. The limit counts the file's bytes, without
 /// parity, and does not delay an abort or a rebuild.
-fn compute_bandwidth_share(record: &FileRecord, group: &GroupRecord, shard: &ShardRecord) -> Option<u64> {
+fn compute_bandwidth_share(step: &Step, group: &GroupRecord, shard: &ShardRecord) -> Option<u64> {
+    let record = step.record;
     let limit = record.migration.as_ref()?.intent.bandwidth_limit;
-    let limit = limit.filter(|_| is_migrating(shard) && shard.get_origin().is_some())?;
+    let limit = limit.filter(|_| is_migrating(step, group, shard) && shard.get_origin().is_some())?;
     let copying_count = record.list_moving_shards().filter(|(shard, _)| shard.sync.is_some()).count() as u64;
     Some((compute_coded_size(group.geometry, limit) / copying_count.max(1)).clamp(1, limit.max(1)))
 }

@@ -67,6 +67,11 @@ fn find_referring_object(
 pub(crate) struct KnownDamage(BTreeMap<TargetId, Option<BTreeSet<ReplicaId>>>);
 
 impl KnownDamage {
+    /// Returns the damaged replicas of each target that has answered.
+    pub fn into_confirmed_replicas(self) -> BTreeMap<TargetId, BTreeSet<ReplicaId>> {
+        self.0.into_iter().filter_map(|(target, replicas)| Some((target, replicas?))).collect()
+    }
+
     pub fn may_include(&self, target: TargetId, replica: ReplicaId) -> bool {
         self.0.get(&target).is_some_and(|replicas| replicas.as_ref().is_none_or(|ids| ids.contains(&replica)))
     }

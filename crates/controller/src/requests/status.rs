@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use stripefs_controller_state::record::archive::ArchiveCounters;
 use stripefs_controller_state::record::tables::DAMAGED_FILES;
-use stripefs_planning::availability::list_needed_targets;
 use stripefs_planning::cluster::ClusterMap;
 use stripefs_protocol::metadata::{
     DataStatus, FilePage, ListUnreadableFiles, MetadataError, UnreadableCause,
@@ -45,6 +44,7 @@ impl Controller {
 
     pub async fn get_data_status(self: &Arc<Self>) -> Result<DataStatus, MetadataError> {
         let (survey, are_counts_current) = self.get_survey().await?;
+        let has_pending_domain_check = self.has_pending_domain_check();
         let (suspension, shared_domain_servers) = (self.get_suspension(), self.list_shared_domain_servers());
         let mut pools = self.cluster.read().pools.clone();
         pools.retain(|_, pool| pool.space.is_near_limit());
@@ -62,6 +62,7 @@ impl Controller {
                 are_migrations_paused: counters.are_migrations_paused,
                 suspension,
                 shared_domain_servers,
+                has_pending_domain_check,
                 nearly_full_pools: pools.into_keys().collect(),
                 damaged_file_count: match damaged_files.len() {
                     count @ ..DataStatus::MAX_LISTED_FILE_COUNT => count as u64,
@@ -92,12 +93,10 @@ impl Controller {
             }
             UnreadableCause::Unavailable => {
                 self.wait_for_discovery().await;
-                self.read_outage(move |outage| {
+                self.read_outage_with_damage(move |outage| {
                     let mut files = Vec::new();
                     let next = outage.visit_files(after, |file, record| {
-                        files.extend(
-                            (!list_needed_targets(&outage.cluster, record).is_empty()).then_some(file),
-                        )
+                        files.extend((!outage.list_needed_targets(record).is_empty()).then_some(file))
                     })?;
                     files.truncate(FilePage::MAX_FILE_COUNT);
                     Ok(FilePage { next: files.get(FilePage::MAX_FILE_COUNT - 1).copied().or(next), files })

@@ -92,11 +92,17 @@ impl Table {
         Err(target)
     }
 
-    /// Removes the most urgent of the target's waiters for which it has a free slot.
-    fn pop_waiter(&mut self, target: TargetId, is_small: bool) -> Option<(u64, Waiter)> {
-        let mut heads =
-            self.classes[&(target, is_small)].values().filter_map(|class| class.waiters.values().next());
-        let priority = heads.find(|waiter| self.has_free_slot(target, &waiter.request, 0))?.request.priority;
+    /// Removes the most urgent, then oldest waiter for which one of the targets of `released` has a free slot.
+    fn pop_waiter(&mut self, released: &SlotRequest) -> Option<(u64, Waiter)> {
+        let is_small = released.is_small();
+        let heads = released.targets.iter().filter_map(|&target| {
+            let classes = self.classes[&(target, is_small)].values();
+            let mut heads = classes.filter_map(|class| class.waiters.first_key_value());
+            let (&ticket, waiter) =
+                heads.find(|(_, waiter)| self.has_free_slot(target, &waiter.request, 0))?;
+            Some((waiter.request.priority, ticket, target))
+        });
+        let (priority, _, target) = heads.min()?;
         self.classes.get_mut(&(target, is_small))?.get_mut(&priority)?.waiters.pop_first()
     }
 
@@ -107,12 +113,10 @@ impl Table {
             .iter()
             .for_each(|&target| self.get_class(target, request).running_count -= request.count_units());
         let mut admitted = Vec::new();
-        for &target in &request.targets {
-            while let Some((ticket, mut waiter)) = self.pop_waiter(target, request.is_small()) {
-                waiter.miss_count = waiter.miss_count.saturating_add(1);
-                if !waiter.sender.is_closed() {
-                    admitted.extend(self.try_to_admit(ticket, waiter));
-                }
+        while let Some((ticket, mut waiter)) = self.pop_waiter(request) {
+            waiter.miss_count = waiter.miss_count.saturating_add(1);
+            if !waiter.sender.is_closed() {
+                admitted.extend(self.try_to_admit(ticket, waiter));
             }
         }
         admitted
@@ -243,6 +247,16 @@ mod tests {
         assert!(poll_ticket(&mut waiting).is_none());
         rebalances.pop();
         assert!(poll_ticket(&mut waiting).is_some());
+    }
+
+    #[test]
+    fn the_oldest_waiter_of_any_released_target_is_admitted_first() {
+        let slots = TargetSlots::new(1);
+        let running = get_permit(&slots, &[1, 2], Drain);
+        let mut older = request_slots(&slots, &[2], Drain);
+        let _newer = request_slots(&slots, &[1, 2], Drain);
+        drop(running);
+        assert!(poll_ticket(&mut older).is_some());
     }
 
     #[test]

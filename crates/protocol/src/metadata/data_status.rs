@@ -19,6 +19,8 @@ pub struct DataStatus {
     pub suspension: Option<super::Suspension>,
     /// The servers with a new failure domain that holds another copy of some of their objects.
     pub shared_domain_servers: Vec<ServerId>,
+    /// `shared_domain_servers` may be incomplete.
+    pub has_pending_domain_check: bool,
     /// The pools that have little more than their headroom left.
     pub nearly_full_pools: Vec<Option<String>>,
     /// See [`UnreadableCause::Damaged`].

@@ -2,6 +2,7 @@
 
 mod migration;
 mod repair;
+mod repair_priority;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

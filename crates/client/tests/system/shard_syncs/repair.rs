@@ -120,7 +120,7 @@ async fn a_shard_leaves_a_failure_domain_that_another_of_its_group_has_joined() 
 }
 
 /// Returns two servers of the first six that do not hold both copies of any object.
-async fn choose_unpaired_servers(setup: &Setup, file: &CodedFile) -> [usize; 2] {
+pub(super) async fn choose_unpaired_servers(setup: &Setup, file: &CodedFile) -> [usize; 2] {
     let Ok(StripingReport::File { objects, .. }) = setup.client.get_striping(file.file.get_id()).await else {
         panic!("file {} has no layout", file.file.get_id())
     };

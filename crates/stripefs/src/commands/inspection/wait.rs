@@ -53,6 +53,7 @@ fn describe_missing_node(status: &ClusterStatus) -> Option<String> {
         .or(replica)
         .or(server)
         .or(shared_domain.map(|check| check.summary))
+        .or(status.data.has_pending_domain_check.then(|| "the failure domains are being checked".into()))
         .or(repairing)
         .or(domains.map(|check| format!("of the failure domains, {}", check.summary)))
 }
