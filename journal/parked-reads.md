@@ -78,6 +78,4 @@ To reproduce it, open a file on a new mount, change its mode on another mount, a
 
 ## Late stores of a silent mount
 
-An unsynced store can land after another mount's write to the same bytes, if its mount was silent for over 1 s. That breaks no promise: a store
-takes effect between the instruction and the return of `msync`, `fsync`, `close` or an unlock, so the two are concurrent. Other bytes are not written back.
-Discarding the store was rejected, because a store from after the write looks the same.
+They are [compared with the stored bytes](bug-K14_late_store_replaces_synced_write.md).

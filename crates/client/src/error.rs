@@ -52,6 +52,10 @@ pub enum Error {
     ObjectFreed { file: FileId, object: ObjectId },
     #[error("the wait for the lock was cancelled")]
     Cancelled,
+    #[error(
+        "stores through a mapping of file {0} were discarded: another client has written the same bytes while this mount was unresponsive"
+    )]
+    StoresOverwritten(FileId),
     /// An error that a mount's previous worker has recorded.
     #[error("{message}")]
     Recovered { errno: i32, message: String },
@@ -70,7 +74,9 @@ impl Error {
             Self::Unreachable { .. } => libc::EAGAIN,
             Self::Metadata(error) => get_metadata_errno(error),
             Self::Storage { error, .. } => get_storage_errno(error),
-            Self::Rpc(_) | Self::LockLost(_) | Self::ObjectFreed { .. } => libc::EIO,
+            Self::Rpc(_) | Self::LockLost(_) | Self::ObjectFreed { .. } | Self::StoresOverwritten(_) => {
+                libc::EIO
+            }
             Self::Credential(_) => libc::EACCES,
             Self::AppendTooLarge(_) | Self::NotMounted => libc::EINVAL,
             Self::NotWritable | Self::Closed => libc::EBADF,

@@ -19,7 +19,7 @@ use stripefs_protocol::timing::SESSION_POLL_INTERVAL;
 use crate::context::Context;
 use crate::open_file::{LockEpoch, LockRequest, OpenFile, OwnBlocks, ReadPattern, SeekTarget};
 use crate::session::LayoutLockReference;
-use crate::{Account, Client, Error, LeaseListener, PageCache, PageLease, Result};
+use crate::{Account, Client, Error, LeaseListener, PageCache, PageLease, PageOrigin, Result};
 
 /// The longest append. It is stored as one record.
 pub const MAX_APPEND_SIZE: u64 = MAX_STRIPE_SIZE;
@@ -53,11 +53,14 @@ impl Persistent for HandleRecord {
 }
 
 impl Handle {
-    /// Runs `change`, and waits until no mount caches what it has replaced.
-    async fn run_change<T>(&self, change: impl Future<Output = T>) -> T {
-        let result = change.await;
-        self.file.wait_for_recalls().await;
-        result
+    /// Runs `change`, and waits until no mount caches what it has replaced. So does whoever waits for a dropped call.
+    fn run_change<T>(&self, change: impl Future<Output = T>) -> impl Future<Output = T> {
+        let file = &self.file;
+        let change = change.then(|result| file.wait_for_recalls().map(|()| result));
+        file.context.run_with_cleanup(file.id, change, || {
+            let file = file.clone();
+            Box::pin(async move { file.wait_for_recalls().await })
+        })
     }
 }
 
@@ -219,17 +222,43 @@ impl File {
     ///
     /// They are durable when it returns, but it waits for no other mount. [`Self::wait_for_recalls`] does.
     #[doc(hidden)]
-    pub async fn write_back(&self, offset: u64, data: Bytes, changed: Vec<Range<usize>>) -> Result<()> {
+    pub async fn write_back(
+        &self,
+        offset: u64,
+        data: Bytes,
+        changed: Vec<Range<usize>>,
+        origin: Option<PageOrigin>,
+    ) -> Result<()> {
         let handle = self.get_writable_handle()?;
         check_range(offset, data.len() as u64)?;
-        if changed.iter().any(|run| run.end > data.len()) {
+        if changed.iter().any(|run| run.end > data.len())
+            || origin.as_ref().is_some_and(|origin| origin.data.len() != data.len())
+        {
             return Err(FileError::InvalidArgument.into());
         }
         let length = changed.iter().map(ExactSizeIterator::len).sum();
         let runs =
             changed.into_iter().map(|run| offset + run.start as u64..offset + run.end as u64).collect();
-        self.record_write(handle.file.write_back(offset, data, runs, handle.lock_epoch).await)
+        self.record_write(handle.file.write_back(offset, data, runs, origin, handle.lock_epoch).await)
             .inspect(|()| self.account.record_write(length))
+    }
+
+    /// Makes the sync and the close of this handle report `error`, with which a write-back through any handle failed.
+    #[doc(hidden)]
+    pub fn record_failed_write_back(&self, error: Error) {
+        _ = self.record_write::<()>(Err(error));
+    }
+
+    /// Returns the value for [`PageOrigin::loss_count`].
+    #[doc(hidden)]
+    pub fn get_page_loss_count(&self) -> Option<u64> {
+        Some(self.get_handle().ok()?.file.get_page_loss_count())
+    }
+
+    /// Queues the recall of a predecessor's write-backs within `range`.
+    #[doc(hidden)]
+    pub fn publish_write_back(&self, range: Range<u64>) -> Result<()> {
+        self.get_handle().map(|handle| handle.file.publish_write_back(range))
     }
 
     /// Waits until no other mount caches anything that this client's completed write-backs have replaced.

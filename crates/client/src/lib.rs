@@ -69,7 +69,7 @@ pub use job::find_slurm_job;
 pub use open_file::LockRequest;
 pub use options::{ClientOptions, OpenOptions, SessionOptions, WaitPolicy, get_current_user};
 #[doc(hidden)]
-pub use page_lease::{PageCache, PageLease, PageLeaseLevel, PageRecall};
+pub use page_lease::{PageCache, PageLease, PageLeaseLevel, PageOrigin, PageRecall};
 pub use stripefs_coding::ByteChain;
 pub use stripefs_layout::{
     Coding, ComponentChange, FileId, Generation, Geometry, MigrationId, ObjectId, Placement, SessionId,

@@ -122,7 +122,44 @@ impl<T: Send + 'static> Drop for IrrevocableChange<'_, T> {
     }
 }
 
+/// Calls its function when it is dropped.
+struct DropAction<F: FnOnce()>(Option<F>);
+
+impl<F: FnOnce()> Drop for DropAction<F> {
+    fn drop(&mut self) {
+        if let Some(action) = self.0.take().filter(|_| !std::thread::panicking()) {
+            action();
+        }
+    }
+}
+
 impl Context {
+    /// See [`Client::run_with_cleanup`].
+    pub(crate) async fn run_with_cleanup<T>(
+        self: &Arc<Self>,
+        file: FileId,
+        change: impl Future<Output = T>,
+        create_cleanup: impl FnOnce() -> BoxFuture<'static, ()>,
+    ) -> T {
+        let get_next_number = || self.pending_changes.dropped.lock().next_number;
+        let first_number = AtomicU64::new(0);
+        // The two actions enclose the drop of `change`, so its dropped changes have the numbers between them.
+        let mut start_cleanup = DropAction(Some(|| {
+            let numbers = first_number.load(Ordering::Relaxed)..get_next_number();
+            let (context, cleanup) = (self.clone(), create_cleanup());
+            let change = Box::pin(async move {
+                context.wait_for_dropped_changes(numbers, Some(file)).await;
+                cleanup.await;
+            });
+            drop(IrrevocableChange { context: self, file, change: Some(change) });
+        }));
+        let change = std::pin::pin!(change);
+        let mut record_number = DropAction(Some(|| first_number.store(get_next_number(), Ordering::Relaxed)));
+        let result = change.await;
+        (start_cleanup.0, record_number.0) = (None, None);
+        result
+    }
+
     async fn sleep_past(&self, time: BootTime) {
         while time != BootTime::default() && self.runtime.get_boot_time() <= time {
             self.runtime.sleep(time - self.runtime.get_boot_time() + Duration::from_millis(1)).await;
@@ -184,6 +221,18 @@ impl Context {
 }
 
 impl Client {
+    /// Runs `change` of `file`. If the result is dropped, a cleanup runs once nothing that `change` has sent can take
+    /// effect any more. Whatever waits for dropped changes waits for the cleanup too.
+    #[doc(hidden)]
+    pub fn run_with_cleanup<T>(
+        &self,
+        file: FileId,
+        change: impl Future<Output = T>,
+        create_cleanup: impl FnOnce() -> BoxFuture<'static, ()>,
+    ) -> impl Future<Output = T> {
+        self.context.run_with_cleanup(file, change, create_cleanup)
+    }
+
     /// Runs `call`, which uses this client, until it ends or `cancellation` completes.
     ///
     /// After a cancellation it returns `None`, as soon as nothing that `call` has sent can take effect any more.

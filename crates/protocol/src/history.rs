@@ -292,6 +292,13 @@ impl WriteTable {
         self.0.len()
     }
 
+    /// Returns whether a client other than `client` may have made a mutation after `sequence`.
+    pub fn has_other_writer_after(&self, client: ClientId, sequence: Sequence) -> bool {
+        self.0.iter().any(|(other, writer)| {
+            *other != client && writer.writes.last().is_none_or(|write| write.sequence > sequence)
+        })
+    }
+
     pub fn get_status(&self, id: WriteId) -> WriteStatus {
         let Some(writer) = self.0.get(&id.client) else { return WriteStatus::Unknown };
         match writer.writes.iter().find(|write| write.number == id.number) {

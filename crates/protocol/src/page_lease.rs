@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{BootTime, ClientId, Epoch, Generation, merge_ranges};
+use stripefs_layout::{BootTime, ClientId, Epoch, Generation, Sequence, merge_ranges};
 
 use crate::Capability;
 use crate::history::{Data, ObjectAttributes};
@@ -89,12 +89,23 @@ impl Subscription {
     }
 }
 
+/// How an overwrite is ordered against the stores in other clients' dirty pages.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct PageOrdering {
+    /// An earlier attempt was refused with `WritablePagesHeld`, so this one is not.
+    pub has_recalled_pages: bool,
+    /// A holder has not acknowledged the recall before this overwrite, so an older store can arrive after it.
+    pub has_unacknowledged_recall: bool,
+}
+
 /// What a replica tells another about its subscriptions.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SubscriptionHandover {
     pub subscriptions: Vec<Subscription>,
     /// The sender's registration, and the time for which subscriptions from before it can still last.
     pub restart: Option<(Epoch, Duration)>,
+    /// The time for which write-backs are still refused with `LateWriteBack`.
+    pub write_back_fence_time: Duration,
 }
 
 /// The frame of a message between replicas.
@@ -148,10 +159,14 @@ impl Footprint {
 }
 
 /// A position in one primary's list of recent changes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChangeCursor {
     pub log: u64,
     pub change_count: u64,
+    /// The object's committed sequence, which stays valid in later epochs.
+    pub sequence: Sequence,
+    /// That of the preceding cursor. A change enters the list with its reply, which can follow its commit.
+    pub previous_sequence: Sequence,
 }
 
 /// Starts or extends a subscription for `PAGE_LEASE_DURATION`. It is confirmed by the write set like a read.

@@ -23,8 +23,8 @@ use crate::history::{CommittedPrefix, Data, Extent, ObjectAttributes, WriteId, W
 use crate::inventory::FileLabel;
 use crate::object::{GenerationChange, ObjectConfiguration, ObjectIdentity, ReplicaLocation};
 use crate::page_lease::{
-    CoordinatorId, HolderDigest, PollRecalls, PublishChange, Recalls, ReleasePageLease, SizeBound, Subscribe,
-    Subscribed, Subscription, Unsubscribe,
+    CoordinatorId, HolderDigest, PageOrdering, PollRecalls, PublishChange, Recalls, ReleasePageLease,
+    SizeBound, Subscribe, Subscribed, Subscription, Unsubscribe,
 };
 use crate::verification::{CodewordCheck, RestoreFragment, VerifyReferences};
 use crate::{Capability, Payload, VersionSet, define_requests};
@@ -125,6 +125,9 @@ pub enum StorageError {
     InvalidRequest(String),
     #[error(transparent)]
     Archive(#[from] ArchiveError),
+    /// The client compares the range with the original content of its pages, and writes it conditionally.
+    #[error("another client may have overwritten the range without waiting for this write-back")]
+    LateWriteBack,
 }
 
 /// A reading of a server's boot clock, which is meaningful only within one registration.
@@ -190,6 +193,8 @@ pub enum Operation {
         data: Payload,
         /// From a `RangeConflict`, after which the client has read the range. Any later change refuses the write.
         read_version: Option<Version>,
+        /// The client has omitted the stores whose bytes another client has changed.
+        is_compared: bool,
     },
     /// Changes nothing, and is always refused with a `RangeConflict`.
     WatchRange {
@@ -217,6 +222,14 @@ impl Operation {
         }
     }
 
+    /// Returns whether this is a write-back that relies on the recall before each overwrite of other clients.
+    pub fn is_uncompared_write_back(&self) -> bool {
+        matches!(
+            self,
+            Self::WriteBack { is_compared: false, .. } | Self::WriteReference { is_write_back: true, .. }
+        )
+    }
+
     /// Returns whether this is an append that, if it is applied, crosses the end of its stripe unit.
     pub fn can_overflow(&self) -> bool {
         matches!(self, Self::Append { minimum_offset, unit_end, data, .. }
@@ -231,8 +244,7 @@ pub struct Mutate {
     pub id: WriteId,
     /// This attempt gets no version after the deadline.
     pub deadline: ServerClock,
-    /// An earlier attempt was refused with `WritablePagesHeld`, so this one is not.
-    pub has_recalled_pages: bool,
+    pub page_ordering: PageOrdering,
     pub modification_time: Timestamp,
     pub operation: Operation,
 }

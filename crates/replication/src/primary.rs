@@ -361,7 +361,7 @@ impl Primary {
         Ok(Some(match operation {
             Operation::CheckSpace => return Ok(None),
             Operation::WatchRange { range } => return Err(self.start_watch(local, range)),
-            Operation::WriteBack { offset, data, read_version } => {
+            Operation::WriteBack { offset, data, read_version, .. } => {
                 let range = offset..offset.saturating_add(data.get_length());
                 if read_version.is_some_and(|version| !self.range_watches.is_unchanged(version, &range)) {
                     return Err(self.start_watch(local, range));

@@ -46,6 +46,9 @@ pub(crate) struct ClientChange {
     pub footprint: Footprint,
     /// It overwrites data, and its client has not recalled other clients' dirty pages.
     pub needs_write_back: bool,
+    /// It overwrites data, although a holder of dirty pages has not acknowledged their recall.
+    pub fences_write_backs: bool,
+    pub is_uncompared_write_back: bool,
 }
 
 pub(crate) struct Token {
@@ -168,16 +171,12 @@ impl Target {
                 if let Continuation::Unsubscribe(call) = &token.continuation {
                     driver.subscriptions.remove_holder(call);
                 }
-                if let Continuation::Mutate(Some(change @ ClientChange { needs_write_back: true, .. })) =
-                    &token.continuation
+                if let (Continuation::Mutate(Some(change)), RequestKind::Mutate(mutation)) =
+                    (&token.continuation, &kind)
+                    && let Err(error) = driver.subscriptions.admit_change(change, driver.conditions.now)
                 {
-                    let holders = driver.subscriptions.list_writable(change.client, driver.conditions.now);
-                    if let RequestKind::Mutate(mutation) = &kind
-                        && !holders.is_empty()
-                    {
-                        driver.replica.record_refusal(mutation);
-                        return respond_with_error(token.responder, StorageError::WritablePagesHeld(holders));
-                    }
+                    driver.replica.record_refusal(mutation);
+                    return respond_with_error(token.responder, error);
                 }
                 let request = Request {
                     token,
@@ -209,10 +208,14 @@ impl Token {
                 return responder.respond::<Mutate>(Ok(response));
             }
             (Continuation::Subscribe(call), Ok(Reply::Readable { attributes, .. })) => {
-                let epoch = driver.replica.get_state().activated_epoch;
+                let state = driver.replica.get_state();
                 let create_log_id = || target.node.runtime.get_random();
-                let (cursor, changed_ranges) =
-                    driver.subscriptions.list_changes(epoch, call.client, call.cursor, create_log_id);
+                let (cursor, changed_ranges) = driver.subscriptions.list_changes(
+                    state.activated_epoch,
+                    &state.committed,
+                    &call,
+                    create_log_id,
+                );
                 return responder.respond::<Subscribe>(Ok(Subscribed { attributes, cursor, changed_ranges }));
             }
             (Continuation::Unsubscribe(_), Ok(_)) => return responder.respond::<Unsubscribe>(Ok(())),

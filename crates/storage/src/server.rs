@@ -255,14 +255,17 @@ impl Service for StorageServer {
                 access,
                 id,
                 deadline,
-                has_recalled_pages,
+                page_ordering,
                 modification_time,
                 operation,
             }) => {
                 let continuation = Continuation::Mutate(Some(ClientChange {
                     client: id.client,
                     footprint: Footprint::new(&operation),
-                    needs_write_back: !has_recalled_pages && operation.get_overwritten_range().is_some(),
+                    needs_write_back: !page_ordering.has_recalled_pages
+                        && operation.get_overwritten_range().is_some(),
+                    fences_write_backs: page_ordering.has_unacknowledged_recall,
+                    is_uncompared_write_back: operation.is_uncompared_write_back(),
                 }));
                 let kind = check_operation(&operation).map(|()| {
                     RequestKind::Mutate(MutationRequest {

@@ -95,7 +95,7 @@ impl From<&Operation> for MutationKind {
             Operation::Punch { ref range } => Self::Punch { offset: range.start, end: range.end },
             Operation::Extend { size } => Self::Extend { size },
             Operation::CheckSpace => Self::CheckSpace,
-            Operation::WriteBack { offset, ref data, read_version } => {
+            Operation::WriteBack { offset, ref data, read_version, .. } => {
                 Self::WriteBack { offset, length: data.get_length(), read_version }
             }
             Operation::WatchRange { ref range } => Self::WatchRange { offset: range.start },

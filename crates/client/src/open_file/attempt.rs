@@ -246,6 +246,7 @@ impl OpenFile {
                 | StorageError::UnitFull { .. }
                 | StorageError::RangeConflict(_)
                 | StorageError::WritablePagesHeld(_)
+                | StorageError::LateWriteBack
                 | StorageError::DataLost(_)
                 | StorageError::BackingLost { .. }
                 | StorageError::Archive(_)

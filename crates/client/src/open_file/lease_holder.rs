@@ -86,9 +86,19 @@ pub(crate) struct LeaseHolder {
     shared: Mutex<Shared>,
 }
 
+impl OpenFile {
+    /// Returns how often the file's page lease has expired until now.
+    pub(crate) fn get_page_loss_count(&self) -> u64 {
+        let holder = self.page_lease_holder.lock().upgrade();
+        holder.map_or(0, |holder| holder.access_state(|shared, _| shared.lease.loss_count))
+    }
+}
+
 impl LeaseHolder {
     pub(crate) fn new(file: Arc<OpenFile>, cache: Arc<dyn PageCache>) -> Arc<Self> {
-        Arc::new(Self { file, cache, shared: Mutex::default() })
+        let holder = Arc::new(Self { file, cache, shared: Mutex::default() });
+        *holder.file.page_lease_holder.lock() = Arc::downgrade(&holder);
+        holder
     }
 
     /// Runs `access` on the state as of now, and performs what follows from both.

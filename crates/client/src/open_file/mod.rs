@@ -53,6 +53,7 @@ use stripefs_protocol::metadata::{FileError, GetLayout, LayoutGrant, RouteFailur
 use stripefs_protocol::timing::UNREACHABLE_TIMEOUT;
 use tokio::sync::Notify;
 use view::LayoutView;
+pub use write_back::PageOrigin;
 
 use crate::context::Context;
 use crate::numbers::InFlightNumbers;
@@ -94,6 +95,7 @@ pub(crate) struct OpenFile {
     strided_readers: read_pattern::ReaderToken,
     /// Wakes the tasks of the file's page leases.
     pub(crate) lease_changed: Notify,
+    page_lease_holder: Mutex<std::sync::Weak<LeaseHolder>>,
     publications: Mutex<Publications>,
     batch_finished: Notify,
     batcher: Mutex<group_commit::WriteBatcher>,
@@ -125,6 +127,7 @@ impl OpenFile {
             lease_requests: Mutex::default(),
             strided_readers: Arc::default(),
             lease_changed: Notify::new(),
+            page_lease_holder: Mutex::default(),
             publications: Mutex::default(),
             batch_finished: Notify::new(),
             batcher: Mutex::default(),

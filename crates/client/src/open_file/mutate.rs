@@ -8,7 +8,7 @@ use stripefs_layout::{Generation, ObjectId, Version};
 use stripefs_protocol::Capability;
 use stripefs_protocol::history::WriteId;
 use stripefs_protocol::metadata::{FindFreedWrite, FreedWrite};
-use stripefs_protocol::page_lease::Footprint;
+use stripefs_protocol::page_lease::{Footprint, PageOrdering};
 use stripefs_protocol::storage::{Mutate, Operation, StorageError};
 use stripefs_rpc::{CallError, RpcError};
 
@@ -63,7 +63,10 @@ fn get_inline_size(operation: &Operation) -> u64 {
 fn is_ambiguous(error: &AttemptError, was_extended: bool) -> bool {
     // These refusals hold for a duplicate only until the original deadline.
     if let CallError::Service(
-        StorageError::DeadlineExpired(_) | StorageError::NoSpace | StorageError::WritablePagesHeld(_),
+        StorageError::DeadlineExpired(_)
+        | StorageError::NoSpace
+        | StorageError::WritablePagesHeld(_)
+        | StorageError::LateWriteBack,
     ) = error
     {
         return was_extended;
@@ -157,7 +160,9 @@ impl OpenFile {
             // A recovered file has no routes yet.
             self.get_writable_view(0..0).await?;
         }
-        let (overwritten_range, mut has_recalled_pages) = (mutation.operation.get_overwritten_range(), false);
+        let overwritten_range = mutation.operation.get_overwritten_range();
+        let mut page_ordering = PageOrdering::default();
+        let loss_count = mutation.operation.is_uncompared_write_back().then(|| self.get_page_loss_count());
         let (mut codeword_credit, mut unused_credit, mut has_timed_out) = (None, None, false);
         let (mut was_sent, mut transfer_count) = (false, 0);
         let is_out_of_space = self.is_out_of_space.load(Relaxed);
@@ -168,7 +173,10 @@ impl OpenFile {
                 Some(_) => self.get_view(),
                 None => self.get_writable_view(0..0).await?,
             };
-            if overwritten_range.is_some() && self.wait_for_leader_recalls().await {
+            if overwritten_range.is_some()
+                && let Some(is_acknowledged) = self.wait_for_leader_recalls().await
+            {
+                page_ordering.has_unacknowledged_recall |= !is_acknowledged;
                 retry.reset(context.runtime.get_boot_time());
             }
             // Only the replaced object can tell a duplicate. It does so before it refuses the old generation.
@@ -256,11 +264,14 @@ impl OpenFile {
                 retry.reset(context.runtime.get_boot_time());
                 continue;
             };
+            if loss_count.is_some_and(|count| count != self.get_page_loss_count()) {
+                return Err(Error::Storage { file: self.id, object, error: StorageError::LateWriteBack });
+            }
             let call = Mutate {
                 access: target.create_access(capability),
                 id,
                 deadline: sample.get_deadline(expiry),
-                has_recalled_pages,
+                page_ordering,
                 modification_time: context.runtime.get_wall_time(),
                 operation,
             };
@@ -315,12 +326,14 @@ impl OpenFile {
                     }
                     return Ok(Outcome::Refused);
                 }
-                CallError::Service(StorageError::WritablePagesHeld(holders)) if !has_recalled_pages => {
-                    Box::pin(
+                CallError::Service(StorageError::WritablePagesHeld(holders))
+                    if !page_ordering.has_recalled_pages =>
+                {
+                    page_ordering.has_unacknowledged_recall |= !Box::pin(
                         self.recall_dirty_pages(overwritten_range.clone().unwrap_or_default(), &holders),
                     )
                     .await;
-                    has_recalled_pages = true;
+                    page_ordering.has_recalled_pages = true;
                     retry.reset(context.runtime.get_boot_time());
                 }
                 CallError::Service(StorageError::DeadlineExpired(clock)) => {

@@ -301,7 +301,7 @@ impl OpenFile {
 
     /// Returns the parts of `range` that have data or were erased after `erased_since`, or `None` if `view` is
     /// outdated.
-    async fn list_changed_ranges(
+    pub(super) async fn list_changed_ranges(
         self: &Arc<Self>,
         view: &LayoutView,
         object: ObjectId,

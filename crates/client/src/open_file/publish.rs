@@ -138,8 +138,10 @@ pub(super) struct Publications {
     /// The deadline and the end of the latest wait for the leader's recalls, which covers the earlier ones. It runs
     /// beside the batches, so that a dead holder at the leader delays no other recall.
     leader_wait: Option<(BootTime, Arc<SetOnce<()>>)>,
-    /// Until then, a holder that has not answered a recall of its dirty pages may still have its lease.
+    /// Until then, a holder that has not answered a coordinator's recall of its dirty pages may still have its lease.
     unresponsive_lease_end: BootTime,
+    /// The same at the leader, whose recall covers the whole file. Its holder may still answer for a range in time.
+    unresponsive_leader_lease_end: BootTime,
     newest_object: Option<ObjectId>,
     /// Until then, holders can rely on subscriptions from before `newest_object` was created.
     inheritance_end: BootTime,
@@ -259,6 +261,11 @@ impl OpenFile {
         });
     }
 
+    /// Queues the recall of a write-back that may have been committed without a reply to this client.
+    pub(crate) fn publish_write_back(self: &Arc<Self>, range: Range<u64>) {
+        self.publish_foreign_change(range, ReachedSize::default());
+    }
+
     /// Recalls a truncate that is in effect and was first sent at `send_time`.
     pub(crate) async fn publish_truncate(context: &Arc<Context>, file: FileId, send_time: BootTime) {
         let now = context.runtime.get_boot_time();
@@ -306,11 +313,12 @@ impl OpenFile {
         self.wait_for_batch(number).await;
     }
 
-    /// Waits until the holders at the leader have written back their dirty pages. Returns whether it had to.
-    pub(super) async fn wait_for_leader_recalls(self: &Arc<Self>) -> bool {
-        let Some(end) = self.start_leader_wait(None) else { return false };
-        Box::pin(self.wait_for_write_backs(end.wait())).await;
-        true
+    /// Waits until the holders at the leader have written back their dirty pages. Returns whether they have done so
+    /// in time, or `None` if there are none.
+    pub(super) async fn wait_for_leader_recalls(self: &Arc<Self>) -> Option<bool> {
+        let end = self.start_leader_wait(None)?;
+        let wait = self.wait_for_write_backs(|state| &mut state.unresponsive_leader_lease_end, end.wait());
+        Some(Box::pin(wait).await.is_some())
     }
 
     /// Starts to wait for the leader's recalls if a grant requires that, or `deadline` is set. Returns the end of the
@@ -337,15 +345,22 @@ impl OpenFile {
     }
 
     /// Waits for a `recall` that precedes a commit, but not for the expiry of a lease. Only the reply waits for that, so
-    /// the commit, a failover and every other lease overlap with it. A silent holder's unsynced stores can land later.
-    async fn wait_for_write_backs(&self, recall: impl Future) {
+    /// the commit, a failover and every other lease overlap with it. Returns `None` after a timeout.
+    async fn wait_for_write_backs<T>(
+        &self,
+        get_lease_end: fn(&mut Publications) -> &mut BootTime,
+        recall: impl Future<Output = T>,
+    ) -> Option<T> {
         let runtime = &self.context.runtime;
         let start_time = runtime.get_boot_time();
-        if start_time < self.publications.lock().unresponsive_lease_end {
-            _ = runtime.run_with_timeout(REPEATED_WRITE_BACK_TIMEOUT, recall).await;
-        } else if runtime.run_with_timeout(SILENCE_TIMEOUT, recall).await.is_err() {
-            self.publications.lock().unresponsive_lease_end = start_time + PAGE_LEASE_DURATION;
+        if start_time < *get_lease_end(&mut self.publications.lock()) {
+            return runtime.run_with_timeout(REPEATED_WRITE_BACK_TIMEOUT, recall).await.ok();
         }
+        let result = runtime.run_with_timeout(SILENCE_TIMEOUT, recall).await.ok();
+        if result.is_none() {
+            *get_lease_end(&mut self.publications.lock()) = start_time + PAGE_LEASE_DURATION;
+        }
+        result
     }
 
     async fn wait_for_batch(&self, number: u64) {
@@ -358,14 +373,14 @@ impl OpenFile {
         }
     }
 
-    /// Makes the holders of `subscriptions` write back their dirty pages in `range`.
+    /// Makes the holders of `subscriptions` write back their dirty pages in `range`. Returns whether all have done so.
     ///
     /// It gives up on a coordinator that it cannot reach, since the wait after the commit is then long enough.
     pub(super) async fn recall_dirty_pages(
         self: &Arc<Self>,
         range: Range<u64>,
         subscriptions: &[Subscription],
-    ) {
+    ) -> bool {
         let (context, mut expiries) = (&self.context, BTreeMap::<_, (BootTime, u64)>::new());
         for (Subscription { subscriber, holders, .. }, expiry) in
             convert_subscriptions(subscriptions, context.runtime.get_boot_time())
@@ -387,7 +402,9 @@ impl OpenFile {
             let reply = self.wait_for_coordinator(coordinator, holder_version, reply);
             context.runtime.run_with_timeout(expiry - context.runtime.get_boot_time(), reply)
         };
-        self.wait_for_write_backs(join_all(expiries.into_iter().map(recall))).await;
+        let recalls = join_all(expiries.into_iter().map(recall));
+        let replies = self.wait_for_write_backs(|state| &mut state.unresponsive_lease_end, recalls).await;
+        replies.is_some_and(|replies| replies.iter().all(|reply| matches!(reply, Ok(Some(Ok(_))))))
     }
 
     fn take_batch(&self) -> Option<Batch> {

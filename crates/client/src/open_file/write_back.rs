@@ -2,24 +2,25 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, stream};
-use stripefs_layout::{ObjectId, Version, intersect_ranges, merge_ranges};
+use stripefs_layout::{ObjectId, Version, intersect_ranges, merge_ranges, subtract_ranges};
 use stripefs_protocol::Payload;
 use stripefs_protocol::metadata::FileError;
-use stripefs_protocol::storage::Operation;
+use stripefs_protocol::storage::{Operation, StorageError};
 
 use super::mutate::{Mutation, Outcome};
 use super::view::LayoutView;
 use super::write::slice_payload;
 use super::{LockEpoch, MAX_CONCURRENT_PIECE_COUNT, OpenFile};
-use crate::Result;
+use crate::{Error, Result};
 
 /// More runs in one stripe unit are merged with the bytes between them, which takes three round trips.
 const MAX_SEPARATE_RUN_COUNT: usize = 8;
-/// After this many concurrent changes of a merged range, its runs are written one by one.
-const MAX_CONFLICT_COUNT: usize = 4;
+/// After this many concurrent changes of a merged range, each pass splits it further.
+const MAX_CONFLICT_COUNT: usize = 2;
 
 /// Ascending file ranges that do not touch.
 type Runs = Vec<Range<u64>>;
@@ -28,29 +29,69 @@ fn get_span(runs: &[Range<u64>]) -> Range<u64> {
     runs.first().zip(runs.last()).map_or(0..0, |(first, last)| first.start..last.end)
 }
 
+/// The content of dirty pages before the stores.
+pub struct PageOrigin {
+    /// As long as the written data.
+    pub data: Bytes,
+    /// [`crate::File::get_page_loss_count`] before the pages were read, or `None` if a predecessor has read them.
+    /// Other clients wait for the write-back only while that count stays the same.
+    pub loss_count: Option<u64>,
+}
+
+/// The state of one call.
+struct DirtyPages {
+    offset: u64,
+    data: Bytes,
+    origin: Option<PageOrigin>,
+    lock_epoch: LockEpoch,
+    /// Another client may have overwritten the stores, so each write is preceded by a comparison.
+    is_late: AtomicBool,
+    has_discarded_stores: AtomicBool,
+}
+
+/// Returns the indices of `range` in a buffer that starts at the file offset `start`.
+fn to_indices(range: &Range<u64>, start: u64) -> Range<usize> {
+    (range.start - start) as usize..(range.end - start) as usize
+}
+
 /// One pass over the pages, in the generation of `view`. A truncate thus refuses what it would not have kept.
 struct WriteBack<'a> {
     file: &'a Arc<OpenFile>,
     view: &'a LayoutView,
-    offset: u64,
-    data: &'a Bytes,
-    lock_epoch: LockEpoch,
+    pages: &'a DirtyPages,
+    /// The overflow of each object's last append, which may be uncopied.
+    overflows: Vec<Range<u64>>,
 }
 
 impl WriteBack<'_> {
     async fn apply_operation(&self, object: ObjectId, operation: Operation) -> Result<Outcome> {
-        let (capability, lock_epoch) = (Some(self.view.capability), self.lock_epoch);
-        self.file.apply_mutation(Mutation { object, operation, capability, lock_epoch }).await
+        let (capability, lock_epoch) = (Some(self.view.capability), self.pages.lock_epoch);
+        match self.file.apply_mutation(Mutation { object, operation, capability, lock_epoch }).await {
+            Err(Error::Storage { error: StorageError::LateWriteBack, .. }) => {
+                self.pages.is_late.store(true, Relaxed);
+                Ok(Outcome::Refused)
+            }
+            result => result,
+        }
+    }
+
+    fn is_late(&self) -> bool {
+        let has_lost_lease = |origin: &PageOrigin| origin.loss_count != Some(self.file.get_page_loss_count());
+        self.pages.is_late.load(Relaxed) || self.pages.origin.as_ref().is_some_and(has_lost_lease)
     }
 
     /// Returns the runs that were not stored. `runs` lie in one stripe unit, and are merged if they are several.
     async fn store_runs(&self, object: ObjectId, runs: Runs) -> Result<Runs> {
         let span = get_span(&runs);
+        if runs.len() > 1 && self.may_lack_overflow(object, &span).await? {
+            return Ok(runs);
+        }
         let operation = match runs.len() {
-            1 => Operation::WriteBack {
+            1 if !self.is_late() => Operation::WriteBack {
                 offset: span.start,
-                data: slice_payload(self.data, self.offset, &span),
+                data: slice_payload(&self.pages.data, self.pages.offset, &span),
                 read_version: None,
+                is_compared: false,
             },
             _ => Operation::WatchRange { range: span },
         };
@@ -61,28 +102,50 @@ impl WriteBack<'_> {
         Ok(if let Outcome::Applied { .. } = outcome { Runs::new() } else { runs })
     }
 
+    /// Returns whether an overflow may yet be copied into `span`. Merged zeros would count as newer than it.
+    async fn may_lack_overflow(&self, object: ObjectId, span: &Range<u64>) -> Result<bool> {
+        for overflow in &self.overflows {
+            let range = intersect_ranges(overflow, span);
+            if range.is_empty() {
+                continue;
+            }
+            let data_ranges = self.file.list_changed_ranges(self.view, object, range.clone(), None).await?;
+            if data_ranges.is_none_or(|data_ranges| !subtract_ranges(range, data_ranges).is_empty()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     async fn store_merged(&self, object: ObjectId, runs: &[Range<u64>], version: Version) -> Result<Outcome> {
-        let span = get_span(runs);
+        let (pages, span) = (self.pages, get_span(runs));
         let Some(stored) = self.file.read_object(self.view, object, span.clone()).await? else {
             return Ok(Outcome::Refused);
         };
         let mut merged = BytesMut::from(stored.data.into_bytes());
         merged.resize((span.end - span.start) as usize, 0);
+        let is_compared = self.is_late();
+        let origin = pages.origin.as_ref().filter(|_| is_compared);
         for run in runs {
-            let (source, length) = ((run.start - self.offset) as usize, (run.end - run.start) as usize);
-            merged[(run.start - span.start) as usize..][..length]
-                .copy_from_slice(&self.data[source..][..length]);
+            let indices = to_indices(run, pages.offset);
+            let (current, new) = (&mut merged[to_indices(run, span.start)], &pages.data[indices.clone()]);
+            if origin.is_some_and(|origin| is_overwritten(current, &origin.data[indices], new)) {
+                pages.has_discarded_stores.store(true, Relaxed);
+            } else {
+                current.copy_from_slice(new);
+            }
         }
-        let data = Payload::new(merged.freeze());
+        let (data, read_version) = (Payload::new(merged.freeze()), Some(version));
         self.apply_operation(
             object,
-            Operation::WriteBack { offset: span.start, data, read_version: Some(version) },
+            Operation::WriteBack { offset: span.start, data, read_version, is_compared },
         )
         .await
     }
 
-    /// Returns the runs that were not stored. It waits for every request, even after an error.
-    async fn store_all(&self, runs: Runs, may_merge: bool) -> Result<Runs> {
+    /// Merges the runs of each stripe unit into `part_count` writes, and returns those that were not stored.
+    /// It waits for every request, even after an error.
+    async fn store_all(&self, runs: Runs, part_count: usize) -> Result<Runs> {
         let layout = &self.view.layout;
         let pieces: Vec<_> = runs.into_iter().flat_map(|run| layout.split_range(run)).collect();
         let get_unit_start = |offset| layout.get_unit(offset).map(|unit| unit.range.start);
@@ -91,7 +154,8 @@ impl WriteBack<'_> {
             .chunk_by(|left, right| get_unit_start(left.range.start) == get_unit_start(right.range.start))
         {
             let object = unit[0].object.ok_or(FileError::StaleHandle)?;
-            let group_size = if may_merge && unit.len() > MAX_SEPARATE_RUN_COUNT { unit.len() } else { 1 };
+            let group_size =
+                if unit.len() > MAX_SEPARATE_RUN_COUNT { unit.len().div_ceil(part_count) } else { 1 };
             groups.extend(
                 unit.chunks(group_size)
                     .map(|group| (object, Runs::from_iter(group.iter().map(|piece| piece.range.clone())))),
@@ -106,6 +170,17 @@ impl WriteBack<'_> {
     }
 }
 
+/// Returns whether another client has written to a run, which stores have changed from `original` to `new`. That write
+/// may also cover the bytes that it has left equal, so no part of the run may be stored.
+fn is_overwritten(current: &[u8], original: &[u8], new: &[u8]) -> bool {
+    current != original
+        && current
+            .iter()
+            .zip(original)
+            .zip(new)
+            .any(|((byte, original), new)| byte != original && byte != new)
+}
+
 impl OpenFile {
     /// `runs` are file offsets within `data`, which starts at `offset`.
     pub(crate) async fn write_back(
@@ -113,22 +188,22 @@ impl OpenFile {
         offset: u64,
         data: Bytes,
         runs: Runs,
+        origin: Option<PageOrigin>,
         lock_epoch: LockEpoch,
     ) -> Result<()> {
-        let (mut runs, mut conflict_count) = (merge_ranges(runs), 0);
+        let (is_late, has_discarded_stores) = Default::default();
+        let pages = DirtyPages { offset, data, origin, lock_epoch, is_late, has_discarded_stores };
+        let (mut runs, mut conflict_count, mut part_count) = (merge_ranges(runs), 0, 1);
         self.charge_write(runs.iter().map(|run| run.end - run.start).sum(), &runs).await?;
         while !runs.is_empty() {
-            let mut view = self.get_view();
-            let mut may_merge = runs.len() > MAX_SEPARATE_RUN_COUNT && conflict_count < MAX_CONFLICT_COUNT;
-            if may_merge || view.get_known_size() < get_span(&runs).end {
+            let (mut view, mut overflows) = (self.get_view(), Vec::new());
+            if runs.len() > MAX_SEPARATE_RUN_COUNT || view.get_known_size() < get_span(&runs).end {
                 let snapshot = self.query_snapshot().await?;
                 runs =
                     merge_ranges(runs.into_iter().map(|run| run.start..run.end.min(snapshot.size)).collect());
-                // Zeros in the place of an uncopied overflow would count as newer than it.
-                let mut overflows =
-                    snapshot.objects.iter().map(|(_, stat)| stat.attributes.size..stat.attributes.append_end);
-                may_merge &=
-                    overflows.all(|overflow| intersect_ranges(&overflow, &get_span(&runs)).is_empty());
+                overflows.extend(
+                    snapshot.objects.iter().map(|(_, stat)| stat.attributes.size..stat.attributes.append_end),
+                );
                 view = snapshot.view.clone();
             }
             if runs.is_empty() {
@@ -137,11 +212,14 @@ impl OpenFile {
                 self.get_writable_view(get_span(&runs)).await?;
                 continue;
             }
-            runs = WriteBack { file: self, view: &view, offset, data: &data, lock_epoch }
-                .store_all(runs, may_merge)
+            runs = WriteBack { file: self, view: &view, pages: &pages, overflows }
+                .store_all(runs, part_count)
                 .await?;
             conflict_count += 1;
+            if conflict_count >= MAX_CONFLICT_COUNT {
+                part_count = part_count.saturating_mul(MAX_SEPARATE_RUN_COUNT);
+            }
         }
-        Ok(())
+        if pages.has_discarded_stores.into_inner() { Err(Error::StoresOverwritten(self.id)) } else { Ok(()) }
     }
 }

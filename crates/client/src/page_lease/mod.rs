@@ -17,6 +17,7 @@ use stripefs_protocol::timing::PAGE_LEASE_MARGIN;
 
 use crate::clock::shorten_by_rate_error;
 use crate::context::Context;
+pub use crate::open_file::PageOrigin;
 use crate::open_file::{LeaseHolder, OpenFile};
 use crate::{Client, Error, File, Result};
 

@@ -388,7 +388,7 @@ mod tests {
         state.set_leader_deadline(now + PAGE_LEASE_DURATION, now);
         assert!(state.use_level(PageLeaseLevel::Size, now));
         let coordinator = CoordinatorId { address: ([127, 0, 0, 1], 1).into(), registration: Epoch(1) };
-        let cursor = ChangeCursor { log: 0, change_count: 0 };
+        let cursor = ChangeCursor::default();
         let objects = ObjectReplies {
             subscriber: Subscriber { coordinator, level: PageLeaseLevel::Size, sole_client: None },
             holder_version: 0,

@@ -42,7 +42,9 @@ impl PageCache for Kernel {
             if recall.ranges.iter().any(|range| range.start < UNIT) {
                 let dirty_bytes = content.lock().dirty_bytes.take();
                 if let Some(data) = dirty_bytes {
-                    file.write_back(0, data.clone(), Vec::from_iter(Some(0..data.len()))).await.unwrap();
+                    file.write_back(0, data.clone(), Vec::from_iter(Some(0..data.len())), None)
+                        .await
+                        .unwrap();
                 }
                 content.lock().page = None;
             }
@@ -198,7 +200,7 @@ async fn a_write_back_waits_for_no_other_mount_but_a_sync_does() {
     let (_writer, _, reader) = start_writer_and_mount(&cluster).await;
     let mount = Mount::start(&cluster).await;
     reader.link.set_interceptor(|_| Fault::Refuse);
-    let write_back = mount.file.write_back(0, create_data(2, 20), vec![5..8, 8..20]);
+    let write_back = mount.file.write_back(0, create_data(2, 20), vec![5..8, 8..20], None);
     assert!(measure_duration(write_back).await < PROMPT_REPLY_TIME);
     assert!(reader.content.lock().page.is_some());
     mount.file.sync_data().await.unwrap();
@@ -227,7 +229,7 @@ async fn scattered_bytes_take_one_write_that_keeps_a_concurrent_change() {
         sleep(PROMPT_REPLY_TIME).await;
         writer.write_at(1, create_data(3, 1)).await
     };
-    tokio::try_join!(mount.file.write_back(0, create_data(2, UNIT), runs), write_between_runs).unwrap();
+    tokio::try_join!(mount.file.write_back(0, create_data(2, UNIT), runs, None), write_between_runs).unwrap();
     let mut expected = [2, 0].repeat(1000);
     expected[1] = 3;
     assert_eq!(writer.read_at(0, 2000).await.unwrap(), expected);
@@ -633,4 +635,87 @@ async fn a_failure_near_the_end_of_a_dead_holders_lease_does_not_extend_a_call()
         assert!(duration < commit_time + PAGE_LEASE_DURATION + PROMPT_REPLY_TIME, "{case:?}: {duration:?}");
         assert!(first.content.lock().loss_time.is_some() && second.content.lock().page.is_none(), "{case:?}");
     }
+}
+
+/// The holder is silent for `delay`, which is shorter or longer than its lease and the primary's fence.
+#[tokio::test(start_paused = true)]
+async fn a_late_write_back_keeps_a_later_write_and_reports_the_discarded_store() {
+    for (is_at_coordinator, delay) in [(false, 0), (true, 0), (false, 20), (true, 20)] {
+        let cluster = Cluster::start().await;
+        let mount = Mount::start(&cluster).await;
+        mount.file.write_at(0, create_data(1, 8)).await.unwrap();
+        let (writer, _) = cluster.open_file().await;
+        if is_at_coordinator {
+            writer.write_at(0, create_data(1, 8)).await.unwrap();
+        }
+        mount.read_page(PageLeaseLevel::WritablePages).await;
+        let origin = PageOrigin { data: create_data(1, 8), loss_count: mount.file.get_page_loss_count() };
+        mount.link.set_interceptor(|_| Fault::Refuse);
+        let write_back = async {
+            sleep(SILENCE_TIMEOUT + PROMPT_REPLY_TIME + Duration::from_secs(delay)).await;
+            mount.link.clear_interceptor();
+            mount.file.write_back(0, create_data(2, 8), vec![0..2, 4..6], Some(origin)).await
+        };
+        // The first byte of the write equals the original one.
+        let results = tokio::join!(writer.write_at(0, Bytes::from_static(&[1, 3])), write_back);
+        assert_eq!(writer.read_at(0, 8).await.unwrap(), [1, 3, 1, 1, 2, 2, 1, 1][..]);
+        assert_eq!(results, (Ok(()), Err(Error::StoresOverwritten(writer.get_id()))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn scattered_bytes_in_a_copied_overflow_take_one_write() {
+    let cluster = Cluster::start().await;
+    let mount = Mount::start(&cluster).await;
+    mount.file.append_data(create_data(1, UNIT + 2000)).await.unwrap();
+    let write_count = count_requests(
+        &mount.link,
+        |request| matches!(request, Request::Storage(StorageRequest::Mutate(call)) if call.operation.is_uncompared_write_back()),
+    );
+    let runs = (0..1000).map(|index| 2 * index..2 * index + 1).collect();
+    mount.file.write_back(UNIT, create_data(2, 2000), runs, None).await.unwrap();
+    assert_eq!(mount.file.read_at(UNIT, 2000).await.unwrap(), [2, 1].repeat(1000));
+    assert_eq!(write_count.load(Relaxed), 1);
+    // A hole may be an uncopied overflow, so these runs are not merged.
+    mount.file.punch_hole(UNIT..UNIT + 2000).await.unwrap();
+    let runs = (0..100).map(|index| 2 * index..2 * index + 1).collect();
+    mount.file.write_back(UNIT, create_data(3, 200), runs, None).await.unwrap();
+    assert_eq!(mount.file.read_at(UNIT, 200).await.unwrap(), [3, 0].repeat(100));
+    assert_eq!(write_count.load(Relaxed), 101);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancellation_waits_for_the_recall_of_a_committed_change() {
+    for appends in [false, true] {
+        let cluster = Cluster::start().await;
+        let (_writer, _, mount) = start_writer_and_mount(&cluster).await;
+        let writer = Mount::start(&cluster).await;
+        mount.read_page(PageLeaseLevel::Pages).await;
+        // The poll that is held would deliver the recall.
+        mount.link.set_interceptor(|_| Fault::Refuse);
+        sleep(2 * PROMPT_REPLY_TIME).await;
+        let data = create_data(2, UNIT);
+        let change = async {
+            if appends {
+                writer.file.append_data(data).await.map(drop)
+            } else {
+                writer.file.write_at(0, data).await
+            }
+        };
+        assert_eq!(writer.client.run_until_cancelled(change, sleep(PROMPT_REPLY_TIME)).await, None);
+        assert!(mount.content.lock().page.is_none(), "the page is cached after the cancellation");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_epoch_recalls_no_page_that_nobody_has_changed() {
+    let cluster = Cluster::start().await;
+    let (writer, _, mount) = start_writer_and_mount(&cluster).await;
+    writer.write_at(2 * UNIT, create_data(2, 10)).await.unwrap();
+    sleep_seconds(2).await;
+    mount.read_page(PageLeaseLevel::Pages).await;
+    let generation = mount.file.get_generation();
+    writer.set_size(3 * UNIT).await.unwrap();
+    sleep_seconds(2).await;
+    assert!(mount.file.get_generation() > generation && mount.content.lock().page.is_some());
 }

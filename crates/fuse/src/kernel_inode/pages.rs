@@ -230,7 +230,7 @@ impl KernelInode {
         let range = offset..offset.saturating_add(data.len() as u64);
         let _locked_range = self.lock_range(range.clone());
         let changes = self.pages.lock().copies.list_changes(offset, &data);
-        file.write_back(offset, data.clone(), changes).await.map_err(to_errno)?;
+        file.write_back(offset, data.clone(), changes, None).await.map_err(to_errno)?;
         self.pages.lock().copies.record_pages(&self.context.store, range, &data);
         Ok(())
     }

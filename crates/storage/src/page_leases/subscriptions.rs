@@ -3,17 +3,22 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
+use std::time::Duration;
 
 use stripefs_layout::{BootTime, ClientId, Epoch, ReplicaId};
+use stripefs_protocol::history::ObjectState;
 use stripefs_protocol::object::{ObjectConfiguration, PriorWriteSet};
 use stripefs_protocol::page_lease::*;
 use stripefs_protocol::peer::{MemberMessage, PeerBody, PeerMessage, PrimaryMessage};
-use stripefs_protocol::timing::PAGE_LEASE_DURATION;
+use stripefs_protocol::storage::StorageError;
+use stripefs_protocol::timing::{PAGE_LEASE_DURATION, WRITE_ATTEMPT_LIFETIME};
 
+use crate::client_requests::ClientChange;
 use crate::{PageLeaseDefect, StorageOptions};
 
 /// A holder whose cursor is older than this many changes drops all of its pages.
 const MAX_LOGGED_CHANGE_COUNT: usize = 4096;
+const WRITE_BACK_FENCE_DURATION: Duration = PAGE_LEASE_DURATION.saturating_add(WRITE_ATTEMPT_LIFETIME);
 
 /// The changes that this replica has acknowledged as the primary of one epoch.
 struct ChangeLog {
@@ -59,6 +64,8 @@ pub(crate) struct Subscriptions {
     /// best informed of them may lack a subscription.
     prior_write_sets: Vec<(PriorWriteSet, Option<BootTime>)>,
     log: Option<ChangeLog>,
+    /// Until then, a write-back can have stores that are older than a committed overwrite.
+    write_back_fence_end: BootTime,
 }
 
 impl Subscriptions {
@@ -74,6 +81,7 @@ impl Subscriptions {
             configured_epoch,
             prior_write_sets,
             log,
+            write_back_fence_end: BootTime::default(),
         }
     }
 
@@ -113,8 +121,26 @@ impl Subscriptions {
             .collect()
     }
 
+    /// Refuses a mutation that would reverse the order of a store through a mapping and a later overwrite.
+    pub fn admit_change(&mut self, change: &ClientChange, now: BootTime) -> Result<(), StorageError> {
+        if change.needs_write_back {
+            let holders = self.list_writable(change.client, now);
+            if !holders.is_empty() {
+                return Err(StorageError::WritablePagesHeld(holders));
+            }
+        }
+        if change.is_uncompared_write_back && now < self.write_back_fence_end {
+            return Err(StorageError::LateWriteBack);
+        }
+        if change.fences_write_backs {
+            // A holder that has lost its lease starts no attempt without a comparison.
+            self.write_back_fence_end = now + WRITE_BACK_FENCE_DURATION;
+        }
+        Ok(())
+    }
+
     /// Returns the subscriptions under which a client other than `writer` can have dirty pages.
-    pub fn list_writable(&self, writer: ClientId, now: BootTime) -> Vec<Subscription> {
+    fn list_writable(&self, writer: ClientId, now: BootTime) -> Vec<Subscription> {
         let is_writable = |subscriber: Subscriber| {
             subscriber.level == PageLeaseLevel::WritablePages && subscriber.sole_client != Some(writer)
         };
@@ -165,16 +191,15 @@ impl Subscriptions {
     }
 
     pub fn create_handover(&self, message: &PeerMessage, now: BootTime) -> SubscriptionHandover {
-        match message.body {
-            PeerBody::ToMember(PrimaryMessage::Confirm { .. } | PrimaryMessage::Activate(_)) => {
-                SubscriptionHandover { subscriptions: self.list_unexpired(now), restart: None }
+        let restart = match message.body {
+            PeerBody::ToMember(PrimaryMessage::Confirm { .. } | PrimaryMessage::Activate(_)) => None,
+            PeerBody::ToPrimary(MemberMessage::Fenced(_)) => {
+                Some((self.registration, self.forgotten_expiry - now))
             }
-            PeerBody::ToPrimary(MemberMessage::Fenced(_)) => SubscriptionHandover {
-                subscriptions: self.list_unexpired(now),
-                restart: Some((self.registration, self.forgotten_expiry - now)),
-            },
-            _ => SubscriptionHandover::default(),
-        }
+            _ => return SubscriptionHandover::default(),
+        };
+        let write_back_fence_time = self.write_back_fence_end - now;
+        SubscriptionHandover { subscriptions: self.list_unexpired(now), restart, write_back_fence_time }
     }
 
     /// Precedes the handling of `message`.
@@ -184,6 +209,8 @@ impl Subscriptions {
         } else if !handover.subscriptions.is_empty() {
             self.remove_expired(now);
         }
+        let fence_end = now + handover.write_back_fence_time.min(WRITE_BACK_FENCE_DURATION);
+        self.write_back_fence_end = self.write_back_fence_end.max(fence_end);
         for Subscription { subscriber, remaining_time, holders } in handover.subscriptions {
             self.extend_expiry(subscriber, holders, now + remaining_time.min(PAGE_LEASE_DURATION));
         }
@@ -218,8 +245,8 @@ impl Subscriptions {
     pub fn list_changes(
         &mut self,
         epoch: Epoch,
-        client: ClientId,
-        cursor: Option<ChangeCursor>,
+        committed: &ObjectState,
+        &Subscribe { client, cursor, .. }: &Subscribe,
         create_log_id: impl FnOnce() -> u64,
     ) -> (ChangeCursor, Option<Vec<Range<u64>>>) {
         // Another replica may have been the primary in between.
@@ -235,6 +262,14 @@ impl Subscriptions {
             let changes = log.changes.range(index..).filter(|(writer, _)| *writer != client);
             coalesce_ranges(changes.map(|(_, range)| range.clone()).collect())
         });
-        (ChangeCursor { log: log.id, change_count: log.change_count }, ranges)
+        // The write table is replicated, so it outlasts the epoch of the log.
+        let sequence = committed.sequence;
+        let is_unchanged = |cursor: ChangeCursor| {
+            cursor.sequence <= sequence
+                && !committed.writes.has_other_writer_after(client, cursor.previous_sequence)
+        };
+        let ranges = ranges.or_else(|| cursor.is_some_and(is_unchanged).then(Vec::new));
+        let previous_sequence = cursor.map_or(sequence, |cursor| cursor.sequence.min(sequence));
+        (ChangeCursor { log: log.id, change_count: log.change_count, sequence, previous_sequence }, ranges)
     }
 }

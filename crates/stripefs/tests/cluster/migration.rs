@@ -163,7 +163,7 @@ impl DirectWriter {
             },
             id: WriteId { client: ClientId(1), number: self.write_count, watermark: self.write_count },
             deadline,
-            has_recalled_pages: false,
+            page_ordering: Default::default(),
             modification_time: Timestamp::default(),
             operation: Operation::Write { offset, data: Payload::new(vec![0xee].into()) },
         };
