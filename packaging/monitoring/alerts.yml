@@ -132,6 +132,13 @@ groups:
         annotations:
           summary: Requests to the archive tier fail.
           action: Check the tier and its keys.
+      - alert: StripefsMetadataBackupFailed
+        expr: max by (job, code) (stripefs_health_check_failing{code="METADATA_BACKUP_FAILED"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The periodic metadata backup cannot be written.
+          action: Check the tier, and meanwhile run metadata backup with another destination.
   - name: stripefs-nodes
     rules:
       - alert: StripefsClusterFilling

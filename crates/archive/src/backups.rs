@@ -100,12 +100,14 @@ impl BackupDirectory {
                 self.tier.write_object(&key, encode_document(MANIFEST_NAME, &manifest)).await?;
                 backup.read_manifest().await?.map(drop).ok_or(ArchiveError::Missing { key })
             }
-            BackupAction::Prune { retained_count } => self.prune_backups(retained_count.max(1)).await,
+            BackupAction::Prune { retained_count, pinned } => {
+                self.prune_backups(retained_count.max(1), &pinned).await
+            }
         }
     }
 
-    async fn prune_backups(&self, mut retained_count: u32) -> Result<()> {
-        for id in self.list_backups().await? {
+    async fn prune_backups(&self, mut retained_count: u32, pinned: &[BackupId]) -> Result<()> {
+        for id in self.list_backups().await?.into_iter().filter(|id| !pinned.contains(id)) {
             let backup = self.get_backup(id);
             if retained_count == 0 {
                 self.tier.delete_directory(&backup.directory).await?;

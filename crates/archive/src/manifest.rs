@@ -5,13 +5,16 @@ use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, percent_encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{ArchiveCopyId, FileId, MAX_FILE_SIZE, Timestamp};
-use stripefs_protocol::archive::{ArchiveCopy, ArchiveError, ChunkRun, FileDescription};
+use stripefs_protocol::archive::{
+    ArchiveCopy, ArchiveError, ChunkRun, CopyLabel, FileDescription, ManifestUpdate,
+};
 use stripefs_protocol::compute_checksum;
 
 use crate::{MAX_CHUNK_SIZE, Result};
 
 const MAGIC: &str = "stripefs-archive";
-const FORMAT_VERSION: u32 = 1;
+/// Version 2 has added only optional fields.
+const FORMAT_VERSION: u32 = 2;
 /// Bytes above 127 are always escaped.
 const ESCAPED_PATH_BYTES: &AsciiSet = &CONTROLS.add(b'%');
 
@@ -19,6 +22,8 @@ const ESCAPED_PATH_BYTES: &AsciiSet = &CONTROLS.add(b'%');
 pub struct Manifest {
     pub copy: ArchiveCopy,
     pub description: FileDescription,
+    /// Format version 1 lacks it.
+    pub label: Option<CopyLabel>,
     /// In ascending order. A chunk in no run is a hole.
     pub chunks: Vec<ChunkRun>,
 }
@@ -34,6 +39,7 @@ struct StoredManifest {
     archive_time: Timestamp,
     size: u64,
     chunk_size: u32,
+    label: Option<CopyLabel>,
     chunks: Vec<ChunkRun>,
 }
 
@@ -63,17 +69,17 @@ pub fn decode_document<T: DeserializeOwned>(key: &str, document: &[u8]) -> Resul
     };
     match parse_header() {
         None => Err(create_corruption_error(key, "its header is malformed")),
-        Some((FORMAT_VERSION, (checksum, body))) if checksum == compute_document_checksum(key, body) => {
+        Some((1..=FORMAT_VERSION, (checksum, body))) if checksum == compute_document_checksum(key, body) => {
             serde_json::from_str(body).map_err(|error| create_corruption_error(key, error))
         }
-        Some((FORMAT_VERSION, _)) => Err(create_corruption_error(key, "it does not match its checksum")),
+        Some((1..=FORMAT_VERSION, _)) => Err(create_corruption_error(key, "it does not match its checksum")),
         Some((version, _)) => Err(ArchiveError::UnknownVersion { key: key.into(), version }),
     }
 }
 
 impl Manifest {
     pub(crate) fn encode_manifest(self, key: &str) -> Bytes {
-        let Self { copy: ArchiveCopy { size, chunk_size, .. }, description, chunks } = self;
+        let Self { copy: ArchiveCopy { size, chunk_size, .. }, description, label, chunks } = self;
         let FileDescription { file, path, uid, gid, mode, modification_time, archive_time } = description;
         let path = percent_encode(&path, ESCAPED_PATH_BYTES).to_string();
         let stored = StoredManifest {
@@ -86,6 +92,7 @@ impl Manifest {
             archive_time,
             size,
             chunk_size,
+            label,
             chunks,
         };
         encode_document(key, &stored)
@@ -102,15 +109,31 @@ impl Manifest {
             archive_time,
             size,
             chunk_size,
+            label,
             chunks,
         } = decode_document(key, document)?;
         let path = percent_decode_str(&path).collect();
         let description = FileDescription { file, path, uid, gid, mode, modification_time, archive_time };
-        let manifest = Self { copy: ArchiveCopy { id, size, chunk_size }, description, chunks };
+        let manifest = Self { copy: ArchiveCopy { id, size, chunk_size }, description, label, chunks };
         if !manifest.is_valid() {
-            return Err(create_corruption_error(key, "size, chunk_size or chunks is out of range"));
+            return Err(create_corruption_error(key, "size, chunk_size, label or chunks is out of range"));
         }
         Ok(manifest)
+    }
+
+    pub(crate) fn apply_update(&mut self, update: ManifestUpdate) {
+        let description = &mut self.description;
+        (description.uid, description.gid, description.mode) = (update.uid, update.gid, update.mode);
+        if let Some(archived_as) = update.archived_as {
+            (description.path, description.archive_time) = archived_as;
+        }
+        let generation = self.label.as_ref().map(|label| label.generation);
+        if let Some(label) = update.label.filter(|label| Some(label.generation) >= generation) {
+            if (label.size, label.valid_length) == (self.copy.size, self.copy.size) {
+                description.modification_time = label.modification_time;
+            }
+            self.label = Some(label);
+        }
     }
 
     fn is_valid(&self) -> bool {
@@ -121,7 +144,13 @@ impl Manifest {
             });
             run.first.checked_add(run.count).filter(|_| has_valid_table && run.first >= previous_end)
         });
+        let has_valid_label = self.label.as_ref().is_none_or(|label| {
+            label.size <= MAX_FILE_SIZE
+                && label.valid_length <= size.min(label.size)
+                && label.striping.validate().is_ok()
+        });
         size <= MAX_FILE_SIZE
+            && has_valid_label
             && (1..=MAX_CHUNK_SIZE).contains(&chunk_size)
             && end.is_some_and(|end| end <= size.div_ceil(chunk_size.into()))
     }

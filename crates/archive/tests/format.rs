@@ -45,7 +45,7 @@ impl Fixture {
             chunk.append_to(&mut chunks);
         }
         let description = FileDescription { path: PATH.into(), ..FileDescription::default() };
-        archive.write_manifest(Manifest { copy, description, chunks }).await.unwrap();
+        archive.write_manifest(Manifest { copy, description, label: None, chunks }).await.unwrap();
         Self { directory, archive }
     }
 
@@ -149,7 +149,7 @@ async fn every_changed_byte_of_a_manifest_is_detected() {
         fixture.change_object("manifest", |data| data[index] ^= 2);
         let error = fixture.read_data(0..1).await.map(drop).unwrap_err();
         let is_version = index == "stripefs-archive ".len();
-        assert_eq!(matches!(error, ArchiveError::UnknownVersion { version: 3, .. }), is_version, "{error}");
+        assert_eq!(matches!(error, ArchiveError::UnknownVersion { version: 0, .. }), is_version, "{error}");
         assert!(error.to_string().contains(&fixture.get_key("manifest")));
         fixture.change_object("manifest", |data| data[index] ^= 2);
     }

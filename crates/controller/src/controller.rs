@@ -44,8 +44,8 @@ pub trait LayoutLocks: Send + Sync + 'static {
     fn recall_read_leases(&self, file: FileId) -> bool;
 }
 
-/// Returns the owner of a file and the change time of its inode, which only the namespace can read.
-pub type OwnerLookup = fn(&dyn View, FileId) -> Result<Option<(FileOwner, Timestamp)>, StoreError>;
+/// Returns a file's owner, its mode without an ACL, and its inode's change time, which only the namespace can read.
+pub type OwnerLookup = fn(&dyn View, FileId) -> Result<Option<(FileOwner, u16, Timestamp)>, StoreError>;
 
 pub struct Controller {
     pub(crate) runtime: Runtime,
@@ -76,6 +76,10 @@ pub struct Controller {
     pub(crate) tier: Mutex<Option<TierRecord>>,
     /// The last error of a request to the tier, and the period in which requests have failed.
     pub(crate) tier_outage: Mutex<Option<(String, std::ops::Range<BootTime>)>>,
+    pub(crate) manifest_updates: crate::archive::manifests::ManifestUpdates,
+    /// Why the periodic backup fails, and from when `status` shows that.
+    pub(crate) backup_error: Mutex<Option<(String, BootTime)>>,
+    pub(crate) membership_summary: Mutex<Option<stripefs_protocol::inventory::MembershipSummary>>,
     pub(crate) surveys: background::survey::Surveys,
     /// The files of each target that had two copies in one failure domain at its last check.
     pub(crate) domain_conflicts: Mutex<BTreeMap<TargetId, u64>>,
@@ -134,6 +138,9 @@ impl Controller {
             orphan_check_lock: Default::default(),
             tier: Mutex::new(tier),
             tier_outage: Mutex::default(),
+            manifest_updates: Default::default(),
+            backup_error: Mutex::default(),
+            membership_summary: Mutex::default(),
             surveys: Default::default(),
             domain_conflicts: Mutex::default(),
             verification: Verification::default(),

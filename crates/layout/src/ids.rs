@@ -98,3 +98,19 @@ pub struct Version {
     pub epoch: Epoch,
     pub sequence: Sequence,
 }
+
+impl Generation {
+    /// No file reaches this many bits without a restore of the metadata.
+    const BRANCH_SHIFT: u32 = 40;
+
+    /// Returns how often a restore of the metadata has continued the file from a state that may not have been its
+    /// last. A higher generation proves newer content only within one branch.
+    pub const fn get_branch(self) -> u64 {
+        self.0 >> Self::BRANCH_SHIFT
+    }
+
+    #[must_use]
+    pub const fn get_next_branch_start(self) -> Self {
+        Self(self.0 | ((1 << Self::BRANCH_SHIFT) - 1)).get_next()
+    }
+}

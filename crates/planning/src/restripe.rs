@@ -114,7 +114,8 @@ pub fn plan_restripe(
     use RestripeBlocker::{Abort, AwaitsSpace};
     let striping =
         intent.change_striping(&record.get_striping()).map_err(|error| Abort(error.to_string()))?;
-    let sizes = if record.objects.is_empty() { (0, 0) } else { sizes };
+    // An emptied file keeps its first component, whose labels tell a restore of the metadata that it is empty.
+    let sizes = if record.objects.is_empty() { (0, 0) } else { (sizes.0.max(1), sizes.1) };
     let plan = plan_fill(cluster, (&striping, Some(record)), sizes, min_copies, seed)
         .map_err(|error| Abort(format!("the new objects cannot be placed: {error}")))?;
     let planned = &plan.reservations;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stripefs_layout::{ArchiveCopyId, FileId, ObjectId, Timestamp};
+use stripefs_layout::{ArchiveCopyId, FileId, Generation, ObjectId, Striping, Timestamp};
 
 use crate::metadata::LayoutGrant;
 use crate::storage::StorageError;
@@ -86,6 +86,28 @@ pub struct TierConfiguration {
     pub location: TierLocation,
 }
 
+impl TierLocation {
+    /// The access keys do not change it.
+    pub fn compute_checksum(&self) -> u32 {
+        crate::compute_checksum(self.to_string().as_bytes())
+    }
+}
+
+/// A [`TierConfiguration`] of a fixed size and without secrets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TierIdentity {
+    pub revision: u64,
+    pub archive: ArchiveId,
+    pub location_checksum: u32,
+}
+
+impl TierConfiguration {
+    pub fn get_identity(&self) -> TierIdentity {
+        let location_checksum = self.location.compute_checksum();
+        TierIdentity { revision: self.revision, archive: self.archive, location_checksum }
+    }
+}
+
 /// One version of one file's content in the tier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ArchiveCopy {
@@ -125,7 +147,7 @@ impl ChunkRun {
     }
 }
 
-/// What identifies a copy's file when no cluster is running, as of the time of archiving.
+/// What identifies a copy's file when no cluster is running.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileDescription {
     pub file: FileId,
@@ -136,6 +158,29 @@ pub struct FileDescription {
     pub mode: u16,
     pub modification_time: Timestamp,
     pub archive_time: Timestamp,
+}
+
+/// The file in a generation in which the copy had all of its data. A file without objects has no other label.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyLabel {
+    pub generation: Generation,
+    pub striping: Striping,
+    pub size: u64,
+    /// The copy's bytes from this offset were truncated.
+    pub valid_length: u64,
+    pub modification_time: Timestamp,
+}
+
+/// What has changed about a file since its manifest was written.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ManifestUpdate {
+    pub uid: u32,
+    pub gid: u32,
+    pub mode: u16,
+    /// The path and the time of a repeated `archive`.
+    pub archived_as: Option<(Bytes, Timestamp)>,
+    /// `None` if the file has data that the copy lacks.
+    pub label: Option<CopyLabel>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error, Serialize, Deserialize)]
@@ -192,10 +237,11 @@ pub enum UploadOutcome {
 pub enum TierAction {
     /// Reads the first chunk of the run, and checks every block.
     VerifyChunk(ArchiveCopy, ChunkRun),
-    WriteManifest(ArchiveCopy, FileDescription, Vec<ChunkRun>),
+    WriteManifest(ArchiveCopy, FileDescription, Box<CopyLabel>, Vec<ChunkRun>),
     /// Checks the manifest, and the presence and size of each chunk.
     CheckCopy(ArchiveCopyId),
     DeleteCopy(ArchiveCopyId),
+    UpdateManifest(ArchiveCopyId, Box<ManifestUpdate>),
 }
 
 /// Idempotent.

@@ -1,5 +1,7 @@
 //! Backups of the metadata. `docs/storage-format.md` has their format.
 
+use std::net::SocketAddr;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +34,9 @@ pub struct BackupManifest {
     pub cluster_id: String,
     /// The CRC-32C of each part.
     pub part_checksums: Vec<u32>,
+    /// Of the cluster's replicas. Format version 1 lacks them.
+    #[serde(default)]
+    pub metadata_addresses: Vec<SocketAddr>,
 }
 
 /// Returns the next rows of a snapshot that the leader holds.
@@ -48,6 +53,7 @@ pub struct BackupPart {
     pub rows: Payload,
     /// `None` if no row is left.
     pub last_key: Option<Bytes>,
+    pub metadata_addresses: Vec<SocketAddr>,
 }
 
 /// Idempotent. Each write is read back.
@@ -59,9 +65,10 @@ pub enum BackupAction {
         rows: Payload,
     },
     WriteManifest(BackupManifest),
-    /// Deletes everything that is older than this many complete backups.
+    /// Deletes everything that is older than this many complete backups, except `pinned`.
     Prune {
         retained_count: u32,
+        pinned: Vec<BackupId>,
     },
 }
 
@@ -90,9 +97,10 @@ pub async fn copy_backup<E, R: Future<Output = Result<BackupPart, E>>, S: Future
 ) -> Result<BackupId, E> {
     let (mut request, mut part_checksums) = (ReadBackupPart::default(), Vec::new());
     loop {
-        let BackupPart { backup, rows, last_key } = read_part(request).await?;
+        let BackupPart { backup, rows, last_key, metadata_addresses } = read_part(request).await?;
         let Some(after) = last_key else {
-            store(BackupAction::WriteManifest(BackupManifest { backup, cluster_id, part_checksums })).await?;
+            let manifest = BackupManifest { backup, cluster_id, part_checksums, metadata_addresses };
+            store(BackupAction::WriteManifest(manifest)).await?;
             return Ok(backup);
         };
         let index = part_checksums.len() as u64;

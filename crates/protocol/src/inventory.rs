@@ -1,12 +1,16 @@
 //! What targets store about their files, from which a restore of the metadata rebuilds the layouts.
 
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stripefs_layout::{
-    Epoch, FileId, Generation, ObjectId, ReplicaId, Sequence, ShardId, TargetId, Timestamp,
+    Epoch, FileId, Generation, ObjectId, ReplicaId, Sequence, ServerId, ShardId, TargetId, Timestamp,
 };
 
 use crate::VersionSet;
+use crate::archive::TierIdentity;
 use crate::history::CommittedPrefix;
 
 /// A file's owner and layout, which each replica of its objects stores. The default is the absence of one.
@@ -67,6 +71,60 @@ pub struct InventoryEntry {
 pub struct ReportInventory {
     /// As in the server's `JoinCluster`.
     pub incarnation: u64,
-    /// A disk's ID, and an encoded list of [`InventoryEntry`]. `None` follows the last page of the last disk.
-    pub page: Option<(u128, Bytes)>,
+    pub part: InventoryPart,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum InventoryPart {
+    /// `entries` is an encoded list of [`InventoryEntry`].
+    Replicas { disk: u128, entries: Bytes },
+    /// The rest of the disk cannot be listed.
+    Failure { disk: u128, error: String },
+    /// Follows the last disk. `hints` are in the order of the disks in `JoinCluster`.
+    End { hints: Vec<RestoreHints>, settings: LearnedSettings },
+}
+
+/// What a server has recorded beside its configuration.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LearnedSettings {
+    pub revoked_names: BTreeSet<String>,
+    /// Empty if they have never differed from the configured ones.
+    pub metadata_addresses: Vec<SocketAddr>,
+}
+
+/// What a disk's label tells a restore about the changes since its backup. Labels before format version 4 have the default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreHints {
+    pub ids: Option<(ServerId, TargetId)>,
+    /// Of the server's last registration.
+    pub disk_count: u32,
+    pub membership: Option<MembershipSummary>,
+    pub tier: Option<TierIdentity>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ServerContent {
+    /// No machine has this ID.
+    Placeholder,
+    /// No file references a replica on the server.
+    Empty,
+    Referenced,
+    /// A file references a replica on one of the server's lost disks, or the server was removed with such a replica.
+    Lost,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MembershipSummary {
+    /// Orders summaries, also across restores.
+    pub epoch: Epoch,
+    /// Without placeholders.
+    pub server_count: u32,
+    pub target_count: u32,
+    /// Indexed by the server's ID, and cut off at [`Self::MAX_SERVER_COUNT`].
+    pub servers: Vec<ServerContent>,
+}
+
+impl MembershipSummary {
+    /// Keeps a disk's label within its block.
+    pub const MAX_SERVER_COUNT: usize = 3072;
 }

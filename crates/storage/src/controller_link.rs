@@ -108,6 +108,9 @@ pub(crate) async fn send_heartbeats(
         if let Some(position) = result.as_ref().ok().and_then(|response| response.position) {
             node.seen_metadata.record_position(position);
         }
+        if let Some(membership) = result.as_ref().ok().and_then(|response| response.membership.as_ref()) {
+            node.seen_metadata.record_membership(membership);
+        }
         // Writes continue during an outage of the metadata service, up to each target's own limit.
         let budget_bytes = result.as_ref().ok().and_then(|response| response.growth_budget_bytes);
         targets.iter().for_each(|target| target.growth_budget.set_budget(budget_bytes));

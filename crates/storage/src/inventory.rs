@@ -4,12 +4,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stripefs_engine::{Change, Store, StoreError};
+use stripefs_layout::Sequence;
 use stripefs_protocol::Frame;
 use stripefs_protocol::history::Mutation;
 use stripefs_protocol::inventory::{
-    FileLabel, InventoryContent, InventoryEntry, ObjectInventory, ReportInventory,
+    FileLabel, InventoryContent, InventoryEntry, InventoryPart, LearnedSettings, ObjectInventory,
+    ReportInventory,
 };
 use stripefs_protocol::metadata::MetadataError;
+use stripefs_protocol::object::ObjectConfiguration;
 use stripefs_protocol::peer::{PeerBody, PeerMessage, PrimaryMessage};
 use stripefs_protocol::storage::StoredReplica;
 use stripefs_rpc::{CallError, MetadataClient};
@@ -20,20 +23,37 @@ use crate::driver::Driver;
 /// Keeps a page below the size limit of a request, even with the labels of the widest files.
 const ENTRIES_PER_PAGE: usize = 512;
 
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum InventoryError {
-    #[error(transparent)]
-    Store(#[from] StoreError),
-    #[error(transparent)]
-    Call(#[from] CallError<MetadataError>),
-}
-
 impl Driver {
     /// The store keeps the order of a replica's changes, so no later record is durable without the label.
     pub fn store_label(&mut self, label: FileLabel) {
         // A copy does not keep the frame's buffer in memory.
         if self.label.merge_label(FileLabel { content: Bytes::copy_from_slice(&label.content), ..label }) {
             self.target.store.submit_change(self.id, Change::Label(self.label.clone()), Box::new(drop));
+        }
+    }
+
+    /// Stores the label of a `Configure`. A change of the owner alone causes no message that would take it to the members.
+    pub fn distribute_label(&mut self, label: FileLabel, configuration: &ObjectConfiguration) {
+        let ((generation, _, change_time), (known_generation, _, known_change_time)) =
+            (label.version, self.label.version);
+        self.store_label(label);
+        if let Some((primary, members)) = configuration.write_set.split_first()
+            && generation == known_generation
+            && change_time != known_change_time
+            && configuration.epoch == self.replica.get_state().activated_epoch
+        {
+            for member in members {
+                // This commits nothing.
+                let body = PeerBody::ToMember(PrimaryMessage::Commit { committed: Sequence::default() });
+                let message = PeerMessage {
+                    from: primary.location,
+                    to: member.location,
+                    epoch: configuration.epoch,
+                    body,
+                };
+                let handover = self.subscriptions.create_handover(&message, self.conditions.now);
+                self.target.node.send_message(message, handover, Some(self.label.clone()));
+            }
         }
     }
 
@@ -85,22 +105,31 @@ pub(crate) async fn send_inventory(
     metadata: &MetadataClient,
     incarnation: u64,
     stores: &[Arc<dyn Store>],
-) -> Result<(), InventoryError> {
+    settings: &LearnedSettings,
+) -> Result<(), CallError<MetadataError>> {
     tracing::info!("the metadata is being restored; listing all replicas");
+    let send_part = |part| metadata.call(ReportInventory { incarnation, part }, None);
     for store in stores {
         let (disk, mut after) = (store.get_identity().disk, None);
         loop {
             let store = store.clone();
-            let read_page = move || -> Result<Vec<_>, _> {
+            let read_page = move || -> Result<Vec<_>, StoreError> {
                 let replicas = store.list_replicas(after, ENTRIES_PER_PAGE)?;
                 replicas.into_iter().map(|stored| describe_replica(&*store, stored)).collect()
             };
-            let entries = runtime.run_blocking(read_page).await?;
+            let entries = match runtime.run_blocking(read_page).await {
+                Ok(entries) => entries,
+                Err(error) => {
+                    tracing::error!(disk = format!("{disk:032x}"), %error, "cannot list the replicas of a disk");
+                    send_part(InventoryPart::Failure { disk, error: error.to_string() }).await?;
+                    break;
+                }
+            };
             let Some(last) = entries.last() else { break };
             after = Some(last.replica);
-            let page = Some((disk, Frame::encode(&entries).header));
-            metadata.call(ReportInventory { incarnation, page }, None).await?;
+            send_part(InventoryPart::Replicas { disk, entries: Frame::encode(&entries).header }).await?;
         }
     }
-    Ok(metadata.call(ReportInventory { incarnation, page: None }, None).await?)
+    let hints = stores.iter().map(|store| store.get_label().restore_hints).collect();
+    send_part(InventoryPart::End { hints, settings: settings.clone() }).await
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use stripefs_archive::TierOpener;
 use stripefs_layout::MIB;
+use stripefs_protocol::inventory::LearnedSettings;
 use stripefs_protocol::metadata::FinalCounter;
 use stripefs_replication::Defect;
 
@@ -22,6 +23,8 @@ pub struct StorageOptions {
     pub omitted_targets: Vec<String>,
     /// What earlier processes have recorded about the disks. Without it, a restart proves less.
     pub final_counters: Vec<FinalCounter>,
+    /// For a restore of the metadata.
+    pub learned_settings: LearnedSettings,
     /// Bytes per second of file data that the server receives, and as many that it sends.
     pub bandwidth_limit: Option<NonZeroU64>,
     /// An unused replica leaves memory after this.
@@ -59,6 +62,7 @@ impl StorageOptions {
             pool: None,
             omitted_targets: Vec::new(),
             final_counters: Vec::new(),
+            learned_settings: LearnedSettings::default(),
             bandwidth_limit: None,
             idle_timeout: Duration::from_secs(10),
             scrub_interval: Duration::from_secs(3600),

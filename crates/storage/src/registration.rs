@@ -6,7 +6,8 @@ use std::sync::Arc;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use stripefs_engine::{Store, StoreError};
-use stripefs_layout::{Epoch, Generation, ReplicaId};
+use stripefs_layout::{Epoch, Generation, ReplicaId, ServerId};
+use stripefs_protocol::inventory::{MembershipSummary, RestoreHints};
 use stripefs_protocol::metadata::{
     DiskEvidence, DiskLabel, JoinCluster, MetadataError, MetadataEvidence, MetadataPosition, RegisterServer,
     Registration, Suspension,
@@ -23,28 +24,40 @@ use crate::target::Target;
 const MAX_INCARNATION_COUNT: usize = 32;
 
 /// The latest state of the metadata that this server has seen.
-pub(crate) struct SeenMetadata(Mutex<MetadataEvidence>);
+pub(crate) struct SeenMetadata {
+    evidence: Mutex<MetadataEvidence>,
+    membership: Mutex<Option<MembershipSummary>>,
+    server: ServerId,
+    disk_count: u32,
+}
 
 impl SeenMetadata {
     pub fn get_evidence(&self) -> MetadataEvidence {
-        *self.0.lock()
+        *self.evidence.lock()
     }
 
     /// Ignores the older position of a deposed leader.
     pub fn record_position(&self, position: MetadataPosition) {
-        let known = &mut self.0.lock().position;
+        let known = &mut self.evidence.lock().position;
         if known.is_none_or(|known| known.cluster == position.cluster && known.mark < position.mark) {
             *known = Some(position);
         }
     }
 
+    pub fn record_membership(&self, membership: &MembershipSummary) {
+        let mut known = self.membership.lock();
+        if known.as_ref().is_none_or(|known| known.epoch <= membership.epoch) {
+            *known = Some(membership.clone());
+        }
+    }
+
     pub fn record_replica(&self, replica: ReplicaId) {
-        let last_replica = &mut self.0.lock().last_replica;
+        let last_replica = &mut self.evidence.lock().last_replica;
         *last_replica = replica.max(*last_replica);
     }
 
     pub fn record_epoch(&self, epoch: Epoch) {
-        let last_epoch = &mut self.0.lock().last_epoch;
+        let last_epoch = &mut self.evidence.lock().last_epoch;
         *last_epoch = epoch.max(*last_epoch);
     }
 }
@@ -87,7 +100,7 @@ pub(crate) async fn register_server(
     let collect_evidence = |store: &Arc<dyn Store>| {
         let store = store.clone();
         runtime.run_blocking(move || {
-            let DiskLabel { incarnations, metadata_position: position, last_epoch } = store.get_label();
+            let DiskLabel { incarnations, metadata_position: position, last_epoch, .. } = store.get_label();
             let last_replica = find_last_replica(&*store).unwrap_or_default();
             DiskEvidence { incarnations, metadata: MetadataEvidence { position, last_replica, last_epoch } }
         })
@@ -132,7 +145,9 @@ pub(crate) async fn register_server(
                 runtime.sleep(HEARTBEAT_INTERVAL).await;
             }
             Err(CallError::Service(MetadataError::Suspended(Suspension::Restoring))) => {
-                if let Err(error) = send_inventory(runtime, metadata, incarnation, stores).await {
+                if let Err(error) =
+                    send_inventory(runtime, metadata, incarnation, stores, &options.learned_settings).await
+                {
                     tracing::warn!(%error, "cannot list the replicas for the restore of the metadata");
                     runtime.sleep(HEARTBEAT_INTERVAL).await;
                 }
@@ -143,17 +158,30 @@ pub(crate) async fn register_server(
     let last_replica = request.disks.iter().map(|disk| disk.metadata.last_replica).max().unwrap_or_default();
     let evidence =
         MetadataEvidence { position: registration.position, last_replica, last_epoch: registration.epoch };
-    Ok((registration, SeenMetadata(Mutex::new(evidence))))
+    let seen_metadata = SeenMetadata {
+        evidence: Mutex::new(evidence),
+        membership: Mutex::default(),
+        server: registration.server,
+        disk_count: stores.len() as u32,
+    };
+    Ok((registration, seen_metadata))
 }
 
 /// Copies the server's evidence to the label of `target`, if that has other values.
 pub(crate) async fn store_evidence(target: &Target) {
     let _guard = target.label_lock.lock().await;
-    let MetadataEvidence { position, last_epoch, .. } = target.node.seen_metadata.get_evidence();
-    let label = target.store.get_label();
-    if (label.metadata_position, label.last_epoch) != (position, last_epoch) {
-        let change =
-            move |label: &mut DiskLabel| (label.metadata_position, label.last_epoch) = (position, last_epoch);
+    let (seen, label) = (&target.node.seen_metadata, target.store.get_label());
+    let MetadataEvidence { position, last_epoch, .. } = seen.get_evidence();
+    let hints = RestoreHints {
+        ids: Some((seen.server, target.id)),
+        disk_count: seen.disk_count,
+        membership: seen.membership.lock().clone().or_else(|| label.restore_hints.membership.clone()),
+        tier: target.node.archive.get_identity().or(label.restore_hints.tier),
+    };
+    if (label.metadata_position, label.last_epoch, &label.restore_hints) != (position, last_epoch, &hints) {
+        let change = move |label: &mut DiskLabel| {
+            (label.metadata_position, label.last_epoch, label.restore_hints) = (position, last_epoch, hints)
+        };
         update_label(&target.node.runtime, &target.store, change).await;
     }
 }

@@ -200,7 +200,8 @@ impl StorageServer {
             Ok(target) => {
                 target.clone().run_action(primary.location.replica, creation, move |driver| match driver {
                     Ok(driver) => {
-                        driver.store_label(std::mem::take(&mut configure.label));
+                        driver
+                            .distribute_label(std::mem::take(&mut configure.label), &configure.configuration);
                         driver.update_backing(&target, &mut configure);
                         driver.groups = std::mem::take(&mut configure.groups);
                         driver.subscriptions.begin_epoch(&configure.configuration);

@@ -53,6 +53,7 @@ impl MemoryTier {
         change(&mut self.state.lock().objects)
     }
 
+    /// Without manifests.
     pub fn get_read_bytes(&self) -> u64 {
         self.state.lock().read_bytes
     }
@@ -104,7 +105,7 @@ impl Tier for MemoryTier {
             let (object, range) = (state.objects.get(key)?, range.unwrap_or(0..u64::MAX));
             let clamp = |offset: u64| offset.min(object.len() as u64) as usize;
             let data = object.slice(clamp(range.start)..clamp(range.end));
-            state.read_bytes += data.len() as u64;
+            state.read_bytes += if key.ends_with("/manifest") { 0 } else { data.len() as u64 };
             Some(data)
         }))
     }

@@ -7,7 +7,7 @@ use stripefs_layout::ArchiveCopyId;
 use crate::UpdateError;
 use crate::error::check_condition;
 use crate::record::archive::{ArchiveCounters, TierRecord};
-use crate::record::tables::{ARCHIVE_COPIES, RETIRED_COPIES, TIER};
+use crate::record::tables::{ARCHIVE_COPIES, LAST_RETAINED_COPY, RETIRED_COPIES, TIER};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetTier {
@@ -29,7 +29,8 @@ pub fn set_tier(transaction: &mut dyn Transaction, command: SetTier) -> Result<(
 /// check cannot race with an upload.
 pub fn retire_copies(transaction: &mut dyn Transaction, copies: &[ArchiveCopyId]) -> Result<(), UpdateError> {
     let last_copy = ArchiveCounters::load(transaction)?.last_copy;
-    for copy in copies {
+    let last_retained = LAST_RETAINED_COPY.get_row(transaction, &())?;
+    for copy in copies.iter().filter(|copy| Some(**copy) > last_retained) {
         if *copy <= last_copy && ARCHIVE_COPIES.get_row(transaction, copy)?.is_none() {
             RETIRED_COPIES.put_row(transaction, copy, &());
         }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{StoreError, Transaction, View};
 use stripefs_layout::{ArchiveCopyId, FileId, MigrationId};
-use stripefs_protocol::archive::{ArchiveCopy, FileDescription, TierConfiguration};
+use stripefs_protocol::archive::{ArchiveCopy, CopyLabel, FileDescription, TierConfiguration};
 use stripefs_protocol::metadata::{ArchiveAction, ArchiveTotals};
 
 use crate::record::tables::{
@@ -87,6 +87,18 @@ impl FileRecord {
     /// Returns whether the file's layout has no objects although the file has data.
     pub fn is_released(&self) -> bool {
         self.get_backing_copy().is_some() && self.get_fill().is_none()
+    }
+
+    /// Describes a file whose copy is clean, or that has only been truncated since its release.
+    pub fn build_copy_label(&self, is_truncated: bool) -> CopyLabel {
+        let backed_length = self.backing.as_ref().map_or(0, |backing| backing.length);
+        CopyLabel {
+            generation: self.generation,
+            striping: self.get_striping().into_owned(),
+            size: self.size,
+            valid_length: if is_truncated { backed_length } else { self.size },
+            modification_time: self.modification_time,
+        }
     }
 
     /// Runs before every store of the record. A sealed file changes only by an unseal or by a new size, so

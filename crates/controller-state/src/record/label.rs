@@ -24,6 +24,12 @@ pub struct ComponentObjects {
     pub is_new: bool,
 }
 
+impl ComponentObjects {
+    pub fn get_ids(&self) -> std::ops::Range<ObjectId> {
+        self.first_object..ObjectId(self.first_object.0.saturating_add(self.object_count.into()))
+    }
+}
+
 /// A file's record without the locations of its data. Its size does not depend on the stripe count.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LayoutSummary {
@@ -60,6 +66,10 @@ impl LayoutSummary {
             (shards.first().map(|shard| shard.id).unwrap_or_default(), shards.len() as u8)
         });
         Self { owner, server_count, components: components.collect(), groups: groups.collect(), record }
+    }
+
+    pub fn has_object(&self, object: ObjectId) -> bool {
+        self.components.iter().any(|component| component.get_ids().contains(&object))
     }
 
     /// `change_time` is the inode's, and orders the changes of the owner.

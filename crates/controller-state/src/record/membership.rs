@@ -26,6 +26,15 @@ pub struct ServerRecord {
     pub omitted_targets: Vec<String>,
 }
 
+impl ServerRecord {
+    /// A restore of the metadata gives this name to a removed server that stands for no machine.
+    pub const PLACEHOLDER_NAME: &str = "(lost)";
+
+    pub fn is_placeholder(&self) -> bool {
+        self.state == ServerState::Removed && self.name == Self::PLACEHOLDER_NAME
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TargetRecord {
     pub server: ServerId,

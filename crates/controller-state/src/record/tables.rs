@@ -60,6 +60,10 @@ pub const SKIPPED_IDS: Table<(), Vec<crate::command::timeline::SkippedIds>> = Ta
 
 /// A restore has found replicas up to this ID. Only an administrator deletes those that no record references.
 pub const LAST_RETAINED_REPLICA: Table<(), ReplicaId> = Table::new(190);
+/// The same for archive copies, including those that the restore has not seen.
+pub const LAST_RETAINED_COPY: Table<(), ArchiveCopyId> = Table::new(195);
+/// The backups from which this state was restored. A repeated restore needs them, so they are not pruned.
+pub const RESTORED_BACKUPS: Table<(), Vec<stripefs_protocol::backup::BackupId>> = Table::new(196);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {

@@ -2,25 +2,34 @@
 
 use serde::{Deserialize, Serialize};
 use stripefs_consensus::{StoreError, Transaction, decode_value};
-use stripefs_layout::{ArchiveCopyId, Epoch, FileId, ObjectId, ReplicaId, TargetId};
-use stripefs_protocol::archive::{ArchiveCopy, FileDescription};
+use stripefs_layout::{ArchiveCopyId, Epoch, FileId, Generation, ObjectId, ReplicaId, TargetId};
+use stripefs_protocol::archive::{ArchiveCopy, CopyLabel, FileDescription};
 use stripefs_protocol::inventory::{InventoryContent, InventoryEntry, ObjectInventory};
 
 use crate::record::archive::ArchiveCounters;
-use crate::record::tables::{ARCHIVE_COUNTERS, COUNTERS, Counters, LAST_RETAINED_REPLICA};
-use crate::record::{FileOwner, LayoutSummary};
+use crate::record::tables::{
+    ARCHIVE_COUNTERS, COUNTERS, Counters, LAST_RETAINED_COPY, LAST_RETAINED_REPLICA,
+};
+use crate::record::{FileOwner, FileRecord, LayoutSummary};
 
 /// A complete copy in the tier.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FoundCopy {
     pub id: ArchiveCopyId,
-    /// `None` if the backup describes the copy.
+    /// `None` if it is unreadable, so that only a record can describe the copy.
     pub manifest: Option<(ArchiveCopy, FileDescription)>,
+    pub label: Option<CopyLabel>,
     /// Without holes, according to `manifest`.
     pub data_bytes: u64,
 }
 
-#[derive(Default)]
+impl FoundCopy {
+    pub(super) fn get_generation(&self) -> Option<Generation> {
+        self.label.as_ref().map(|label| label.generation)
+    }
+}
+
+#[derive(Clone, Default)]
 pub struct FileEvidence {
     /// In ascending order of the replica ID.
     pub replicas: Vec<(TargetId, InventoryEntry)>,
@@ -52,10 +61,26 @@ impl FileEvidence {
         newest.map(|label| decode_value(&label.content)).transpose()
     }
 
+    /// Returns the newest label, if that is newer than `backup`.
+    pub(super) fn find_later_label(&self, backup: &FileRecord) -> Result<Option<LayoutSummary>, StoreError> {
+        let get_version = |record: &FileRecord| (record.generation, record.revision);
+        Ok(self.decode_newest_label()?.filter(|summary| get_version(&summary.record) > get_version(backup)))
+    }
+
+    pub(super) fn find_last_generation(&self) -> Generation {
+        let labels = self.list_object_replicas().map(|(_, _, inventory)| inventory.label.version.0);
+        labels.chain(self.copies.iter().filter_map(FoundCopy::get_generation)).max().unwrap_or_default()
+    }
+
     pub fn find_owner(&self) -> Result<Option<FileOwner>, StoreError> {
-        let archived = self.copies.iter().rev().find_map(|copy| copy.manifest.as_ref());
-        let archived = archived.map(|&(_, FileDescription { uid, gid, .. })| FileOwner { uid, gid });
-        Ok(self.decode_newest_label()?.map(|summary| summary.owner).or(archived))
+        let labeled =
+            self.decode_newest_label()?.map(|summary| (Some(summary.record.generation), summary.owner));
+        let archived = self.copies.iter().filter_map(|copy| {
+            let &(_, FileDescription { uid, gid, .. }) = copy.manifest.as_ref()?;
+            Some((copy.get_generation(), FileOwner { uid, gid }))
+        });
+        let newest = labeled.into_iter().chain(archived).max_by_key(|(generation, _)| *generation);
+        Ok(newest.map(|(_, owner)| owner))
     }
 }
 
@@ -100,6 +125,7 @@ impl HighestIds {
         }
         COUNTERS.put_row(transaction, &(), &counters);
         ARCHIVE_COUNTERS.put_row(transaction, &(), &archive);
+        LAST_RETAINED_COPY.put_row(transaction, &(), &archive.last_copy);
         LAST_RETAINED_REPLICA.put_row(transaction, &(), &self.replica);
         Ok(())
     }

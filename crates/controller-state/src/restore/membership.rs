@@ -1,39 +1,45 @@
 //! Makes the records of servers and disks match those that have reported to a restore.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use stripefs_consensus::Transaction;
-use stripefs_layout::{DEFAULT_COPY_COUNT, Epoch, ServerId, TargetId};
+use stripefs_layout::{Epoch, ServerId, TargetId};
+use stripefs_protocol::inventory::{MembershipSummary, RestoreHints, ServerContent};
 use stripefs_protocol::metadata::{JoinCluster, MetadataError, RegisterServer, ServerState};
 
+use super::RestoredDisks;
 use crate::UpdateError;
-use crate::record::tables::{COUNTERS, Counters, SERVERS, TARGET_LINEAGES, TARGETS};
-use crate::record::{DiskRun, FileRecord, ServerRecord, TargetCheck, TargetRecord};
+use crate::record::tables::{COUNTERS, Counters, SERVERS, TARGET_COUNTS, TARGET_LINEAGES, TARGETS};
+use crate::record::{DiskRun, ServerRecord, TargetCheck, TargetRecord};
 
 /// The servers that a restore does not wait for, by name.
 #[derive(Clone, Debug, Default)]
 pub struct AbsentServers {
     /// They, or some of their disks, were lost with their data.
     pub lost: BTreeSet<String>,
-    /// They hold no data that any file needs.
+    /// They were drained or removed since the backup.
     pub removed: BTreeSet<String>,
 }
 
-#[derive(Default)]
-pub struct RestoredDisks {
-    /// By the ID of each disk that has reported.
-    pub targets: BTreeMap<u128, TargetId>,
-    /// The failure domains in which a disk with data is missing.
-    pub lost_domain_count: usize,
-    pub(super) server_count: u32,
-    /// The targets of the backup that have reported.
-    pub(super) present_targets: BTreeSet<TargetId>,
-    /// Holds whatever no disk has. It exists only if a record names it.
-    pub(super) placeholder_target: TargetId,
-    pub(super) placeholder_server: ServerId,
+pub struct ServerReport {
+    pub request: JoinCluster,
+    /// In the order of the request's disks.
+    pub hints: Vec<RestoreHints>,
+    /// They count as absent.
+    pub unusable_disks: BTreeSet<u128>,
 }
 
-fn create_target(server: ServerId, disk: u128) -> TargetRecord {
+pub fn find_newest_membership<'a>(
+    reports: impl IntoIterator<Item = &'a ServerReport>,
+) -> Option<&'a MembershipSummary> {
+    let hints = reports.into_iter().flat_map(|report| &report.hints);
+    // Within one epoch, servers only gain references.
+    hints
+        .filter_map(|hints| hints.membership.as_ref())
+        .max_by_key(|summary| (summary.epoch, &summary.servers))
+}
+
+pub(super) fn create_target(server: ServerId, disk: u128) -> TargetRecord {
     let (usage, rollback_epoch) = Default::default();
     TargetRecord {
         server,
@@ -43,43 +49,6 @@ fn create_target(server: ServerId, disk: u128) -> TargetRecord {
         rollback_epoch,
         needs_rollback_check: false,
         is_lost: true,
-    }
-}
-
-/// What the missing disks mean for one file.
-pub(super) struct DiskLoss<'a> {
-    disks: &'a RestoredDisks,
-    /// A whole write set of the file may be on them.
-    pub can_hide_objects: bool,
-}
-
-impl RestoredDisks {
-    /// Returns whether a whole write set of some file may be on the missing disks.
-    pub fn can_hide_objects(&self) -> bool {
-        self.lost_domain_count >= DEFAULT_COPY_COUNT.into()
-    }
-
-    pub(super) fn assess_loss(&self, record: &FileRecord) -> DiskLoss<'_> {
-        let has_frozen_objects = record.are_frozen_objects_read();
-        let copy_count = if has_frozen_objects {
-            DEFAULT_COPY_COUNT
-        } else {
-            record.get_min_copy_count(DEFAULT_COPY_COUNT)
-        };
-        DiskLoss { disks: self, can_hide_objects: self.lost_domain_count >= copy_count.into() }
-    }
-}
-
-impl DiskLoss<'_> {
-    /// `target` is an ID of the earlier cluster, which matches the restored one only for the backup's targets.
-    pub fn may_be_lost(&self, target: TargetId) -> bool {
-        self.disks.lost_domain_count > 0 && !self.disks.present_targets.contains(&target)
-    }
-
-    pub fn use_placeholder_target(&self, transaction: &mut dyn Transaction) -> TargetId {
-        let &RestoredDisks { placeholder_target, placeholder_server, .. } = self.disks;
-        TARGETS.put_row(transaction, &placeholder_target, &create_target(placeholder_server, 0));
-        placeholder_target
     }
 }
 
@@ -102,91 +71,204 @@ fn adopt_last_run(
     Ok(())
 }
 
-/// Returns the server `name`, after adding it as a removed one if it is new.
-fn find_or_add_server(servers: &mut Vec<ServerRecord>, name: &str) -> usize {
-    servers.iter().position(|server| server.name == name).unwrap_or_else(|| {
-        servers.push(ServerRecord {
-            name: name.into(),
-            address: ([0, 0, 0, 0], 0).into(),
-            failure_domain: name.into(),
-            pool: None,
-            state: ServerState::Removed,
-            drain_budget: None,
-            registration: Epoch::default(),
-            incarnations: Vec::new(),
-            omitted_targets: Vec::new(),
-        });
-        servers.len() - 1
-    })
+pub(super) fn create_server(name: &str) -> ServerRecord {
+    ServerRecord {
+        name: name.into(),
+        address: ([0, 0, 0, 0], 0).into(),
+        failure_domain: name.into(),
+        pool: None,
+        state: ServerState::Removed,
+        drain_budget: None,
+        registration: Epoch::default(),
+        incarnations: Vec::new(),
+        omitted_targets: Vec::new(),
+    }
 }
 
-/// The new servers among `reports` get their IDs in that order. Every other server counts as removed.
-pub fn restore_membership(
-    transaction: &mut dyn Transaction,
-    reports: &[JoinCluster],
-    absent: &AbsentServers,
-) -> Result<RestoredDisks, UpdateError> {
-    // IDs are consecutive, so they index these lists.
-    let (_, mut servers): (Vec<_>, Vec<_>) =
-        SERVERS.scan_rows(transaction, &(), None, usize::MAX)?.into_iter().unzip();
-    let (_, mut targets): (Vec<_>, Vec<_>) =
-        TARGETS.scan_rows(transaction, &(), None, usize::MAX)?.into_iter().unzip();
-    let (mut disks, mut lost_domains) = (RestoredDisks::default(), BTreeSet::new());
-    for JoinCluster { server: report, disks: labels, .. } in reports {
-        let RegisterServer { name, address, failure_domain, pool, .. } = report.clone();
-        let index = find_or_add_server(&mut servers, &name);
-        let (server_id, server) = (ServerId(index as u32), &mut servers[index]);
+/// Records by their ID. `None` is an ID of the earlier cluster whose owner is unknown.
+struct Slots<T>(Vec<Option<T>>);
+
+impl<T> Slots<T> {
+    /// Exceeds the IDs of any cluster, and bounds the memory that a label can claim.
+    const MAX_COUNT: u32 = 1 << 20;
+
+    fn new<K>(rows: Vec<(K, T)>, used_count: u32) -> Self {
+        let mut slots = Vec::from_iter(rows.into_iter().map(|(_, row)| Some(row)));
+        slots.resize_with(slots.len().max(used_count.min(Self::MAX_COUNT) as usize), || None);
+        Self(slots)
+    }
+
+    fn list_unknown_ids(&self) -> impl Iterator<Item = u32> {
+        (0..).zip(&self.0).filter(|(_, slot)| slot.is_none()).map(|(id, _)| id)
+    }
+
+    /// Returns the record that `matches`. Without one, `new` gets `earlier_id` if that is free, and else an unused ID.
+    fn find_or_insert(
+        &mut self,
+        matches: impl Fn(&T) -> bool,
+        earlier_id: Option<u32>,
+        new: T,
+    ) -> (u32, &mut T) {
+        let known_index = self.0.iter().position(|slot| slot.as_ref().is_some_and(&matches));
+        let earlier_index =
+            earlier_id.map(|id| id as usize).filter(|&index| matches!(self.0.get(index), Some(None)));
+        let index = known_index.or(earlier_index).unwrap_or_else(|| {
+            self.0.push(None);
+            self.0.len() - 1
+        });
+        (index as u32, self.0[index].get_or_insert(new))
+    }
+}
+
+struct Membership {
+    servers: Slots<ServerRecord>,
+    targets: Slots<TargetRecord>,
+    /// According to the backup.
+    referenced_targets: BTreeSet<TargetId>,
+    disks: RestoredDisks,
+}
+
+impl Membership {
+    fn add_report(
+        &mut self,
+        transaction: &mut dyn Transaction,
+        report: &ServerReport,
+    ) -> Result<(), UpdateError> {
+        let RegisterServer { name, address, failure_domain, pool, disks, .. } = report.request.server.clone();
+        let earlier_id = report.hints.iter().find_map(|hints| Some(hints.ids?.0.0));
+        let (id, server) =
+            self.servers.find_or_insert(|server| server.name == name, earlier_id, create_server(&name));
+        let server_id = ServerId(id);
         (server.address, server.failure_domain, server.pool) = (address, failure_domain, pool);
         if server.state == ServerState::Removed {
             server.state = ServerState::Active;
         }
-        for (&(identity, usage), label) in report.disks.iter().zip(labels) {
-            let known_index = targets.iter().position(|target| target.disk == identity.disk);
-            let id = TargetId(known_index.unwrap_or(targets.len()) as u32);
-            match known_index {
-                Some(_) => _ = disks.present_targets.insert(id),
-                None => targets.push(create_target(server_id, identity.disk)),
+        for (((identity, usage), label), hints) in
+            disks.into_iter().zip(&report.request.disks).zip(&report.hints)
+        {
+            let (disk, earlier_id) = (identity.disk, hints.ids.map(|(_, target)| target.0));
+            if report.unusable_disks.contains(&disk) {
+                continue;
             }
-            let target = &mut targets[id.0 as usize];
-            if target.server != server_id || disks.targets.insert(identity.disk, id).is_some() {
-                let (disk, owner) = (identity.disk, target.server);
+            let is_known = self.targets.0.iter().flatten().any(|target| target.disk == disk);
+            let (id, target) = self.targets.find_or_insert(
+                |target| target.disk == disk,
+                earlier_id,
+                create_target(server_id, disk),
+            );
+            if is_known || earlier_id == Some(id) {
+                self.disks.present_targets.insert(TargetId(id));
+            }
+            if target.server != server_id || self.disks.targets.insert(disk, TargetId(id)).is_some() {
+                let owner = target.server;
                 let reason = format!(
                     "storage server {name:?} has a copy of disk {disk:032x} of storage server {owner}"
                 );
                 return Err(MetadataError::InvalidRequest(reason).into());
             }
             (target.usage, target.is_lost) = (usage, false);
-            adopt_last_run(
-                transaction,
-                (id, target),
-                label.incarnations.last().copied(),
-                server.registration,
-            )?;
+            let incarnation = label.incarnations.last().copied();
+            adopt_last_run(transaction, (TargetId(id), target), incarnation, server.registration)?;
         }
+        Ok(())
     }
-    absent.lost.iter().chain(&absent.removed).for_each(|name| _ = find_or_add_server(&mut servers, name));
-    for (id, server) in (0..).map(ServerId).zip(&mut servers) {
-        let report = reports.iter().find(|report| report.server.name == server.name);
-        if absent.lost.contains(&server.name) {
-            lost_domains.insert(server.failure_domain.clone());
-            disks.placeholder_server = id;
+
+    /// Runs after all reports are added, while the absent servers and targets have their records of the backup.
+    fn count_losses(&mut self, reports: &[ServerReport], absent: &AbsentServers) {
+        let summary = find_newest_membership(reports);
+        let get_content = |id: u32| summary.and_then(|summary| summary.servers.get(id as usize).copied());
+        let mut unrepaired_servers = BTreeSet::new();
+        for (id, target) in (0..).map(TargetId).zip(&self.targets.0) {
+            let Some(target) = target else { continue };
+            let Some(Some(server)) = self.servers.0.get(target.server.0 as usize) else { continue };
+            if target.disk == 0 {
+                self.disks.earlier_placeholders.insert(id);
+            } else if (target.is_lost || server.state == ServerState::Removed)
+                && self.referenced_targets.contains(&id)
+                && get_content(target.server.0).is_none_or(|content| content == ServerContent::Lost)
+            {
+                self.disks.earlier_losses.insert(id, server.failure_domain.clone());
+                unrepaired_servers.insert(target.server.0);
+            }
         }
-        if report.is_none() {
+        let (mut lost_domains, mut unknown_count, mut unknown_names) =
+            (BTreeSet::new(), 0, absent.lost.clone());
+        for (id, server) in (0..).zip(&self.servers.0) {
+            // A server that was removed before its data was rebuilt is as lost as one that has failed.
+            let had_data = get_content(id) >= Some(ServerContent::Referenced);
+            let Some(server) = server else {
+                unknown_count += usize::from(had_data);
+                continue;
+            };
+            let has_reported = reports.iter().any(|report| report.request.server.name == server.name);
+            let has_lost_data = get_content(id) == Some(ServerContent::Lost) || (had_data && !has_reported);
+            if unknown_names.remove(&server.name) || (has_lost_data && !unrepaired_servers.contains(&id)) {
+                lost_domains.insert(&server.failure_domain);
+            }
+        }
+        self.disks.earlier_losses.retain(|_, domain| !lost_domains.contains(domain));
+        self.disks.lost_domain_count = lost_domains.len() + unknown_count.max(unknown_names.len());
+    }
+}
+
+/// Servers and targets keep the IDs on their disks. Those without one get unused IDs in the order of `reports`. Every
+/// other server counts as removed.
+pub fn restore_membership(
+    transaction: &mut dyn Transaction,
+    reports: &[ServerReport],
+    absent: &AbsentServers,
+) -> Result<RestoredDisks, UpdateError> {
+    let summary = find_newest_membership(reports);
+    let (mut server_count, mut target_count) = summary.map_or((0, 0), |summary| {
+        (summary.server_count.max(summary.servers.len() as u32), summary.target_count)
+    });
+    for (server, target) in reports.iter().flat_map(|report| &report.hints).filter_map(|hints| hints.ids) {
+        (server_count, target_count) =
+            (server_count.max(server.get_next().0), target_count.max(target.get_next().0));
+    }
+    let counts = TARGET_COUNTS.scan_rows(transaction, &(), None, usize::MAX)?.into_iter();
+    let mut membership = Membership {
+        servers: Slots::new(SERVERS.scan_rows(transaction, &(), None, usize::MAX)?, server_count),
+        targets: Slots::new(TARGETS.scan_rows(transaction, &(), None, usize::MAX)?, target_count),
+        referenced_targets: counts
+            .filter(|(_, counts)| counts.referenced_replica_count > 0)
+            .map(|(id, _)| id)
+            .collect(),
+        disks: RestoredDisks::default(),
+    };
+    reports.iter().try_for_each(|report| membership.add_report(transaction, report))?;
+    membership.count_losses(reports, absent);
+
+    let Membership { mut servers, targets, mut disks, .. } = membership;
+    for name in absent.lost.iter().chain(&absent.removed) {
+        // Which removed server has which of these IDs makes no difference.
+        let unknown_id = servers.list_unknown_ids().next();
+        servers.find_or_insert(|server| server.name == *name, unknown_id, create_server(name));
+    }
+    disks.server_count = servers.0.len() as u32;
+    (disks.placeholder_server, disks.placeholder_target) =
+        (ServerId(disks.server_count), TargetId(targets.0.len() as u32));
+    for (id, server) in (0..).map(ServerId).zip(servers.0) {
+        let mut server = server.unwrap_or_else(|| create_server(ServerRecord::PLACEHOLDER_NAME));
+        if reports.iter().all(|report| report.request.server.name != server.name) {
             server.state = ServerState::Removed;
+        }
+        if server.is_placeholder() {
             disks.placeholder_server = id;
         }
-        SERVERS.put_row(transaction, &id, server);
+        SERVERS.put_row(transaction, &id, &server);
     }
-    for (id, target) in (0..).map(TargetId).zip(&mut targets) {
+    for (id, target) in (0..).map(TargetId).zip(targets.0) {
+        // Nothing references or shows an unknown target. Its record only keeps its ID from being reused.
+        let mut target = target.unwrap_or_else(|| create_target(ServerId::default(), 0));
         if !disks.targets.contains_key(&target.disk) {
             // The disk may be newer than this state. If it returns, it is unknown, and so is refused with its data.
             (target.disk, target.is_lost) = (0, true);
         }
-        TARGETS.put_row(transaction, &id, target);
+        TARGETS.put_row(transaction, &id, &target);
     }
     let mut counters = Counters::load(transaction)?;
     counters.membership_revision += 1;
     COUNTERS.put_row(transaction, &(), &counters);
-    let (server_count, placeholder_target) = (servers.len() as u32, TargetId(targets.len() as u32));
-    Ok(RestoredDisks { lost_domain_count: lost_domains.len(), server_count, placeholder_target, ..disks })
+    Ok(disks)
 }

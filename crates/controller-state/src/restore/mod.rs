@@ -1,8 +1,11 @@
 //! Brings the records of a backup up to date with what the targets and the tier hold. It runs before the state is
 //! replicated, so no log has its changes.
 
+mod branches;
+mod copies;
 mod evidence;
 mod file;
+mod loss;
 mod membership;
 mod objects;
 #[cfg(test)]
@@ -10,4 +13,5 @@ mod tests;
 
 pub use evidence::{FileEvidence, FoundCopy, HighestIds};
 pub use file::{FileOutcome, restore_file};
-pub use membership::{AbsentServers, RestoredDisks, restore_membership};
+pub use loss::RestoredDisks;
+pub use membership::{AbsentServers, ServerReport, find_newest_membership, restore_membership};

@@ -4,12 +4,12 @@
 use std::collections::BTreeMap;
 
 use stripefs_consensus::StoreError;
-use stripefs_layout::{Layout, ObjectId, ReplicaId, ShardId, Stripe, TargetId};
+use stripefs_layout::{Generation, Layout, ObjectId, ReplicaId, ShardId, Stripe, TargetId};
 use stripefs_protocol::VersionSet;
 use stripefs_protocol::inventory::{InventoryContent, ObjectInventory};
 
 use super::FileEvidence;
-use super::membership::DiskLoss;
+use super::loss::DiskLoss;
 use crate::record::{
     AccessMode, BackingRecord, ComponentObjects, FileUpdate, Freeze, ObjectRecord, Replica, Role,
     ShardLocation, ShardRecord, SourceRecord, SyncReason, WriteSet,
@@ -61,7 +61,7 @@ pub(super) fn find_objects<'a>(
 }
 
 impl FoundObject<'_> {
-    fn get_id(&self) -> ObjectId {
+    pub fn get_id(&self) -> ObjectId {
         ObjectId(self.component.first_object.0.saturating_add(self.stripe_index.into()))
     }
 
@@ -92,11 +92,22 @@ impl FoundObject<'_> {
     /// Returns whether a later write set may have existed. It would have fenced a member of the newest one that was
     /// found, and a member is deleted only after it has left. One lost failure domain cannot hide a write set.
     pub fn may_be_outdated(&self, evidence: &FileEvidence, loss: &DiskLoss) -> bool {
-        let mut members = self.get_newest_history().into_iter().flat_map(|newest| &newest.write_set);
         self.has_forked
-            || members.any(|&(replica, target)| {
-                !evidence.has_replica(replica) && (loss.can_hide_objects || !loss.may_be_lost(target))
-            })
+            || self
+                .list_absent_members(evidence)
+                .any(|target| loss.can_hide_objects || !loss.may_be_lost(target))
+    }
+
+    /// Returns the target of each member of the newest write set that was not found.
+    pub fn list_absent_members(&self, evidence: &FileEvidence) -> impl Iterator<Item = TargetId> {
+        let members = self.get_newest_history().into_iter().flat_map(|newest| &newest.write_set);
+        members.filter(|(replica, _)| !evidence.has_replica(*replica)).map(|(_, target)| *target)
+    }
+
+    /// Returns whether the history ends in an earlier generation. That of a new object has none yet.
+    pub fn is_older_than(&self, generation: Generation) -> bool {
+        self.get_newest_history()
+            .is_some_and(|newest| (Generation(1)..generation).contains(&newest.generation))
     }
 
     /// Returns the replicas and the write set. Each replica that has activated the newest epoch has every
@@ -130,9 +141,11 @@ pub(super) fn add_objects(
         let (id, stripe_index, newest) = (object.get_id(), object.stripe_index, object.get_newest_history());
         let (replicas, members) = newest.map(|newest| object.build_replicas(newest)).unwrap_or_else(|| {
             let target = present_target.filter(|_| !object.is_missing(loss));
+            // A new replica may be created empty, also by a later restore, so a lost object must not have one.
+            let is_new = !object.is_missing(loss);
             let target = target.unwrap_or_else(|| loss.use_placeholder_target(update.transaction));
             let replica = update.counters.allocate_replica();
-            (vec![Replica { is_complete: true, ..Replica::new(replica, target) }], vec![replica])
+            (vec![Replica { is_new, is_complete: true, ..Replica::new(replica, target) }], vec![replica])
         });
         let layout = match &mut update.record.backing {
             Some(BackingRecord { source: SourceRecord::Objects { layout, .. }, .. })
@@ -165,7 +178,8 @@ pub(super) fn add_objects(
     Ok(())
 }
 
-/// Gives the groups of `update` the shards in `groups`. Returns whether a group lacks more of them than it has parities.
+/// Gives the groups of `update` the shards in `groups`. Returns whether a group that may have data lacks more of them
+/// than it has parities.
 pub(super) fn add_shards(
     update: &mut FileUpdate,
     groups: &[(ShardId, u8)],
@@ -208,7 +222,9 @@ pub(super) fn add_shards(
                 stored_bytes,
             });
         }
-        lacks_shards |= missing_count > group.geometry.parity_count;
+        // Otherwise the absent shards are those that have not been created yet.
+        let may_have_data = loss.can_hide_objects || group.shards.iter().any(|shard| shard.stored_bytes > 0);
+        lacks_shards |= may_have_data && missing_count > group.geometry.parity_count;
     }
     lacks_shards
 }

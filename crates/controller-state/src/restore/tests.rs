@@ -7,11 +7,14 @@ use stripefs_layout::*;
 use stripefs_protocol::VersionSet;
 use stripefs_protocol::archive::{ArchiveCopy, FileDescription};
 use stripefs_protocol::history::CommittedPrefix;
-use stripefs_protocol::inventory::{InventoryContent, InventoryEntry, ObjectInventory};
+use stripefs_protocol::inventory::{
+    InventoryContent, InventoryEntry, MembershipSummary, ObjectInventory, RestoreHints, ServerContent,
+};
+use stripefs_protocol::metadata::{JoinCluster, RegisterServer};
 
 use super::*;
 use crate::record::archive::StoredCopy;
-use crate::record::tables::FILES;
+use crate::record::tables::{FILES, RETIRED_COPIES, SERVERS};
 use crate::record::{ComponentObjects, FileOwner, FileRecord, LayoutSummary};
 
 const FILE: FileId = FileId(2);
@@ -71,8 +74,12 @@ fn restore_replicas(
         }));
         (TargetId(id), InventoryEntry { file: FILE, replica: ReplicaId(id.into()), stored_bytes: 1, content })
     };
-    let copy =
-        FoundCopy { id: COPY.id, data_bytes: COPY.size, manifest: Some((COPY, FileDescription::default())) };
+    let copy = FoundCopy {
+        id: COPY.id,
+        data_bytes: COPY.size,
+        label: None,
+        manifest: Some((COPY, FileDescription::default())),
+    };
     let evidence = FileEvidence {
         replicas: replicas.iter().map(create_entry).collect(),
         copies: Vec::from_iter(has_copy.then_some(copy)),
@@ -130,4 +137,64 @@ fn a_returned_replica_that_an_earlier_restore_has_bypassed_is_not_referenced_for
     let replicas = [(2, 2, [2, 3]), (4, RESTORED_EPOCH, [4, 5]), (5, RESTORED_EPOCH, [4, 5])];
     let (outcome, record) = restore_replicas(&create_summary(1, false), &replicas, false, 0);
     assert_eq!((outcome, record.objects[0].find_replica(ReplicaId(2))), (FileOutcome::Outdated, None));
+}
+
+#[test]
+fn a_copy_without_a_generation_is_doubtful_beside_a_replica_whose_peer_is_lost() {
+    let (outcome, record) = restore_replicas(&create_summary(1, false), &[(1, 3, [1, 2])], true, 1);
+    assert_eq!((outcome, record.is_released()), (FileOutcome::Outdated, true));
+}
+
+struct TestCommand(fn(&mut dyn Transaction));
+
+impl StateMachine for TestCommand {
+    fn apply_command(&self, transaction: &mut dyn Transaction, _: &[u8]) -> Result<Vec<u8>, StoreError> {
+        self.0(transaction);
+        Ok(Vec::new())
+    }
+}
+
+fn run_transaction(test: fn(&mut dyn Transaction)) {
+    MemoryView::default().apply_command(&TestCommand(test), &[]).unwrap();
+}
+
+#[test]
+fn a_copy_that_the_restore_has_not_seen_is_never_collected() {
+    run_transaction(|transaction| {
+        HighestIds::default().raise_counters(transaction, 1000).unwrap();
+        crate::command::tier::retire_copies(transaction, &[COPY.id]).unwrap();
+        assert_eq!(RETIRED_COPIES.get_row(transaction, &COPY.id), Ok(None));
+    });
+}
+
+#[test]
+fn a_removed_server_is_a_lost_domain_unless_it_was_empty() {
+    run_transaction(|transaction| {
+        let cases = [(ServerContent::Empty, 0), (ServerContent::Referenced, 1), (ServerContent::Lost, 1)];
+        for (content, expected_count) in cases {
+            SERVERS.put_row(transaction, &ServerId(0), &membership::create_server("removed"));
+            let server = RegisterServer {
+                name: "present".into(),
+                incarnation: 1,
+                previous_registration: Epoch::default(),
+                address: ([127, 0, 0, 1], 1).into(),
+                failure_domain: "present".into(),
+                pool: None,
+                disks: Vec::new(),
+                omitted_targets: Vec::new(),
+            };
+            let membership =
+                Some(MembershipSummary { servers: vec![content], ..MembershipSummary::default() });
+            let report = ServerReport {
+                request: JoinCluster { server, disks: Vec::new(), final_counters: Vec::new() },
+                hints: vec![RestoreHints { membership, ..RestoreHints::default() }],
+                unusable_disks: [].into(),
+            };
+            let absent = AbsentServers { removed: ["removed".into()].into(), ..AbsentServers::default() };
+            assert_eq!(
+                restore_membership(transaction, &[report], &absent).unwrap().lost_domain_count,
+                expected_count
+            );
+        }
+    });
 }

@@ -1,5 +1,7 @@
 //! Reaches the metadata backups in the tier, which only storage servers can access.
 
+use std::time::Duration;
+
 use stripefs_protocol::Call;
 use stripefs_protocol::backup::{AccessBackups, BackupAction, BackupId, FindNewestBackup};
 use stripefs_protocol::metadata::MetadataError;
@@ -9,9 +11,28 @@ use stripefs_rpc::Lane;
 use super::TIER_CALL_TIMEOUT;
 use crate::Controller;
 
+/// A shorter outage of the tier has its own health check, and hardly ages the newest backup.
+const MAX_UNREPORTED_FAILURE_DURATION: Duration = Duration::from_secs(600);
+
 impl Controller {
     pub fn get_tier_revision(&self) -> Option<u64> {
         Some(self.get_tier()?.revision)
+    }
+
+    /// Records the result of a step of the periodic backup, which is written every `interval`.
+    pub fn set_backup_error(&self, error: Option<&MetadataError>, interval: Duration) {
+        let mut state = self.backup_error.lock();
+        let first_report_time = self.runtime.get_boot_time() + interval.min(MAX_UNREPORTED_FAILURE_DURATION);
+        let report_time = state.as_ref().map_or(first_report_time, |(_, time)| *time);
+        *state = error.map(|error| match error {
+            MetadataError::Unavailable(reason) => (reason.clone(), report_time),
+            error => (error.to_string(), report_time),
+        });
+    }
+
+    pub(super) fn get_backup_error(&self) -> Option<String> {
+        let (error, report_time) = self.backup_error.lock().clone()?;
+        (self.runtime.get_boot_time() >= report_time).then_some(error)
     }
 
     /// Unlike other calls to the tier these carry data, so they stay off the control connection.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use stripefs_controller_state::command::Command;
 use stripefs_controller_state::record::archive::ArchiveCounters;
-use stripefs_controller_state::record::tables::{ARCHIVE_COPIES, RETIRED_COPIES};
+use stripefs_controller_state::record::tables::{ARCHIVE_COPIES, LAST_RETAINED_COPY, RETIRED_COPIES};
 use stripefs_layout::ArchiveCopyId;
 use stripefs_protocol::archive::{AccessTier, ListCopies, TierAction};
 use stripefs_protocol::metadata::MetadataError;
@@ -62,7 +62,8 @@ pub async fn collect_orphan_copies(controller: Arc<Controller>) {
 
 async fn search_tier(controller: &Arc<Controller>) -> Result<(), MetadataError> {
     let last_copy = controller.read_state(|view, _| ArchiveCounters::load(view))?.last_copy;
-    let mut start = ArchiveCopyId(1);
+    let last_retained = controller.read_state(|view, _| LAST_RETAINED_COPY.get_row(view, &()))?;
+    let mut start = last_retained.unwrap_or_default().get_next();
     while start <= last_copy {
         let page = controller
             .call_tier(controller.choose_server(None), |tier_revision| ListCopies { tier_revision, start });

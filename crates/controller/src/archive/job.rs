@@ -184,6 +184,7 @@ impl Job {
         if let Some(copy) = record.get_clean_copy()
             && self.verify_copy(copy).await?.is_none()
         {
+            self.retry_step(|| self.controller.update_manifest(self.file, Some(&description))).await?;
             return self.apply_change(JobChange::End(MigrationPhase::Finished)).await;
         }
         if record.is_released() {
@@ -218,6 +219,8 @@ impl Job {
         }
         self.retry_step(|| async {
             self.find_releasable_copy()?;
+            // The release deletes the objects' labels.
+            self.controller.update_manifest(self.file, None).await?;
             self.check_appends(copy.size).await?;
             self.apply_change(JobChange::Release(copy.id)).await
         })

@@ -6,6 +6,7 @@
 mod backups;
 pub mod collection;
 pub mod job;
+pub mod manifests;
 pub mod requests;
 pub mod tier;
 pub mod unknown_copies;

@@ -26,6 +26,7 @@ impl Controller {
             totals: ArchiveCounters::load(view)?.totals,
             failed_restores: FAILED_RESTORES.scan_rows(view, &(), None, MAX_FAILED_RESTORE_COUNT)?,
             outage: self.get_tier_outage(),
+            backup_error: self.get_backup_error(),
         }))
     }
 

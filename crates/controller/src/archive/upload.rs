@@ -40,8 +40,6 @@ impl Job {
     pub(super) async fn upload_file(&self, description: FileDescription) -> JobResult {
         let Upload { copy, next_index, .. } = self.load_upload()?;
         self.upload_chunks(copy, next_index).await?;
-        let description =
-            FileDescription { modification_time: self.load_record()?.modification_time, ..description };
         let rows = self
             .controller
             .read_state(|view, _| UPLOADED_CHUNKS.scan_rows(view, &copy.id, None, usize::MAX))?;
@@ -54,9 +52,17 @@ impl Job {
         }
         let rewrite_count = AtomicU32::new(0);
         self.retry_step(|| async {
-            let action = TierAction::WriteManifest(copy, description.clone(), chunks.clone());
+            let label = self.load_record()?.build_copy_label(false);
+            let mut description =
+                FileDescription { modification_time: label.modification_time, ..description.clone() };
+            if let Some((owner, mode, _)) =
+                self.controller.read_state(|view, _| (self.controller.get_owner)(view, self.file))?
+            {
+                (description.uid, description.gid, description.mode) = (owner.uid, owner.gid, mode);
+            }
+            let action = TierAction::WriteManifest(copy, description, Box::new(label), chunks.clone());
             let server = self.controller.choose_server(None);
-            // The rows above are complete only if the upload still exists.
+            // The rows above are complete, and the label is true, only if the upload still exists.
             self.check_upload(copy)?;
             self.controller.call_tier(server, |tier_revision| AccessTier { tier_revision, action }).await?;
             self.verify_write(server, TierAction::CheckCopy(copy.id), &rewrite_count).await?;

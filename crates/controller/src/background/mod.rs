@@ -1,5 +1,6 @@
 //! The tasks that run for a whole leadership term.
 
+mod membership_summary;
 mod monitor;
 mod queue;
 mod rebalance;
@@ -39,6 +40,8 @@ pub fn start_tasks(controller: &Arc<Controller>) {
     controller.spawn_task(scan::expire_migration_records);
     controller.spawn_monitor(survey::run_surveys(controller.clone()));
     controller.spawn_task(targets::supervise_targets);
+    controller.spawn_task(membership_summary::maintain_summary);
+    controller.spawn_task(crate::archive::manifests::update_queued_manifests);
     controller.spawn_task(crate::archive::tier::apply_default_tier);
     controller.spawn_task(crate::archive::collection::delete_retired_copies);
     controller.spawn_task(crate::archive::collection::collect_orphan_copies);

@@ -91,7 +91,7 @@ fn build_configuration(step: &Step, object: &ObjectRecord) -> ObjectConfiguratio
 /// Returns `None` if the read of the inode fails, which ends the term.
 fn build_label(step: &Step) -> Option<FileLabel> {
     let owner = (step.controller.get_owner)(&*step.controller.get_view(), step.file).ok()?;
-    let (owner, change_time) = owner.unwrap_or_default();
+    let (owner, _, change_time) = owner.unwrap_or_default();
     Some(LayoutSummary::new(step.record, owner, step.cluster.servers.len() as u32).encode_label(change_time))
 }
 

@@ -204,6 +204,13 @@ impl Controller {
         }
     }
 
+    /// Call after a change of the file's owner, mode or ACL.
+    pub fn notify_permissions_changed(&self, file: FileId) {
+        if self.load_file(file).is_ok_and(|record| record.archive.stored.is_some()) {
+            self.manifest_updates.queue_file(file);
+        }
+    }
+
     /// Call after a command of the namespace has changed or deleted the file, or queued a migration of it.
     pub fn notify_file_changed(self: &Arc<Self>, file: FileId) {
         let Ok(record) = self.load_file(file) else {
@@ -211,6 +218,10 @@ impl Controller {
             return self.wake_reconciler(file);
         };
         self.locks.revoke_locks(file, record.generation);
+        // The objects of an online file store its label.
+        if record.archive.stored.is_some() && record.list_current_objects().next().is_none() {
+            self.manifest_updates.queue_file(file);
+        }
         if !record.queued_migrations.is_empty() {
             self.queue_change.notify_waiters();
         }

@@ -44,6 +44,7 @@ impl Controller {
             position: self.get_position(),
             is_registered: cluster.record_heartbeat(&heartbeat),
             tier,
+            membership: self.membership_summary.lock().clone(),
             growth_budget_bytes,
         })
     }

@@ -98,7 +98,10 @@ fn mutated_archive_copy_gives_an_error_or_the_written_data() {
         let (parts, mut chunks) = (vec![(0, create_record(0)), (40_000, create_record(1))], Vec::new());
         archive.write_marker().await.unwrap();
         archive.write_chunk(copy, 0, parts).await.unwrap().append_to(&mut chunks);
-        archive.write_manifest(Manifest { copy, description: Default::default(), chunks }).await.unwrap();
+        archive
+            .write_manifest(Manifest { copy, description: Default::default(), label: None, chunks })
+            .await
+            .unwrap();
         let read_copy = async || archive.open_copy(copy.id).await?.read_data(0..copy.size).await;
         let expected = read_copy().await.unwrap();
 

@@ -74,6 +74,11 @@ impl Inode {
         self.access_acl.as_ref().map(Acl::encode_acl)
     }
 
+    /// Without the ACL, the mask would admit users whom the ACL denies.
+    pub fn get_mode_without_acl(&self) -> u16 {
+        if self.access_acl.is_some() { self.mode & !0o077 } else { self.mode }
+    }
+
     pub fn get_kind(&self) -> FileKind {
         match self.content {
             Content::Regular => FileKind::Regular,

@@ -9,7 +9,9 @@ use stripefs_protocol::metadata::Name;
 
 use super::create::allocate_inode;
 use super::directory::{find_entry, insert_entry, remove_entry};
+use super::extended_attributes::remove_file_capabilities;
 use super::inode::Content;
+use super::permissions::{SET_GID, SET_UID};
 use super::unlink::{delete_orphan, unlink_entry};
 use super::{Inode, get_inode};
 use crate::failure::Result;
@@ -87,6 +89,16 @@ pub(crate) fn create_unnamed_file(
     let inode = allocate_inode(transaction, Content::Regular, (owner.uid, owner.gid), 0o600, now)?;
     Inode { file, ..inode }.save_inode(transaction);
     Ok(stripefs_controller_state::create_file(transaction, file, &Striping::default(), now)?)
+}
+
+/// Removes what a write to `file` since the backup would have removed.
+pub(crate) fn remove_privileges(transaction: &mut dyn Transaction, file: FileId) -> Result<()> {
+    let mut inode = get_inode(transaction, file)?;
+    if remove_file_capabilities(transaction, &mut inode)? || inode.mode & (SET_UID | SET_GID) != 0 {
+        inode.mode &= !(SET_UID | SET_GID);
+        inode.save_inode(transaction);
+    }
+    Ok(())
 }
 
 /// Deletes a regular file with all of its names.

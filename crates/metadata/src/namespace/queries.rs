@@ -97,9 +97,8 @@ pub(crate) fn get_path(view: &dyn View, mut file: FileId) -> Result<Option<Bytes
 
 /// Returns what an archive copy records about a regular file.
 pub(crate) fn describe_file(view: &dyn View, file: FileId, now: Timestamp) -> Result<FileDescription> {
-    let Inode { uid, gid, mode, access_acl, .. } = get_regular_file(view, file)?;
-    // The copy has no ACL, without which the mask would admit users whom the ACL denies.
-    let mode = if access_acl.is_some() { mode & !0o077 } else { mode };
+    let inode = get_regular_file(view, file)?;
+    let (uid, gid, mode) = (inode.uid, inode.gid, inode.get_mode_without_acl());
     let path = get_path(view, file)?.unwrap_or_default();
     Ok(FileDescription { file, path, uid, gid, mode, archive_time: now, ..FileDescription::default() })
 }

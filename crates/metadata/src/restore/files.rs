@@ -10,7 +10,7 @@ use stripefs_protocol::inventory::InventoryEntry;
 
 use crate::failure::Result;
 use crate::namespace::get_path;
-use crate::namespace::lost_files::{LostAndFound, create_unnamed_file, delete_file};
+use crate::namespace::lost_files::{LostAndFound, create_unnamed_file, delete_file, remove_privileges};
 use crate::state::tables::get_counters;
 
 const FILES_PER_TRANSACTION: usize = 256;
@@ -21,7 +21,7 @@ pub(super) const EVIDENCE: Table<(FileId, (u8, u64)), EvidenceRow> = Table::new(
 #[derive(Serialize, Deserialize)]
 pub(super) enum EvidenceRow {
     Replica { disk: u128, entry: InventoryEntry },
-    Copy(FoundCopy),
+    Copy(Box<FoundCopy>),
 }
 
 impl EvidenceRow {
@@ -76,7 +76,7 @@ impl FileRestorer {
         for (key, row) in EVIDENCE.scan_rows(transaction, &file, None, usize::MAX)? {
             EVIDENCE.delete_row(transaction, &key);
             match row {
-                EvidenceRow::Copy(copy) => evidence.copies.push(copy),
+                EvidenceRow::Copy(copy) => evidence.copies.push(*copy),
                 EvidenceRow::Replica { disk, entry } => {
                     if let Some(&target) = self.disks.targets.get(&disk)
                         && (entry.replica > self.last_replica
@@ -109,6 +109,9 @@ impl FileRestorer {
             create_unnamed_file(transaction, file, owner, self.now)?;
         }
         restored.outcome = restore_file(transaction, file, &evidence, &self.disks, self.now)?;
+        if restored.outcome != FileOutcome::Unchanged {
+            remove_privileges(transaction, file)?;
+        }
         if !is_new && matches!(restored.outcome, FileOutcome::Unchanged | FileOutcome::Rebuilt) {
             return Ok(Some(restored));
         }

@@ -8,10 +8,14 @@ use parking_lot::Mutex;
 use stripefs_consensus::{StoreError, decode_value};
 use stripefs_controller_state::list_revoked_names;
 use stripefs_controller_state::record::ServerRecord;
-use stripefs_controller_state::record::tables::{SERVERS, TARGETS};
-use stripefs_layout::{BootTime, TargetId};
+use stripefs_controller_state::record::tables::{Counters, RESTORED_BACKUPS, SERVERS, TARGETS};
+use stripefs_controller_state::restore::{ServerReport, find_newest_membership};
+use stripefs_layout::{BootTime, Epoch, TargetId};
 use stripefs_protocol::Frame;
-use stripefs_protocol::inventory::{InventoryContent, InventoryEntry, ReportInventory};
+use stripefs_protocol::backup::BackupId;
+use stripefs_protocol::inventory::{
+    InventoryContent, InventoryEntry, InventoryPart, LearnedSettings, ReportInventory,
+};
 use stripefs_protocol::metadata::{
     JoinCluster, MetadataError, MetadataRequest, ServerRequest, ServerState, SessionRequest, Suspension,
 };
@@ -23,10 +27,25 @@ use crate::failure::Result;
 
 /// The backup does not name the servers that joined later. Each running one calls within this time.
 const DISCOVERY_PERIOD: Duration = Duration::from_secs(3);
+/// A server that sends no part of its inventory for this long counts as one that has not reported.
+const PART_TIMEOUT: Duration = Duration::from_secs(20);
+
+pub enum Obstacle {
+    /// What the restore waits for, and what the operator can do. The text is empty if it only needs time.
+    Wait(String),
+    Refusal(String),
+}
 
 struct Report {
-    request: JoinCluster,
-    is_complete: bool,
+    server: ServerReport,
+    /// `None` until the report is complete.
+    settings: Option<LearnedSettings>,
+    /// Why one of its disks could not be listed.
+    listing_error: Option<String>,
+    /// Of the last part, or of the server's first call. A server that keeps starting again does not advance it.
+    progress_time: BootTime,
+    /// The parts of this attempt, and the most of any attempt.
+    part_counts: (u64, u64),
     /// The ID that one of its disks had. Servers and their first disks are numbered in the same order.
     first_target: TargetId,
 }
@@ -37,12 +56,18 @@ struct Collection {
     /// When each server that is still registered with the earlier cluster last called. Clients can write to those.
     heartbeat_times: BTreeMap<Arc<str>, BootTime>,
     discovery_end: BootTime,
+    /// The servers with a disk whose data the backup cannot account for.
+    returned_servers: BTreeSet<String>,
 }
 
 pub struct InventoryService {
     runtime: Runtime,
     /// The servers of the backup, each with the IDs of its disks.
     servers: Vec<(ServerRecord, Vec<u128>)>,
+    known_disks: BTreeSet<u128>,
+    backup_epoch: Epoch,
+    /// The backup from which this backup's cluster was restored.
+    earlier_backup: Option<BackupId>,
     absent: AbsentServers,
     revoked_names: BTreeSet<String>,
     collection: Mutex<Option<Collection>>,
@@ -55,26 +80,59 @@ fn find_own_target(entry: &InventoryEntry) -> Option<TargetId> {
 
 impl Collection {
     /// Returns what the server is to do: send its inventory, or wait.
-    fn admit_server(&mut self, request: JoinCluster, now: BootTime) -> Suspension {
-        let is_reported = |report: &Report| {
-            report.is_complete && report.request.server.incarnation == request.server.incarnation
+    fn admit_server(
+        &mut self,
+        request: JoinCluster,
+        unusable_disks: BTreeSet<u128>,
+        now: BootTime,
+    ) -> Suspension {
+        let (progress_time, max_part_count) = match self.reports.get(&request.server.name) {
+            Some(report) if report.settings.is_none() => (report.progress_time, report.part_counts.1),
+            Some(report) if report.server.request.server.incarnation == request.server.incarnation => {
+                return Suspension::Unverified;
+            }
+            Some(_) => (now, 0),
+            None => {
+                self.discovery_end = now + DISCOVERY_PERIOD;
+                (now, 0)
+            }
         };
-        if self.reports.get(&request.server.name).is_some_and(is_reported) {
-            return Suspension::Unverified;
-        }
-        let (name, first_target) = (request.server.name.clone(), TargetId(u32::MAX));
-        self.reports.insert(name, Report { request, is_complete: false, first_target });
-        self.discovery_end = now + DISCOVERY_PERIOD;
+        let name = request.server.name.clone();
+        let report = Report {
+            server: ServerReport { request, hints: Vec::new(), unusable_disks },
+            settings: None,
+            listing_error: None,
+            progress_time,
+            part_counts: (0, max_part_count),
+            first_target: TargetId(u32::MAX),
+        };
+        self.reports.insert(name, report);
         Suspension::Restoring
     }
 
-    fn add_page(&mut self, ReportInventory { incarnation, page }: ReportInventory) -> Result<()> {
+    fn add_part(
+        &mut self,
+        ReportInventory { incarnation, part }: ReportInventory,
+        now: BootTime,
+    ) -> Result<()> {
         let report =
-            self.reports.values_mut().find(|report| report.request.server.incarnation == incarnation);
+            self.reports.values_mut().find(|report| report.server.request.server.incarnation == incarnation);
         let report = report.ok_or(MetadataError::Suspended(Suspension::Restoring))?;
-        let Some((disk, entries)) = page else {
-            report.is_complete = true;
-            return Ok(());
+        report.part_counts.0 += 1;
+        if report.part_counts.0 > report.part_counts.1 {
+            (report.progress_time, report.part_counts.1) = (now, report.part_counts.0);
+        }
+        let (disk, entries) = match part {
+            InventoryPart::Replicas { disk, entries } => (disk, entries),
+            InventoryPart::Failure { disk, error } => {
+                report.server.unusable_disks.insert(disk);
+                report.listing_error = Some(format!("disk {disk:032x}: {error}"));
+                return Ok(());
+            }
+            InventoryPart::End { hints, settings } => {
+                (report.server.hints, report.settings) = (hints, Some(settings));
+                return Ok(());
+            }
         };
         let entries: Vec<InventoryEntry> = decode_value(&entries)?;
         report.first_target = entries.iter().filter_map(find_own_target).fold(report.first_target, Ord::min);
@@ -98,10 +156,29 @@ impl InventoryService {
             (server, targets.map(|(_, target)| target.disk).collect())
         });
         let discovery_end = runtime.get_boot_time() + DISCOVERY_PERIOD;
-        let collection =
-            Collection { restore, reports: BTreeMap::new(), heartbeat_times: BTreeMap::new(), discovery_end };
+        let collection = Collection {
+            restore,
+            reports: BTreeMap::new(),
+            heartbeat_times: BTreeMap::new(),
+            discovery_end,
+            returned_servers: BTreeSet::new(),
+        };
         let (revoked_names, collection) = (list_revoked_names(&*view)?, Mutex::new(Some(collection)));
-        Ok(Arc::new(Self { runtime, servers: servers.collect(), absent, revoked_names, collection }))
+        Ok(Arc::new(Self {
+            runtime,
+            servers: servers.collect(),
+            known_disks: targets.iter().map(|(_, target)| target.disk).collect(),
+            backup_epoch: Counters::load(&*view)?.last_epoch,
+            // The last is this backup.
+            earlier_backup: RESTORED_BACKUPS
+                .get_row(&*view, &())?
+                .unwrap_or_default()
+                .into_iter()
+                .nth_back(1),
+            absent,
+            revoked_names,
+            collection,
+        }))
     }
 
     fn is_removed(&self, name: &str) -> bool {
@@ -112,18 +189,43 @@ impl InventoryService {
                 .any(|(server, _)| server.name == name && server.state == ServerState::Removed)
     }
 
-    /// Returns whether a disk is not mounted, or an empty one stands in for one of the backup.
-    fn lacks_disk(&self, JoinCluster { server: report, disks: labels, .. }: &JoinCluster) -> bool {
-        let known = self.servers.iter().filter(|(server, _)| server.name == report.name);
+    /// Returns whether a disk is not mounted or not configured, or an empty one stands in for one of the backup.
+    fn lacks_disk(&self, ServerReport { request, hints, .. }: &ServerReport) -> bool {
+        let JoinCluster { server: report, disks: labels, .. } = request;
+        let mut known = self.servers.iter().filter(|(server, _)| server.name == report.name);
         let is_absent = |disk: &u128| report.disks.iter().all(|(identity, _)| identity.disk != *disk);
-        let has_unused_disk = labels.iter().any(|label| label.metadata.position.is_none());
+        let used_count = labels.iter().filter(|label| label.metadata.position.is_some()).count();
+        let labeled_count = hints.iter().filter(|hints| hints.ids.is_some()).count();
         !report.omitted_targets.is_empty()
-            || (has_unused_disk && known.clone().all(|(_, disks)| disks.iter().any(is_absent)))
+            || hints.iter().any(|hints| hints.disk_count as usize > used_count.max(labeled_count))
+            || (used_count < labels.len() && known.all(|(_, disks)| disks.iter().any(is_absent)))
     }
 
-    /// Returns what the restore waits for, and what the operator can do. The text is empty if it only needs time.
-    fn find_obstacle(&self, collection: &Collection) -> Option<String> {
-        let (now, reports) = (self.runtime.get_boot_time(), &collection.reports);
+    /// Returns the disks that were absent from an earlier restore: they are older than the backup, yet unknown to it.
+    fn list_returned_disks(&self, request: &JoinCluster) -> BTreeSet<u128> {
+        let disks = request.server.disks.iter().zip(&request.disks).filter(|((identity, usage), label)| {
+            usage.replica_count > 0
+                && !self.known_disks.contains(&identity.disk)
+                && (Epoch(1)..=self.backup_epoch).contains(&label.metadata.last_epoch)
+        });
+        disks.map(|((identity, _), _)| identity.disk).collect()
+    }
+
+    fn find_refusal(&self, collection: &Collection) -> Option<String> {
+        let names = Some(&collection.returned_servers).filter(|names| !names.is_empty())?;
+        let backup =
+            self.earlier_backup.map_or("the backup of that restore".into(), |backup| backup.to_string());
+        Some(format!(
+            "the storage servers {names:?} have disks that were absent from an earlier restore, and this backup is \
+             from after it; restore {backup} to use their data, or name them with --lost to continue without it"
+        ))
+    }
+
+    fn find_wait_reason(&self, collection: &Collection) -> Option<String> {
+        let now = self.runtime.get_boot_time();
+        let is_alive =
+            |report: &Report| report.settings.is_some() || now - report.progress_time < PART_TIMEOUT;
+        let reports = BTreeMap::from_iter(collection.reports.iter().filter(|(_, report)| is_alive(report)));
         let running = collection.heartbeat_times.iter().filter(|(_, time)| now - **time < DISCOVERY_PERIOD);
         let running: Vec<_> = running.map(|(name, _)| name).collect();
         if !running.is_empty() {
@@ -133,26 +235,38 @@ impl InventoryService {
         } else if now < collection.discovery_end {
             return Some(String::new());
         }
-        let names = self.servers.iter().map(|(server, _)| &server.name);
+        let servers = self.servers.iter().filter(|(server, _)| !server.is_placeholder());
+        let names = servers.map(|(server, _)| &server.name).chain(collection.reports.keys());
         let is_awaited = |name: &&String| !self.is_removed(name) && !self.absent.lost.contains(*name);
-        let silent: Vec<_> =
-            names.clone().filter(is_awaited).filter(|name| !reports.contains_key(*name)).collect();
-        let partial: Vec<_> = reports
-            .keys()
-            .filter(is_awaited)
-            .filter(|name| self.lacks_disk(&reports[*name].request))
+        let silent = names.clone().filter(is_awaited).filter(|name| !reports.contains_key(name));
+        let silent = Vec::from_iter(BTreeSet::from_iter(silent));
+        let awaited = reports.iter().filter(|(name, _)| is_awaited(name));
+        let partial: Vec<_> = awaited
+            .clone()
+            .filter(|(_, report)| self.lacks_disk(&report.server))
+            .map(|(name, _)| name)
             .collect();
-        let listing: Vec<_> = reports.keys().filter(|name| !reports[*name].is_complete).collect();
-        let known: BTreeSet<_> =
-            names.chain(reports.keys()).chain(&self.absent.lost).chain(&self.absent.removed).collect();
-        let unknown_count =
-            (collection.restore.highest_ids.lock().server_count as usize).saturating_sub(known.len());
+        let failure = awaited.clone().find_map(|(name, report)| Some((name, report.listing_error.as_ref()?)));
+        let listing: Vec<_> = reports.keys().filter(|name| reports[*name].settings.is_none()).collect();
+        let known: BTreeSet<_> = names
+            .chain(reports.keys().copied())
+            .chain(&self.absent.lost)
+            .chain(&self.absent.removed)
+            .collect();
+        // The files' labels count the servers too, but a disk need not have a recent one.
+        let server_count = find_newest_membership(reports.values().map(|report| &report.server))
+            .map_or(collection.restore.highest_ids.lock().server_count, |summary| summary.server_count);
+        let unknown_count = (server_count as usize).saturating_sub(known.len());
         let advice = "start them, or name them with --lost or --removed";
         if !silent.is_empty() {
             Some(format!("the storage servers {silent:?} have not reported; {advice}"))
         } else if !partial.is_empty() {
             Some(format!(
                 "the storage servers {partial:?} lack a disk or have an empty one; restart them with it, or name them with --lost"
+            ))
+        } else if let Some((name, error)) = failure {
+            Some(format!(
+                "storage server {name:?} cannot list {error}; repair the disk and restart it, or name it with --lost"
             ))
         } else if !listing.is_empty() {
             Some(format!("the storage servers {listing:?} are listing their replicas"))
@@ -161,18 +275,21 @@ impl InventoryService {
         }
     }
 
-    /// Ends the collection once it is complete. Otherwise returns the reason to wait, which may be empty.
-    pub fn finish_collection(&self) -> Result<(Restore, ServerReports), String> {
+    /// Ends the collection once it is complete.
+    pub fn finish_collection(&self) -> Result<(Restore, ServerReports), Obstacle> {
         let mut obstacle = None;
         let collection = self.collection.lock().take_if(|collection| {
-            obstacle = self.find_obstacle(collection);
+            let refusal = self.find_refusal(collection).map(Obstacle::Refusal);
+            obstacle = refusal.or_else(|| self.find_wait_reason(collection).map(Obstacle::Wait));
             obstacle.is_none()
         });
-        let Collection { restore, reports, .. } = collection.ok_or(obstacle.unwrap_or_default())?;
+        let Collection { restore, reports, .. } =
+            collection.ok_or(obstacle.unwrap_or(Obstacle::Wait(String::new())))?;
         let mut reports = Vec::from_iter(reports.into_values());
         reports.sort_by_key(|report| report.first_target);
-        let reports = reports.into_iter().map(|report| report.request).collect();
-        Ok((restore, ServerReports { reports, absent: self.absent.clone() }))
+        let (reports, settings) =
+            reports.into_iter().filter_map(|report| Some((report.server, report.settings?))).unzip();
+        Ok((restore, ServerReports { reports, settings, absent: self.absent.clone() }))
     }
 
     fn answer_request(&self, peer: &Peer, request: Frame) -> Result<(), MetadataError> {
@@ -186,13 +303,20 @@ impl InventoryService {
                     SessionRequest::CheckLeader(_) | SessionRequest::WaitForLeadership(_),
                 ) => return Ok(()),
                 MetadataRequest::Server(ServerRequest::ReportInventory(report)) => {
-                    return Ok(collection.add_page(report)?);
+                    return Ok(collection.add_part(report, now)?);
                 }
-                MetadataRequest::Server(ServerRequest::JoinCluster(request))
-                    if !self.is_removed(&request.server.name) =>
-                {
+                MetadataRequest::Server(ServerRequest::JoinCluster(request)) => {
+                    let (name, returned_disks) = (&request.server.name, self.list_returned_disks(&request));
+                    let is_named = self.absent.lost.contains(name) || self.absent.removed.contains(name);
+                    if !returned_disks.is_empty() && !is_named {
+                        collection.returned_servers.insert(name.clone());
+                    }
                     collection.heartbeat_times.remove(&peer.name);
-                    collection.admit_server(request, now)
+                    if self.is_removed(name) {
+                        Suspension::Unverified
+                    } else {
+                        collection.admit_server(request, returned_disks, now)
+                    }
                 }
                 MetadataRequest::Server(ServerRequest::Heartbeat(_)) => {
                     collection.heartbeat_times.insert(peer.name.clone(), now);

@@ -1,28 +1,33 @@
 //! Builds a new cluster's state from a backup, and from what the targets and the tier hold now.
 //!
-//! The steps are [`Restore::import_part`] for each part, [`Restore::add_copies`] and [`InventoryService`] in any order,
+//! The steps are [`Restore::import_part`] for each part, [`InventoryService`], [`Restore::add_copies`]
 //! and [`Restore::finish_restore`]. All methods of [`Restore`] block on the disk.
 
 mod files;
 mod inventory;
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::Path;
 
 use bytes::Bytes;
 pub use files::RestoredFile;
 use files::{EVIDENCE, EvidenceRow, FileRestorer};
-pub use inventory::InventoryService;
+pub use inventory::{InventoryService, Obstacle};
 use parking_lot::Mutex;
 use stripefs_consensus::{StateBuilder, StoreError, Transaction, decode_row_page};
-use stripefs_controller_state::record::archive::ArchiveCounters;
-use stripefs_controller_state::record::tables::{ARCHIVE_COPIES, FILES, TIER};
+use stripefs_controller_state::record::archive::{ArchiveCounters, TierRecord};
+use stripefs_controller_state::record::tables::{
+    ARCHIVE_COPIES, FILES, RESTORED_BACKUPS, RETIRED_COPIES, REVOKED_NAMES, TIER,
+};
 pub use stripefs_controller_state::restore::{AbsentServers, FileOutcome, FoundCopy};
-use stripefs_controller_state::restore::{HighestIds, restore_membership};
+use stripefs_controller_state::restore::{HighestIds, ServerReport, restore_membership};
 use stripefs_layout::{ArchiveCopyId, FileId};
 use stripefs_protocol::CapabilityKey;
-use stripefs_protocol::archive::{TierConfiguration, TierLocation};
-use stripefs_protocol::metadata::{JoinCluster, MetadataError};
+use stripefs_protocol::archive::{TierConfiguration, TierIdentity};
+use stripefs_protocol::backup::BackupId;
+use stripefs_protocol::inventory::LearnedSettings;
+use stripefs_protocol::metadata::MetadataError;
 use stripefs_runtime::Runtime;
 
 use crate::failure::{Failure, Result};
@@ -34,23 +39,59 @@ use crate::state::tables::{CAPABILITY_KEY, LEADER_TERM, SESSIONS, update_counter
 
 /// A month of 25,000 allocations a second. A restore skips up to twice as many IDs, so that two restores differ.
 const MIN_SKIPPED_ID_COUNT: u64 = 1 << 36;
+const ROWS_PER_TRANSACTION: usize = 4096;
 
 pub struct Restore {
     state: StateBuilder,
     last_key: Bytes,
     highest_ids: Mutex<HighestIds>,
+    /// No copies are added, although the cluster has a tier.
+    pub is_tier_lost: bool,
 }
 
 /// The storage servers that have reported, and those that will not.
 pub struct ServerReports {
-    reports: Vec<JoinCluster>,
+    reports: Vec<ServerReport>,
+    settings: Vec<LearnedSettings>,
     absent: AbsentServers,
 }
 
 impl ServerReports {
     pub fn list_names(&self) -> impl Iterator<Item = &str> {
-        self.reports.iter().map(|report| report.server.name.as_str())
+        self.reports.iter().map(|report| report.request.server.name.as_str())
     }
+
+    /// Returns each disk that a server has, but that the restore does not use, with the server's name.
+    pub fn list_unusable_disks(&self) -> impl Iterator<Item = (&str, u128)> {
+        self.reports.iter().flat_map(|report| {
+            report.unusable_disks.iter().map(|disk| (report.request.server.name.as_str(), *disk))
+        })
+    }
+
+    /// Returns the last tier that any of the servers has used.
+    pub fn find_tier(&self) -> Option<TierIdentity> {
+        self.reports.iter().flat_map(|report| &report.hints).filter_map(|hints| hints.tier).max()
+    }
+
+    /// Returns the metadata replicas that each server last knew of.
+    pub fn list_metadata_addresses(&self) -> impl Iterator<Item = &[SocketAddr]> {
+        self.settings.iter().map(|settings| &settings.metadata_addresses[..])
+    }
+}
+
+/// Returns whether any was left. The listing may have missed the newer copy, or the file, that made one look unneeded.
+fn cancel_copy_deletions(transaction: &mut dyn Transaction) -> Result<bool> {
+    let rows = RETIRED_COPIES.scan_rows(transaction, &(), None, ROWS_PER_TRANSACTION)?;
+    rows.iter().for_each(|(copy, ())| RETIRED_COPIES.delete_row(transaction, copy));
+    Ok(!rows.is_empty())
+}
+
+/// A name that any server knows as revoked stays so, because nothing orders their lists.
+fn add_revocations(transaction: &mut dyn Transaction, settings: &[LearnedSettings]) -> Result<()> {
+    let mut names: BTreeSet<_> = REVOKED_NAMES.get_row(transaction, &())?.unwrap_or_default();
+    names.extend(settings.iter().flat_map(|settings| &settings.revoked_names).cloned());
+    REVOKED_NAMES.put_row(transaction, &(), &names);
+    Ok(())
 }
 
 /// Ends every session. With the new `key`, no capability or position of the earlier cluster is valid.
@@ -67,6 +108,7 @@ impl Restore {
             state: StateBuilder::create(directory)?,
             last_key: Bytes::new(),
             highest_ids: Mutex::default(),
+            is_tier_lost: false,
         })
     }
 
@@ -79,17 +121,27 @@ impl Restore {
         })
     }
 
-    /// The access keys of an S3 tier are empty until [`Self::set_tier_location`].
+    /// Keeps the restored cluster from pruning `backup`. Call it after the last part.
+    pub fn pin_backup(&self, backup: BackupId) -> Result<(), StoreError> {
+        self.state.update_rows(|transaction| {
+            let mut backups = RESTORED_BACKUPS.get_row(transaction, &())?.unwrap_or_default();
+            backups.push(backup);
+            RESTORED_BACKUPS.put_row(transaction, &(), &backups);
+            Ok(())
+        })
+    }
+
+    /// The access keys of an S3 tier are empty until [`Self::set_tier`].
     pub fn get_tier(&self) -> Result<Option<TierConfiguration>, StoreError> {
         Ok(TIER.get_row(&*self.state.get_view(), &())?.map(|record| record.configuration))
     }
 
-    pub fn set_tier_location(&self, location: TierLocation) -> Result<(), StoreError> {
+    pub fn set_tier(&self, configuration: TierConfiguration) -> Result<(), StoreError> {
         self.state.update_rows(|transaction| {
-            if let Some(mut record) = TIER.get_row(transaction, &())? {
-                record.configuration.location = location;
-                TIER.put_row(transaction, &(), &record);
-            }
+            let is_default = TIER.get_row(transaction, &())?.is_some_and(|record| {
+                record.is_default && record.configuration.location == configuration.location
+            });
+            TIER.put_row(transaction, &(), &TierRecord { configuration, is_default });
             Ok(())
         })
     }
@@ -116,7 +168,7 @@ impl Restore {
                     copy.id <= last_copy && ARCHIVE_COPIES.get_row(transaction, &copy.id)?.is_none();
                 match file {
                     _ if is_retired => {}
-                    Some(file) => EvidenceRow::Copy(copy).put_row(transaction, file),
+                    Some(file) => EvidenceRow::Copy(Box::new(copy)).put_row(transaction, file),
                     None => ARCHIVE_COPIES.put_row(transaction, &copy.id, &FileId::default()),
                 }
             }
@@ -129,17 +181,19 @@ impl Restore {
     pub fn finish_restore(
         self,
         runtime: &Runtime,
-        ServerReports { reports, absent }: ServerReports,
+        ServerReports { reports, settings, absent }: ServerReports,
         (address, other_addresses): (SocketAddr, &[SocketAddr]),
         mut report_file: impl FnMut(RestoredFile),
     ) -> Result<bool, MetadataError> {
         let (state, mut highest_ids, now) =
             (self.state, self.highest_ids.into_inner(), runtime.get_wall_time());
-        let labels = reports.iter().flat_map(|report| &report.disks);
+        let labels = reports.iter().flat_map(|report| &report.request.disks);
         highest_ids.epoch = labels.map(|label| label.metadata.last_epoch).fold(highest_ids.epoch, Ord::max);
         let skipped_count = MIN_SKIPPED_ID_COUNT + runtime.get_random() % MIN_SKIPPED_ID_COUNT;
         let (mut restorer, term) = state.update_rows(|transaction| -> Result<_> {
-            let disks = restore_membership(transaction, &reports, &absent)?;
+            let mut disks = restore_membership(transaction, &reports, &absent)?;
+            disks.is_tier_lost = self.is_tier_lost;
+            add_revocations(transaction, &settings)?;
             let restorer = FileRestorer::new(transaction, disks, now)?;
             highest_ids.raise_counters(transaction, skipped_count)?;
             update_counters(transaction, |counters| {
@@ -157,6 +211,7 @@ impl Restore {
         })? {
             files.into_iter().for_each(&mut report_file);
         }
+        while state.update_rows(|transaction| cancel_copy_deletions(transaction))? {}
         debug_assert!(EVIDENCE.scan_rows(&*state.get_view(), &(), None, 1).is_ok_and(|rows| rows.is_empty()));
         state.found_cluster(address, other_addresses, term).map_err(Failure::from)?;
         Ok(restorer.disks.can_hide_objects())

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use stripefs_consensus::{RowPage, View, decode_value, encode_value, read_row_page};
 use stripefs_controller_state::record::archive::TierRecord;
-use stripefs_controller_state::record::tables::TIER;
+use stripefs_controller_state::record::tables::{RESTORED_BACKUPS, TIER};
 use stripefs_flow::Backoff;
 use stripefs_layout::BootTime;
 use stripefs_protocol::Payload;
@@ -82,11 +82,18 @@ impl Leader {
 
     pub async fn read_backup_part(&self, request: ReadBackupPart) -> Result<BackupPart> {
         let (backup, view) = self.get_snapshot(request.backup)?;
+        let metadata_addresses =
+            self.store.list_replicas().into_iter().map(|replica| replica.address).collect();
         let read_part = move || -> Result<_> {
             let mut page = read_row_page(&request.after, |range, limit| view.scan_range(range, limit))?;
             let last_key = page.last().map(|(key, _)| key.clone());
             remove_secrets(&mut page)?;
-            Ok(BackupPart { backup, rows: Payload::new(encode_value(&page).into()), last_key })
+            Ok(BackupPart {
+                backup,
+                rows: Payload::new(encode_value(&page).into()),
+                last_key,
+                metadata_addresses,
+            })
         };
         let part = self.runtime.run_blocking(read_part).await?;
         if part.last_key.is_none() {
@@ -96,10 +103,11 @@ impl Leader {
     }
 
     /// Outlasts an outage of the tier, so that no attempt leaves parts behind.
-    async fn store_backup_with_retries(&self, action: BackupAction) -> Result<()> {
+    async fn store_backup_with_retries(&self, action: BackupAction, interval: Duration) -> Result<()> {
         let mut delay = Duration::ZERO;
         while let Err(error) = self.controller.store_backup(action.clone()).await {
             tracing::warn!(%error, "cannot store a metadata backup; retrying");
+            self.controller.set_backup_error(Some(&error), interval);
             delay = RETRY_BACKOFF.increase_delay(delay);
             self.runtime.sleep(delay).await;
         }
@@ -107,19 +115,20 @@ impl Leader {
     }
 
     /// Returns the time until the next backup is due.
-    async fn write_backup_if_due(&self, schedule: &BackupSchedule) -> Result<Duration> {
+    async fn write_backup_if_due(&self, schedule: &BackupSchedule, is_forced: bool) -> Result<Duration> {
         let newest = self.controller.find_newest_backup().await?.unwrap_or_default();
         // A backup from the future of a corrected clock must not postpone the others.
         let age = self.get_unix_time().abs_diff(Duration::from_millis(newest.0));
-        if age < schedule.interval {
+        if age < schedule.interval && !is_forced {
             return Ok(schedule.interval - age);
         }
         self.confirm_term().await?;
-        let store = |action| self.store_backup_with_retries(action);
+        let store = |action| self.store_backup_with_retries(action, schedule.interval);
         let backup =
             copy_backup(schedule.cluster_id.clone(), |request| self.read_backup_part(request), store).await?;
         tracing::info!(%backup, "wrote a metadata backup to the archive tier");
-        store(BackupAction::Prune { retained_count: schedule.retained_count }).await?;
+        let pinned = RESTORED_BACKUPS.get_row(&*self.store.get_view(), &())?.unwrap_or_default();
+        store(BackupAction::Prune { retained_count: schedule.retained_count, pinned }).await?;
         Ok(schedule.interval)
     }
 
@@ -128,6 +137,7 @@ impl Leader {
         let Some(schedule) = schedule else { return };
         let (mut due_time, mut checked_revision, mut retry_delay) =
             (BootTime::default(), None, Duration::ZERO);
+        let mut is_forced = false;
         loop {
             self.runtime.sleep(POLL_INTERVAL).await;
             let revision = self.controller.get_tier_revision();
@@ -135,8 +145,12 @@ impl Leader {
             {
                 continue;
             }
-            let result = self.write_backup_if_due(schedule).await.map_err(MetadataError::from);
+            // The backups that were moved with a tier's content name its old location.
+            is_forced |= checked_revision.is_some() && revision != checked_revision;
+            let result = self.write_backup_if_due(schedule, is_forced).await.map_err(MetadataError::from);
             let result = result.inspect_err(|error| tracing::warn!(%error, "cannot write a metadata backup"));
+            self.controller.set_backup_error(result.as_ref().err(), schedule.interval);
+            is_forced &= result.is_err();
             retry_delay =
                 if result.is_ok() { Duration::ZERO } else { RETRY_BACKOFF.increase_delay(retry_delay) };
             (due_time, checked_revision) =

@@ -184,7 +184,10 @@ impl Leader {
                 encode_response::<SetAttributes>(self.set_attributes(request).await?)
             }
             Request::SetExtendedAttribute(request) if namespace::is_acl_attribute(&request.name) => {
-                encode_response::<SetExtendedAttribute>(self.commit_change(Change::SetAcl(request)).await?)
+                let file = request.file;
+                let response = self.commit_change(Change::SetAcl(request)).await;
+                self.controller.notify_permissions_changed(file);
+                encode_response::<SetExtendedAttribute>(response?)
             }
             Request::SetExtendedAttribute(request) => encode_response::<SetExtendedAttribute>(
                 self.commit_change(Change::SetExtendedAttribute(request)).await?,
@@ -343,7 +346,11 @@ impl Leader {
         if request.changes.uid.or(request.changes.gid).is_some() {
             old_inode = self.read_applied_rows(move |view| namespace::get_inode(view, file)).await.ok();
         }
+        let changes_permissions = request.changes.mode.is_some() || old_inode.is_some();
         let committed: Attributes = self.commit_change(Change::SetAttributes(request)).await?;
+        if changes_permissions {
+            self.controller.notify_permissions_changed(file);
+        }
         if old_inode.is_some_and(|old| (old.uid, old.gid) != (committed.uid, committed.gid)) {
             self.controller.notify_owner_changed(file);
         }

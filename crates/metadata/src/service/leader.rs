@@ -99,10 +99,10 @@ async fn commit_command<T: DeserializeOwned>(store: &dyn ReplicatedStore, comman
     Ok(decode_value(&reply?)?)
 }
 
-fn get_owner(view: &dyn View, file: FileId) -> Result<Option<(FileOwner, Timestamp)>, StoreError> {
-    Ok(INODES
-        .get_row(view, &file)?
-        .map(|inode| (FileOwner { uid: inode.uid, gid: inode.gid }, inode.change_time)))
+fn get_owner(view: &dyn View, file: FileId) -> Result<Option<(FileOwner, u16, Timestamp)>, StoreError> {
+    Ok(INODES.get_row(view, &file)?.map(|inode| {
+        (FileOwner { uid: inode.uid, gid: inode.gid }, inode.get_mode_without_acl(), inode.change_time)
+    }))
 }
 
 pub(crate) fn generate_key(runtime: &Runtime) -> CapabilityKey {

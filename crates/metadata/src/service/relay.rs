@@ -36,6 +36,7 @@ impl Replica {
                             is_registered: true,
                             position,
                             tier: None,
+                            membership: None,
                             growth_budget_bytes: None,
                         };
                         Ok(Frame::encode(&Ok::<_, MetadataError>(response)))

@@ -1,9 +1,11 @@
 //! Runs one node in the foreground.
 
 mod counter_record;
+mod learned_settings;
 mod metadata;
 pub mod metadata_restore;
 mod mount;
+mod restored_tier;
 mod storage;
 
 use std::io;

@@ -15,6 +15,7 @@ use stripefs_rpc::{Listener, MetadataClient, RevocationFilter, TlsTransport, fol
 use stripefs_storage::{StorageOptions, StorageServer};
 
 use super::counter_record::{CounterRecord, delete_unused_records, list_final_counters};
+use super::learned_settings::{load_learned_settings, save_revoked_names};
 use super::{
     load_server_credential, report_ready_to_supervisor, resolve_own_address, restrict_directory,
     restrict_new_files, run_node,
@@ -102,11 +103,16 @@ fn activate_target(disk: &DiskStore, directory: &Path) {
     disk.start_reclamation();
 }
 
-async fn follow_revocations(metadata: MetadataClient, filter: Arc<RevocationFilter>) {
+async fn follow_revocations(metadata: MetadataClient, filter: Arc<RevocationFilter>, directory: Arc<Path>) {
+    let mut saved_names = None;
     loop {
         tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL).await;
         if let Ok(names) = metadata.call(ListRevokedNames, None).await {
-            filter.set_revoked_names(names);
+            filter.set_revoked_names(names.clone());
+            if saved_names.replace(names.clone()).as_ref() != Some(&names) {
+                let directory = directory.clone();
+                tokio::task::spawn_blocking(move || save_revoked_names(&directory, &names));
+            }
         }
     }
 }
@@ -155,6 +161,7 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
             disks.iter().for_each(|disk| disk.set_completion_scope(stripefs_storage::batch_completions));
             let disk_ids: Vec<_> = disks.iter().map(|disk| disk.get_identity().disk).collect();
             options.final_counters = list_final_counters(&disk_ids);
+            options.learned_settings = load_learned_settings(configuration);
             let stores = disks.iter().map(|disk| disk.clone() as Arc<dyn Store>).collect();
             let omitted = settings.targets.iter().filter(|target| !directories.contains(target));
             options.omitted_targets = omitted.map(|target| target.to_string_lossy().into_owned()).collect();
@@ -186,7 +193,11 @@ pub fn run_storage_server(configuration: &Configuration) -> Result<()> {
             let refusal = Frame::encode(&Err::<(), _>(StorageError::PermissionDenied));
             let filter = RevocationFilter::new(server.clone(), refusal);
             filter.set_revoked_names(metadata.call(ListRevokedNames, None).await?);
-            runtime.spawn(follow_revocations(metadata.clone(), filter.clone()));
+            runtime.spawn(follow_revocations(
+                metadata.clone(),
+                filter.clone(),
+                configuration.get_directory().into(),
+            ));
             runtime.spawn(listener.serve(filter));
             anyhow::Ok((server, metadata))
         };

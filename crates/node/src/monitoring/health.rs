@@ -268,6 +268,12 @@ pub fn evaluate_health_checks(status: &ClusterStatus) -> Vec<HealthCheck> {
         status.tier.as_ref().and_then(|tier| tier.outage.as_ref()).map(escape_text),
         "check the tier; `tier configure` sets new keys or a new location",
     );
+    add_check(
+        Severity::Warning,
+        "METADATA_BACKUP_FAILED",
+        status.tier.as_ref().and_then(|tier| tier.backup_error.as_ref()).map(escape_text),
+        "check the tier; until it works again, run `metadata backup` with another destination",
+    );
     checks
 }
 

@@ -23,6 +23,8 @@ pub struct TierStatus {
     pub failed_restores: Vec<(FileId, String)>,
     /// Why requests to the tier keep failing.
     pub outage: Option<String>,
+    /// Why the periodic metadata backup that is due has not been written.
+    pub backup_error: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

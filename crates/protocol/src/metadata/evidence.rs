@@ -23,6 +23,8 @@ pub struct DiskLabel {
     pub metadata_position: Option<MetadataPosition>,
     /// As in [`MetadataEvidence`].
     pub last_epoch: Epoch,
+    /// The zeros that pad a label without this field decode as its default.
+    pub restore_hints: crate::inventory::RestoreHints,
 }
 
 /// The metadata is not older than this, unless it was rolled back.

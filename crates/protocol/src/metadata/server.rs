@@ -11,7 +11,7 @@ use super::{
     ReportNode,
 };
 use crate::archive::TierConfiguration;
-use crate::inventory::ReportInventory;
+use crate::inventory::{MembershipSummary, ReportInventory};
 use crate::object::{ObjectIdentity, ReplicaLocation};
 use crate::verification::{CodewordCheck, ScrubCodewords};
 use crate::{CapabilityKey, define_requests};
@@ -165,6 +165,7 @@ pub struct HeartbeatResponse {
     pub position: Option<MetadataPosition>,
     /// The file data that the primaries of each target may add until the next reply. `None` is no limit.
     pub growth_budget_bytes: Option<u64>,
+    pub membership: Option<MembershipSummary>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use stripefs_archive::{Archive, CopyReader};
 use stripefs_layout::ArchiveCopyId;
-use stripefs_protocol::archive::{ArchiveError, TierConfiguration};
+use stripefs_protocol::archive::{ArchiveError, TierConfiguration, TierIdentity};
 use tokio::sync::OnceCell;
 
 use crate::node::Node;
@@ -28,6 +28,10 @@ pub(crate) struct ArchiveCache(Mutex<Option<Arc<Revision>>>);
 impl ArchiveCache {
     pub fn get_revision(&self) -> u64 {
         self.0.lock().as_ref().map_or(0, |current| current.configuration.revision)
+    }
+
+    pub fn get_identity(&self) -> Option<TierIdentity> {
+        self.0.lock().as_ref().map(|current| current.configuration.get_identity())
     }
 
     pub fn update_configuration(&self, configuration: TierConfiguration) {

@@ -39,9 +39,10 @@ pub(crate) async fn access_tier(node: Arc<Node>, call: AccessTier) -> Result<(),
     let archive = node.get_archive(call.tier_revision).await?;
     Ok(match call.action {
         TierAction::VerifyChunk(copy, chunk) => archive.verify_chunk(copy, chunk.first, chunk.table).await,
-        TierAction::WriteManifest(copy, description, chunks) => {
-            archive.write_manifest(Manifest { copy, description, chunks }).await
+        TierAction::WriteManifest(copy, description, label, chunks) => {
+            archive.write_manifest(Manifest { copy, description, label: Some(*label), chunks }).await
         }
+        TierAction::UpdateManifest(copy, update) => archive.update_manifest(copy, *update).await,
         TierAction::CheckCopy(copy) => archive.check_copy(copy).await,
         TierAction::DeleteCopy(copy) => archive.delete_copy(copy).await,
     }?)

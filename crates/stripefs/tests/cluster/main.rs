@@ -6,6 +6,7 @@ mod bench;
 mod cli;
 mod coded;
 mod disk_faults;
+mod extraction;
 mod fixture;
 mod fsck;
 mod lifecycle;

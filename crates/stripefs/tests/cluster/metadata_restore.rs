@@ -1,5 +1,9 @@
 //! A cluster continues from a backup after all metadata disks were lost, and starts at new metadata addresses.
 
+mod archived_files;
+mod membership;
+mod repetition;
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
@@ -11,8 +15,8 @@ use stripefs_local::{ClusterOptions, NodeKind, NodeName};
 use stripefs_node::configuration::Configuration;
 
 use crate::fixture::{CommandRunner, TestCluster, assert_contains, list_all_nodes, wait_until};
-use crate::workload::{KIB, MIB, assert_content, generate_data};
-use stripefs_local::s3_server::{S3Server, SECRET_ACCESS_KEY};
+use crate::workload::{KIB, MIB, assert_content, generate_data, list_items};
+use stripefs_local::s3_server::{S3Faults, S3Server, SECRET_ACCESS_KEY};
 
 const CODED: &str = "-c 2 --data-count 2 --parity-count 1";
 
@@ -81,6 +85,23 @@ impl TestCluster {
         }
     }
 
+    /// Kills all nodes, and starts `servers` for a restore.
+    fn prepare_restore(&self, servers: impl IntoIterator<Item = usize>) {
+        self.kill_nodes(&list_all_nodes(self)).unwrap();
+        self.destroy_metadata();
+        servers.into_iter().for_each(|server| self.start_node(NodeName::for_storage(server)).unwrap());
+    }
+
+    /// Waits until only the servers that are down store replicas.
+    fn wait_for_deletions(&self) {
+        wait_until("the running servers have no replica", || {
+            let status = self.query_json("status");
+            let servers = list_items(&status["servers"]).filter(|server| server["is_up"] == true);
+            let mut targets = servers.flat_map(|server| list_items(&server["targets"]));
+            status["data"]["object_count"] == 0 && targets.all(|target| target["stored_bytes"] == 0)
+        });
+    }
+
     /// Kills all nodes, restores with `servers`, and starts the cluster. Returns the report.
     fn restore_metadata(
         &self,
@@ -88,9 +109,7 @@ impl TestCluster {
         servers: impl IntoIterator<Item = usize>,
         expected_status: i32,
     ) -> Vec<Value> {
-        self.kill_nodes(&list_all_nodes(self)).unwrap();
-        self.destroy_metadata();
-        servers.into_iter().for_each(|server| self.start_node(NodeName::for_storage(server)).unwrap());
+        self.prepare_restore(servers);
         let output = self.build_command(&format!("metadata restore --json {arguments}")).output().unwrap();
         let report = String::from_utf8(output.stdout).unwrap();
         eprintln!("{}{report}", String::from_utf8_lossy(&output.stderr));
@@ -287,6 +306,11 @@ fn the_leader_keeps_a_bounded_number_of_backups_without_keys_in_an_s3_tier() {
         seen.extend(backups.iter().cloned());
         seen.len() >= 4 && backups.len() == 2
     });
+    server.set_faults(S3Faults { error_interval: 1, ..S3Faults::default() });
+    wait_until("the failure is reported", || {
+        cluster.list_health_codes().contains(&"METADATA_BACKUP_FAILED".into())
+    });
+    server.set_faults(S3Faults::default());
     cluster.run_command("metadata backup backups");
     let rows = fs::read(list_backups(&cluster.get_directory().join("backups"))[0].join("part-0")).unwrap();
     assert!(

@@ -25,6 +25,14 @@ impl ReferencedKeys {
         self.0.insert(FxBuildHasher.hash_one(key));
     }
 
+    /// A reference to a fragment at or above the fence may still be on its way. One to a fragment of an earlier
+    /// branch may be on a disk that a restore of the metadata lacked.
+    fn is_garbage(&self, key: &FragmentKey, fence: Generation) -> bool {
+        (key.stamp < fence || CodingDefect::SweepAboveFence.is_injected())
+            && key.stamp.get_branch() >= fence.get_branch()
+            && !self.0.contains(&FxBuildHasher.hash_one(key))
+    }
+
     /// Deletes the other fragments of `owner` whose stamp is below `fence`.
     pub async fn delete_garbage(
         self,
@@ -32,11 +40,7 @@ impl ReferencedKeys {
         (replica, fence): (ReplicaId, Generation),
         owner: ObjectId,
     ) -> Result<(), StorageError> {
-        // A reference to a fragment at or above the fence may still be on its way.
-        let is_garbage = |key: &FragmentKey| {
-            (key.stamp < fence || CodingDefect::SweepAboveFence.is_injected())
-                && !self.0.contains(&FxBuildHasher.hash_one(key))
-        };
+        let is_garbage = |key: &FragmentKey| self.is_garbage(key, fence);
         let mut after = None;
         loop {
             let page = target
@@ -80,5 +84,20 @@ impl SharedSweep {
 
     pub fn awaits_listings(&self) -> bool {
         !self.is_done && !self.listed_objects.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fragment_from_before_a_doubtful_restore_is_no_garbage() {
+        let (earlier, later) = (Generation(5), Generation(5).get_next_branch_start());
+        let is_garbage = |stamp, fence| {
+            ReferencedKeys::default().is_garbage(&FragmentKey { stamp, ..FragmentKey::default() }, fence)
+        };
+        assert!(is_garbage(earlier, earlier.get_next()) && is_garbage(later, later.get_next()));
+        assert!(!is_garbage(earlier, later.get_next()));
     }
 }

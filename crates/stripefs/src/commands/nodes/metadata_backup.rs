@@ -92,6 +92,21 @@ pub struct RestoreArguments {
     /// The access keys of the cluster's S3 tier, as for --keys, unless SOURCE is that tier
     #[arg(long, value_name = "FILE")]
     tier_keys: Option<PathBuf>,
+    /// The cluster's tier, if it has moved since the backup or has another path on this machine
+    #[arg(long = "tier", value_name = "TIER")]
+    current_tier: Option<String>,
+    /// The S3 service of --tier [default: --endpoint]
+    #[arg(long, value_name = "URL", requires = "current_tier")]
+    tier_endpoint: Option<String>,
+    /// The S3 region of --tier [default: --region]
+    #[arg(long, value_name = "NAME", requires = "current_tier")]
+    tier_region: Option<String>,
+    /// Restore without the tier, and list its released files as damaged
+    #[arg(long, conflicts_with = "current_tier")]
+    lost_tier: bool,
+    /// The metadata replicas, this one first [default: metadata_addresses]
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    replicas: Vec<String>,
     /// Servers that were drained or removed after the backup, by name
     #[arg(long, value_name = "SERVERS")]
     removed: Vec<String>,
@@ -156,12 +171,18 @@ impl RestoreArguments {
             ..MetadataSettings::default()
         });
         let absent = AbsentServers { lost: parse_names(&self.lost)?, removed: parse_names(&self.removed)? };
+        let tier = self.current_tier.map(|tier| {
+            self.source.derive_arguments(tier, self.tier_endpoint, self.tier_region, self.tier_keys.clone())
+        });
         let tier_keys = self
             .tier_keys
             .map(|path| load_keys(&path).with_context(|| format!("cannot use --tier-keys {path:?}")));
         let options = RestoreOptions {
             source: self.source.load_location()?,
             tier_keys: tier_keys.transpose()?,
+            tier: tier.map(|tier| tier.load_location().context("cannot use --tier")).transpose()?,
+            is_tier_lost: self.lost_tier,
+            replicas: self.replicas,
             absent,
         };
 
@@ -176,8 +197,13 @@ impl RestoreArguments {
             }
         };
 
-        let may_lack_changes = restore_metadata(&configuration, options, report_file).await?;
-        if may_lack_changes {
+        let losses = restore_metadata(&configuration, options, report_file).await?;
+        if losses.has_unread_copies {
+            print_diagnostic(
+                "stripefs: not all archive copies were read; a file that was released to one is listed as deleted",
+            );
+        }
+        if losses.has_lost_domains {
             print_diagnostic(
                 "stripefs: several failure domains are lost; a file whose new data was only there is not listed",
             );
@@ -198,6 +224,7 @@ impl RestoreArguments {
                 join_items(states, "")
             ))?;
         }
-        if has_lost_data || may_lack_changes { Err(ExitStatus(EXIT_INCOMPLETE).into()) } else { Ok(()) }
+        has_lost_data |= losses.has_lost_domains || losses.has_unread_copies;
+        if has_lost_data { Err(ExitStatus(EXIT_INCOMPLETE).into()) } else { Ok(()) }
     }
 }

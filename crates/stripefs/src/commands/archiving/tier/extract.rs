@@ -20,6 +20,8 @@ use stripefs_terminal::output::{
 use stripefs_terminal::size::format_size;
 
 use super::location::TierArguments;
+use super::output_directory::OutputDirectory;
+use super::output_paths::OutputPaths;
 use crate::commands::AlreadyReported;
 
 const CONCURRENT_MANIFEST_COUNT: usize = 32;
@@ -55,6 +57,7 @@ pub struct ListArguments {
 /// Copy files out of a tier, each from its newest copy; needs no cluster
 ///
 /// If several files were archived under one path, the last one gets that name, and the others NAME.copy-ID.
+/// New directories get mode 0700, and no symbolic link below the output is followed.
 #[derive(Args)]
 #[command(mut_arg("path", |argument| argument.default_value(None).required(true)), after_help = "Examples:
   stripefs tier extract /mnt/cold /run7/checkpoint --output checkpoint
@@ -152,12 +155,13 @@ impl ListArguments {
 }
 
 /// The output appears complete or not at all.
-async fn extract_copy(reader: &CopyReader, output_path: &Path) -> Result<()> {
+async fn extract_copy(reader: &CopyReader, output_path: &Path, output_root: &Path) -> Result<()> {
     let (size, description) = (reader.get_manifest().copy.size, &reader.get_manifest().description);
-    ensure!(!fs::exists(output_path)?, "it already exists");
-    let directory = Path::new(".").join(output_path).with_file_name("");
-    fs::create_dir_all(&directory)?;
-    let output = tempfile::NamedTempFile::new_in(&directory)?;
+    let (parent, name) = output_path.parent().zip(output_path.file_name()).context("it already exists")?;
+    let directory = OutputDirectory::create_path(parent, output_root)?;
+    let path = directory.get_path().join(name);
+    ensure!(fs::symlink_metadata(&path).is_err(), "it already exists");
+    let output = tempfile::NamedTempFile::new_in(directory.get_path())?;
     let file = output.as_file();
     file.set_len(size)?;
     let progress = create_progress_bar("extracting", ProgressUnit::Bytes, size);
@@ -175,12 +179,15 @@ async fn extract_copy(reader: &CopyReader, output_path: &Path) -> Result<()> {
     file.set_permissions(Permissions::from_mode(u32::from(description.mode) & 0o777))?;
     file.set_modified(description.modification_time.into())?;
     file.sync_all()?;
-    output.persist_noclobber(output_path)?;
-    Ok(fs::File::open(directory)?.sync_all()?)
+    output.persist_noclobber(path)?;
+    directory.flush_names()
 }
 
 impl ExtractArguments {
     fn get_output_path(&self, path: &Path) -> Result<PathBuf> {
+        if self.selection.copy.is_some() {
+            return Ok(self.output.clone());
+        }
         let relative_path = path.strip_prefix(Path::new("/").join(&self.selection.path)).unwrap_or(path);
         let mut output_path = self.output.clone();
         for component in relative_path.components() {
@@ -190,20 +197,9 @@ impl ExtractArguments {
         Ok(output_path)
     }
 
-    async fn extract_file(
-        &self,
-        archive: &Archive,
-        id: ArchiveCopyId,
-        path: &Path,
-        is_last: bool,
-    ) -> Result<()> {
-        let mut output_path =
-            if self.selection.copy.is_some() { self.output.clone() } else { self.get_output_path(path)? };
-        if !is_last {
-            output_path.as_mut_os_string().push(format!(".copy-{id}"));
-        }
-        let name = escape_path(&output_path);
-        extract_copy(&archive.open_copy(id).await?, &output_path)
+    async fn extract_file(&self, archive: &Archive, id: ArchiveCopyId, output_path: &Path) -> Result<()> {
+        let name = escape_path(output_path);
+        extract_copy(&archive.open_copy(id).await?, output_path, &self.output)
             .await
             .with_context(|| format!("cannot write {name}"))?;
         print_line(format_args!("{name}: extracted copy {id}"))
@@ -212,16 +208,13 @@ impl ExtractArguments {
     pub async fn run_command(self) -> Result<()> {
         let (mut matches, mut failure_count) = (Vec::new(), 0);
         for archive in self.selection.list_archives().await? {
-            // Files that were renamed after their upload can share a path.
-            let mut newest_copies = BTreeMap::<_, BTreeMap<_, _>>::new();
+            let mut newest_copies = BTreeMap::new();
             let record_copy = |reader: CopyReader| {
                 // A file that was unlinked has no path.
                 if self.selection.copy.is_some() || get_path(&reader).has_root() {
                     let Manifest { copy, description, .. } = reader.get_manifest();
-                    newest_copies
-                        .entry(get_path(&reader).to_owned())
-                        .or_default()
-                        .insert(description.file, copy.id);
+                    let key = (get_path(&reader).to_owned(), description.file);
+                    newest_copies.insert(key, (description.archive_time, copy.id));
                 }
                 Ok(())
             };
@@ -235,13 +228,18 @@ impl ExtractArguments {
             matches.len()
         );
         let (archive, copies) = matches.pop().with_context(|| format!("the tier has no copy at {path}"))?;
-        for (path, files) in copies {
-            let last_id = files.values().max();
-            for id in files.values() {
-                if let Err(error) = self.extract_file(&archive, *id, &path, Some(id) == last_id).await {
-                    print_diagnostic(format_args!("stripefs: {}: {error:#}", escape_path(&path)));
-                    failure_count += 1;
-                }
+        let mut copies = Vec::from_iter(
+            copies.into_iter().map(|((path, _), order)| (order, self.get_output_path(&path), path)),
+        );
+        copies.sort_by_key(|(order, ..)| std::cmp::Reverse(*order));
+        let mut output_paths =
+            OutputPaths::new(copies.iter().filter_map(|(_, path, _)| path.as_deref().ok()));
+        for ((_, id), output_path, path) in copies {
+            let extraction =
+                async { self.extract_file(&archive, id, &output_paths.assign_path(&output_path?, id)).await };
+            if let Err(error) = extraction.await {
+                print_diagnostic(format_args!("stripefs: {}: {error:#}", escape_path(&path)));
+                failure_count += 1;
             }
         }
         ensure!(failure_count == 0, AlreadyReported);

@@ -58,6 +58,23 @@ fn parse_endpoint(endpoint: &str) -> Result<String> {
 }
 
 impl TierArguments {
+    /// Returns the arguments of a second tier. An S3 tier inherits the settings that are `None`.
+    pub fn derive_arguments(
+        &self,
+        tier: String,
+        endpoint: Option<String>,
+        region: Option<String>,
+        keys: Option<PathBuf>,
+    ) -> Self {
+        let endpoint = endpoint.or(self.endpoint.clone().filter(|_| tier.starts_with("s3://")));
+        Self {
+            tier,
+            endpoint,
+            region: region.unwrap_or(self.region.clone()),
+            keys: keys.or(self.keys.clone()),
+        }
+    }
+
     pub fn load_location(&self) -> Result<TierLocation> {
         let Some(path) = self.tier.strip_prefix("s3://") else {
             ensure!(!self.tier.contains("://"), "TIER has an unknown scheme; expected s3:// or a directory");

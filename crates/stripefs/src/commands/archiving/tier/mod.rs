@@ -2,6 +2,8 @@
 
 mod extract;
 pub mod location;
+mod output_directory;
+mod output_paths;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};

@@ -1,0 +1,71 @@
+//! Chooses between two histories of a file when a restore is repeated.
+//!
+//! A restore that cannot prove a file to be current continues it in a new branch of generations. That branch's labels
+//! outrank those on the disks that were absent, although its content may be older.
+
+use std::borrow::Cow;
+
+use stripefs_consensus::StoreError;
+use stripefs_protocol::inventory::{FileLabel, InventoryContent};
+
+use super::objects::find_objects;
+use super::{FileEvidence, RestoredDisks};
+use crate::record::{FileOwner, FileRecord, LayoutSummary};
+
+/// Returns `evidence` without the labels and manifests that were written in `branch`.
+fn omit_branch(evidence: &FileEvidence, branch: u64) -> FileEvidence {
+    let mut evidence = evidence.clone();
+    for (_, entry) in &mut evidence.replicas {
+        if let InventoryContent::Object(inventory) = &mut entry.content
+            && inventory.label.version.0.get_branch() == branch
+        {
+            inventory.label = FileLabel::default();
+        }
+    }
+    for copy in &mut evidence.copies {
+        if copy.label.take_if(|label| label.generation.get_branch() == branch).is_some() {
+            copy.manifest = None;
+        }
+    }
+    evidence
+}
+
+/// Returns the evidence to restore the file from, and whether the other branch may have changes that it lacks.
+pub(super) fn select_branch<'a>(
+    backup: &FileRecord,
+    evidence: &'a FileEvidence,
+    disks: &RestoredDisks,
+) -> Result<(Cow<'a, FileEvidence>, bool), StoreError> {
+    let branch = evidence.find_last_generation().get_branch();
+    if branch <= backup.generation.get_branch() {
+        return Ok((Cow::Borrowed(evidence), false));
+    }
+    let earlier = omit_branch(evidence, branch);
+    let original = earlier.find_later_label(backup)?;
+    let original = original.unwrap_or_else(|| LayoutSummary::new(backup, FileOwner::default(), 0));
+    let continued =
+        evidence.decode_newest_label()?.filter(|label| label.record.generation.get_branch() == branch);
+    let is_continued = |object| continued.as_ref().is_some_and(|label| label.has_object(object));
+    let loss = disks.assess_loss(&continued.as_ref().unwrap_or(&original).record, backup);
+
+    let mut objects = find_objects(&original.components, &earlier);
+    objects.retain(|object| !object.is_frozen());
+    let is_replaced = objects.is_empty() || objects.iter().any(|object| !is_continued(object.get_id()));
+    let is_intact = objects.iter().any(|object| object.get_newest_history().is_some())
+        && !objects.iter().any(|object| {
+            object.is_missing(&loss) || object.lacks_versions() || object.may_be_outdated(&earlier, &loss)
+        });
+    let last_copy = earlier.copies.iter().rfind(|copy| copy.manifest.is_some()).map(|copy| copy.id);
+    let stored = continued.as_ref().map(|label| label.record.archive.stored);
+    // The branch has only read a copy that is older than itself.
+    let is_unchanged =
+        stored.flatten().is_some_and(|stored| !stored.is_dirty && Some(stored.copy.id) == last_copy);
+    let has_missed_copy = stored.is_some_and(|stored| stored.map(|stored| stored.copy.id) < last_copy);
+    if has_missed_copy || (is_replaced && (is_intact || is_unchanged)) {
+        return Ok((Cow::Owned(earlier), !is_unchanged));
+    }
+    let has_missed_object = earlier
+        .list_object_replicas()
+        .any(|(_, _, found)| !found.label.content.is_empty() && !is_continued(found.object));
+    Ok((Cow::Borrowed(evidence), has_missed_object || loss.can_hide_objects))
+}

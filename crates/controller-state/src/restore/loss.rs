@@ -1,0 +1,77 @@
+//! What the disks that have not reported may have held.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stripefs_consensus::Transaction;
+use stripefs_layout::{DEFAULT_COPY_COUNT, ServerId, TargetId};
+
+use super::membership::{create_server, create_target};
+use crate::record::tables::{SERVERS, TARGETS};
+use crate::record::{FileRecord, ServerRecord};
+
+#[derive(Default)]
+pub struct RestoredDisks {
+    /// By the ID of each disk that has reported.
+    pub targets: BTreeMap<u128, TargetId>,
+    /// The failure domains in which a disk with data was lost since the backup.
+    pub lost_domain_count: usize,
+    /// The tier could not be listed.
+    pub is_tier_lost: bool,
+    pub(super) server_count: u32,
+    /// The targets that have reported, and have their ID of the earlier cluster.
+    pub(super) present_targets: BTreeSet<TargetId>,
+    /// The targets that were lost before the backup and never rebuilt, in other domains than those above.
+    pub(super) earlier_losses: BTreeMap<TargetId, String>,
+    /// They include the placeholder target of each earlier restore.
+    pub(super) earlier_placeholders: BTreeSet<TargetId>,
+    /// Holds whatever no disk has. It and its server exist only if a record names it.
+    pub(super) placeholder_target: TargetId,
+    pub(super) placeholder_server: ServerId,
+}
+
+/// What the missing disks mean for one file.
+pub(super) struct DiskLoss<'a> {
+    disks: &'a RestoredDisks,
+    has_lost_domain: bool,
+    /// A whole write set of the file may be on them.
+    pub can_hide_objects: bool,
+}
+
+impl RestoredDisks {
+    /// Returns whether a whole write set of some file may be on the missing disks.
+    pub fn can_hide_objects(&self) -> bool {
+        self.lost_domain_count >= DEFAULT_COPY_COUNT.into()
+    }
+
+    /// `record` is the file's newest. A disk that was lost before the backup matters only if `backup` references it.
+    pub(super) fn assess_loss(&self, record: &FileRecord, backup: &FileRecord) -> DiskLoss<'_> {
+        let copy_count = if record.are_frozen_objects_read() {
+            DEFAULT_COPY_COUNT
+        } else {
+            record.get_min_copy_count(DEFAULT_COPY_COUNT)
+        };
+        let replicas =
+            backup.objects.iter().flat_map(|object| &object.replicas).map(|replica| replica.target);
+        let mut targets = replicas.chain(backup.list_shards().map(|(_, shard)| shard.location.target));
+        let domains =
+            BTreeSet::from_iter(targets.clone().filter_map(|target| self.earlier_losses.get(&target)));
+        let lost_domain_count = self.lost_domain_count + domains.len();
+        let can_hide_objects = lost_domain_count >= copy_count.into()
+            || targets.any(|target| self.earlier_placeholders.contains(&target));
+        DiskLoss { disks: self, has_lost_domain: lost_domain_count > 0, can_hide_objects }
+    }
+}
+
+impl DiskLoss<'_> {
+    /// `target` is an ID of the earlier cluster.
+    pub fn may_be_lost(&self, target: TargetId) -> bool {
+        self.has_lost_domain && !self.disks.present_targets.contains(&target)
+    }
+
+    pub fn use_placeholder_target(&self, transaction: &mut dyn Transaction) -> TargetId {
+        let &RestoredDisks { placeholder_target, placeholder_server, .. } = self.disks;
+        SERVERS.put_row(transaction, &placeholder_server, &create_server(ServerRecord::PLACEHOLDER_NAME));
+        TARGETS.put_row(transaction, &placeholder_target, &create_target(placeholder_server, 0));
+        placeholder_target
+    }
+}

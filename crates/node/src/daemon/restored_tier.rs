@@ -1,0 +1,125 @@
+//! Finds the archive tier for a restore of the metadata, and lists its copies.
+
+use anyhow::{Context, Result, bail};
+use futures::{StreamExt, TryStreamExt, stream};
+use stripefs_archive::{Archive, Manifest, open_tier};
+use stripefs_layout::{ArchiveCopyId, FileId};
+use stripefs_metadata::restore::{FoundCopy, Restore};
+use stripefs_protocol::archive::{ArchiveError, TierConfiguration, TierIdentity, TierLocation};
+use stripefs_terminal::output::print_diagnostic;
+use tokio::task::block_in_place;
+
+use super::metadata_restore::{CONCURRENT_READ_COUNT, RestoreOptions};
+
+/// Returns the copy and its file, or `None` if its upload has not finished.
+async fn describe_copy(
+    restore: &Restore,
+    archive: &Archive,
+    id: ArchiveCopyId,
+) -> Result<Option<(Option<FileId>, FoundCopy)>> {
+    let error = match archive.open_copy(id).await {
+        Ok(reader) => {
+            let Manifest { copy, description, label, chunks } = reader.get_manifest().clone();
+            let run_bytes = chunks.iter().map(|run| {
+                run.count * u64::from(run.table.map_or(copy.chunk_size, |table| table.data_length))
+            });
+            let (file, data_bytes) = (description.file, run_bytes.sum::<u64>().min(copy.size));
+            return Ok(Some((
+                Some(file),
+                FoundCopy { id, manifest: Some((copy, description)), label, data_bytes },
+            )));
+        }
+        Err(error) => error,
+    };
+    let file = restore.find_archived_file(id)?;
+    match (&error, file) {
+        (ArchiveError::Unavailable(_), _) => return Err(error.into()),
+        (_, Some(file)) => print_diagnostic(format_args!("stripefs: {error}; file {file} keeps the copy")),
+        (ArchiveError::Missing { .. }, None) => return Ok(None),
+        (_, None) => {
+            print_diagnostic(format_args!("stripefs: {error}; the copy stays in the tier without a file"))
+        }
+    }
+    Ok(Some((file, FoundCopy { id, manifest: None, label: None, data_bytes: 0 })))
+}
+
+/// Returns the tier of the backup, with its access keys unless another option makes them needless.
+pub(super) fn load_backup_tier(
+    restore: &Restore,
+    options: &RestoreOptions,
+) -> Result<Option<TierConfiguration>> {
+    let mut tier = restore.get_tier()?;
+    if let Some(TierConfiguration { location: TierLocation::S3 { keys, endpoint, .. }, .. }) = &mut tier {
+        match (&options.tier_keys, &options.source) {
+            (Some(given), _) => *keys = given.clone(),
+            (None, TierLocation::S3 { keys: given, endpoint: source, .. }) if source == endpoint => {
+                *keys = given.clone()
+            }
+            _ if options.is_tier_lost || options.tier.is_some() => {}
+            _ => bail!("a backup has no access keys; pass those of the S3 tier with --tier-keys"),
+        }
+    }
+    Ok(tier)
+}
+
+/// Returns the configuration that the storage servers know as `last_used`.
+fn select_tier(
+    backup_tier: Option<TierConfiguration>,
+    last_used: Option<TierIdentity>,
+    options: &RestoreOptions,
+) -> Result<Option<TierConfiguration>> {
+    let backup_revision = backup_tier.as_ref().map(|tier| tier.revision);
+    let Some(last_used) = last_used.filter(|tier| Some(tier.revision) > backup_revision) else {
+        return Ok(backup_tier);
+    };
+    let backup_location = backup_tier.as_ref().map(|tier| &tier.location);
+    let mut candidates = options.tier.iter().chain(backup_location).chain([&options.source]);
+    let location = candidates.find(|location| location.compute_checksum() == last_used.location_checksum);
+    let location = match location.or(options.tier.as_ref()) {
+        None if options.is_tier_lost => backup_location,
+        None => bail!("the archive tier got another location after this backup; name it with --tier"),
+        location => location,
+    };
+    let TierIdentity { revision, archive, .. } = last_used;
+    Ok(location.cloned().map(|location| TierConfiguration { revision, archive, location }))
+}
+
+/// Returns whether every copy's file is known.
+async fn list_copies(restore: &Restore, tier: &TierConfiguration, location: &TierLocation) -> Result<bool> {
+    let (archive, mut is_complete) = (Archive::new(open_tier(location)?, tier.archive), true);
+    archive.check_marker().await?;
+    for group in archive.list_groups().await? {
+        let reads =
+            stream::iter(archive.list_copies(group).await?).map(|id| describe_copy(restore, &archive, id));
+        let copies: Vec<_> = reads.buffered(CONCURRENT_READ_COUNT).try_collect().await?;
+        is_complete &= copies.iter().flatten().all(|(file, _)| file.is_some());
+        block_in_place(|| restore.add_copies(copies.into_iter().flatten().collect()))?;
+    }
+    Ok(is_complete)
+}
+
+/// Returns false if the tier may have a copy that no file gets. The backup's source is never listed in place of the
+/// tier, because a mirror has the same marker and lacks the latest copies.
+pub(super) async fn restore_tier(
+    restore: &mut Restore,
+    backup_tier: Option<TierConfiguration>,
+    last_used: Option<TierIdentity>,
+    options: &RestoreOptions,
+) -> Result<bool> {
+    restore.is_tier_lost = options.is_tier_lost;
+    let Some(tier) = select_tier(backup_tier, last_used, options)? else {
+        print_diagnostic("the restored cluster has no archive tier");
+        return Ok(!options.is_tier_lost);
+    };
+    block_in_place(|| restore.set_tier(tier.clone()))?;
+    if options.is_tier_lost {
+        return Ok(false);
+    }
+    // This machine may have a directory tier at another path than the storage servers.
+    let location = options.tier.as_ref().unwrap_or(&tier.location);
+    list_copies(restore, &tier, location).await.with_context(|| {
+        format!(
+            "cannot list the archive tier at {location} (--tier names another path, and --lost-tier omits it)"
+        )
+    })
+}

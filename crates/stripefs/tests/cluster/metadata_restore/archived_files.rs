@@ -1,0 +1,176 @@
+//! Files whose objects were freed after the backup, and tiers that have moved.
+
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+use std::time::SystemTime;
+
+use super::*;
+
+fn copy_tree(source: &Path, destination: &Path) {
+    // A temporary file of the tier can vanish meanwhile.
+    wait_until("the tree is copied", || {
+        Command::new("cp").arg("-aT").args([source, destination]).status().unwrap().success()
+    });
+}
+
+fn read_manifest(cluster: &TestCluster, name: &str) -> Value {
+    let copy = cluster.query_json(&format!("archive-state stripefs:/{name}"))["copy"].as_u64().unwrap();
+    let archive = cluster.query_json("status")["tier"]["archive"].as_str().unwrap().to_owned();
+    let text = fs::read_to_string(cluster.get_tier_directory().join(format!("{archive}/0/{copy}/manifest")));
+    serde_json::from_str(text.unwrap().lines().nth(1).unwrap()).unwrap()
+}
+
+#[test]
+fn a_released_copy_replaces_the_replica_of_a_server_that_was_down() {
+    let (cluster, mut model) = (&TestCluster::start(4, 1), Model::default());
+    model.create_file(cluster, "narrow", "-c 1 -i 0", MIB);
+    model.create_file(cluster, "wide", "-c 4 -S 256K", MIB);
+    let peer = cluster.list_file_servers("narrow").pop_last().unwrap() as usize;
+    cluster.run_command("metadata backup backups");
+    cluster.kill_node(NodeName::for_storage(0)).unwrap();
+    for name in ["narrow", "wide"] {
+        model.write_range(cluster, name, 1, MIB);
+    }
+    cluster.open_file(0, "wide").set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    cluster.release_files("mnt/0/narrow mnt/0/wide");
+    cluster.wait_for_deletions();
+    let servers = (0..4).filter(|server| *server != peer);
+    model.verify_files(
+        cluster,
+        &cluster.restore_metadata(&format!("backups --lost storage-{peer}"), servers, 0),
+    );
+}
+
+#[test]
+fn a_released_file_keeps_its_striping_truncate_and_owner() {
+    let (cluster, mut model) = (&TestCluster::start(3, 1), Model::default());
+    for name in ["restriped", "truncated", "emptied"] {
+        model.create_file(cluster, name, "-c 1", MIB);
+    }
+    cluster.release_files("mnt/0/truncated mnt/0/emptied");
+    cluster.run_command("archive mnt/0/restriped");
+    cluster.run_command("metadata backup backups");
+    cluster.run_command("migrate -c 2 -S 256K -N 3 mnt/0/restriped");
+    model.create_file(cluster, "new", "-c 2 -S 256K -N 3", MIB);
+    cluster.release_files("mnt/0/restriped mnt/0/new");
+    cluster.wait_for_deletions();
+    for (name, length) in [("truncated", KIB), ("truncated", 2 * KIB), ("emptied", 0)] {
+        model.set_length(cluster, name, length);
+    }
+    let owner = Some(rustix::process::geteuid().as_raw()).filter(|uid| *uid != 0).unwrap_or(1234);
+    chown(cluster.get_path(0, "new"), Some(owner), None).unwrap();
+    wait_until("the manifests have the changes", || {
+        read_manifest(cluster, "truncated")["label"]["size"] == 2 * KIB
+            && read_manifest(cluster, "emptied")["label"]["size"] == 0
+            && read_manifest(cluster, "new")["uid"] == owner
+    });
+
+    let report = cluster.restore_metadata("backups", 0..3, 0);
+    model.verify_files(cluster, &report);
+    assert_eq!(fs::metadata(model.get_path(cluster, &report, "new")).unwrap().uid(), owner);
+    for name in ["restriped", &model.find_entry(&report, "new")["path"].as_str().unwrap()[1..]] {
+        assert_eq!(
+            Vec::from_iter(cluster.list_object_servers(name).iter().map(|servers| servers.len())),
+            [3, 3]
+        );
+    }
+}
+
+#[test]
+fn a_file_stays_empty_after_its_restripe_and_a_changed_one_loses_its_set_id_bits() {
+    let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
+    for name in ["archived", "plain"] {
+        model.create_file(cluster, name, "-c 1", KIB);
+    }
+    cluster.run_command("archive mnt/0/archived");
+    fs::set_permissions(cluster.get_path(0, "plain"), fs::Permissions::from_mode(0o6755)).unwrap();
+    cluster.run_command("metadata backup backups");
+    for name in ["archived", "plain"] {
+        model.set_length(cluster, name, 0);
+    }
+    cluster.run_command("migrate -c 2 mnt/0");
+    wait_until("the old objects are deleted", || {
+        let count_objects = |name| cluster.list_object_servers(name).len();
+        let data = &cluster.query_json("status")["data"];
+        data["object_count"] == count_objects("archived") + count_objects("plain")
+            && data["retired_replica_count"] == 0
+    });
+    model.verify_files(cluster, &cluster.restore_metadata("backups", 0..2, 0));
+    assert_eq!(fs::metadata(cluster.get_path(0, "plain")).unwrap().mode() & 0o7777, 0o755);
+}
+
+#[test]
+fn a_restore_from_a_mirror_of_the_tier_lists_the_tier_itself() {
+    let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
+    model.create_file(cluster, "file", "-c 1", MIB);
+    cluster.run_command("metadata backup tier");
+    copy_tree(&cluster.get_tier_directory(), &cluster.get_directory().join("mirror"));
+    cluster.release_files("mnt/0/file");
+    cluster.wait_for_deletions();
+    model.verify_files(cluster, &cluster.restore_metadata("mirror", 0..2, 0));
+}
+
+#[test]
+fn a_tier_that_was_configured_after_the_backup_must_be_named() {
+    let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
+    model.create_file(cluster, "file", "-c 1", MIB);
+    cluster.run_command("metadata backup backups");
+    fs::create_dir(cluster.get_directory().join("moved")).unwrap();
+    cluster.run_command("tier configure moved");
+    cluster.release_files("mnt/0/file");
+    cluster.wait_for_deletions();
+    cluster.prepare_restore(0..2);
+    assert_contains(&cluster.run_failing_command("metadata restore backups"), "name it with --tier");
+    model.verify_files(cluster, &cluster.restore_metadata("backups --tier moved", 0..2, 0));
+}
+
+#[test]
+fn a_restore_without_its_tier_keeps_the_released_files_for_its_return() {
+    let (cluster, mut model) = (&TestCluster::start(2, 1), Model::default());
+    model.create_file(cluster, "file", "-c 1", MIB);
+    cluster.release_files("mnt/0/file");
+    cluster.run_command("metadata backup backups");
+    cluster.prepare_restore(0..2);
+    let (tier, absent_tier) = (cluster.get_tier_directory(), cluster.get_directory().join("absent"));
+    fs::rename(&tier, &absent_tier).unwrap();
+    assert_contains(&cluster.run_failing_command("metadata restore backups"), "--lost-tier");
+    let report = cluster.restore_metadata("backups --lost-tier", 0..2, 3);
+    assert_eq!(model.find_entry(&report, "file")["state"], "damaged");
+    fs::rename(absent_tier, tier).unwrap();
+    assert_content(&File::open(model.get_path(cluster, &report, "file")).unwrap(), &model.0["file"].1);
+}
+
+/// The fixture's backup is older than most of its files, which come from the labels and manifests of that release.
+#[test]
+fn a_backup_and_copies_of_format_version_1_are_restored() {
+    let cluster = &TestCluster::create(&ClusterOptions { server_count: 3, ..ClusterOptions::default() });
+    let directory = cluster.get_directory();
+    let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/0.3.0.tar.gz");
+    let mut tar = Command::new("tar");
+    assert!(
+        tar.current_dir(directory).args(["-xzf", fixture, "--no-same-owner"]).status().unwrap().success()
+    );
+    // The fixture has no credential, so its backup needs the ID of this cluster.
+    let path = list_backups(&cluster.get_tier_directory()).pop().unwrap().join("backup-manifest");
+    let mut manifest: Value =
+        serde_json::from_str(fs::read_to_string(&path).unwrap().lines().nth(1).unwrap()).unwrap();
+    manifest["cluster_id"] =
+        Configuration::load(directory).unwrap().load_credential().unwrap().get_cluster_id().into();
+    let checksum = stripefs_protocol::compute_checksum(format!("backup-manifest{manifest}\n").as_bytes());
+    fs::write(path, format!("stripefs-archive 1 {checksum:08x}\n{manifest}\n")).unwrap();
+
+    let report = cluster.restore_metadata("nodes/archive --tier nodes/archive", 0..3, 0);
+    let paths = report.iter().filter_map(|entry| entry["path"].as_str());
+    let contents = Vec::from_iter(paths.map(|path| fs::read(cluster.get_path(0, &path[1..])).unwrap()));
+    for name in ["striped", "restriped", "sparse", "archived", "released", "coded/released", "coded/filling"]
+    {
+        for parent in ["checkpointed", "logged"] {
+            let expected = fs::read(directory.join(format!("expected/{parent}/{name}"))).unwrap();
+            let actual = fs::read(cluster.get_path(0, format!("{parent}/{name}")));
+            assert!(
+                actual.map_or_else(|_| contents.contains(&expected), |actual| actual == expected),
+                "{parent}/{name}"
+            );
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Servers, disks, replicas and credentials that have changed since the backup.
+
+use super::*;
+
+/// Waits until the label of `server`'s disk has been written `count` more times, each after a heartbeat.
+fn wait_for_labels(cluster: &TestCluster, server: usize, count: usize) {
+    let path = cluster.get_data_directory(NodeName::for_storage(server)).join("0/label");
+    for index in 0..count {
+        let label = fs::read(&path).unwrap();
+        fs::create_dir(cluster.get_path(0, format!("change-{server}-{index}"))).unwrap();
+        wait_until("the disk's label is written", || fs::read(&path).unwrap() != label);
+    }
+}
+
+#[test]
+fn servers_that_joined_after_the_backup_are_awaited_and_keep_their_ids() {
+    let cluster = &TestCluster::start(2, 1);
+    cluster.run_command("metadata backup backups");
+    cluster.run_command("server add --count 3");
+    cluster.run_command("server drain --wait storage-2");
+    cluster.run_command("server remove storage-2");
+    wait_for_labels(cluster, 4, 3);
+    let list_ids =
+        || {
+            let status = cluster.query_json("status");
+            let servers = list_items(&status["servers"]).filter(|server| server["state"] == "active");
+            Vec::from_iter(servers.map(|server| {
+                [&server["name"], &server["id"], &server["targets"][0]["id"]].map(Value::clone)
+            }))
+        };
+    let expected = list_ids();
+    cluster.prepare_restore([0, 1, 4]);
+    let mut restore = cluster.build_command("metadata restore backups --removed storage-2").spawn().unwrap();
+    let mut lines = BufReader::new(restore.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("1 of the storage servers that joined after the backup")));
+    restore.kill().unwrap();
+    restore.wait().unwrap();
+    cluster.restore_metadata("backups --removed storage-2", [0, 1, 3, 4], 0);
+    assert_eq!(list_ids(), expected);
+}
+
+#[test]
+fn a_new_owner_survives_the_loss_of_the_primary() {
+    let (cluster, mut model) = (&TestCluster::start(3, 1), Model::default());
+    cluster.run_command("metadata backup backups");
+    model.create_file(cluster, "new", "-c 1 -i 0", KIB);
+    // The restripe seals the file, so that no later generation takes the label to the members.
+    cluster.run_command("migrate -S 1M mnt/0/new");
+    cluster.run_command("wait");
+    // Only root can give a file away.
+    let owner = Some(rustix::process::geteuid().as_raw()).filter(|uid| *uid != 0).unwrap_or(1234);
+    chown(cluster.get_path(0, "new"), Some(owner), None).unwrap();
+    wait_for_labels(cluster, 1, 3);
+    let report = cluster.restore_metadata("backups --lost storage-0", 1..3, 0);
+    assert_eq!(fs::metadata(model.get_path(cluster, &report, "new")).unwrap().uid(), owner);
+}
+
+#[test]
+fn a_partly_deleted_file_makes_no_disk_look_failed() {
+    let cluster = &TestCluster::start(4, 1);
+    cluster.create_striped_file("file", "-c 4 -S 256K", MIB);
+    // The seal tells every label that all objects exist.
+    cluster.run_command("migrate -S 128K mnt/0/file");
+    cluster.run_command("metadata backup backups");
+    cluster.kill_node(NodeName::for_storage(1)).unwrap();
+    fs::remove_file(cluster.get_path(0, "file")).unwrap();
+    cluster.wait_for_deletions();
+    cluster.restore_metadata("backups", 0..4, 3);
+    wait_until("all servers are up", || !cluster.list_health_codes().contains(&"SERVER_DOWN".into()));
+    assert!(!cluster.list_health_codes().contains(&"TARGET_FAILED".into()));
+}
+
+#[test]
+fn a_disk_that_cannot_be_listed_is_named_and_can_be_omitted() {
+    let options = ClusterOptions { server_count: 3, ..ClusterOptions::default() };
+    let (cluster, mut model) = (&TestCluster::start_with_options(&options), Model::default());
+    model.create_file(cluster, "file", "-c 1 -i 0", KIB);
+    cluster.run_command("setstripe -i 0 -E 12345M -c 1 -S 1M -E eof mnt/0");
+    (0..100).for_each(|index| fs::write(cluster.get_path(0, index.to_string()), "x").unwrap());
+    cluster.run_command("metadata backup backups");
+    // Each label has the end of the first component, as this variable-length integer.
+    let pattern = [0x80, 0x80, 0xc0, 0x9c, 0x30];
+    let path = cluster.get_data_directory(NodeName::for_storage(0)).join("0/index");
+    let list_offsets = || {
+        let index = fs::read(&path).unwrap();
+        Vec::from_iter(
+            (0..)
+                .zip(index.windows(pattern.len()))
+                .filter(|(_, bytes)| *bytes == pattern)
+                .map(|(offset, _)| offset),
+        )
+    };
+    wait_until("the index has the labels", || list_offsets().len() >= 100);
+    cluster.stop().unwrap();
+    // This start leaves no log that refers to those rows.
+    cluster.run_command("cluster start storage-0");
+    let log_path = cluster.get_log_path(NodeName::for_storage(0));
+    wait_until("the server has been idle", || {
+        fs::read_to_string(&log_path)
+            .unwrap()
+            .rsplit("stopping")
+            .next()
+            .unwrap()
+            .contains("does not answer yet")
+    });
+    cluster.stop().unwrap();
+    let index = File::options().write(true).open(&path).unwrap();
+    list_offsets().into_iter().for_each(|offset| index.write_all_at(&[0], offset).unwrap());
+
+    cluster.prepare_restore(0..3);
+    let mut restore = cluster.build_command("metadata restore backups --lost storage-0").spawn().unwrap();
+    wait_until("the restore ends", || restore.try_wait().unwrap().is_some());
+    let output = restore.wait_with_output().unwrap();
+    assert_contains(
+        &String::from_utf8_lossy(&output.stderr),
+        r#"of storage server "storage-0" counts as lost"#,
+    );
+    cluster.run_command("cluster start meta-0 meta-1 meta-2 mount-0");
+    model.verify_files(cluster, &[]);
+}
+
+#[test]
+fn a_credential_stays_revoked() {
+    let cluster = &TestCluster::start(2, 1);
+    cluster.run_command("credential issue --role administrator --name former former");
+    cluster.run_command("metadata backup backups");
+    cluster.run_command("credential revoke former");
+    let path = cluster.get_node_directory(NodeName::for_storage(0)).join("revoked-names");
+    wait_until("a server has recorded the name", || path.exists());
+    cluster.restore_metadata("backups", 0..2, 0);
+    assert_contains(&cluster.run_failing_command("server list --cluster former"), "revoked");
+}
+
+#[test]
+fn a_configuration_with_a_retired_replica_is_refused() {
+    let cluster = &TestCluster::start(2, 1);
+    let configured = Configuration::read(cluster.get_directory()).unwrap().metadata_addresses;
+    cluster.run_command("metadata remove meta-2");
+    cluster.run_command("metadata backup backups");
+    cluster.change_configurations(|configuration| configuration.metadata_addresses = configured.clone());
+    cluster.prepare_restore(0..2);
+    assert_contains(&cluster.run_failing_command("metadata restore backups"), "--replicas");
+    cluster.run_command(&format!("metadata restore backups --replicas {}", configured[..2].join(",")));
+    cluster.start().unwrap();
+    cluster.run_command("wait");
+}

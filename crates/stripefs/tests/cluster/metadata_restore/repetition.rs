@@ -1,0 +1,39 @@
+//! A restore that follows one without some servers.
+
+use super::*;
+
+const LOST: &str = "backups --lost storage-[2-3]";
+
+#[test]
+fn returned_replicas_replace_the_old_copy_that_an_earlier_restore_has_read() {
+    let (cluster, mut model) = (&TestCluster::start(4, 1), Model::default());
+    model.create_file(cluster, "file", "-c 1 -o 2,3", MIB);
+    cluster.run_command("archive mnt/0/file");
+    let old_content = model.0["file"].1.clone();
+    model.write_range(cluster, "file", 1, KIB);
+    cluster.run_command("metadata backup backups");
+    let report = cluster.restore_metadata(LOST, 0..2, 3);
+    assert_content(&File::open(model.get_path(cluster, &report, "file")).unwrap(), &old_content);
+    model.verify_files(cluster, &cluster.restore_metadata("backups", 0..4, 0));
+}
+
+#[test]
+fn a_later_backup_keeps_lost_data_unreadable_and_refuses_the_servers_that_have_it() {
+    let (cluster, mut model) = (&TestCluster::start(4, 1), Model::default());
+    model.create_file(cluster, "file", "-c 4 -S 256K", MIB);
+    let lost_servers = cluster.list_object_servers("file").remove(0);
+    let names = Vec::from_iter(lost_servers.iter().map(|server| format!("storage-{server}"))).join(",");
+    let servers = (0..4).filter(|server| !lost_servers.contains(&(*server as u64)));
+    cluster.run_command("metadata backup backups");
+    let first_backup = list_backups(&cluster.get_directory().join("backups")).remove(0);
+    cluster.restore_metadata(&format!("backups --lost {names}"), servers.clone(), 3);
+    cluster.run_command("metadata backup backups");
+
+    let report = cluster.restore_metadata("backups", servers, 3);
+    let file = File::open(model.get_path(cluster, &report, "file"));
+    let error = file.and_then(|file| file.read_at(&mut [0], 0)).unwrap_err();
+    assert_eq!(error.raw_os_error(), Some(libc::EIO));
+    cluster.prepare_restore(0..4);
+    let refusal = cluster.run_failing_command("metadata restore backups");
+    assert_contains(&refusal, &format!("restore {}", first_backup.file_name().unwrap().display()));
+}
