@@ -7,7 +7,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use fuser::*;
-use stripefs_client::{Bytes, CreationMode, ExtendedAttributeChange, LockFamily, LockRequest, NewFile};
+use stripefs_client::{
+    Bytes, CreationMode, ExtendedAttributeChange, LockFamily, LockKind, LockRequest, NewFile,
+};
 
 use crate::accounting::RequestClass;
 use crate::convert::*;
@@ -95,6 +97,24 @@ impl Dispatcher {
             let result =
                 file_system.client.create_entry(&user, to_file_id(parent), &name, mode, new_file).await;
             file_system.report_attributes(result).await
+        });
+    }
+
+    fn change_lock(
+        &self,
+        request: &Request,
+        (node, handle): (INodeNo, FileHandle),
+        lock: LockRequest,
+        waits: bool,
+        reply: ReplyEmpty,
+    ) {
+        let runner = self.runner.clone();
+        run!(self, request, reply, RequestClass::Lock, |file_system, caller| {
+            if lock.kind == LockKind::Unlock {
+                // A write names no owner of a `flock` or open file description lock.
+                runner.wait_for_writes(caller, node, None).await;
+            }
+            file_system.set_lock(caller, handle, lock, waits).await
         });
     }
 
@@ -237,29 +257,45 @@ impl Filesystem for Dispatcher {
     }
 
     fn read(
-        &self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, length: u32, _: OpenFlags,
+        &self, request: &Request, node: INodeNo, handle: FileHandle, offset: u64, length: u32, _: OpenFlags,
         lock_owner: Option<LockOwner>, reply: ReplyData,
     ) {
         // The kernel names a lock owner in every direct read.
         let fills_page_cache = lock_owner.is_none();
         run!(self, request, reply, RequestClass::Read, |file_system, caller| {
-            file_system.read(caller, handle, offset, length as usize, fills_page_cache).await
+            match file_system.read(caller, handle, offset, length as usize, fills_page_cache).await {
+                Err(Errno::EAGAIN) if !fills_page_cache => Err(file_system.choose_timeout_errno(caller, to_file_id(node)).await),
+                result => result,
+            }
         });
     }
 
     fn write(
-        &self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, data: &[u8],
-        flags: WriteFlags, open_flags: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite,
+        &self, request: &Request, node: INodeNo, handle: FileHandle, offset: u64, data: &[u8],
+        flags: WriteFlags, open_flags: OpenFlags, owner: Option<LockOwner>, reply: ReplyWrite,
     ) {
+        let (record, runner) = (self.file_system.record_running_write(handle), self.runner.clone());
         let (length, appends) = (data.len() as u32, open_flags.0 & libc::O_APPEND != 0);
         let write = WriteRequest { handle, offset, data: Bytes::copy_from_slice(data), flags, appends };
         run!(self, request, reply, RequestClass::Write, |file_system, caller| {
-            file_system.write(caller, write).await.map(|()| length)
+            let _record = record;
+            // A write-back has no owner.
+            owner.map_or(Ok(()), |owner| runner.register_write(caller, node, owner))?;
+            match file_system.write(caller, write).await {
+                Err(Errno::EAGAIN) if owner.is_some() => Err(file_system.choose_timeout_errno(caller, to_file_id(node)).await),
+                result => result.map(|()| length),
+            }
         });
     }
 
-    fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
-        run!(self, request, reply, |file_system, caller| file_system.flush(caller, handle, owner).await);
+    fn flush(&self, request: &Request, node: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+        let runner = self.runner.clone();
+        run!(self, request, reply, |file_system, caller| {
+            // If the process is killed, the writes are cancelled instead.
+            caller.run_without_cancellation(runner.wait_for_writes(caller, node, Some(owner))).await;
+            file_system.flush(caller, handle, owner).await?;
+            file_system.check_aborted_writes(handle)
+        });
     }
 
     fn release(
@@ -270,7 +306,10 @@ impl Filesystem for Dispatcher {
     }
 
     fn fsync(&self, request: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
-        run!(self, request, reply, |file_system, _| file_system.sync(handle).await);
+        run!(self, request, reply, |file_system, _| {
+            file_system.sync(handle).await?;
+            file_system.check_aborted_writes(handle)
+        });
     }
 
     fn opendir(&self, request: &Request, node: INodeNo, _: OpenFlags, reply: ReplyOpen) {
@@ -346,26 +385,22 @@ impl Filesystem for Dispatcher {
     }
 
     fn setlk(
-        &self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, first_offset: u64,
+        &self, request: &Request, node: INodeNo, handle: FileHandle, owner: LockOwner, first_offset: u64,
         last_offset: u64, lock_type: LockType, pid: u32, waits: bool, reply: ReplyEmpty,
     ) {
         let (kind, range) = (to_lock_kind(lock_type), to_lock_range(first_offset, last_offset));
         let lock = LockRequest { owner: owner.0, pid, family: LockFamily::Fcntl, kind, range };
-        run!(self, request, reply, RequestClass::Lock, |file_system, caller| {
-            file_system.set_lock(caller, handle, lock, waits).await
-        });
+        self.change_lock(request, (node, handle), lock, waits, reply);
     }
 
     fn flock(
-        &self, request: &Request, _: INodeNo, handle: FileHandle, _: LockOwner, lock_type: LockType, pid: u32,
+        &self, request: &Request, node: INodeNo, handle: FileHandle, _: LockOwner, lock_type: LockType, pid: u32,
         waits: bool, reply: ReplyEmpty,
     ) {
         // The kernel's owner is an address, which a new open can reuse before the old one's release has run.
         let (owner, kind) = (handle.0, to_lock_kind(lock_type));
         let lock = LockRequest { owner, pid, family: LockFamily::Flock, kind, range: 0..u64::MAX };
-        run!(self, request, reply, RequestClass::Lock, |file_system, caller| {
-            file_system.set_lock(caller, handle, lock, waits).await
-        });
+        self.change_lock(request, (node, handle), lock, waits, reply);
     }
 
     fn fallocate(

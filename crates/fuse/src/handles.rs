@@ -1,7 +1,7 @@
 //! The files and directories that the kernel has open.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 
 use fuser::{Errno, FileHandle, OpenAccMode};
 use parking_lot::{Mutex, RwLock};
@@ -11,7 +11,7 @@ use stripefs_client::File;
 use stripefs_handover::{Persistent, Record, RecordKind};
 
 use crate::kernel_inode::{DirectoryReference, HandleUse, KernelInode};
-use crate::operations::TransferHistory;
+use crate::operations::{RequestRecord, TransferHistory};
 use crate::ring_position::RingPosition;
 
 /// Each handle's state `T`, and the record `R` from which the next worker rebuilds it.
@@ -70,6 +70,7 @@ pub(crate) struct OpenFile {
     pub(crate) access_mode: OpenAccMode,
     pub(crate) usage: HandleUse,
     pub(crate) transfers: TransferHistory,
+    pub(crate) aborted_write: OnceLock<Record<RequestRecord>>,
     pub(crate) position: Arc<RingPosition>,
     /// A write on this handle has already looked for file capabilities.
     pub(crate) has_checked_capabilities: AtomicBool,

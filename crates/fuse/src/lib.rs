@@ -26,6 +26,7 @@ mod options;
 mod reply;
 mod request;
 mod request_buffers;
+mod ring_entries;
 mod ring_position;
 mod session_threads;
 mod task;

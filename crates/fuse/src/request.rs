@@ -1,15 +1,16 @@
 //! Runs each request as a task, and ends it early only for a process that is being killed.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use fuser::{Errno, FileHandle, Request, RequestId};
+use fuser::{Errno, FileHandle, INodeNo, LockOwner, Request, RequestId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use stripefs_client::{Client, User};
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::accounting::{Accounting, RequestClass};
 use crate::inspection::Thread;
@@ -20,12 +21,26 @@ use crate::task::start_task;
 
 /// The kernel reports only the first signal during a request, so a later fatal one is found by polling.
 const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Every slow read and write polls, so this is longer.
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the request of a killed process may still take to finish normally.
 const KILL_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// The kernel's value for an ID that it cannot map.
 const INVALID_ID: u32 = u32::MAX;
 /// The kernel's `FUSE_UNIQUE_RESEND`, which marks the ID of a request that an earlier worker has read.
 const RESEND_FLAG: u64 = 1 << 63;
+
+/// A request that has no reply yet.
+#[derive(Default)]
+struct RunningRequest {
+    interrupt: SetOnce<()>,
+    /// The main thread of the caller's process. An asynchronous request can outlive the calling thread.
+    process: OnceLock<Thread>,
+    defers_cancellation: AtomicBool,
+    /// The file and the descriptor table of a direct write.
+    write: OnceLock<(INodeNo, LockOwner)>,
+    reply: SetOnce<()>,
+}
 
 /// The thread that waits for a request.
 #[derive(Clone)]
@@ -35,7 +50,9 @@ pub(crate) struct Caller {
     pub(crate) uid: u32,
     pub(crate) gid: u32,
     pub(crate) thread_id: u32,
-    interrupt: Arc<SetOnce<()>>,
+    /// An earlier worker has read the request, and may have performed it.
+    pub(crate) is_resent: bool,
+    request: Arc<RunningRequest>,
 }
 
 impl Caller {
@@ -57,20 +74,62 @@ impl Caller {
     }
 
     pub(crate) fn is_interrupted(&self) -> bool {
-        self.interrupt.initialized()
+        self.request.interrupt.initialized()
     }
 
     /// Returns once the thread has received any signal.
     pub(crate) async fn wait_for_interrupt(&self) {
-        self.interrupt.wait().await;
+        self.request.interrupt.wait().await;
     }
 
-    async fn wait_for_kill(&self) {
-        self.wait_for_interrupt().await;
-        while self.get_thread().has_fatal_signal() != Some(true) {
-            sleep(SIGNAL_POLL_INTERVAL).await;
+    pub(crate) fn set_process(&self, main_thread: Thread) {
+        self.request.process.get_or_init(|| main_thread);
+    }
+
+    /// Runs `future` to its end, even if the caller is killed.
+    pub(crate) async fn run_without_cancellation<T>(&self, future: impl Future<Output = T>) -> T {
+        self.request.defers_cancellation.store(true, Ordering::Relaxed);
+        let result = future.await;
+        self.request.defers_cancellation.store(false, Ordering::Relaxed);
+        result
+    }
+
+    fn has_fatal_signal(&self) -> bool {
+        self.get_thread().has_fatal_signal() == Some(true)
+    }
+
+    /// Returns whether no thread can collect the result of an asynchronous request, or `None` if that is unknown.
+    fn is_process_exiting(&self) -> Option<bool> {
+        if self.request.process.get().is_none() {
+            self.set_process(self.get_thread().find_main_thread()?);
         }
-        sleep(KILL_GRACE_PERIOD).await;
+        Some(self.has_fatal_signal() || self.request.process.get()?.is_process_exiting())
+    }
+
+    /// The kernel sends no interrupt for a request that `may_be_asynchronous`, and its process can exit without it.
+    async fn wait_for_kill(&self, may_be_asynchronous: bool) {
+        if may_be_asynchronous {
+            _ = timeout(EXIT_POLL_INTERVAL, self.wait_for_interrupt()).await;
+        } else {
+            self.wait_for_interrupt().await;
+        }
+        let is_killed = || {
+            if may_be_asynchronous {
+                self.is_process_exiting() == Some(true)
+            } else {
+                self.has_fatal_signal()
+            }
+        };
+        loop {
+            if is_killed() {
+                sleep(KILL_GRACE_PERIOD).await;
+                // A thread that does not wait for the reply may have consumed the signal with `sigwait`.
+                if is_killed() && !self.request.defers_cancellation.load(Ordering::Relaxed) {
+                    return;
+                }
+            }
+            sleep(if self.is_interrupted() { SIGNAL_POLL_INTERVAL } else { EXIT_POLL_INTERVAL }).await;
+        }
     }
 }
 
@@ -79,7 +138,9 @@ pub(crate) struct RequestRunner {
     accounting: Arc<Accounting>,
     runtime: Handle,
     pub(crate) threads: SessionThreads,
-    interrupts: Arc<Mutex<FxHashMap<RequestId, Arc<SetOnce<()>>>>>,
+    requests: Arc<Mutex<FxHashMap<RequestId, Arc<RunningRequest>>>>,
+    /// The highest ID of a request that has waited for the running writes.
+    last_barrier_id: AtomicU64,
 }
 
 impl RequestRunner {
@@ -89,20 +150,52 @@ impl RequestRunner {
             accounting,
             threads: SessionThreads::new(thread_count),
             runtime: Handle::current(),
-            interrupts: Arc::default(),
+            requests: Arc::default(),
+            last_barrier_id: AtomicU64::new(0),
         }
     }
 
     pub(crate) fn interrupt(&self, id: RequestId) {
-        if let Some(interrupt) = self.interrupts.lock().get(&id) {
+        if let Some(request) = self.requests.lock().get(&id) {
             // A repeated interrupt changes nothing.
-            let _ = interrupt.set(());
+            let _ = request.interrupt.set(());
         }
     }
 
     /// Returns the number of requests that have started and have no reply.
     pub(crate) fn count_requests(&self) -> usize {
-        self.interrupts.lock().len()
+        self.requests.lock().len()
+    }
+
+    /// Makes [`Self::wait_for_writes`] wait for the direct write of `caller`. It fails if the `close` of an exiting
+    /// process has overtaken the write on another session thread.
+    pub(crate) fn register_write(
+        &self,
+        caller: &Caller,
+        node: INodeNo,
+        owner: LockOwner,
+    ) -> Result<(), Errno> {
+        let requests = self.requests.lock();
+        caller.request.write.get_or_init(|| (node, owner));
+        let is_overtaken = caller.request_id < self.last_barrier_id.load(Ordering::SeqCst);
+        drop(requests);
+        if is_overtaken && caller.is_process_exiting() == Some(true) { Err(Errno::EINTR) } else { Ok(()) }
+    }
+
+    /// Returns once the running direct writes to `node` have taken effect or never can: those of `owner`, or all.
+    /// The kernel lets a process release its locks and exit while its asynchronous writes are running.
+    pub(crate) async fn wait_for_writes(&self, caller: &Caller, node: INodeNo, owner: Option<LockOwner>) {
+        self.last_barrier_id.fetch_max(caller.request_id, Ordering::SeqCst);
+        let is_selected = |request: &&Arc<RunningRequest>| {
+            request
+                .write
+                .get()
+                .is_some_and(|write| write.0 == node && owner.is_none_or(|owner| write.1 == owner))
+        };
+        let writes = Vec::from_iter(self.requests.lock().values().filter(is_selected).cloned());
+        for write in writes {
+            write.reply.wait().await;
+        }
     }
 
     /// Handles a request that has no caller and does not wait.
@@ -124,24 +217,29 @@ impl RequestRunner {
             uid: request.uid().unwrap_or(INVALID_ID),
             gid: request.gid().unwrap_or(INVALID_ID),
             thread_id: request.pid(),
-            interrupt: Arc::default(),
+            is_resent: request.request_id().0 & RESEND_FLAG != 0,
+            request: Arc::default(),
         };
         let (client, accounting) = (self.client.clone(), self.accounting.clone());
         let start_time = accounting.begin_request(class, caller.thread_id, caller.uid);
-        let (id, interrupts) = (request.request_id(), self.interrupts.clone());
-        interrupts.lock().insert(id, caller.interrupt.clone());
-        let journal = client.open_journal(caller.request_id, id.0 & RESEND_FLAG != 0);
+        let (id, requests) = (request.request_id(), self.requests.clone());
+        requests.lock().insert(id, caller.request.clone());
+        let journal = client.open_journal(caller.request_id, caller.is_resent);
+        let may_be_asynchronous =
+            matches!(class, RequestClass::Read | RequestClass::Write) && caller.thread_id != 0;
         // Each future that wraps it would otherwise hold and move its own copy.
         let operation = journal.record_call(Box::pin(operation(caller.clone())));
         let task = Box::pin(async move {
             // Once the process is gone, its change must not land on its successor's data.
-            let result = client.run_until_cancelled(operation, caller.wait_for_kill()).await;
+            let result =
+                client.run_until_cancelled(operation, caller.wait_for_kill(may_be_asynchronous)).await;
             tracing::trace!(request = std::any::type_name::<F>(), duration = ?start_time.elapsed());
             reply.respond(result.unwrap_or(Err(Errno::EINTR)));
             // Until now, the kernel could have resent the request.
             drop(journal);
             accounting.end_request(class, start_time);
-            interrupts.lock().remove(&id);
+            requests.lock().remove(&id);
+            _ = caller.request.reply.set(());
         });
         // The first poll checksums a write while it is in this core's cache, and sends it without a thread hop.
         self.threads.run_request(request.pid(), || start_task(&self.runtime, task));

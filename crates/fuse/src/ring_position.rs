@@ -12,6 +12,7 @@ use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rustix::fs::SeekFrom;
 use serde::{Deserialize, Serialize};
 use stripefs_handover::{Persistent, Record, RecordKind, Store};
@@ -20,6 +21,7 @@ use tokio::sync::watch;
 use crate::inspection::{Direction, RingEntry, Thread, Transfer, copy_descriptor};
 use crate::isolated_thread::retain_descriptors;
 use crate::request::Caller;
+use crate::ring_entries::MatchedEntries;
 
 /// The offset of the mount's own `lseek(SEEK_DATA)`. It is past the largest file size.
 pub(crate) const POSITION_QUERY_OFFSET: u64 = i64::MAX as u64 - 1;
@@ -69,6 +71,7 @@ pub(crate) struct PositionRecord {
     target: u64,
     old_positions: Vec<u64>,
     has_advanced: bool,
+    matched_entries: MatchedEntries,
 }
 
 impl Persistent for PositionRecord {
@@ -78,6 +81,7 @@ impl Persistent for PositionRecord {
 /// The position of one open file description.
 pub(crate) struct RingPosition {
     state: watch::Sender<State>,
+    pub(crate) matched_entries: Mutex<MatchedEntries>,
     store: Store,
     handle: u64,
 }
@@ -94,10 +98,11 @@ pub(crate) struct Advance {
 
 impl RingPosition {
     pub(crate) fn new(store: Store, handle: u64) -> Self {
-        Self { state: watch::Sender::default(), store, handle }
+        Self { state: watch::Sender::default(), matched_entries: Mutex::default(), store, handle }
     }
 
     pub(crate) fn restore_state(&self, record: Record<PositionRecord>, write: PositionRecord) {
+        *self.matched_entries.lock() = write.matched_entries.clone();
         let (target, old_positions) = (write.target, write.old_positions.clone());
         let (record, restored_write) = (Some(record), Some(write));
         self.state.send_replace(State { target, old_positions, record, restored_write, ..State::default() });
@@ -197,6 +202,7 @@ impl RingPosition {
                 .copied()
                 .collect(),
             has_advanced: false,
+            matched_entries: self.matched_entries.lock().clone(),
         };
         match &mut state.record {
             Some(record) => record.update(&write),

@@ -103,6 +103,7 @@ impl Worker {
         )?;
         client.enable_cache();
         file_system.restore_handles()?;
+        file_system.restore_unfinished_requests(predecessor == Predecessor::Aborted)?;
         secret_directory.start_mount_table_watch()?;
         let lock_waits = store.take_records::<LockWait>()?.into_iter();
         let lock_waits = lock_waits.filter(|_| predecessor == Predecessor::Drained);

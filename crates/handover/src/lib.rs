@@ -38,6 +38,7 @@ pub enum RecordKind {
     PageLease = 10,
     AppendOffsets = 11,
     RingPosition = 12,
+    UnfinishedRequest = 16,
 }
 
 /// A value that a [`Record`] can hold. Its encoding has at most [`MAX_RECORD_SIZE`] bytes.

@@ -162,6 +162,10 @@ impl Steps {
         self.changes.push(ChangeStep { record, value, number: Number::Recovered });
     }
 
+    pub(super) fn list_truncated_files(&self) -> impl Iterator<Item = FileId> {
+        self.changes.iter().filter(|step| step.value.kind == ChangeKind::Truncate).map(|step| step.value.file)
+    }
+
     pub(super) fn list_change_ids(&self) -> impl Iterator<Item = RequestId> {
         self.changes.iter().map(|step| step.value.id)
     }

@@ -207,7 +207,14 @@ impl Client {
     pub async fn cancel_recovered_calls(&self) {
         let (context, Some(handover)) = (&self.context, self.context.handover.get()) else { return };
         let (mut clients, mut cancellations) = (std::collections::BTreeSet::new(), Vec::new());
+        let (mut truncated_files, mut appended_files) = (Vec::new(), BTreeMap::new());
         for steps in handover.recovered_calls.lock().values() {
+            truncated_files.extend(steps.list_truncated_files());
+            let appends = steps
+                .recovered_mutations
+                .iter()
+                .filter(|step| matches!(step.value.kind, MutationKind::Append { .. }));
+            appended_files.extend(appends.filter_map(|step| step.file.upgrade()).map(|file| (file.id, file)));
             clients.extend(steps.list_change_ids().map(|id| id.client));
             cancellations.extend(steps.recovered_mutations.iter().map(RecoveredMutation::cancel));
         }
@@ -216,6 +223,16 @@ impl Client {
             context.send_empty_change(RequestId { client, number: FENCE_NUMBER, watermark: FENCE_NUMBER })
         });
         futures::join!(join_all(fences), join_all(cancellations));
+        // What was applied must be whole and visible before its call fails.
+        let truncates = truncated_files.into_iter().map(|file| async move {
+            // The leader may have committed it only. The objects apply it before they answer this query.
+            _ = context.retry_without_timeout(|| self.get_attributes(file)).await;
+            OpenFile::publish_truncate(context, file, BootTime::default()).await;
+        });
+        futures::join!(
+            join_all(truncates),
+            join_all(appended_files.values().map(OpenFile::finish_recovered_append))
+        );
         drop(self.take_recovered_calls());
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use stripefs_handover::{Persistent, Record, RecordKind};
 use stripefs_layout::{BootTime, FileId, SessionId};
@@ -29,6 +30,14 @@ pub struct LockRequest {
 }
 
 impl LockRequest {
+    fn create_release(owner: u64, family: LockFamily) -> Self {
+        Self { owner, pid: 0, family, kind: LockKind::Unlock, range: 0..u64::MAX }
+    }
+
+    fn releases_all_locks(&self) -> bool {
+        self.kind == LockKind::Unlock && (self.family == LockFamily::Flock || self.range == (0..u64::MAX))
+    }
+
     fn create_lock(&self, session: SessionId) -> FileLock {
         let Self { owner, pid, family, kind, range } = self.clone();
         FileLock { session, owner, pid, family, kind, range }
@@ -46,6 +55,9 @@ struct Holder {
     ranges: BTreeMap<u64, u64>,
     /// Requests that may have taken a lock, but have no answer.
     unanswered_count: usize,
+    /// Those of them whose call has ended. Only a later release of all locks resolves them.
+    #[serde(skip)]
+    abandoned_count: usize,
     /// The handle of the last request.
     handle: u64,
 }
@@ -74,6 +86,19 @@ pub(super) struct LockTable {
     holders: BTreeMap<(u64, LockFamily), Holder>,
     epoch: LockEpoch,
     record: Option<Record<LockTableRecord>>,
+    /// Held while a close releases locks, so that no request through another handle overtakes that.
+    close_mutex: Arc<tokio::sync::Mutex<()>>,
+}
+
+/// Counts a request as abandoned when it is dropped.
+struct UnansweredRequest<'a>(&'a OpenFile, &'a Arc<Session>, &'a LockRequest);
+
+impl Drop for UnansweredRequest<'_> {
+    fn drop(&mut self) {
+        if let Some(holder) = self.0.locks.lock().get_holder(self.1, self.2) {
+            holder.abandoned_count += 1;
+        }
+    }
 }
 
 /// A [`LockTable`] for a successor.
@@ -103,7 +128,7 @@ impl LockTable {
             return has_locks.then(|| session.get_lease_end());
         }
         let (epoch, mut record) = (LockEpoch(self.epoch.0 + u64::from(has_locks)), self.record.take());
-        *self = Self { epoch, ..Self::default() };
+        *self = Self { epoch, close_mutex: self.close_mutex.clone(), ..Self::default() };
         record.iter_mut().for_each(|record| record.update(&self.create_record(record.read().file)));
         self.record = record;
         None
@@ -119,10 +144,22 @@ impl LockTable {
         Some(self.holders.entry((request.owner, request.family)).or_default())
     }
 
-    /// Returns false if `session` has ended, and the lock with it.
-    fn record_answer(&mut self, session: &Arc<Session>, request: &LockRequest, is_applied: bool) -> bool {
+    /// Returns false if `session` has ended, and the lock with it. `abandoned_count` is from before the request.
+    fn record_answer(
+        &mut self,
+        session: &Arc<Session>,
+        request: &LockRequest,
+        is_applied: bool,
+        abandoned_count: usize,
+    ) -> bool {
         let Some(holder) = self.get_holder(session, request) else { return false };
-        holder.unanswered_count = holder.unanswered_count.saturating_sub(1);
+        let resolved_count = if is_applied && request.releases_all_locks() {
+            abandoned_count.min(holder.abandoned_count)
+        } else {
+            0
+        };
+        holder.abandoned_count -= resolved_count;
+        holder.unanswered_count = holder.unanswered_count.saturating_sub(1 + resolved_count);
         if is_applied {
             holder.apply_request(request);
         }
@@ -145,7 +182,8 @@ impl OpenFile {
     }
 
     pub(crate) fn recover_locks(&self, record: Record<LockTableRecord>, value: LockTableRecord) {
-        let LockTableRecord { session, holders, epoch, .. } = value;
+        let LockTableRecord { session, mut holders, epoch, .. } = value;
+        holders.values_mut().for_each(|holder| holder.abandoned_count = holder.unanswered_count);
         let session = session.map(|id| {
             self.context.sessions.get_current().filter(|session| session.id == id).unwrap_or_else(|| {
                 let ended_session = Session::recover(id, BootTime::default());
@@ -153,7 +191,8 @@ impl OpenFile {
                 Arc::new(ended_session)
             })
         });
-        *self.locks.lock() = LockTable { session, holders, epoch, record: Some(record) };
+        *self.locks.lock() =
+            LockTable { session, holders, epoch, record: Some(record), ..LockTable::default() };
     }
 
     pub(crate) fn get_lock_epoch(&self) -> LockEpoch {
@@ -177,6 +216,18 @@ impl OpenFile {
 
     /// With `waits`, the leader waits up to a second before it reports a conflict.
     pub(crate) async fn set_lock(&self, handle: u64, request: &LockRequest, waits: bool) -> Result<()> {
+        let close_mutex = self.locks.lock().close_mutex.clone();
+        self.send_lock_request(handle, request, waits, Some(&close_mutex)).await
+    }
+
+    /// `close_mutex` is `None` if the caller holds it.
+    async fn send_lock_request(
+        &self,
+        handle: u64,
+        request: &LockRequest,
+        waits: bool,
+        close_mutex: Option<&tokio::sync::Mutex<()>>,
+    ) -> Result<()> {
         if request.range.is_empty() {
             return Err(FileError::InvalidArgument.into());
         }
@@ -188,11 +239,17 @@ impl OpenFile {
             }
             let session = self.context.get_session().await?;
             let record_request = |holder: &mut Holder| {
-                (holder.handle, holder.unanswered_count) = (handle, holder.unanswered_count + 1)
+                (holder.handle, holder.unanswered_count) = (handle, holder.unanswered_count + 1);
+                holder.abandoned_count
             };
-            if self.change_locks(|locks| locks.get_holder(&session, request).map(record_request)).is_none() {
+            let close_guard = OptionFuture::from(close_mutex.map(tokio::sync::Mutex::lock)).await;
+            let Some(abandoned_count) =
+                self.change_locks(|locks| locks.get_holder(&session, request).map(record_request))
+            else {
                 continue;
-            }
+            };
+            drop(close_guard);
+            let unanswered_request = UnansweredRequest(self, &session, request);
             let mut _request_record = None;
             let build_call = |id| {
                 _request_record = self.context.record_lock_request(id, self.id);
@@ -200,8 +257,12 @@ impl OpenFile {
             };
             let result = self.context.change_metadata(build_call).await;
             detect_expiry(&session, &result);
-            if result.as_ref().is_err_and(Error::is_retryable)
-                || self.change_locks(|locks| locks.record_answer(&session, request, result.is_ok()))
+            if result.as_ref().is_err_and(Error::is_retryable) {
+                return result;
+            }
+            std::mem::forget(unanswered_request);
+            if self
+                .change_locks(|locks| locks.record_answer(&session, request, result.is_ok(), abandoned_count))
             {
                 return result;
             }
@@ -222,8 +283,12 @@ impl OpenFile {
     }
 
     pub(crate) async fn release_locks(&self, handle: u64, owner: u64, family: LockFamily) -> Result<()> {
-        let request = LockRequest { owner, pid: 0, family, kind: LockKind::Unlock, range: 0..u64::MAX };
-        self.set_lock(handle, &request, false).await
+        if !self.has_holder(owner, family) {
+            return Ok(());
+        }
+        let close_mutex = self.locks.lock().close_mutex.clone();
+        let _close_guard = close_mutex.lock().await;
+        self.send_lock_request(handle, &LockRequest::create_release(owner, family), false, None).await
     }
 
     /// Returns the owners whose last request came through `handle`.
@@ -242,9 +307,21 @@ mod tests {
         let mut table = LockTable::default();
         for (kind, range) in requests.iter().cloned() {
             let request = LockRequest { owner: 1, pid: 1, family: LockFamily::Fcntl, kind, range };
-            assert!(table.record_answer(&session, &request, true));
+            assert!(table.record_answer(&session, &request, true, 0));
         }
         (table, session)
+    }
+
+    #[test]
+    fn only_a_release_of_all_locks_resolves_abandoned_requests() {
+        let (mut table, session) = apply_requests(&[]);
+        let release = LockRequest::create_release(1, LockFamily::Fcntl);
+        let holder = table.get_holder(&session, &release).unwrap();
+        (holder.unanswered_count, holder.abandoned_count) = (3, 1);
+        table.record_answer(&session, &LockRequest { range: 0..10, ..release.clone() }, true, 1);
+        assert_eq!(table.holders.len(), 1);
+        table.record_answer(&session, &release, true, 1);
+        assert!(table.holders.is_empty());
     }
 
     #[test]

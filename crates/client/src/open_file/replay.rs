@@ -125,6 +125,14 @@ impl OpenFile {
         self.apply_append(mutation, OverflowPlan { origin_stripe: stripe, destinations }).await
     }
 
+    /// Copies the overflow of a predecessor's append that no call repeats.
+    pub(crate) async fn finish_recovered_append(self: &Arc<Self>) {
+        if let Err(error) = self.context.retry_without_timeout(|| self.complete_last_append()).await {
+            tracing::warn!(file = %self.id, "cannot complete an aborted append: {error}");
+        }
+        self.wait_for_recalls().await;
+    }
+
     /// Returns once the predecessor's mutation was applied or never is. An empty one with its ID makes its
     /// attempts duplicates.
     pub(crate) async fn cancel_mutation(self: &Arc<Self>, record: MutationRecord) {

@@ -4,6 +4,7 @@
 //! is `None` unless it is certain, and the caller of this module then refuses what could go wrong.
 
 mod buffers;
+mod descriptor_scan;
 mod ring;
 mod status;
 mod system_call;
@@ -17,7 +18,8 @@ use rustix::fs::{AtFlags, CWD, StatxFlags};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags};
 use stripefs_client::FileId;
 
-pub(crate) use self::ring::{RingEntry, are_rings_enabled};
+use self::descriptor_scan::inspect_rings;
+pub(crate) use self::ring::{EntryId, RingEntry, RingScan, are_rings_enabled};
 use self::status::ThreadStatus;
 use self::system_call::SystemCall;
 
@@ -27,6 +29,10 @@ pub(crate) type Device = (u32, u32);
 const APPEND_FLAGS: i32 = libc::RWF_APPEND | libc::RWF_NOAPPEND;
 /// A thread that runs for longer is not about to wait for its request, or gets no processor.
 const SLEEP_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// `PF_EXITING` and `PF_IO_WORKER`, in the flags of proc_pid_stat(5).
+const EXITING_FLAG: u32 = 4;
+const IO_WORKER_FLAG: u32 = 0x10;
 
 /// False if `/proc` belongs to another PID namespace, in which a request's thread ID names another thread.
 static IS_PROC_USABLE: LazyLock<bool> = LazyLock::new(|| {
@@ -51,11 +57,17 @@ pub(crate) struct Transfer {
 }
 
 /// The source of a direct request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Origin {
-    Ring(RingEntry),
-    /// Anything but an `io_uring` entry with the offset -1.
-    Other,
+    /// A call of the `read` or `write` family.
+    Call { uses_position: bool },
+    /// `io_uring`, Linux AIO or `splice`.
+    Unidentified {
+        /// `None` if the process has a ring that cannot be read.
+        rings: Option<RingScan>,
+        /// The thread is in `io_uring_enter`, or is a worker of `io_uring`.
+        is_ring_call: bool,
+    },
 }
 
 /// The call behind a write request.
@@ -120,8 +132,39 @@ impl Thread {
         Pid::from_raw(ThreadStatus::read(self)?.find_process_id()?)
     }
 
+    pub(crate) fn find_main_thread(self) -> Option<Self> {
+        Some(Self(self.find_process()?.as_raw_pid().unsigned_abs()))
+    }
+
+    fn read_state(self) -> Option<(char, u32)> {
+        read_state(&self.find_directory()?).ok()
+    }
+
+    /// Returns whether `descriptor` lacks `O_DIRECT`, so that only workers of `io_uring` write through it.
+    pub(crate) fn is_buffered(self, descriptor: i32) -> Option<bool> {
+        let text = std::fs::read_to_string(self.find_path(&format!("fdinfo/{descriptor}"))?).ok()?;
+        let flags = text.lines().find_map(|line| line.strip_prefix("flags:"))?;
+        Some(i32::from_str_radix(flags.trim(), 8).ok()? & libc::O_DIRECT == 0)
+    }
+
+    pub(crate) fn has_exited(self) -> bool {
+        self.find_directory().is_some_and(|directory| is_exiting(&directory))
+    }
+
+    /// Returns whether all threads of this main thread's process have begun to exit.
+    pub(crate) fn is_process_exiting(self) -> bool {
+        let list_threads =
+            || self.find_path("task").and_then(|path| path.read_dir().ok()).into_iter().flatten().flatten();
+        self.has_exited() && list_threads().all(|thread| is_exiting(&thread.path()))
+    }
+
+    /// Returns `None` for `io_uring`, whose truncates and writes can run during any call.
     pub(crate) async fn is_in_ftruncate(self) -> Option<bool> {
-        Some(SystemCall::read(self, SLEEP_TIMEOUT).await? == SystemCall::Truncate)
+        match SystemCall::read(self, SLEEP_TIMEOUT).await? {
+            SystemCall::Truncate => Some(true),
+            SystemCall::Submit(_) => Some(false),
+            _ => None,
+        }
     }
 
     pub(crate) async fn is_in_splice(self) -> Option<bool> {
@@ -130,54 +173,95 @@ impl Thread {
 
     /// Identifies the call of a write that may be an append. The thread of an append waits for the reply.
     pub(crate) async fn find_write_call(self, transfer: Transfer) -> Option<WriteCall> {
+        let call = self.read_write_call(transfer).await;
+        // The thread of an asynchronous write may be gone.
+        call.or_else(|| self.has_exited().then_some(WriteCall::RETURNED))
+    }
+
+    async fn read_write_call(self, transfer: Transfer) -> Option<WriteCall> {
         // Reading another process's memory waits for its `mmap`, which can wait for a request.
         let to_call = |flags| WriteCall { flags: flags & APPEND_FLAGS, has_parallel_requests: false };
-        match SystemCall::read(self, SLEEP_TIMEOUT).await? {
-            SystemCall::Write { flags: 0, .. } | SystemCall::Splice => Some(to_call(0)),
-            SystemCall::Write { descriptor, flags } => {
-                self.has_descriptor(descriptor, transfer).then(|| to_call(flags))
+        let system_call = SystemCall::read(self, SLEEP_TIMEOUT).await?;
+        // An asynchronous append waits uninterruptibly, and a plain write does so only after a signal.
+        let is_blocked = self.read_state()?.0 == 'D';
+        let is_ring_call = system_call == SystemCall::Ring;
+        let own_call = match system_call {
+            SystemCall::Write { flags: 0, .. } if !is_blocked => Some(to_call(0)),
+            SystemCall::Splice => Some(to_call(0)),
+            SystemCall::Write { descriptor, flags, .. } if self.has_descriptor(descriptor, transfer) => {
+                Some(to_call(flags))
             }
+            // Another thread may have closed the descriptor.
+            SystemCall::Write { flags: 1.., .. } => return None,
             SystemCall::Submit(batch) => {
-                let calls = run_blocking(move || batch.list_write_calls(self, transfer)).await?;
-                if calls.is_empty() { Some(WriteCall::RETURNED) } else { merge_calls(calls) }
+                match run_blocking(move || batch.list_write_calls(self, transfer)).await? {
+                    calls if calls.is_empty() => None,
+                    calls => return merge_calls(calls),
+                }
             }
-            SystemCall::Ring => {
-                let entries = run_blocking(move || ring::list_entries(self, transfer)).await?;
-                merge_calls(entries.into_iter().map(|entry| entry.call))
-            }
-            SystemCall::Read { .. } | SystemCall::Truncate | SystemCall::Other => Some(WriteCall::RETURNED),
+            _ => None,
+        };
+        if !is_blocked && !is_ring_call {
+            return Some(own_call.unwrap_or(WriteCall::RETURNED));
         }
+        // The kernel issues a linked entry while its thread returns from any call, which `/proc` still shows.
+        let scan_rings =
+            move |rings: &[i32]| Some((rings.is_empty(), ring::scan_rings(self, rings, transfer)?.entries));
+        let (has_no_rings, mut entries) = inspect_rings(self, scan_rings).await?;
+        let has_other_length = is_ring_call && entries.iter().all(|entry| entry.has_other_length);
+        entries.retain(|entry| entry.has_other_length == has_other_length);
+        let is_append = |entry: &RingEntry| entry.call.flags & libc::RWF_APPEND != 0;
+        if entries.is_empty() && (!is_blocked || has_no_rings && !is_ring_call) {
+            return Some(own_call.unwrap_or(WriteCall::RETURNED));
+        }
+        // The appends of a thread that is not blocked have most likely completed. Alone, they leave the call unknown.
+        entries.retain(|entry| is_blocked || !is_append(entry));
+        merge_calls(own_call.into_iter().chain(entries.into_iter().map(|entry| entry.call)))
     }
 
     pub(crate) async fn find_origin(self, transfer: Transfer) -> Option<Origin> {
         let call = SystemCall::read(self, Duration::ZERO).await;
         match (&call, transfer.direction) {
-            (Some(SystemCall::Read { descriptor }), Direction::Read)
-            | (Some(SystemCall::Write { descriptor, .. }), Direction::Write)
+            (Some(SystemCall::Read { descriptor, uses_position }), Direction::Read)
+            | (Some(SystemCall::Write { descriptor, uses_position, .. }), Direction::Write)
                 if self.has_descriptor(*descriptor, transfer) =>
             {
-                return Some(Origin::Other);
+                return Some(Origin::Call { uses_position: *uses_position });
             }
             _ => self.is_inspectable().then_some(())?,
         }
         // An asynchronous request does not block its thread, which may be in any call by now.
         // A kernel thread without a program, such as a loop device's, has no ring.
-        let is_ring_call = call == Some(SystemCall::Ring) && self.find_path("exe")?.read_link().is_ok();
-        run_blocking(move || match ring::list_entries(self, transfer).as_deref() {
-            Some([latest_entry, ..]) => Some(Origin::Ring(*latest_entry)),
-            Some([]) if !is_ring_call => Some(Origin::Other),
-            _ => self.is_explicit_offset(transfer).then_some(Origin::Other),
-        })
-        .await
+        let is_ring_call = call == Some(SystemCall::Ring) && self.find_path("exe")?.read_link().is_ok()
+            || self.read_state()?.1 & IO_WORKER_FLAG != 0;
+        let rings = inspect_rings(self, move |rings| ring::scan_rings(self, rings, transfer)).await;
+        Some(Origin::Unidentified { rings, is_ring_call })
     }
 
     /// Returns whether the thread has descriptors of the file, none of which is positioned at the request's offset.
-    pub(crate) fn is_explicit_offset(self, transfer: Transfer) -> bool {
-        let descriptors = self.list_descriptors().filter(|number| self.has_descriptor(*number, transfer));
-        let positions = Vec::from_iter(descriptors.map(|descriptor| self.find_position(descriptor)));
-        !transfer.is_at_old_position
-            && !positions.is_empty()
-            && positions.iter().all(|position| position.is_some_and(|at| at != transfer.offset))
+    pub(crate) async fn is_explicit_offset(self, transfer: Transfer) -> bool {
+        let compare_positions = move |_: &[i32]| {
+            let descriptors = self.list_descriptors().filter(|number| self.has_descriptor(*number, transfer));
+            let positions: Vec<_> =
+                descriptors.map(|descriptor| self.find_position(descriptor)).collect::<Option<_>>()?;
+            Some(!positions.is_empty() && !positions.contains(&transfer.offset))
+        };
+        !transfer.is_at_old_position && inspect_rings(self, compare_positions).await == Some(true)
+    }
+
+    /// Returns false only if a direct request for `file` is known not to come from `io_uring`.
+    pub(crate) async fn may_use_ring(self, file: FileId) -> bool {
+        let transfer =
+            Transfer { file, direction: Direction::Read, offset: 0, length: 0, is_at_old_position: false };
+        match SystemCall::read(self, Duration::ZERO).await {
+            Some(SystemCall::Read { descriptor, .. } | SystemCall::Write { descriptor, .. })
+                if self.has_descriptor(descriptor, transfer) =>
+            {
+                false
+            }
+            call if call == Some(SystemCall::Ring) || !self.is_inspectable() => are_rings_enabled(),
+            _ => inspect_rings(self, |rings| Some(rings.is_empty())).await != Some(true),
+        }
     }
 
     fn list_descriptors(self) -> impl Iterator<Item = i32> {
@@ -194,6 +278,24 @@ impl Thread {
     pub(crate) fn find_position(self, descriptor: i32) -> Option<u64> {
         let text = std::fs::read_to_string(self.find_path(&format!("fdinfo/{descriptor}"))?).ok()?;
         text.lines().next()?.strip_prefix("pos:")?.trim().parse().ok()
+    }
+}
+
+/// Returns the state letter and the flags of the thread of `directory` in `/proc`.
+fn read_state(directory: &Path) -> std::io::Result<(char, u32)> {
+    let parse_line = |line: &str| {
+        let mut fields = line.rsplit_once(") ")?.1.split(' ');
+        Some((fields.next()?.parse().ok()?, fields.nth(5)?.parse().ok()?))
+    };
+    let line = std::fs::read(directory.join("stat"))?;
+    parse_line(&String::from_utf8_lossy(&line)).ok_or(std::io::ErrorKind::InvalidData.into())
+}
+
+/// Returns whether the thread of `directory` in `/proc` has begun to exit, or is gone.
+fn is_exiting(directory: &Path) -> bool {
+    match read_state(directory) {
+        Ok((_, flags)) => flags & EXITING_FLAG != 0,
+        Err(error) => matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ESRCH)),
     }
 }
 

@@ -37,13 +37,33 @@ struct RawEntry {
 /// An entry from which a request may come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct RingEntry {
-    pub(super) call: WriteCall,
+    pub(crate) call: WriteCall,
     /// `None` for a registered file.
     pub(crate) descriptor: Option<i32>,
     /// The offset is -1.
     pub(crate) uses_position: bool,
     /// No later request belongs to the same entry.
     pub(crate) ends_with_request: bool,
+    /// The entry fits one request, but has another length. Only a size limit or a bad buffer explains that.
+    pub(crate) has_other_length: bool,
+    pub(crate) id: EntryId,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub(crate) struct EntryId {
+    /// The ring's inode number.
+    pub(crate) ring: u64,
+    /// The number of earlier entries of the ring. It wraps.
+    pub(crate) sequence: u32,
+}
+
+/// What the rings of a process show about a request.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(crate) struct RingScan {
+    /// The entries that may have caused it, the latest of each ring first. They may have completed long ago.
+    pub(crate) entries: Vec<RingEntry>,
+    /// Some entry for the same file has an explicit offset.
+    pub(crate) has_explicit_offsets: bool,
 }
 
 /// Where this kernel keeps the tail and the entry count in a ring's first page. `None` if it lacks `io_uring`.
@@ -105,10 +125,16 @@ impl RawEntry {
         }
     }
 
-    fn match_request(&self, thread: Thread, transfer: Transfer) -> Option<RingEntry> {
+    /// Returns `None` for a registered file.
+    fn get_descriptor(&self) -> Option<i32> {
+        (self.entry_flags & FIXED_FILE_FLAG == 0).then_some(self.descriptor)
+    }
+
+    /// The entry must name the request's file.
+    fn match_request(&self, id: EntryId, thread: Thread, transfer: Transfer) -> Option<RingEntry> {
         let (_, is_vectored) =
             self.decode_opcode().filter(|(direction, _)| *direction == transfer.direction)?;
-        let descriptor = (self.entry_flags & FIXED_FILE_FLAG == 0).then_some(self.descriptor);
+        let descriptor = self.get_descriptor();
         let contains_offset = |start: u64| {
             transfer
                 .offset
@@ -125,8 +151,7 @@ impl RawEntry {
             }
             start => contains_offset(start),
         };
-        (has_offset && descriptor.is_none_or(|descriptor| thread.has_descriptor(descriptor, transfer)))
-            .then_some(())?;
+        has_offset.then_some(())?;
         // The kernel ends a request early only if it has no page left. Each buffer can have two partial pages.
         let buffer_count = if is_vectored { self.length.into() } else { 1 };
         let ends_with_request = transfer.length / (rustix::param::page_size() as u64) + 2 * buffer_count
@@ -134,7 +159,7 @@ impl RawEntry {
             || !is_vectored && transfer.length == self.length.into();
         let buffer = Buffer { address: self.address, length: self.length.into() };
         let has_parallel_requests = if is_vectored {
-            transfer.direction == Direction::Write
+            (transfer.direction == Direction::Write || self.offset == POSITION_OFFSET)
                 && !read_buffers(thread, buffer).is_some_and(fits_one_request)
         } else {
             !fits_one_request([buffer])
@@ -144,20 +169,24 @@ impl RawEntry {
             descriptor,
             uses_position: self.offset == POSITION_OFFSET,
             ends_with_request,
+            has_other_length: !is_vectored && !has_parallel_requests && transfer.length != buffer.length,
+            id,
         })
     }
 }
 
-fn is_ring(thread: Thread, descriptor: i32) -> bool {
+pub(super) fn is_ring(thread: Thread, descriptor: i32) -> bool {
     let target = thread.find_path(&format!("fd/{descriptor}")).and_then(|path| path.read_link().ok());
     target.is_some_and(|target| target.as_os_str() == "anon_inode:[io_uring]")
 }
 
-/// Returns the entries that may have caused `transfer`, the latest of each ring first. Returns `None` if the
-/// process has a ring that cannot be read. It blocks.
-pub(super) fn list_entries(thread: Thread, transfer: Transfer) -> Option<Vec<RingEntry>> {
-    let mut entries = Vec::new();
-    for descriptor in thread.list_descriptors().filter(|descriptor| is_ring(thread, *descriptor)) {
+/// Returns `None` if one of `ring_descriptors` cannot be read. It blocks.
+pub(super) fn scan_rings(thread: Thread, ring_descriptors: &[i32], transfer: Transfer) -> Option<RingScan> {
+    let (mut scan, mut descriptor_matches) = (RingScan::default(), rustc_hash::FxHashMap::default());
+    let mut has_file = |descriptor| {
+        *descriptor_matches.entry(descriptor).or_insert_with(|| thread.has_descriptor(descriptor, transfer))
+    };
+    for &descriptor in ring_descriptors {
         // The process may have closed the ring, and mapping a file of this mount would send a request.
         let ring = match copy_descriptor(thread.find_process()?, descriptor) {
             Ok(ring) if is_ring(Thread(std::process::id()), ring.as_raw_fd()) => ring,
@@ -168,11 +197,14 @@ pub(super) fn list_entries(thread: Thread, transfer: Transfer) -> Option<Vec<Rin
         let [tail, entry_count] = (*FIELD_OFFSETS)?.map(|offset| header.read_value::<u32>(offset));
         (1..=MAX_ENTRY_COUNT).contains(&entry_count).then_some(())?;
         let slots = RingMapping::new(&ring, ENTRIES_OFFSET, entry_count as usize * size_of::<RawEntry>())?;
-        for age in 1..=entry_count {
-            let index = tail.wrapping_sub(age) % entry_count;
-            let entry: RawEntry = slots.read_value(index as usize * size_of::<RawEntry>());
-            entries.extend(entry.match_request(thread, transfer));
+        let ring = rustix::fs::fstat(&ring).ok()?.st_ino;
+        for sequence in (1..=entry_count).map(|age| tail.wrapping_sub(age)) {
+            let entry: RawEntry = slots.read_value((sequence % entry_count) as usize * size_of::<RawEntry>());
+            if entry.decode_opcode().is_some() && entry.get_descriptor().is_none_or(&mut has_file) {
+                scan.has_explicit_offsets |= entry.offset != POSITION_OFFSET;
+                scan.entries.extend(entry.match_request(EntryId { ring, sequence }, thread, transfer));
+            }
         }
     }
-    Some(entries)
+    Some(scan)
 }

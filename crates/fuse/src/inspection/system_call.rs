@@ -23,6 +23,7 @@ const AIO_FLAGS_OFFSET: usize = if cfg!(target_endian = "little") { 12 } else { 
 
 /// The system call numbers of one ABI.
 struct Abi {
+    /// In both lists, the calls at the indexes 0 and 2 use the file position.
     reads: [libc::c_long; 5],
     /// Those without flags.
     writes: [libc::c_long; 4],
@@ -72,10 +73,12 @@ const FIRST_X32_NUMBER: libc::c_long = 0x4000_0000;
 pub(super) enum SystemCall {
     Read {
         descriptor: i32,
+        uses_position: bool,
     },
     Write {
         descriptor: i32,
         flags: i32,
+        uses_position: bool,
     },
     /// `sendfile`, `splice` or `copy_file_range`.
     Splice,
@@ -138,10 +141,15 @@ impl SystemCall {
 impl Abi {
     fn decode_call(&self, number: libc::c_long, arguments: [u64; 6]) -> Option<SystemCall> {
         let descriptor = arguments[0] as i32;
+        let uses_position = [self.reads[0], self.reads[2], self.writes[0], self.writes[2]].contains(&number)
+            || [self.reads[4], self.pwritev2].contains(&number)
+                && arguments[3] == u64::MAX >> (64 - 8 * self.pointer_size);
         Some(match number {
-            _ if self.reads.contains(&number) => SystemCall::Read { descriptor },
-            _ if self.writes.contains(&number) => SystemCall::Write { descriptor, flags: 0 },
-            _ if number == self.pwritev2 => SystemCall::Write { descriptor, flags: arguments[5] as i32 },
+            _ if self.reads.contains(&number) => SystemCall::Read { descriptor, uses_position },
+            _ if self.writes.contains(&number) => SystemCall::Write { descriptor, flags: 0, uses_position },
+            _ if number == self.pwritev2 => {
+                SystemCall::Write { descriptor, flags: arguments[5] as i32, uses_position }
+            }
             _ if self.splices.contains(&number) => SystemCall::Splice,
             _ if self.truncates.contains(&number) => SystemCall::Truncate,
             _ if number == self.io_submit => {
@@ -200,11 +208,14 @@ mod tests {
 
     #[test]
     fn only_pwritev2_has_flags() {
-        let append = Some(SystemCall::Write { descriptor: 7, flags: libc::RWF_APPEND });
+        let append = Some(SystemCall::Write { descriptor: 7, flags: libc::RWF_APPEND, uses_position: false });
         assert_eq!(parse_call(libc::SYS_pwritev2, 1), append);
         #[cfg(target_arch = "x86_64")]
         assert_eq!(parse_call(379, 1), append);
-        assert_eq!(parse_call(libc::SYS_pwritev, 1), Some(SystemCall::Write { descriptor: 7, flags: 0 }));
+        assert_eq!(
+            parse_call(libc::SYS_pwritev, 1),
+            Some(SystemCall::Write { descriptor: 7, flags: 0, uses_position: false })
+        );
     }
 
     #[test]

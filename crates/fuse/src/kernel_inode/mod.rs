@@ -247,11 +247,11 @@ impl KernelInode {
 
     /// Records a request whose caller holds the inode lock exclusively.
     pub(crate) fn begin_locked_request(self: &Arc<Self>, holder: LockHolder) -> LockedRequest {
-        let start_version = self.change_state(|state| {
+        let (start_version, had_lease) = self.change_state(|state| {
             state.add_lock_holder(holder);
-            state.get_version()
+            (state.get_version(), state.has_lease())
         });
-        LockedRequest { inode: self.clone(), holder, start_version }
+        LockedRequest { inode: self.clone(), holder, start_version, had_lease }
     }
 
     /// Answers the mount's own request for the inode lock. No write can displace a refresh meanwhile.
@@ -292,6 +292,7 @@ pub(crate) struct LockedRequest {
     inode: Arc<KernelInode>,
     holder: LockHolder,
     start_version: Version,
+    had_lease: bool,
 }
 
 impl LockedRequest {
@@ -306,15 +307,16 @@ impl LockedRequest {
     /// Returns the attributes for the reply to `SETATTR` or `LINK`, which replaces the size at an unknown time.
     pub(crate) async fn prepare_forced_reply(
         self,
-        thread_id: u32,
+        (thread_id, is_resent): (u32, bool),
         mut attributes: Attributes,
     ) -> Result<Attributes> {
         let inode = &self.inode;
-        let version = inode.change_state(|state| {
+        let (version, has_lease) = inode.change_state(|state| {
             state.freeze();
-            state.get_version()
+            (state.get_version(), state.has_lease())
         });
-        if version != self.start_version {
+        // No recall has reported the changes since the result of an earlier worker, or those before the lease.
+        if version != self.start_version || is_resent || has_lease && !self.had_lease {
             attributes = inode.context.client.get_attributes(inode.file).await.map_err(to_errno)?;
         }
         *inode.attributes.lock() = Some(attributes.clone());

@@ -92,6 +92,7 @@ impl KernelInode {
     async fn query_size(&self) -> Result<()> {
         let lease = self.lease.get().ok_or(Errno::EBADF)?;
         lease.acquire(PageLeaseLevel::Size).await.map_err(|error| self.convert_error(error))?;
+        self.state.lock().record_lease();
         // The lease often knows the size without a request, but it lacks running changes that `stat` may have seen.
         let is_first_update = self.state.lock().is_first_update();
         let size = if is_first_update {

@@ -25,6 +25,14 @@ pub(crate) fn to_fuse_lock_range(range: &Range<u64>) -> (u64, u64) {
     (range.start.min(MAX_LOCK_OFFSET), range.end.saturating_sub(1).min(MAX_LOCK_OFFSET))
 }
 
+fn to_lock_errno(error: stripefs_client::Error) -> Errno {
+    match error {
+        // `EAGAIN` would claim a conflict.
+        stripefs_client::Error::Unreachable { .. } => Errno::ENOLCK,
+        error => to_errno(error),
+    }
+}
+
 /// Waits for the releases of descriptors that this mount's programs have already closed.
 async fn wait_for_pending_releases(open_file: &OpenFile) {
     // The handle keeps the sender alive.
@@ -52,7 +60,7 @@ impl FileSystem {
     ) -> Result<Option<FileLock>> {
         let open_file = self.files.get(handle)?;
         wait_for_pending_releases(&open_file).await;
-        open_file.file.test_lock(deflate_range(&open_file, request).await?).await.map_err(to_errno)
+        open_file.file.test_lock(deflate_range(&open_file, request).await?).await.map_err(to_lock_errno)
     }
 
     /// Any signal ends a wait with `EINTR`, as on a local file system.
@@ -79,11 +87,7 @@ impl FileSystem {
         } else {
             open_file.file.set_lock(request).await
         };
-        result.map_err(|error| match error {
-            // `EAGAIN` would claim a conflict.
-            stripefs_client::Error::Unreachable { .. } => Errno::ENOLCK,
-            error => to_errno(error),
-        })
+        result.map_err(to_lock_errno)
     }
 }
 

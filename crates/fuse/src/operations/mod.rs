@@ -10,6 +10,7 @@ mod open;
 mod position;
 mod privileges;
 mod recovery;
+mod unfinished_requests;
 
 use std::sync::Arc;
 
@@ -22,6 +23,7 @@ pub(crate) use self::data::WriteRequest;
 pub(crate) use self::directory::Listing;
 pub(crate) use self::locks::{to_fuse_lock_range, to_lock_range};
 pub(crate) use self::position::TransferHistory;
+pub(crate) use self::unfinished_requests::RequestRecord;
 use crate::MountOptions;
 use crate::accounting::Accounting;
 use crate::convert::{to_errno, to_fuse_attributes};
@@ -41,6 +43,7 @@ pub(crate) struct FileSystem {
     pub(crate) lock_waits: LockWaits,
     context: Arc<Context>,
     admits_uninspectable_callers: bool,
+    is_soft: bool,
     refusal_log: position::RefusalLog,
     striping_refusals: extended_attributes::StripingRefusals,
     files: HandleTable<OpenFile, FileRecord>,
@@ -63,6 +66,7 @@ impl FileSystem {
             lock_waits: LockWaits::default(),
             context: Arc::new(context),
             admits_uninspectable_callers: options.allows_uninspectable_callers,
+            is_soft: options.is_soft,
             refusal_log: Default::default(),
             striping_refusals: Default::default(),
             files: HandleTable::default(),

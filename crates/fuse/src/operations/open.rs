@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fuser::{Errno, FileAttr, FileHandle, LockOwner, OpenAccMode, OpenFlags};
 use stripefs_client::{
-    AccessMode, AttributeChanges, CreationMode, Error, File, FileError, FileId, FileKind, LockFamily, User,
+    AccessMode, AttributeChanges, CreationMode, Error, File, FileError, FileId, FileKind, User,
 };
 use stripefs_handover::Record;
 use tokio::runtime::Handle;
@@ -48,10 +48,10 @@ fn get_access_mask(flags: OpenFlags) -> u8 {
 }
 
 /// Keeps later lock requests on this mount behind a release, for as long as it exists.
-struct PendingRelease(Arc<KernelInode>);
+pub(super) struct PendingRelease(Arc<KernelInode>);
 
 impl PendingRelease {
-    fn new(inode: &Arc<KernelInode>) -> Self {
+    pub(super) fn new(inode: &Arc<KernelInode>) -> Self {
         inode.pending_release_count.send_modify(|count| *count += 1);
         Self(inode.clone())
     }
@@ -182,6 +182,7 @@ impl FileSystem {
             access_mode,
             usage,
             transfers,
+            aborted_write: Default::default(),
             position,
             has_checked_capabilities,
         };
@@ -193,11 +194,7 @@ impl FileSystem {
         let open_file = self.files.get(handle)?;
         open_file.inode.record_request(caller.thread_id);
         if open_file.inode.has_had_locks.load(Ordering::SeqCst) {
-            let (open_file, pending_release) = (open_file.clone(), PendingRelease::new(&open_file.inode));
-            let release = tokio::spawn(async move {
-                let _pending_release = pending_release;
-                open_file.file.release_locks(owner.0, LockFamily::Fcntl).await.map_err(to_errno)
-            });
+            let release = self.start_lock_release(handle, open_file.clone(), owner.0);
             // After the timeout the release continues in the background.
             if let Ok(Ok(result)) = tokio::time::timeout(LOCK_RELEASE_TIMEOUT, release).await {
                 result?;

@@ -7,11 +7,13 @@ use std::time::{Duration, Instant};
 
 use fuser::Errno;
 use parking_lot::Mutex;
+use stripefs_client::FileId;
 
 use super::{FileSystem, Result};
 use crate::handles::OpenFile;
 use crate::inspection::{Direction, Origin, RingEntry, Thread, Transfer, are_rings_enabled};
 use crate::request::Caller;
+use crate::ring_entries::AmbiguousEntries;
 use crate::ring_position::Advance;
 
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
@@ -24,10 +26,16 @@ struct State {
     run: Range<u64>,
     /// The end of the last request of `run` whose origin is known.
     inspected_end: u64,
-    threads: Vec<u32>,
+    /// The ID of each recent caller, and the main thread of its process.
+    threads: Vec<(u32, Option<Thread>)>,
     /// The descriptor that the latest `io_uring` entry has named.
     ring_descriptor: Option<i32>,
     has_used_position: bool,
+    /// An `io_uring` request or entry has had an explicit offset.
+    has_used_explicit_offsets: bool,
+    /// The offset of an `io_uring` request whose entry was unreadable. If that had the offset -1, the position
+    /// should no longer be here.
+    unverified_position: Option<u64>,
 }
 
 /// Selects the requests of one handle whose caller is inspected, which takes as long as a cached read.
@@ -42,31 +50,51 @@ enum Suspicion {
     Repetition { was_inspected: bool },
 }
 
+/// How a request has got its offset.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum OffsetSource {
+    Explicit,
+    /// The file position, which the kernel advances.
+    Position,
+    /// The file position, which the mount must advance.
+    RingPosition(RingEntry),
+    /// An `io_uring` entry whose slot was reused, or whose ring has no descriptor.
+    UnreadableEntry,
+    UninspectableCaller,
+}
+
+impl State {
+    /// Returns whether an unreadable entry is taken to have an explicit offset, like all readable ones.
+    fn has_only_explicit_offsets(&self) -> bool {
+        self.has_used_explicit_offsets && !self.has_used_position
+    }
+}
+
 impl TransferHistory {
     fn find_suspicion(&self, thread: Thread, offset: u64) -> Option<Suspicion> {
         let state = self.0.lock();
-        let is_new_thread = !state.threads.contains(&thread.0);
+        let is_new_thread = state.threads.iter().all(|(id, _)| *id != thread.0);
         if state.run.contains(&offset) {
             return Some(Suspicion::Repetition { was_inspected: offset < state.inspected_end });
         }
-        let (is_suspect, descriptor) = (is_new_thread || state.has_used_position, state.ring_descriptor);
+        let is_unverified = state.unverified_position.is_some() && !state.has_used_explicit_offsets;
+        let (is_suspect, descriptor) =
+            (is_new_thread || state.has_used_position || is_unverified, state.ring_descriptor);
         drop(state);
         (is_suspect || descriptor.is_some_and(|descriptor| thread.find_position(descriptor) == Some(offset)))
             .then_some(Suspicion::Caller)
     }
 
-    /// Returns whether any entry has used the position.
-    fn record_origin(&self, thread: Thread, origin: Option<Origin>) -> bool {
+    /// Returns the main thread of the process of `thread`.
+    fn record_thread(&self, thread: Thread) -> Option<Thread> {
+        if let Some((_, main_thread)) = self.0.lock().threads.iter().find(|(id, _)| *id == thread.0) {
+            return *main_thread;
+        }
+        let main_thread = thread.find_main_thread();
         let mut state = self.0.lock();
-        if !state.threads.contains(&thread.0) {
-            state.threads.truncate(MAX_THREAD_COUNT - 1);
-            state.threads.insert(0, thread.0);
-        }
-        if let Some(Origin::Ring(entry)) = origin {
-            state.ring_descriptor = entry.descriptor;
-            state.has_used_position |= entry.uses_position;
-        }
-        state.has_used_position
+        state.threads.truncate(MAX_THREAD_COUNT - 1);
+        state.threads.insert(0, (thread.0, main_thread));
+        main_thread
     }
 
     fn record_transfer(&self, range: Range<u64>, is_inspected: bool) {
@@ -85,6 +113,58 @@ impl OpenFile {
     pub(super) fn describe_transfer(&self, direction: Direction, offset: u64, length: u64) -> Transfer {
         let is_at_old_position = self.position.was_position(offset);
         Transfer { file: self.file.get_id(), direction, offset, length, is_at_old_position }
+    }
+
+    async fn find_offset_source(&self, caller: &Caller, transfer: Transfer) -> OffsetSource {
+        let thread = caller.get_thread();
+        let (rings, is_ring_call) = match thread.find_origin(transfer).await {
+            Some(Origin::Call { uses_position: true }) => return OffsetSource::Position,
+            Some(Origin::Call { uses_position: false }) => return OffsetSource::Explicit,
+            Some(Origin::Unidentified { rings, is_ring_call }) => (rings, is_ring_call),
+            None if thread.has_exited() => (None, false),
+            None => return OffsetSource::UninspectableCaller,
+        };
+        if let Some(rings) = rings {
+            let is_from_ring = |entry: &RingEntry| {
+                let needs_worker = || {
+                    transfer.direction == Direction::Write
+                        && entry.descriptor.and_then(|descriptor| thread.is_buffered(descriptor))
+                            == Some(true)
+                };
+                (is_ring_call || needs_worker()).then_some(is_ring_call)
+            };
+            let selection = self.position.matched_entries.lock().select_entry(
+                &rings.entries,
+                transfer,
+                caller.request_id,
+                is_from_ring,
+            );
+            let mut state = self.transfers.0.lock();
+            state.has_used_explicit_offsets |= rings.has_explicit_offsets;
+            match selection {
+                Ok(Some(entry)) => {
+                    state.ring_descriptor = entry.descriptor;
+                    state.has_used_position |= entry.uses_position;
+                    return if entry.uses_position {
+                        OffsetSource::RingPosition(entry)
+                    } else {
+                        OffsetSource::Explicit
+                    };
+                }
+                Ok(None) if !is_ring_call => return OffsetSource::Explicit,
+                Ok(None) => {}
+                Err(AmbiguousEntries) => return OffsetSource::UnreadableEntry,
+            }
+        }
+        if thread.is_explicit_offset(transfer).await {
+            self.transfers.0.lock().has_used_explicit_offsets |= is_ring_call;
+            OffsetSource::Explicit
+        } else if thread.has_exited() && !self.transfers.0.lock().has_used_position {
+            // Linux AIO outlives its thread, whereas an exit cancels what `io_uring` has not started.
+            OffsetSource::Explicit
+        } else {
+            OffsetSource::UnreadableEntry
+        }
     }
 }
 
@@ -124,6 +204,16 @@ impl FileSystem {
         Err(Errno::EPERM)
     }
 
+    /// Returns the errno of a direct read or write that has failed with `EAGAIN`. `io_uring` would repeat it without
+    /// limit, although an append that has timed out may be stored.
+    pub(crate) async fn choose_timeout_errno(&self, caller: &Caller, file: FileId) -> Errno {
+        if self.is_soft && Box::pin(caller.get_thread().may_use_ring(file)).await {
+            Errno::ETIMEDOUT
+        } else {
+            Errno::EAGAIN
+        }
+    }
+
     pub(super) async fn locate_transfer(
         &self,
         caller: &Caller,
@@ -132,31 +222,53 @@ impl FileSystem {
     ) -> Result<Location> {
         let thread = caller.get_thread();
         let mut location = Location { offset: transfer.offset, is_inspected: false, advance: None };
-        let Some(suspicion) = open_file.transfers.find_suspicion(thread, transfer.offset) else {
-            return Ok(location);
+        let suspicion = open_file.transfers.find_suspicion(thread, transfer.offset);
+        if let Some(main_thread) = open_file.transfers.record_thread(thread) {
+            caller.set_process(main_thread);
+        }
+        let Some(suspicion) = suspicion else { return Ok(location) };
+        let source = Box::pin(open_file.find_offset_source(caller, transfer)).await;
+        location.is_inspected =
+            !matches!(source, OffsetSource::UnreadableEntry | OffsetSource::UninspectableCaller);
+        let (has_used_position, has_only_explicit_offsets, is_unverified) = {
+            let state = open_file.transfers.0.lock();
+            (
+                state.has_used_position,
+                state.has_only_explicit_offsets(),
+                state.unverified_position == Some(transfer.offset),
+            )
         };
-        let origin = Box::pin(thread.find_origin(transfer)).await;
-        location.is_inspected = origin.is_some();
-        let has_used_position = open_file.transfers.record_origin(thread, origin);
-        let reason = match (origin, suspicion) {
-            (Some(Origin::Other), _)
-                if open_file.position.lacks_advance(transfer.offset)
-                    && !thread.is_explicit_offset(Transfer { is_at_old_position: false, ..transfer }) =>
-            {
+        let repeats_uninspected_bytes = suspicion == Suspicion::Repetition { was_inspected: false };
+        let reason = match source {
+            OffsetSource::Explicit => return Ok(location),
+            OffsetSource::Position if open_file.position.lacks_advance(transfer.offset) => {
                 "the worker was replaced before it had advanced the position"
             }
-            (Some(Origin::Other | Origin::Ring(RingEntry { uses_position: false, .. })), _) => {
-                return Ok(location);
-            }
-            (None, _) if self.admits_uninspectable_callers || !thread.is_inspectable() => {
+            OffsetSource::UninspectableCaller => {
                 // Its next request must be refused too.
                 open_file.transfers.0.lock().has_used_position = !self.admits_uninspectable_callers;
                 return self.check_caller(caller).map(|()| location);
             }
-            (None, Suspicion::Caller) if !has_used_position => return Ok(location),
-            (None, _) => "its entry cannot be read",
-            (_, Suspicion::Repetition { was_inspected: false }) => "the position may not have advanced",
-            (Some(Origin::Ring(entry)), _) => {
+            OffsetSource::UnreadableEntry
+                if self.admits_uninspectable_callers || has_only_explicit_offsets =>
+            {
+                return Ok(location);
+            }
+            _ if is_unverified && !has_only_explicit_offsets => {
+                "an unreadable entry may have used this position before"
+            }
+            OffsetSource::Position => return Ok(location),
+            OffsetSource::UnreadableEntry if has_used_position || repeats_uninspected_bytes => {
+                "its entry cannot be identified"
+            }
+            OffsetSource::UnreadableEntry => {
+                open_file.transfers.0.lock().unverified_position = Some(transfer.offset);
+                return Ok(location);
+            }
+            OffsetSource::RingPosition(_) if repeats_uninspected_bytes => {
+                "the position may not have advanced"
+            }
+            OffsetSource::RingPosition(entry) => {
                 match Box::pin(open_file.position.find_offset(caller, entry, transfer)).await {
                     Ok((offset, advance)) => {
                         return Ok(Location { offset, advance: Some(advance), ..location });
@@ -201,7 +313,7 @@ mod tests {
         let history = TransferHistory::default();
         let transfer = |thread_id, range: Range<u64>| {
             let suspicion = history.find_suspicion(Thread(thread_id), range.start);
-            history.record_origin(Thread(thread_id), None);
+            history.record_thread(Thread(thread_id));
             history.record_transfer(range, suspicion.is_some());
             suspicion
         };

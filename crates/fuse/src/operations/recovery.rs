@@ -75,6 +75,7 @@ mod tests {
             .add_root::<crate::lock_waits::LockWait>("LockWait")
             .add_root::<AppendRecord>("AppendOffsets")
             .add_root::<PositionRecord>("RingPosition")
+            .add_root::<super::super::RequestRecord>("UnfinishedRequest")
             .assert_matches_file(concat!(env!("CARGO_MANIFEST_DIR"), "/handover.schema"));
     }
 }

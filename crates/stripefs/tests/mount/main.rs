@@ -8,8 +8,10 @@ mod fixture;
 #[path = "../../../client/examples/checkpoint.rs"]
 mod example;
 
+mod aborted_calls;
 mod acl;
 mod append_flag;
+mod asynchronous_calls;
 mod coded;
 mod coherence;
 mod extension;

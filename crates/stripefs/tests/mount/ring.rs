@@ -2,8 +2,11 @@
 
 use std::fs::{self, File};
 use std::io::{Read, Seek, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+
+use io_uring::{IoUring, opcode, squeue, types};
 
 use crate::support::*;
 use crate::system_calls::*;
@@ -86,4 +89,120 @@ fn write_at_the_position_that_the_kernel_splits_is_refused() {
     let result = write_with_ring(&file, POSITION, &generate_data(0, 9 * MIB), 0);
     assert_eq!(get_errno(result), libc::EOPNOTSUPP);
     assert_eq!((file.stream_position().unwrap(), read_content(&file)), (0, Vec::new()));
+}
+
+fn build_write(file: &File, offset: u64, data: &'static [u8]) -> opcode::Write {
+    opcode::Write::new(types::Fd(file.as_raw_fd()), data.as_ptr(), data.len() as u32).offset(offset)
+}
+
+/// Submits `requests` as slots become free, and returns their results in the order of completion.
+fn run_batch(ring: &mut IoUring, requests: &[squeue::Entry]) -> Vec<i32> {
+    for chunk in requests.chunks(ring.params().sq_entries() as usize) {
+        // SAFETY: the buffers are static.
+        unsafe { ring.submission().push_multiple(chunk) }.unwrap();
+        ring.submit().unwrap();
+    }
+    while ring.completion().len() < requests.len() {
+        _ = ring.submit_and_wait(requests.len());
+    }
+    ring.completion().map(|entry| entry.result()).collect()
+}
+
+#[test]
+fn completed_entry_moves_no_write_with_an_explicit_offset() {
+    let directory = SharedDirectory::create();
+    let mut ring = IoUring::new(8).unwrap();
+    let overwrites: [fn(&File) -> std::io::Result<usize>; 3] = [
+        |file| write_with_ring(file, 0, b"BBBB", 0),
+        |file| write_asynchronously(file, 0, Some(b"BBBB")),
+        |file| {
+            let (reader, mut writer) = std::io::pipe()?;
+            writer.write_all(b"BBBB")?;
+            // SAFETY: the offset outlives the call.
+            Ok(unsafe {
+                libc::splice(reader.as_raw_fd(), std::ptr::null_mut(), file.as_raw_fd(), &mut 0, 4, 0)
+            } as usize)
+        },
+    ];
+    for (index, overwrite) in overwrites.into_iter().enumerate() {
+        let file = open_file(&directory.get_path(0, &index.to_string()));
+        // The file has the descriptor number of the previous one, whose entry is still in the ring.
+        run_in_ring(&mut ring, build_write(&file, POSITION, b"AAAA").build()).unwrap();
+        assert_eq!((overwrite(&file).unwrap(), read_content(&file)), (4, b"BBBB".into()), "case {index}");
+    }
+}
+
+#[test]
+fn batch_of_writes_at_the_position_keeps_its_order() {
+    let directory = SharedDirectory::create();
+    let (file, mut ring) = (open_file(&directory.get_path(0, "file")), IoUring::new(8).unwrap());
+    let requests = [b"one", b"two", b"six"]
+        .map(|data| build_write(&file, POSITION, data).build().flags(squeue::Flags::IO_LINK));
+    for _ in 0..10 {
+        assert_eq!(run_batch(&mut ring, &requests), [3; 3]);
+    }
+    assert_eq!(read_content(&file), b"onetwosix".repeat(10));
+}
+
+#[test]
+fn reused_slot_neither_loses_a_write_at_the_position_nor_fails_explicit_offsets() {
+    let directory = SharedDirectory::create();
+    let mut ring = IoUring::new(4).unwrap();
+    for index in 0..10 {
+        let mut file = open_file(&directory.get_path(0, &index.to_string()));
+        let mut requests = vec![opcode::Nop::new().build(); 8];
+        requests[0] = build_write(&file, POSITION, b"header ").build();
+        assert_eq!(run_batch(&mut ring, &requests).iter().sum::<i32>(), 7);
+        match file.write(b"body") {
+            Ok(_) => assert_eq!(read_content(&file), b"header body"),
+            result => {
+                assert_eq!((get_errno(result), read_content(&file)), (libc::EOPNOTSUPP, b"header ".into()))
+            }
+        }
+    }
+    let file = open_file(&directory.get_path(0, "table"));
+    let requests = Vec::from_iter((0..8).map(|index| build_write(&file, 4 * index, b"data").build()));
+    for _ in 0..20 {
+        assert_eq!(run_batch(&mut ring, &requests), [4; 8]);
+        assert_eq!(file.read_at(&mut [0; 4], 0).unwrap(), 4);
+    }
+}
+
+#[test]
+fn ring_truncate_changes_the_size() {
+    let directory = SharedDirectory::create();
+    let [local, remote] = directory.open_on_both_mounts("file");
+    local.write_all_at(&[1; 100], 0).unwrap();
+    for size in [10, 1000, 0] {
+        let request = opcode::Ftruncate::new(types::Fd(local.as_raw_fd()), size).build();
+        run_in_ring(&mut IoUring::new(1).unwrap(), request).unwrap();
+        assert_eq!(remote.metadata().unwrap().len(), size);
+    }
+}
+
+#[test]
+fn linked_append_overwrites_no_record_of_another_mount_while_its_thread_sleeps() {
+    let directory = SharedDirectory::create();
+    let (mut file, mut ring) = (open_direct(&directory.get_path(0, "log")), IoUring::new(8).unwrap());
+    file.write_all(b"h").unwrap();
+    let mut remote = open_for_appending(&directory.get_path(1, "log"));
+    let appender = std::thread::spawn(move || (0..100).for_each(|_| remote.write_all(b"b").unwrap()));
+    let (mut header, mut append_count) = (0, 0);
+    while append_count < 100 && !appender.is_finished() {
+        let read = opcode::Read::new(types::Fd(file.as_raw_fd()), &raw mut header, 1).build();
+        let requests = [
+            read.flags(squeue::Flags::IO_LINK),
+            build_write(&file, 0, b"a").rw_flags(libc::RWF_APPEND).build(),
+        ];
+        // SAFETY: the buffers outlive the requests.
+        unsafe { ring.submission().push_multiple(&requests) }.unwrap();
+        ring.submit().unwrap();
+        while ring.completion().len() < 2 {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+        assert_eq!(Vec::from_iter(ring.completion().map(|entry| entry.result())), [1, 1]);
+        append_count += 1;
+    }
+    appender.join().unwrap();
+    assert_eq!(read_content(&file).len(), 101 + append_count);
 }

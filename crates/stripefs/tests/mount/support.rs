@@ -1,21 +1,19 @@
 //! Clusters, mounts and files for the tests.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, ExitStatus};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 use std::thread;
 
 use rustix::mount::{UnmountFlags, unmount};
-use stripefs_client::{AttributeChanges, Client, ClientOptions, FileId, WaitPolicy, get_current_user};
 use stripefs_fuse::control::get_file_identity;
 use stripefs_local::{ClusterOptions, NodeKind, NodeName};
 use stripefs_node::configuration::Configuration;
 
 use crate::fixture::CommandRunner;
 pub use crate::fixture::{TestCluster, wait_until};
-use crate::security::{load_client_options, run_future};
 
 pub const MIB: usize = 1 << 20;
 const SERVER_COUNT: usize = 3;
@@ -45,14 +43,9 @@ pub fn start_squashing_cluster(mount_count: usize, options: &str) -> TestCluster
     let first_mount = NodeName { kind: NodeKind::Mount, index: 0 };
     change_configuration(first_mount, &|configuration| configuration.mount.options.push(options.into()));
     cluster.start().unwrap();
-    let open_root_directory = async {
-        let options = load_client_options(cluster.get_directory());
-        let client = Client::connect(&ClientOptions { wait_policy: WaitPolicy::Forever, ..options }).await?;
-        let changes = AttributeChanges { mode: Some(0o777), ..AttributeChanges::default() };
-        client.set_attributes(&get_current_user(), FileId::ROOT, changes, false).await?;
-        client.close().await
-    };
-    run_future(open_root_directory).unwrap();
+    let administrator_mount = ExtraMount::start(&cluster, "fsname=setup");
+    fs::set_permissions(administrator_mount.get_path(), fs::Permissions::from_mode(0o777)).unwrap();
+    assert!(administrator_mount.unmount_externally().success());
     cluster
 }
 

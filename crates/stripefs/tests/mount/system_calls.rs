@@ -82,9 +82,12 @@ pub fn append_asynchronously(file: &File, data: &[u8]) -> io::Result<usize> {
 /// Runs one `io_uring` request, in the submitting thread or in a kernel worker, and waits for it.
 fn run_ring_request(request: squeue::Entry, uses_worker: bool) -> io::Result<usize> {
     let flags = if uses_worker { squeue::Flags::ASYNC } else { squeue::Flags::empty() };
-    let mut ring = IoUring::new(1)?;
+    run_in_ring(&mut IoUring::new(1)?, request.flags(flags))
+}
+
+pub fn run_in_ring(ring: &mut IoUring, request: squeue::Entry) -> io::Result<usize> {
     // SAFETY: the kernel validates the buffer's address, and the buffer outlives this call.
-    unsafe { ring.submission().push(&request.flags(flags)) }.unwrap();
+    unsafe { ring.submission().push(&request) }.unwrap();
     ring.submit()?;
     // The end of one of this thread's earlier rings interrupts the wait.
     while ring.completion().is_empty() {

@@ -65,3 +65,39 @@ pub fn run_as_user<T: Send>(id: u32, groups: &[u32], directory: &Path, call: imp
     };
     thread::scope(|scope| scope.spawn(run).join().unwrap())
 }
+
+/// A forked child, which is killed when it is dropped.
+pub struct ChildProcess(Option<rustix::process::Pid>);
+
+impl ChildProcess {
+    /// Runs `call` in a child that has this thread's descriptors, and returns once that sleeps in `system_call`.
+    pub fn start_blocked(system_call: i64, call: impl FnOnce()) -> Self {
+        // SAFETY: the child only allocates and makes system calls, and never returns.
+        let id = unsafe { libc::fork() };
+        if id == 0 {
+            _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(call));
+            // SAFETY: the call has no preconditions.
+            unsafe { libc::_exit(0) }
+        }
+        let child = Self(rustix::process::Pid::from_raw(id));
+        wait_until("the child sleeps in its system call", || get_wait_reason(id, system_call).is_some());
+        child
+    }
+
+    pub fn kill_and_wait(mut self) {
+        let id = self.0.take().unwrap();
+        rustix::process::kill_process(id, rustix::process::Signal::KILL).unwrap();
+        let options = rustix::process::WaitOptions::NOHANG;
+        wait_until("the killed child exits", || {
+            rustix::process::waitpid(Some(id), options).unwrap().is_some()
+        });
+    }
+}
+
+impl Drop for ChildProcess {
+    fn drop(&mut self) {
+        if let Some(id) = self.0 {
+            _ = rustix::process::kill_process(id, rustix::process::Signal::KILL);
+        }
+    }
+}

@@ -144,6 +144,8 @@ pub(super) struct CacheState {
     append_record: Option<(Record<AppendRecord>, AppendRecord)>,
     /// Programs have descriptors before the first update, because the previous worker has opened them.
     has_restored_handles: bool,
+    /// The version whose query acquires the lease, while other mounts' changes send no recall.
+    unleased_version: Option<Version>,
     requested_version: Version,
     /// Other mounts need not wait for it, although this mount's size change may delay its update.
     acknowledged_version: Version,
@@ -194,6 +196,7 @@ impl CacheState {
             append_offsets: AppendOffsets::default(),
             append_record: None,
             has_restored_handles: false,
+            unleased_version: Some(Version::default()),
             requested_version: Version::default(),
             acknowledged_version: Version::default(),
             applied_version: Version::default(),
@@ -267,6 +270,10 @@ impl CacheState {
         self.requested_version
     }
 
+    pub(super) fn has_lease(&self) -> bool {
+        self.unleased_version.is_none()
+    }
+
     /// No open returns before the first update.
     pub(super) fn is_first_update(&self) -> bool {
         self.applied_version == Version::default()
@@ -304,7 +311,7 @@ impl CacheState {
         if !self.has_handles() {
             // The attribute replies of a closed file are not displaced, so they may replace an inflated size.
             self.is_size_unknown |= std::mem::take(&mut self.is_inflated);
-            self.update = None;
+            (self.update, self.unleased_version) = (None, Some(self.requested_version));
             self.complete_version(self.requested_version);
         }
     }
@@ -313,7 +320,11 @@ impl CacheState {
     pub(super) fn record_recall(&mut self, is_lost: bool) -> Version {
         self.users.has_concurrent_writers |=
             !is_lost && self.writes.iter().any(|(_, write)| write.is_positional);
-        self.request_update()
+        let version = self.request_update();
+        if is_lost {
+            self.unleased_version = Some(version);
+        }
+        version
     }
 
     /// Returns whether to raise the size to [`INFLATED_SIZE`] now that other mounts no longer wait for this one.
@@ -465,7 +476,12 @@ impl CacheState {
             Some(UnappliedReply { kind: ReplyKind::Forced { size, version }, .. }) => {
                 self.size = Bounds::new(size);
                 (self.is_size_unknown, self.is_probe_cached) = (false, false);
-                self.complete_version(version);
+                if self.has_lease() || !self.has_handles() {
+                    self.complete_version(version);
+                } else {
+                    // The size is true now, but only a query takes the lease that keeps it so.
+                    self.request_update();
+                }
             }
             _ => {}
         }

@@ -128,6 +128,7 @@ impl CacheState {
                 self.request_update();
             } else {
                 (self.is_inflated, self.is_size_unknown) = (true, false);
+                self.unleased_version = Some(self.requested_version);
                 self.update = Some(self.create_update());
                 return Some(Step::Inflate);
             }
@@ -205,6 +206,11 @@ impl CacheState {
         }
         self.update = None;
         None
+    }
+
+    /// Follows the acquisition of the lease in [`Step::Query`].
+    pub(crate) fn record_lease(&mut self) {
+        self.unleased_version.take_if(|version| self.update.is_some_and(|update| *version <= update.version));
     }
 
     pub(crate) fn record_query(&mut self, size: u64, now: Instant) {

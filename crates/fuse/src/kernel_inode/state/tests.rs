@@ -34,7 +34,10 @@ impl Driver {
         let (mut steps, size) = (Vec::new(), self.file_size);
         while let Some(step) = self.state.begin_step(self.now) {
             match step {
-                Step::Query => self.state.record_query(size, self.now),
+                Step::Query => {
+                    self.state.record_lease();
+                    self.state.record_query(size, self.now)
+                }
                 Step::Raise { size, .. } => self.state.record_raise(size, self.now),
                 Step::Refresh => {
                     assert!(self.state.record_refresh((size, PERMISSIONS), (size, true), self.now))
@@ -330,4 +333,16 @@ fn open_beside_many_remote_writers_takes_no_lease_and_inflates_after_its_creatio
     driver.state.record_applied_creation();
     assert_eq!(driver.run_steps(), [Step::Inflate]);
     assert!(driver.state.is_applied(driver.state.get_version()));
+}
+
+#[test]
+fn forced_reply_does_not_replace_the_query_that_restores_a_lost_lease() {
+    let mut driver = Driver::open(HandleUse::Append, 4);
+    let version = driver.state.record_recall(true);
+    driver.state.add_lock_holder(LockHolder::Truncate);
+    driver.reply_to_truncate(2);
+    driver.state.record_request(1);
+    assert!(!driver.state.is_applied(version));
+    assert_eq!(driver.run_steps(), [Step::Query]);
+    assert!(driver.state.has_lease());
 }

@@ -1,0 +1,99 @@
+//! Calls that end without an answer leave no torn record, hidden error or lock behind.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+
+use libc::{F_OFD_GETLK, F_OFD_SETLK, F_SETLK, F_SETLKW, F_UNLCK, F_WRLCK};
+use stripefs_local::NodeKind;
+
+use crate::fixture::CommandRunner;
+use crate::support::*;
+use crate::system_calls::*;
+use crate::threads::*;
+use crate::workers::{KILL, REPLACE, inject_fault, run_with_cluster, run_with_mounts};
+
+fn is_locked(file: &File) -> bool {
+    control_lock(file, F_OFD_GETLK, F_WRLCK, 0..0).unwrap().l_type != F_UNLCK as i16
+}
+
+#[test]
+fn close_releases_no_later_lock_after_a_wait_that_a_replacement_has_interrupted() {
+    run_with_cluster("defaults", |cluster| {
+        let [file, _other_handle, contender] =
+            [0, 0, 1].map(|mount_index| cluster.open_file(mount_index, "file"));
+        control_lock(&contender, F_OFD_SETLK, F_WRLCK, 0..0).unwrap();
+        let waiter = spawn_blocked_thread(libc::SYS_fcntl, move || {
+            control_lock(&file, F_SETLKW, F_WRLCK, 0..0).map(|_| file)
+        });
+        inject_fault(cluster, REPLACE);
+        control_lock(&contender, F_OFD_SETLK, F_UNLCK, 0..0).unwrap();
+        let mut file = waiter.handle.join().unwrap().unwrap();
+        for index in 0..300 {
+            file = cluster.open_file(0, "file");
+            control_lock(&file, F_SETLK, F_WRLCK, 0..0).unwrap();
+            assert!(is_locked(&contender), "lock {index} has vanished");
+        }
+        drop(file);
+    });
+}
+
+#[test]
+fn close_on_a_soft_mount_releases_its_locks_after_an_outage() {
+    run_with_mounts(1, "soft", |cluster| {
+        let file = cluster.open_file(0, "file");
+        control_lock(&file, F_SETLK, F_WRLCK, 0..0).unwrap();
+        let replicas = cluster.list_nodes(NodeKind::Metadata).unwrap();
+        let other_file = cluster.open_file(0, "other");
+        replicas.iter().for_each(|node| cluster.pause_node(*node).unwrap());
+        drop(file.try_clone().unwrap());
+        // The first attempt to release the lock fails during this call.
+        let result = control_lock(&other_file, F_OFD_GETLK, F_WRLCK, 0..0);
+        replicas.iter().for_each(|node| cluster.resume_node(*node).unwrap());
+        wait_until("the lock is released", || {
+            control_lock(&file, F_OFD_GETLK, F_WRLCK, 0..0).is_ok_and(|lock| lock.l_type == F_UNLCK as i16)
+        });
+        assert_eq!(get_errno(result), libc::ENOLCK);
+    });
+}
+
+#[test]
+fn fsync_reports_a_write_that_a_crash_has_aborted() {
+    run_with_mounts(1, "noresend", |cluster| {
+        let [file, other_file] = ["file", "other"].map(|name| cluster.open_file(0, name));
+        for file in [&file, &other_file] {
+            file.write_all_at(b"first", 0).unwrap();
+        }
+        let pause = pause_storage_servers(cluster);
+        let writer = spawn_blocked_thread(libc::SYS_pwrite64, move || (file.write_at(b"later", 0), file));
+        crate::asynchronous_calls::wait_for_running_request(cluster);
+        inject_fault(cluster, KILL);
+        let (result, file) = writer.handle.join().unwrap();
+        assert_eq!(get_errno(result), libc::ECONNABORTED);
+        drop(pause);
+        inject_fault(cluster, REPLACE);
+        assert_eq!(get_errno(file.sync_all()), libc::EIO);
+        other_file.sync_all().unwrap();
+    });
+}
+
+#[test]
+fn append_that_a_crash_has_aborted_is_whole_or_absent() {
+    const RECORD_SIZE: usize = 1_000_000;
+    run_with_cluster("noresend", |cluster| {
+        cluster.run_command("setstripe -c 3 -S 64K mnt/0/log");
+        let get_size = || fs::metadata(cluster.get_path(1, "log")).unwrap().len();
+        for _ in 0..3 {
+            let (mut log, old_size) = (open_for_appending(&cluster.get_path(0, "log")), get_size());
+            let (stop_sender, stop_receiver) = std::sync::mpsc::channel();
+            let appender = std::thread::spawn(move || {
+                while stop_receiver.try_recv().is_err() && log.write(&vec![1; RECORD_SIZE]).is_ok() {}
+            });
+            wait_until("the log grows", || get_size() > old_size);
+            inject_fault(cluster, KILL);
+            _ = stop_sender.send(());
+            appender.join().unwrap();
+            assert_eq!(get_size() % RECORD_SIZE as u64, 0);
+        }
+    });
+}

@@ -1,0 +1,143 @@
+//! `io_uring` and Linux AIO requests, for which the kernel sends no interrupt, in outages and beside exits.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use libc::{F_OFD_SETLK, F_UNLCK, F_WRLCK, SYS_io_getevents, SYS_io_uring_enter};
+use rustix::fs::{FlockOperation, flock};
+
+use crate::support::*;
+use crate::system_calls::*;
+use crate::threads::*;
+use crate::workers::{run_with_cluster, run_with_mounts};
+
+/// Returns once the mount has read a request that it has not answered.
+pub fn wait_for_running_request(cluster: &TestCluster) {
+    let log = cluster.get_log_path(crate::workers::MOUNT);
+    wait_until("the mount waits for the servers", || {
+        fs::read_to_string(&log).unwrap().contains("still waiting")
+    });
+}
+
+#[test]
+fn ring_write_takes_no_effect_after_its_process_has_exited_or_its_lock_is_released() {
+    run_with_cluster("defaults", |cluster| {
+        let [killed, unlocked] = ["killed", "unlocked"].map(|name| cluster.open_file(0, name));
+        for file in [&killed, &unlocked] {
+            file.write_all_at(b"old data", 0).unwrap();
+        }
+        let contender = cluster.open_file(1, "unlocked");
+        flock(&killed, FlockOperation::LockExclusive).unwrap();
+        control_lock(&unlocked, F_OFD_SETLK, F_WRLCK, 0..0).unwrap();
+        let pause = pause_storage_servers(cluster);
+        let child =
+            ChildProcess::start_blocked(SYS_io_uring_enter, || _ = write_with_ring(&killed, 0, b"new", 0));
+        let file = unlocked.try_clone().unwrap();
+        let writer = spawn_blocked_thread(SYS_io_uring_enter, move || write_with_ring(&file, 0, b"new", 0));
+        wait_for_running_request(cluster);
+        let unlock =
+            std::thread::spawn(move || control_lock(&unlocked, F_OFD_SETLK, F_UNLCK, 0..0).map(|_| unlocked));
+        child.kill_and_wait();
+        let is_locked = control_lock(&contender, F_OFD_SETLK, F_WRLCK, 0..0).is_err();
+        drop((pause, killed));
+
+        // The request keeps its file open, and so locked, until it ends.
+        let successor = cluster.open_file(1, "killed");
+        flock(&successor, FlockOperation::LockExclusive).unwrap();
+        assert_eq!((read_content(&successor), is_locked), (b"old data".into(), true));
+        assert_eq!(writer.handle.join().unwrap().unwrap(), 3);
+        unlock.join().unwrap().unwrap();
+    });
+}
+
+#[test]
+fn process_with_an_asynchronous_request_can_be_killed_in_an_outage() {
+    run_with_mounts(1, "defaults", |cluster| {
+        let [extended, overwritten] = ["extended", "overwritten"].map(|name| cluster.open_file(0, name));
+        for file in [&extended, &overwritten] {
+            file.write_all_at(b"old", 0).unwrap();
+        }
+        let pause = pause_storage_servers(cluster);
+        let children = [
+            ChildProcess::start_blocked(SYS_io_uring_enter, || _ = write_with_ring(&extended, 3, b"new", 0)),
+            ChildProcess::start_blocked(SYS_io_getevents, || {
+                _ = write_asynchronously(&overwritten, 0, Some(b"new"))
+            }),
+        ];
+        wait_for_running_request(cluster);
+        children.into_iter().for_each(ChildProcess::kill_and_wait);
+        drop(pause);
+        assert_eq!([&extended, &overwritten].map(read_content), [b"old"; 2]);
+    });
+}
+
+#[test]
+fn ring_requests_on_a_soft_mount_fail_with_an_errno_that_the_kernel_does_not_retry() {
+    let cluster = start_cluster(1);
+    let mount = ExtraMount::start(&cluster, "soft");
+    for name in ["input", "log"] {
+        fs::write(cluster.get_path(0, name), "data").unwrap();
+    }
+    let input = File::open(mount.get_path().join("input")).unwrap();
+    let log =
+        open_with_flags(&mount.get_path().join("log"), libc::O_WRONLY | libc::O_APPEND | libc::O_DIRECT);
+    let _pause = pause_storage_servers(&cluster);
+    let threads = [
+        std::thread::spawn(move || get_errno(try_read_with_ring(&input, 0, 4))),
+        std::thread::spawn(move || get_errno(write_with_ring(&log, 0, b"record", 0))),
+    ];
+    wait_until("both requests fail", || threads.iter().all(|thread| thread.is_finished()));
+    assert_eq!(threads.map(|thread| thread.join().unwrap()), [libc::ETIMEDOUT; 2]);
+}
+
+/// Submits `count` Linux AIO reads of the first byte from a thread that exits at once if `exits`. Returns their results.
+fn read_in_batch(file: &File, count: usize, exits: bool) -> Vec<i64> {
+    let (mut context, mut byte, mut events) = (0usize, 0u8, vec![[0i64; 4]; count]);
+    // SAFETY: `iocb` is plain data, all pointers outlive the context, and each event has the layout of `io_event`.
+    unsafe {
+        let mut request: libc::iocb = std::mem::zeroed();
+        request.aio_fildes = std::os::fd::AsRawFd::as_raw_fd(file) as u32;
+        (request.aio_buf, request.aio_nbytes) = (&raw mut byte as u64, 1);
+        let requests = vec![&raw mut request as usize; count];
+        assert_eq!(libc::syscall(libc::SYS_io_setup, count, &raw mut context), 0);
+        let submit = || {
+            assert_eq!(libc::syscall(libc::SYS_io_submit, context, count, requests.as_ptr()), count as i64)
+        };
+        if exits {
+            run_in_parallel(1, |_| submit())
+        } else {
+            submit()
+        }
+        assert_eq!(
+            libc::syscall(SYS_io_getevents, context, count, count, events.as_mut_ptr(), 0usize),
+            count as i64
+        );
+        libc::syscall(libc::SYS_io_destroy, context);
+    }
+    events.iter().map(|event| event[2]).collect()
+}
+
+#[test]
+fn requests_of_a_thread_that_has_exited_succeed() {
+    let directory = SharedDirectory::create();
+    let file = open_file(&directory.get_path(0, "file"));
+    file.write_all_at(b"data", 0).unwrap();
+    for _ in 0..10 {
+        assert_eq!(read_in_batch(&file, 64, true), [1; 64]);
+    }
+}
+
+#[test]
+fn concurrent_requests_of_a_thread_with_many_descriptors_occupy_few_threads_of_the_mount() {
+    run_with_mounts(1, "defaults", |cluster| {
+        let file = cluster.open_file(0, "file");
+        file.write_all_at(b"data", 0).unwrap();
+        let _descriptors = Vec::from_iter((0..900).map(|_| File::open("/dev/null").unwrap()));
+        let threads = format!("/proc/{}/task", cluster.get_worker_id(crate::workers::MOUNT).unwrap());
+        let initial_count = fs::read_dir(&threads).unwrap().count();
+        assert_eq!(read_in_batch(&file, 512, false), [1; 512]);
+        // An idle blocking thread exits after 10 s.
+        let count = fs::read_dir(&threads).unwrap().count();
+        assert!(count < initial_count + 16, "the mount's thread count rose from {initial_count} to {count}");
+    });
+}
