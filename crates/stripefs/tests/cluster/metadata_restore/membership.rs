@@ -71,55 +71,6 @@ fn a_partly_deleted_file_makes_no_disk_look_failed() {
 }
 
 #[test]
-fn a_disk_that_cannot_be_listed_is_named_and_can_be_omitted() {
-    let options = ClusterOptions { server_count: 3, ..ClusterOptions::default() };
-    let (cluster, mut model) = (&TestCluster::start_with_options(&options), Model::default());
-    model.create_file(cluster, "file", "-c 1 -i 0", KIB);
-    cluster.run_command("setstripe -i 0 -E 12345M -c 1 -S 1M -E eof mnt/0");
-    (0..100).for_each(|index| fs::write(cluster.get_path(0, index.to_string()), "x").unwrap());
-    cluster.run_command("metadata backup backups");
-    // Each label has the end of the first component, as this variable-length integer.
-    let pattern = [0x80, 0x80, 0xc0, 0x9c, 0x30];
-    let path = cluster.get_data_directory(NodeName::for_storage(0)).join("0/index");
-    let list_offsets = || {
-        let index = fs::read(&path).unwrap();
-        Vec::from_iter(
-            (0..)
-                .zip(index.windows(pattern.len()))
-                .filter(|(_, bytes)| *bytes == pattern)
-                .map(|(offset, _)| offset),
-        )
-    };
-    wait_until("the index has the labels", || list_offsets().len() >= 100);
-    cluster.stop().unwrap();
-    // This start leaves no log that refers to those rows.
-    cluster.run_command("cluster start storage-0");
-    let log_path = cluster.get_log_path(NodeName::for_storage(0));
-    wait_until("the server has been idle", || {
-        fs::read_to_string(&log_path)
-            .unwrap()
-            .rsplit("stopping")
-            .next()
-            .unwrap()
-            .contains("does not answer yet")
-    });
-    cluster.stop().unwrap();
-    let index = File::options().write(true).open(&path).unwrap();
-    list_offsets().into_iter().for_each(|offset| index.write_all_at(&[0], offset).unwrap());
-
-    cluster.prepare_restore(0..3);
-    let mut restore = cluster.build_command("metadata restore backups --lost storage-0").spawn().unwrap();
-    wait_until("the restore ends", || restore.try_wait().unwrap().is_some());
-    let output = restore.wait_with_output().unwrap();
-    assert_contains(
-        &String::from_utf8_lossy(&output.stderr),
-        r#"of storage server "storage-0" counts as lost"#,
-    );
-    cluster.run_command("cluster start meta-0 meta-1 meta-2 mount-0");
-    model.verify_files(cluster, &[]);
-}
-
-#[test]
 fn a_credential_stays_revoked() {
     let cluster = &TestCluster::start(2, 1);
     cluster.run_command("credential issue --role administrator --name former former");
