@@ -44,6 +44,16 @@ impl Stripe {
         size.min(self.end).saturating_sub(self.start) / u64::from(self.count.max(1))
     }
 
+    /// Returns the stripe that owns the whole component, and into how many stripes the component is divided.
+    pub fn get_whole_component(&self) -> (Self, usize) {
+        (Self { index: 0, count: 1, ..*self }, self.count.into())
+    }
+
+    /// Rounds `offset` down to a multiple of the stripe size.
+    pub fn get_unit_start(&self, offset: u64) -> u64 {
+        offset - offset.checked_rem(self.stripe_size).unwrap_or(0)
+    }
+
     pub fn count_owned_bytes(&self, range: Range<u64>) -> u64 {
         self.list_owned_ranges(range).map(|part| part.end - part.start).sum()
     }

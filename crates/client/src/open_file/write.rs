@@ -8,7 +8,7 @@ use std::task::Poll;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use stripefs_layout::{ObjectId, Stripe};
+use stripefs_layout::ObjectId;
 use stripefs_protocol::Payload;
 use stripefs_protocol::coding::ReferenceSlice;
 use stripefs_protocol::metadata::FileError;
@@ -29,14 +29,12 @@ pub(super) fn slice_payload(data: &Bytes, offset: u64, range: &Range<u64>) -> Pa
 pub(super) struct ObjectOperation {
     /// `None` if the layout has no object there.
     pub(super) object: Option<ObjectId>,
-    /// The object's stripe, if `operation` spans stripe units.
-    pub(super) stripe: Option<Stripe>,
     pub(super) operation: Operation,
 }
 
 impl ObjectOperation {
     pub(super) fn new(object: Option<ObjectId>, operation: Operation) -> Self {
-        Self { object, stripe: None, operation }
+        Self { object, operation }
     }
 }
 
@@ -99,7 +97,7 @@ impl OpenFile {
 
     async fn apply_operation(
         self: &Arc<Self>,
-        ObjectOperation { object, stripe, operation }: ObjectOperation,
+        ObjectOperation { object, operation }: ObjectOperation,
         shared_slice: Option<ReferenceSlice>,
         lock_epoch: LockEpoch,
     ) -> Result<()> {
@@ -107,7 +105,7 @@ impl OpenFile {
         let mutation = Mutation { object, operation: operation.clone(), capability: None, lock_epoch };
         match self.apply_coded_mutation(mutation, CodedWrite::from_shared_slice(shared_slice)).await? {
             Outcome::Applied { .. } => Ok(()),
-            Outcome::Refused | Outcome::Conflict(_) => self.split_again(stripe, operation, lock_epoch).await,
+            Outcome::Refused | Outcome::Conflict(_) => self.split_again(operation, lock_epoch).await,
         }
     }
 

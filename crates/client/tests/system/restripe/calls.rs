@@ -210,3 +210,32 @@ async fn a_delayed_appender_does_not_refill_a_hole_after_many_later_overflows() 
         assert_eq!(read_runs(&writer).await, [(0, UNIT), (2, UNIT), (0, UNIT), (2, UNIT), (3, 60 * UNIT)]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_punch_is_not_repeated_for_each_unit() {
+    const UNIT_COUNT: u64 = 6000;
+    // One stripe of a sparse file is refused, or all stripes of a file with data in many units.
+    for (refused_count, data_interval) in [(1, 3000), (3, 50)] {
+        let setup = Setup::start(6).await;
+        for index in (0..=UNIT_COUNT).step_by(data_interval) {
+            setup.file.write_at(index * UNIT, create_data(1, 3 * UNIT)).await.unwrap();
+        }
+        let (writer, link) = setup.cluster.open_file().await;
+        let punch_count = std::sync::Arc::new(parking_lot::Mutex::new(0));
+        let shared_count = punch_count.clone();
+        link.set_interceptor(move |request| {
+            let mut count = shared_count.lock();
+            let is_punch = matches!(request, Request::Storage(StorageRequest::Mutate(_)));
+            *count += u64::from(is_punch);
+            if is_punch && *count <= refused_count { delay_by(3) } else { Fault::None }
+        });
+        let restripe = async {
+            sleep_seconds(1).await;
+            setup.swap_objects(None).await;
+        };
+        assert_eq!(tokio::join!(writer.punch_hole(5..(UNIT_COUNT + 2) * UNIT), restripe).0, Ok(()));
+        assert!(*punch_count.lock() < UNIT_COUNT / 10, "{punch_count:?}");
+        assert_eq!(writer.seek_hole(0).await, Ok(Some(5)));
+        assert_eq!(writer.seek_data(5).await, Ok(Some((UNIT_COUNT + 2) * UNIT)));
+    }
+}
