@@ -22,6 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use byte_chain::ByteChain;
+use futures::TryFutureExt;
 use parking_lot::Mutex;
 pub use reader::{ReadError, SliceError};
 use stripefs_flow::{Class, Flow, SendCredits};
@@ -34,7 +35,7 @@ use stripefs_runtime::Runtime;
 pub use writer::{Codeword, get_data_count, is_referable};
 
 use crate::fragment_cache::FragmentCache;
-use crate::load::LoadTable;
+use crate::load::{Direction, LoadTable, PendingTransfer};
 
 /// A transfer is late once it has taken this many times as long as comparable ones.
 const LATENESS_FACTOR: u32 = 3;
@@ -93,6 +94,26 @@ impl ShardClient {
             loads: Arc::default(),
             fragment_cache: Mutex::default(),
         }
+    }
+
+    /// Returns whether reads should prefer another source to `target`.
+    pub fn is_silent(&self, target: TargetId) -> bool {
+        self.loads.lock().is_silent(target, self.runtime.get_boot_time())
+    }
+
+    /// Makes a `read` of about `size` bytes count for [`Self::is_silent`]. It continues if the result is dropped.
+    pub fn track_read<T: 'static, E: 'static, F>(
+        &self,
+        target: TargetId,
+        size: u64,
+        read: F,
+    ) -> impl Future<Output = Result<T, E>> + use<T, E, F>
+    where
+        F: Future<Output = Result<T, E>> + Send + 'static,
+    {
+        let (loads, runtime) = (self.loads.clone(), self.runtime.clone());
+        let read = read.inspect_err(move |_| loads.lock().record_failure(target, runtime.get_boot_time()));
+        PendingTransfer::new(self, target, Direction::Read, size).track_reply(read)
     }
 
     /// Returns when `size` bytes may be transferred again, for a transfer that has run for `elapsed` where

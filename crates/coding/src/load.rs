@@ -131,6 +131,18 @@ impl LoadTable {
         }
     }
 
+    /// Returns whether a read from `target` has just failed, or has waited for so long that it was hedged.
+    pub fn is_silent(&self, target: TargetId, now: BootTime) -> bool {
+        self.targets.get(&target).is_some_and(|load| {
+            now < load.avoidance_end
+                || load.transfers[Direction::Read as usize].meter.get_queue_age(now) >= crate::MAX_HEDGE_DELAY
+        })
+    }
+
+    pub fn has_avoided_source(&self, route: &ShardRoute, now: BootTime) -> bool {
+        route.has_avoided_source || route.sources.iter().any(|source| self.is_silent(source.target, now))
+    }
+
     /// Returns `None` if several are slow. This node sees only its share of a target, so those that others saturate seem
     /// slow too, and passing all of them would multiply the bytes.
     pub fn find_slow_shard(

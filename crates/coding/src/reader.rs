@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
-use futures::StreamExt;
+use bytes::{Buf, Bytes};
 use futures::future::{OptionFuture, join_all, try_join_all};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use stripefs_layout::Geometry;
 use stripefs_protocol::Payload;
 use stripefs_protocol::coding::{
@@ -17,8 +17,11 @@ use stripefs_protocol::storage::{ReadResponse, StorageError};
 use stripefs_rpc::CallError;
 
 use crate::codec::decode_fragments;
-use crate::load::{Direction, PendingTransfer, SPEED_CHECK_INTERVAL};
+use crate::load::{Direction, SPEED_CHECK_INTERVAL};
 use crate::{ByteChain, MAX_HEDGE_DELAY, ShardAccess, ShardClient};
+
+/// The unit in which a shard verifies a fragment.
+const BLOCK_BYTES: u32 = 4096;
 
 /// The extent may have been overwritten and freed, or its shards may have moved. So a caller first gets the
 /// current layout and references, and believes `Missing` only if neither has changed.
@@ -26,6 +29,9 @@ use crate::{ByteChain, MAX_HEDGE_DELAY, ShardAccess, ShardClient};
 pub enum ReadError {
     #[error("too few shards of a codeword answer")]
     Unavailable,
+    /// Some of the fragments exist, but their disks report damage. That can end, as after a reset of their enclosure.
+    #[error("too few intact fragments of a codeword are readable")]
+    Unreadable,
     #[error("too few intact fragments of a codeword exist")]
     Missing,
 }
@@ -48,6 +54,7 @@ struct Fragment<'a> {
     requested: Option<Range<u32>>,
     received: Option<(Range<u32>, Bytes)>,
     failure: Option<ReadError>,
+    is_retried: bool,
 }
 
 fn covers_range(outer: &Range<u32>, inner: &Range<u32>) -> bool {
@@ -59,6 +66,10 @@ impl Fragment<'_> {
         let (received, data) =
             self.received.as_ref().filter(|(received, _)| covers_range(received, range))?;
         Some(data.slice((range.start - received.start) as usize..(range.end - received.start) as usize))
+    }
+
+    fn is_unavailable(&self) -> bool {
+        self.failure == Some(ReadError::Unavailable)
     }
 
     fn is_outstanding(&self) -> bool {
@@ -86,16 +97,24 @@ impl ShardClient {
         response: &ReadResponse,
     ) -> Result<ByteChain, SliceError> {
         let (mut inline, mut end, mut reads) = (response.data.data.clone(), offset, Vec::new());
-        for (start, slice) in &response.references {
-            let range = *start..start.saturating_add(slice.range.len() as u64);
+        for slices in response.references.chunk_by(are_slices_adjacent) {
+            let ((start, first), (_, last)) = (&slices[0], &slices[slices.len() - 1]);
+            let span = ReferenceSlice { range: first.range.start..last.range.end, ..first.clone() };
+            let range = *start..start.saturating_add(span.range.len() as u64);
             let inline_length = start.checked_sub(std::mem::replace(&mut end, range.end));
-            let create_error = |error| SliceError { range, codeword: slice.reference.codeword, error };
-            let Some(inline_length) = inline_length.filter(|length| *length <= inline.len() as u64) else {
+            let gap_length =
+                span.range.len() - slices.iter().map(|(_, slice)| slice.range.len()).sum::<usize>();
+            let create_error = |error| SliceError { range, codeword: first.reference.codeword, error };
+            let is_present = |length: &u64| length.saturating_add(gap_length as u64) <= inline.len() as u64;
+            let Some(inline_length) = inline_length.filter(is_present) else {
                 return Err(create_error(ReadError::Missing));
             };
-            let preceding = inline.split_to(inline_length as usize);
+            let (preceding, gaps) = (inline.split_to(inline_length as usize), inline.split_to(gap_length));
             reads.push(async move {
-                let parts = self.read_slice_parts(access, slice).await.map_err(create_error)?;
+                let mut parts = self.read_slice_parts(access, &span).await.map_err(create_error)?;
+                if !gaps.is_empty() {
+                    parts = vec![insert_inline_bytes(&parts, slices, gaps)];
+                }
                 Ok([preceding].into_iter().chain(parts))
             });
         }
@@ -185,6 +204,7 @@ impl ShardClient {
                 requested: None,
                 received: None,
                 failure: None,
+                is_retried: false,
             }
         };
         reference.list_fragments(access.object).map(describe_fragment).collect()
@@ -203,7 +223,10 @@ impl ShardClient {
         for (index, fragment) in fragments.iter_mut().enumerate() {
             let size = if is_needed(index, fragment) { extra_bytes } else { 0 };
             fragment.is_avoided = fragment.is_avoided
-                || fragment.route.is_none_or(|(_, route)| loads.get_rank(route, now).is_avoided)
+                || fragment.route.is_none_or(|(_, route)| {
+                    loads.get_rank(route, now).is_avoided
+                        || (fragment.key.stamp < route.fence && loads.has_avoided_source(route, now))
+                })
                 || slow.is_some_and(|slow| {
                     slow.shard == fragment.placement.shard && loads.permit_hedge(slow, size)
                 });
@@ -213,6 +236,46 @@ impl ShardClient {
     /// Returns the bytes of each of `parts`, which are fragment indexes with ranges. `must_decode` leaves those
     /// fragments unread.
     pub(crate) async fn read_parts(
+        &self,
+        access: ShardAccess<'_>,
+        reference: &Reference,
+        parts: &[(usize, Range<u32>)],
+        must_decode: bool,
+    ) -> Result<Vec<Bytes>, ReadError> {
+        match self.read_or_decode_parts(access, reference, parts, must_decode).await {
+            Err(ReadError::Unreadable) => {
+                Box::pin(try_join_all(
+                    parts.iter().map(|part| self.read_by_bisection(access, reference, part)),
+                ))
+                .await
+            }
+            result => result,
+        }
+    }
+
+    /// Reads a part of a codeword whose fragments are damaged at different offsets, so that each block is decodable.
+    async fn read_by_bisection(
+        &self,
+        access: ShardAccess<'_>,
+        reference: &Reference,
+        (index, range): &(usize, Range<u32>),
+    ) -> Result<Bytes, ReadError> {
+        let (mut pending, mut data) = (vec![range.clone()], Vec::with_capacity(range.len()));
+        while let Some(Range { start, end }) = pending.pop() {
+            let middle = (start / BLOCK_BYTES).midpoint(end.div_ceil(BLOCK_BYTES)) * BLOCK_BYTES;
+            match self.read_or_decode_parts(access, reference, &[(*index, start..end)], false).await {
+                Err(ReadError::Unreadable) if middle > start => pending.extend([middle..end, start..middle]),
+                result => data.extend_from_slice(&result?[0]),
+            }
+        }
+        let is_whole = *range == (0..reference.get_fragment_length());
+        if is_whole && stripefs_protocol::compute_checksum(&data) != reference.fragments[*index].checksum {
+            return Err(ReadError::Unreadable);
+        }
+        Ok(data.into())
+    }
+
+    async fn read_or_decode_parts(
         &self,
         access: ShardAccess<'_>,
         reference: &Reference,
@@ -243,6 +306,7 @@ impl ShardClient {
         }
         let (mut calls, mut hedge_time) = (FuturesUnordered::new(), self.runtime.get_boot_time());
         let mut speed_check = self.runtime.sleep(SPEED_CHECK_INTERVAL);
+        let mut retry_timer = self.runtime.sleep(2 * MAX_HEDGE_DELAY);
         loop {
             let expected_count = fragments.iter().filter(|fragment| fragment.is_expected(&window)).count();
             let mut candidates: Vec<_> = (0..fragments.len())
@@ -272,6 +336,8 @@ impl ShardClient {
             let size =
                 u64::from(window.end - window.start) * (data_count.saturating_sub(expected_count) as u64 + 1);
             let hedge = (!candidates.is_empty()).then(|| self.wait_for_hedge(typical, elapsed, size));
+            let awaits_first_call =
+                fragments.iter().any(|fragment| fragment.is_outstanding() && !fragment.is_retried);
             tokio::select! {
                 biased;
                 Some((index, range, result)) = calls.next() => match result {
@@ -281,6 +347,14 @@ impl ShardClient {
                 },
                 Some(()) = OptionFuture::from(hedge) => {
                     (source_count, hedge_time) = (source_count.max(data_count) + 1, self.runtime.get_boot_time());
+                }
+                () = &mut retry_timer, if awaits_first_call && fragments.iter().any(Fragment::is_unavailable) => {
+                    // The remaining calls may wait for a stalled disk, while another shard has returned.
+                    retry_timer = self.runtime.sleep(2 * MAX_HEDGE_DELAY);
+                    for fragment in fragments.iter_mut().filter(|fragment| fragment.is_unavailable()) {
+                        (fragment.failure, fragment.requested, fragment.is_retried) = (None, None, true);
+                        source_count += 1;
+                    }
                 }
                 () = &mut speed_check, if !candidates.is_empty() => {
                     speed_check = self.runtime.sleep(SPEED_CHECK_INTERVAL);
@@ -348,12 +422,16 @@ impl ShardClient {
         range: Range<u32>,
     ) -> Result<Payload, ReadError> {
         let (size, start_time) = (range.len(), self.runtime.get_boot_time());
-        let transfer = PendingTransfer::new(self, location.target, Direction::Read, size as u64);
         let call =
             ReadFragment { location, capability: access.capability, priority: access.priority, key, range };
         let options = access.describe_transfer(location.target, size as u64);
         let reply = self.transport.transfer_data(location.address, options, call);
-        let result = transfer.track_reply(reply).await;
+        // Only silence counts against the target here, also if a hedge has ended this read before.
+        let reply = reply.map(|result| match result {
+            Err(CallError::Rpc(error)) => Err(CallError::Rpc(error)),
+            result => Ok(result),
+        });
+        let result = self.track_read(location.target, size as u64, reply).await.flatten();
         let result =
             result.map(|payload| (payload.data.len() == size && payload.is_intact()).then_some(payload));
         let (mut loads, now) = (self.loads.lock(), self.runtime.get_boot_time());
@@ -363,9 +441,10 @@ impl ShardClient {
                 loads.record_latency(Direction::Read, now - start_time);
                 Ok(payload)
             }
-            Err(CallError::Service(
-                StorageError::MissingFragment | StorageError::MissingReplica(_) | StorageError::DataLost(_),
-            )) => Err(ReadError::Missing),
+            Err(CallError::Service(StorageError::MissingFragment | StorageError::MissingReplica(_))) => {
+                Err(ReadError::Missing)
+            }
+            Err(CallError::Service(StorageError::DataLost(_))) => Err(ReadError::Unreadable),
             Ok(None) | Err(_) => {
                 loads.record_failure(location.target, now);
                 Err(ReadError::Unavailable)
@@ -375,8 +454,28 @@ impl ShardClient {
 }
 
 fn classify_failures(failures: impl Iterator<Item = ReadError>, geometry: Geometry) -> ReadError {
-    let missing_count = failures.filter(|failure| *failure == ReadError::Missing).count();
-    if missing_count > geometry.parity_count.into() { ReadError::Missing } else { ReadError::Unavailable }
+    let mut failures: Vec<_> = failures.collect();
+    // The parity replaces the most conclusive ones.
+    failures.sort_unstable();
+    failures.into_iter().nth_back(geometry.parity_count.into()).unwrap_or(ReadError::Unavailable)
+}
+
+/// Returns whether one read of a codeword should cover both slices, which have file offsets. It then reads no further block.
+fn are_slices_adjacent(
+    (offset, slice): &(u64, ReferenceSlice),
+    (next_offset, next): &(u64, ReferenceSlice),
+) -> bool {
+    slice.find_gap(*offset, next, *next_offset).is_some_and(|gap| gap < BLOCK_BYTES)
+}
+
+/// Returns `data`, which spans `slices`, with the bytes of `inline` between them.
+fn insert_inline_bytes(data: &[Bytes], slices: &[(u64, ReferenceSlice)], mut inline: Bytes) -> Bytes {
+    let (mut data, start) = (data.concat(), slices[0].1.range.start);
+    for pair in slices.windows(2) {
+        let gap = (pair[0].1.range.end - start) as usize..(pair[1].1.range.start - start) as usize;
+        inline.copy_to_slice(&mut data[gap]);
+    }
+    data.into()
 }
 
 /// Decodes `window` of every fragment. A whole one must match its checksum in the reference.

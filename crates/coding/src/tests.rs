@@ -103,6 +103,7 @@ impl Fixture {
             sources: Vec::new(),
             fence: Generation(1),
             is_avoided: false,
+            has_avoided_source: false,
             is_lost: false,
         };
         let create_group = |index: u64| CodingGroup {
@@ -382,4 +383,39 @@ async fn a_fragment_with_other_bytes_is_found_and_rebuilt() {
             Ok(Payload::new(original))
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_avoid_the_silent_source_of_a_moving_shard() {
+    // A stalled disk never answers, and the calls to a paused server fail after a timeout.
+    for (delay, is_down) in [(STALL, false), (MAX_HEDGE_DELAY + 2 * MIN_LATENESS, true)] {
+        let (mut fixture, data) = (Fixture::new(4, 1, 1), create_data(4000));
+        let slice = fixture.write_data(&data).await.unwrap();
+        let shard = list_shards(&slice)[0];
+        let route = &mut fixture.groups[0].shards[shard.0 as usize];
+        (route.sources, route.location, route.fence) =
+            (vec![route.location], get_location(99), Generation(2));
+        fixture.change_target(shard, |target| (target.extra_delay, target.is_down) = (delay, is_down));
+        let start_time = Instant::now();
+        for _ in 0..48 {
+            assert_eq!(fixture.read_range(&slice, 0..4000).await.unwrap(), data);
+        }
+        assert!(start_time.elapsed() < 4 * MAX_HEDGE_DELAY, "{delay:?}: {:?}", start_time.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_waits_for_a_stalled_shard_asks_one_that_has_returned() {
+    let (fixture, data) = (Fixture::new(4, 1, 1), create_data(4000));
+    let slice = fixture.write_data(&data).await.unwrap();
+    let shards = list_shards(&slice);
+    fixture.change_target(shards[0], |target| target.extra_delay = STALL);
+    fixture.change_target(shards[1], |target| target.is_down = true);
+    let restart = async {
+        sleep(STALL / 100).await;
+        fixture.change_target(shards[1], |target| target.is_down = false);
+    };
+    let start_time = Instant::now();
+    assert_eq!(tokio::join!(fixture.read_range(&slice, 0..4000), restart).0, Ok(data));
+    assert!(start_time.elapsed() < STALL / 50, "{:?}", start_time.elapsed());
 }

@@ -48,6 +48,10 @@ pub fn describe_group(cluster: &ClusterMap, group: &GroupRecord) -> CodingGroup 
             sources: sources.map(locate).collect(),
             fence: shard.fence,
             is_avoided: !cluster.is_available(shard.location.target),
+            has_avoided_source: shard
+                .list_needed_locations()
+                .skip(1)
+                .any(|source| !cluster.is_available(source.target) && !cluster.is_lost(source.target)),
             is_lost: shard.list_locations().all(|location| cluster.is_lost(location.target)),
         }
     };

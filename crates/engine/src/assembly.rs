@@ -68,17 +68,46 @@ impl ReadState {
     }
 }
 
+/// Returns the ranges of `run` that `copies` has, with their bytes.
+fn list_copied_parts<'a, D>(
+    run: &'a Run<D>,
+    copies: &'a [Extent],
+) -> impl Iterator<Item = (Range<u64>, &'a [u8])> {
+    let first =
+        copies.partition_point(|copy| (copy.sequence, copy.range.end) <= (run.sequence, run.range.start));
+    let overlaps = |copy: &&Extent| copy.sequence == run.sequence && copy.range.start < run.range.end;
+    copies[first..].iter().take_while(overlaps).filter_map(|copy| {
+        let part = intersect_ranges(&copy.range, &run.range);
+        let indexes = (part.start - copy.range.start) as usize..(part.end - copy.range.start) as usize;
+        Some((part, copy.data.as_ref()?.get_payload()?.data.get(indexes)?))
+    })
+}
+
 /// `range` is clipped, and the state is from the same snapshot as `runs`.
 pub(crate) fn assemble_read<D: Data + Clone>(
     range: Range<u64>,
     ReadState { size, sequence, generation, truncate_generation, backed_range, is_complete }: ReadState,
     runs: &[Run<D>],
-    append_data: impl FnMut(&Run<D>, &D, &mut Vec<u8>) -> Result<(), StoreError>,
+    copies: &[Extent],
+    mut append_data: impl FnMut(&Run<D>, &D, &mut Vec<u8>) -> Result<(), StoreError>,
 ) -> Result<ReadOutput, StoreError> {
     let backed_range = intersect_ranges(&range, &backed_range);
     let mapped_ranges =
         runs.iter().filter(|_| !backed_range.is_empty()).map(|run| run.range.clone()).collect();
-    let data = assemble_payload(range, runs, append_data)?;
+    let data = assemble_payload(range, runs, |run, data, buffer| {
+        let mut offset = run.range.start;
+        for (part, bytes) in list_copied_parts(run, copies) {
+            if offset < part.start {
+                append_data(&run.clip_to(&(offset..part.start)), data, buffer)?;
+            }
+            buffer.extend_from_slice(bytes);
+            offset = part.end;
+        }
+        if offset < run.range.end {
+            append_data(&run.clip_to(&(offset..u64::MAX)), data, buffer)?;
+        }
+        Ok(())
+    })?;
     Ok(ReadOutput {
         data,
         references: runs.iter().filter_map(|run| Some((run.range.start, run.get_slice()?))).collect(),

@@ -46,15 +46,6 @@ impl Data for StoredBytes {
     }
 }
 
-fn append_data(run: &Run<StoredBytes>, data: &StoredBytes, buffer: &mut Vec<u8>) -> Result<(), StoreError> {
-    if data.is_corrupt {
-        return Err(StoreError::Corrupt { range: run.range.clone(), sequence: run.sequence });
-    }
-    let (start, end) = (run.range.start - run.origin, run.range.end - run.origin);
-    buffer.extend_from_slice(&data.bytes[start as usize..end as usize]);
-    Ok(())
-}
-
 #[derive(Clone)]
 struct Shard {
     state: ShardState,
@@ -196,6 +187,8 @@ struct MemoryState {
     identity: DiskIdentity,
     capacity_bytes: u64,
     health: DiskHealth,
+    has_read_errors: bool,
+    is_unreadable: bool,
     /// What a crash leaves. It lacks the unlogged commits of `visible`.
     durable: Replicas,
     visible: Replicas,
@@ -210,6 +203,23 @@ impl MemoryState {
             DiskHealth::Failed => Err(StoreError::Failed(Arc::new(io::Error::other("injected failure")))),
             DiskHealth::Healthy | DiskHealth::Stalled => Ok(()),
         }
+    }
+
+    fn append_data(
+        &self,
+        run: &Run<StoredBytes>,
+        data: &StoredBytes,
+        buffer: &mut Vec<u8>,
+    ) -> Result<(), StoreError> {
+        if self.is_unreadable {
+            return Err(io::Error::other("injected read error").into());
+        }
+        if data.is_corrupt || self.has_read_errors {
+            return Err(StoreError::Corrupt { range: run.range.clone(), sequence: run.sequence });
+        }
+        let (start, end) = (run.range.start - run.origin, run.range.end - run.origin);
+        buffer.extend_from_slice(&data.bytes[start as usize..end as usize]);
+        Ok(())
     }
 
     fn get_replica(&self, id: ReplicaId) -> Result<&Replica, StoreError> {
@@ -239,6 +249,8 @@ impl MemoryStore {
             label: DiskLabel::default(),
             capacity_bytes,
             health: DiskHealth::Healthy,
+            has_read_errors: false,
+            is_unreadable: false,
             durable: replicas.clone(),
             visible: Replicas(replicas.0, OverwriteLog::default()),
             unlogged_commits: Vec::new(),
@@ -315,6 +327,16 @@ impl MemoryStore {
         }
     }
 
+    /// While set, all file data reads as corrupt, although no stored byte changes.
+    pub fn set_read_errors(&self, has_read_errors: bool) {
+        self.0.lock().has_read_errors = has_read_errors;
+    }
+
+    /// While set, the store acts like a [`crate::DiskStore`] whose disk fails all reads.
+    pub fn set_unreadable(&self, is_unreadable: bool) {
+        self.0.lock().is_unreadable = is_unreadable;
+    }
+
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.0.lock().capacity_bytes = capacity_bytes;
     }
@@ -350,7 +372,10 @@ impl Store for MemoryStore {
     }
 
     fn load_replica(&self, replica: ReplicaId) -> Result<ReplicaState, StoreError> {
-        load_tail(self.0.lock().get_replica(replica)?.state.clone(), append_data)
+        let state = self.0.lock();
+        load_tail(state.get_replica(replica)?.state.clone(), |run, data, buffer| {
+            state.append_data(run, data, buffer)
+        })
     }
 
     fn get_replica_info(&self, replica: ReplicaId) -> Result<ReplicaInfo, StoreError> {
@@ -365,13 +390,20 @@ impl Store for MemoryStore {
         ))
     }
 
-    fn read_range(&self, replica: ReplicaId, range: Range<u64>) -> Result<ReadOutput, StoreError> {
+    fn read_range_with_copies(
+        &self,
+        replica: ReplicaId,
+        range: Range<u64>,
+        copies: &[Extent],
+    ) -> Result<ReadOutput, StoreError> {
         let state = self.0.lock();
         let replica = state.get_replica(replica)?;
         let attributes = &replica.state.committed.attributes;
         let range = clip_read_range(range, attributes);
         let runs: Vec<_> = replica.extents.iterate_runs(range.clone()).collect();
-        assemble_read(range, ReadState::new(&replica.state), &runs, append_data)
+        assemble_read(range, ReadState::new(&replica.state), &runs, copies, |run, data, buffer| {
+            state.append_data(run, data, buffer)
+        })
     }
 
     fn read_extents(
@@ -383,7 +415,9 @@ impl Store for MemoryStore {
     ) -> Result<(Vec<Extent>, u64), StoreError> {
         let state = self.0.lock();
         let runs = state.get_replica(replica)?.extents.iterate_runs(range.clone()).map(Ok);
-        collect_extents(versions, range.end, max_bytes, runs, append_data)
+        collect_extents(versions, range.end, max_bytes, runs, |run, data, buffer| {
+            state.append_data(run, data, buffer)
+        })
     }
 
     fn map_range(
@@ -422,7 +456,7 @@ impl Store for MemoryStore {
         let offsets =
             locate_fragment_range(shard.fragments.get(&key).ok_or(StoreError::MissingFragment)?, &range);
         let runs: Vec<_> = replica.extents.iterate_runs(offsets.clone()).collect();
-        assemble_payload(offsets, &runs, append_data)
+        assemble_payload(offsets, &runs, |run, data, buffer| state.append_data(run, data, buffer))
     }
 
     fn list_fragments(
@@ -485,6 +519,11 @@ impl Store for MemoryStore {
     }
 
     fn get_health(&self) -> DiskHealth {
-        self.0.lock().health
+        let state = self.0.lock();
+        if state.is_unreadable && state.health == DiskHealth::Healthy {
+            DiskHealth::Stalled
+        } else {
+            state.health
+        }
     }
 }

@@ -106,7 +106,18 @@ pub trait Store: Send + Sync + 'static {
     fn get_replica_info(&self, replica: ReplicaId) -> Result<ReplicaInfo, StoreError>;
 
     /// Returns verified committed data. Reads the disk.
-    fn read_range(&self, replica: ReplicaId, range: Range<u64>) -> Result<ReadOutput, StoreError>;
+    fn read_range(&self, replica: ReplicaId, range: Range<u64>) -> Result<ReadOutput, StoreError> {
+        self.read_range_with_copies(replica, range, &[])
+    }
+
+    /// Like [`Self::read_range`], but does not read the bytes that `copies` has in the same version. Those extents are from
+    /// other replicas, sorted by version and offset, and disjoint within each version.
+    fn read_range_with_copies(
+        &self,
+        replica: ReplicaId,
+        range: Range<u64>,
+        copies: &[Extent],
+    ) -> Result<ReadOutput, StoreError>;
 
     /// Returns the first verified extents within `range` whose sequence is in `versions`, with about
     /// `max_bytes` of encoded content, and the offset up to which the list is complete. Reads the disk.
@@ -158,7 +169,8 @@ pub trait Store: Send + Sync + 'static {
     -> Result<Vec<StoredReplica>, StoreError>;
 
     /// Returns the damage that the store has noticed since the last call, beyond what reads have returned: the rest
-    /// of an unreadable file, for example. `checks_files` first tries to open every file. Reads the disk.
+    /// of an unreadable file, for example. `checks_files` first checks that every file opens and has its
+    /// length. Reads the disk.
     fn find_damaged_ranges(&self, _checks_files: bool) -> Result<DamagedRanges, StoreError> {
         Ok(DamagedRanges::default())
     }

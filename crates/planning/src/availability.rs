@@ -14,7 +14,7 @@ use crate::trust::can_fence_write_set;
 /// Returns whether the target's replicas do not count as copies now.
 pub fn is_offline(cluster: &ClusterMap, target: TargetId) -> bool {
     let state = cluster.get_target(target);
-    !cluster.is_reachable(target)
+    !cluster.is_working(target)
         || state.record.needs_rollback_check
         || state.lineage.needs_check(TargetCheck::Generations)
 }

@@ -10,6 +10,7 @@ use stripefs_layout::{Epoch, FileId, Generation, Geometry, ObjectId, ShardId};
 pub use crate::content::{Content, list_inline_ranges};
 use crate::metadata::Route;
 use crate::object::ReplicaLocation;
+pub use crate::slice_encoding::check_slice_limits;
 use crate::storage::{CopyPriority, ObjectAccess};
 use crate::{Capability, Payload};
 
@@ -98,6 +99,8 @@ pub struct ShardRoute {
     pub fence: Generation,
     /// The controller counts `location` as down or slow. Only a hint, which can change within a generation.
     pub is_avoided: bool,
+    /// The same hint for a source that may hold the only instance of a fragment.
+    pub has_avoided_source: bool,
     /// The disk of `location` and of every source is gone. It can change within a generation.
     pub is_lost: bool,
 }
@@ -218,6 +221,8 @@ pub struct SyncShard {
     pub identity: ShardIdentity,
     /// Contains the shard.
     pub group: CodingGroup,
+    /// `group` omits a disk that can return, so a fragment that is not found may still exist.
+    pub omits_disks: bool,
     /// Permits creating the location. The epoch was current while the controller referenced it.
     pub create: Option<Epoch>,
     /// Has the generation of `group`.
@@ -242,7 +247,8 @@ pub struct SyncStatus {
     pub lacks_listings: bool,
     /// Objects whose listing failed, so that the controller should configure them.
     pub unavailable_objects: Vec<ObjectId>,
-    /// File bytes whose codeword has too few fragments, although every shard that is not lost has answered.
+    /// File bytes whose codeword has too few fragments, although every shard that is not lost has answered. Their
+    /// object counts as synced only if no disk can ever supply more.
     pub lost_ranges: Vec<(ObjectId, Range<u64>)>,
     /// Bytes copied or decoded during this call.
     pub copied_bytes: u64,

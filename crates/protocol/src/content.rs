@@ -108,6 +108,18 @@ impl ReferenceSlice {
             && self.reference.is_valid()
     }
 
+    /// Returns how many overwritten bytes separate this slice from `next`, if both are parts of one write. `offset` and
+    /// `next_offset` are their file offsets.
+    pub fn find_gap(&self, offset: u64, next: &Self, next_offset: u64) -> Option<u32> {
+        let distance = next.range.start.checked_sub(self.range.start)?;
+        let is_same_write =
+            offset.checked_add(distance.into()) == Some(next_offset) && self.reference == next.reference;
+        next.range
+            .start
+            .checked_sub(self.range.end)
+            .filter(|_| is_same_write && !self.range.is_empty() && !next.range.is_empty())
+    }
+
     /// `offsets` count from the start of this slice, and must be within its length.
     pub fn select_part(&self, offsets: Range<u64>) -> Self {
         let range = self.range.start + offsets.start as u32..self.range.start + offsets.end as u32;

@@ -24,6 +24,7 @@ mod payload;
 pub mod peer;
 mod placeholder;
 mod reference_encoding;
+mod slice_encoding;
 pub mod storage;
 pub mod timing;
 pub mod verification;

@@ -288,6 +288,7 @@ pub struct ReadResponse {
     /// see [`Self::assemble_data`].
     pub data: Payload,
     /// By file offset.
+    #[serde(with = "crate::slice_encoding")]
     pub references: Vec<(u64, ReferenceSlice)>,
     pub size: u64,
 }

@@ -7,7 +7,8 @@ use parking_lot::Mutex;
 use stripefs_engine::{ReadOutput, StoreError};
 use stripefs_flow::Flow;
 use stripefs_layout::Sequence;
-use stripefs_protocol::history::Data;
+use stripefs_protocol::coding::check_slice_limits;
+use stripefs_protocol::history::{Data, Extent};
 use stripefs_protocol::storage::{ObjectAccess, Read, ReadResponse, StorageError};
 use stripefs_replication::RequestKind;
 use stripefs_rpc::Responder;
@@ -33,6 +34,8 @@ pub(crate) struct ClientRead {
     progress: Mutex<Progress>,
     /// Set by the confirmation of a provisional primary.
     uncommitted: OnceLock<Box<UncommittedState>>,
+    /// Bytes from other members that the disk cannot read.
+    copies: Mutex<Vec<Extent>>,
 }
 
 impl ClientRead {
@@ -44,6 +47,7 @@ impl ClientRead {
             is_leased,
             progress: Mutex::default(),
             uncommitted: OnceLock::new(),
+            copies: Mutex::default(),
         })
     }
 
@@ -119,9 +123,21 @@ impl ClientRead {
 
     fn read_store(&self, target: &Target) -> Result<ReadOutput, StoreError> {
         target.measure_read(
-            || target.store.read_range(self.access.replica, self.range.clone()),
+            || {
+                target.store.read_range_with_copies(
+                    self.access.replica,
+                    self.range.clone(),
+                    &self.copies.lock(),
+                )
+            },
             |output| output.data.get_length(),
         )
+    }
+
+    fn add_copies(&self, extents: Vec<Extent>) {
+        let mut copies = self.copies.lock();
+        copies.extend(extents);
+        copies.sort_by_key(|copy| (copy.sequence, copy.range.start));
     }
 
     /// `fetched` is the backing's data, if an earlier try has found unfilled bytes.
@@ -160,12 +176,19 @@ impl ClientRead {
             },
             (result, _) => result,
         };
+        if let Some(Err(reason)) = result.as_ref().ok().map(|output| check_slice_limits(&output.references)) {
+            return respond_with_error(responder, StorageError::InvalidRequest(reason));
+        }
         match result {
             Err(StoreError::Corrupt { range, sequence }) => {
                 let (read, target) = (self.clone(), target.clone());
                 target.node.runtime.clone().spawn(async move {
+                    target.damage.add_replica(read.access.replica);
                     match repair_range(&target, read.access.replica, sequence, range).await {
-                        Ok(()) => read.repeat_read(&target, fetched, responder),
+                        Ok(copies) => {
+                            read.add_copies(copies);
+                            read.repeat_read(&target, fetched, responder)
+                        }
                         Err(error) => respond_with_error(responder, error),
                     }
                 });

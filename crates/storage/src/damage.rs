@@ -26,6 +26,8 @@ struct State {
     /// Has left `pending`, and returns there if its repair fails.
     in_repair: Option<ReplicaId>,
     has_checked_files: bool,
+    /// Checked whole since their damage began. Damage that lasts must not repeat that.
+    checked_replicas: BTreeSet<ReplicaId>,
 }
 
 #[derive(Default)]
@@ -34,6 +36,14 @@ pub(crate) struct DamageList(Mutex<State>);
 impl DamageList {
     pub fn add_range(&self, replica: ReplicaId, range: Range<u64>) {
         self.0.lock().pending.add_range(replica, range);
+    }
+
+    /// Starts a check of the whole replica, because one corrupt block makes more of them likely.
+    pub fn add_replica(&self, replica: ReplicaId) {
+        let mut state = self.0.lock();
+        if state.checked_replicas.insert(replica) {
+            state.pending.add_range(replica, 0..u64::MAX);
+        }
     }
 
     /// Returns whether any of `entries` is damaged.
@@ -110,7 +120,10 @@ pub(crate) async fn run_repairs(target: &Arc<Target>) {
             scrub_range(target, replica, range.unwrap_or_default(), Pace::Repair).await;
             let mut state = damage.lock();
             state.in_repair = None;
-            has_progress |= !state.pending.0.contains_key(&replica);
+            if !state.pending.0.contains_key(&replica) {
+                has_progress = true;
+                state.checked_replicas.remove(&replica);
+            }
         }
         interval = if has_progress { POLL_INTERVAL } else { RETRY_BACKOFF.increase_delay(interval) };
     }

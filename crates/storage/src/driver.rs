@@ -162,6 +162,7 @@ impl Driver {
                 Output::Send(message) => {
                     let handover = self.subscriptions.create_handover(&message, self.conditions.now);
                     let label = self.select_label(&message);
+                    self.check_data_link(&message);
                     self.target.node.send_message(message, handover, label)
                 }
                 Output::Reply(token, result) => token.finish_request(self, result),

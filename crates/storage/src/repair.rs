@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use stripefs_engine::StoreError;
-use stripefs_layout::{MIB, ReplicaId, Sequence};
+use stripefs_layout::{MIB, ReplicaId, Sequence, subtract_ranges};
 use stripefs_protocol::VersionSet;
-use stripefs_protocol::history::CommittedPrefix;
+use stripefs_protocol::history::{CommittedPrefix, Extent};
 use stripefs_protocol::metadata::Problem;
 use stripefs_protocol::object::ReplicaLocation;
 use stripefs_protocol::storage::{CopyPriority, Fetch, StorageError};
@@ -17,7 +17,8 @@ use crate::target::Target;
 /// The first copy can be written to a part of the disk whose damage only its verification reveals.
 const COPY_ATTEMPT_COUNT: usize = 2;
 
-/// Succeeds once no corrupt byte of version `sequence` is left in `range`.
+/// Succeeds once no corrupt byte of version `sequence` is left in `range`, apart from those of the returned extents. These
+/// are another member's intact bytes, which this disk cannot read even after it has stored them again.
 ///
 /// Fails with `NotReady` if a member that may have the bytes is unreachable, and with `DataLost` if none has.
 /// The repair is then retried in the background.
@@ -26,9 +27,30 @@ pub(crate) async fn repair_range(
     replica: ReplicaId,
     sequence: Sequence,
     range: Range<u64>,
-) -> Result<(), StorageError> {
+) -> Result<Vec<Extent>, StorageError> {
     let result = copy_from_members(target, replica, sequence, range.clone()).await;
-    result.inspect_err(|_| target.damage.add_range(replica, range))
+    if !result.as_ref().is_ok_and(Vec::is_empty) {
+        target.damage.add_range(replica, range);
+    }
+    result
+}
+
+async fn has_corrupt_bytes(
+    target: &Target,
+    replica: ReplicaId,
+    versions: VersionSet,
+    ranges: Vec<Range<u64>>,
+) -> Result<bool, StorageError> {
+    let result = target.read_store(move |store| {
+        ranges
+            .into_iter()
+            .try_for_each(|range| store.read_extents(replica, &versions, range, u64::MAX).map(drop))
+    });
+    match result.await {
+        Ok(()) => Ok(false),
+        Err(StoreError::Corrupt { .. }) => Ok(true),
+        Err(error) => Err(target.convert_error(error)),
+    }
 }
 
 async fn copy_from_members(
@@ -36,7 +58,7 @@ async fn copy_from_members(
     replica: ReplicaId,
     sequence: Sequence,
     range: Range<u64>,
-) -> Result<(), StorageError> {
+) -> Result<Vec<Extent>, StorageError> {
     tracing::warn!(target = %target.id, %replica, %sequence, ?range, "stored bytes do not match their checksum");
     let state = target.query_replica(replica, None, |driver| {
         let state = driver.replica.get_state();
@@ -48,21 +70,25 @@ async fn copy_from_members(
     for source in
         write_set.iter().map(|member| member.location).filter(|location| location.replica != replica)
     {
-        for _ in 0..COPY_ATTEMPT_COUNT {
-            let result = copy_range(target, replica, source, &committed, &versions, range.clone()).await;
-            let (versions, checked_range) = (versions.clone(), range.clone());
-            match target
-                .read_store(move |store| store.read_extents(replica, &versions, checked_range, u64::MAX))
-                .await
-            {
-                Err(StoreError::Corrupt { .. }) => {}
-                Err(error) => return Err(target.convert_error(error)),
-                Ok(_) => {
-                    tracing::info!(%replica, ?range, source = %source.replica, "repaired corrupt bytes");
-                    return Ok(());
-                }
+        for attempt_number in 1..=COPY_ATTEMPT_COUNT {
+            let mut copies = Vec::new();
+            let result =
+                copy_range(target, replica, source, &committed, &versions, range.clone(), &mut copies).await;
+            if !has_corrupt_bytes(target, replica, versions.clone(), vec![range.clone()]).await? {
+                tracing::info!(%replica, ?range, source = %source.replica, "repaired corrupt bytes");
+                return Ok(Vec::new());
             }
-            is_any_unreachable |= matches!(result, Err(StorageError::MemberUnreachable(_)));
+            let uncopied =
+                subtract_ranges(range.clone(), copies.iter().map(|copy| copy.range.clone()).collect());
+            if attempt_number == COPY_ATTEMPT_COUNT
+                && !has_corrupt_bytes(target, replica, versions.clone(), uncopied).await?
+            {
+                tracing::error!(target = %target.id, %replica, ?range, "repaired bytes are unreadable again");
+                target.node.problems.add_report(identity, epoch, Problem::ReplicaCorrupt(replica));
+                return Ok(copies);
+            }
+            // Only an answer, or the absence of the replica, proves that the member lacks the bytes.
+            is_any_unreachable |= !matches!(result, Ok(_) | Err(StorageError::MissingReplica(_)));
             let Ok(is_covered) = result else { break };
             (has_answer, is_conclusive) = (true, is_conclusive || is_covered);
         }
@@ -81,7 +107,7 @@ async fn copy_from_members(
     Err(StorageError::DataLost(range))
 }
 
-/// Returns whether `source` covers `versions`.
+/// Returns whether `source` covers `versions`. Appends the fetched extents to `copies`.
 async fn copy_range(
     target: &Arc<Target>,
     replica: ReplicaId,
@@ -89,6 +115,7 @@ async fn copy_range(
     committed: &CommittedPrefix,
     versions: &VersionSet,
     mut range: Range<u64>,
+    copies: &mut Vec<Extent>,
 ) -> Result<bool, StorageError> {
     let mut is_covered = true;
     while !range.is_empty() {
@@ -104,6 +131,7 @@ async fn copy_range(
         let response = fetch_extents(target, fetch).await?;
         is_covered &= versions.compute_difference(&response.covered).is_empty();
         range.start = response.end.max(range.start + 1);
+        copies.extend(response.extents.iter().cloned());
         import_extents(target, replica, response.extents, VersionSet::default(), None).await?;
     }
     Ok(is_covered)

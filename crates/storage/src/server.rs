@@ -215,6 +215,18 @@ impl StorageServer {
         }
     }
 
+    /// Like [`Self::spawn_call`], but the call fails if the disk stalls.
+    fn spawn_query<C, F>(&self, target: TargetId, responder: Responder, serve: impl FnOnce(Arc<Target>) -> F)
+    where
+        C: Call<Error = StorageError>,
+        F: Future<Output = Result<C::Response, StorageError>> + Send + 'static,
+    {
+        self.spawn_call::<C, _>(target, responder, |target| {
+            let query = serve(target.clone());
+            async move { target.run_until_stalled(query).await }
+        });
+    }
+
     /// Answers a call from a task of its own.
     fn spawn_call<C, F>(&self, target: TargetId, responder: Responder, serve: impl FnOnce(Arc<Target>) -> F)
     where
@@ -353,13 +365,13 @@ impl Service for StorageServer {
             }
             _ if peer.role != Role::Server => respond_with_error(responder, StorageError::PermissionDenied),
             StorageRequest::SyncShard(call) => match shards::find_shard_route(&call) {
-                Ok(route) => self.spawn_call::<SyncShard, _>(route.location.target, responder, |target| {
+                Ok(route) => self.spawn_query::<SyncShard, _>(route.location.target, responder, |target| {
                     shards::sync_shard(target, call)
                 }),
                 Err(error) => respond_with_error(responder, error),
             },
             StorageRequest::LocateFragments(call) => {
-                self.spawn_call::<LocateFragments, _>(call.location.target, responder, |target| async move {
+                self.spawn_query::<LocateFragments, _>(call.location.target, responder, |target| async move {
                     target.locate_intact_fragments(call.location.replica, call.keys).await
                 });
             }
@@ -399,7 +411,7 @@ impl Service for StorageServer {
                 });
             }
             StorageRequest::MapReplica(call) => {
-                self.spawn_call::<MapReplica, _>(call.source.target, responder, |target| {
+                self.spawn_query::<MapReplica, _>(call.source.target, responder, |target| {
                     serve_replica_map(target, call)
                 });
             }
@@ -409,7 +421,7 @@ impl Service for StorageServer {
                 });
             }
             StorageRequest::Fetch(call) => {
-                self.spawn_call::<Fetch, _>(call.source.target, responder, |target| {
+                self.spawn_query::<Fetch, _>(call.source.target, responder, |target| {
                     serve_fetch(target, call)
                 });
             }
@@ -424,17 +436,17 @@ impl Service for StorageServer {
                 });
             }
             StorageRequest::RestoreFragment(call) => {
-                self.spawn_call::<RestoreFragment, _>(call.location.target, responder, |target| {
+                self.spawn_query::<RestoreFragment, _>(call.location.target, responder, |target| {
                     shards::restore_fragment(target, call)
                 });
             }
             StorageRequest::VerifyReferences(call) => {
-                self.spawn_call::<VerifyReferences, _>(call.primary.target, responder, |target| {
+                self.spawn_query::<VerifyReferences, _>(call.primary.target, responder, |target| {
                     verify_references(target, call)
                 });
             }
             StorageRequest::CompareReplicas(call) => {
-                self.spawn_call::<CompareReplicas, _>(call.local.target, responder, |target| {
+                self.spawn_query::<CompareReplicas, _>(call.local.target, responder, |target| {
                     compare_replicas(target, call)
                 });
             }
@@ -447,24 +459,24 @@ impl Service for StorageServer {
                 });
             }
             StorageRequest::FindAbsentReplicas(call) => {
-                self.spawn_call::<FindAbsentReplicas, _>(call.target, responder, |target| async move {
+                self.spawn_query::<FindAbsentReplicas, _>(call.target, responder, |target| async move {
                     target.find_absent_replicas(call.replicas).await
                 });
             }
             StorageRequest::FindOutdatedReplicas(call) => {
-                self.spawn_call::<FindOutdatedReplicas, _>(call.target, responder, |target| async move {
+                self.spawn_query::<FindOutdatedReplicas, _>(call.target, responder, |target| async move {
                     let search =
                         target.read_store(move |store| find_outdated_replicas(store, &call.replicas));
                     search.await.map_err(|error| target.convert_error(error))
                 });
             }
             StorageRequest::FindDamagedReplicas(call) => {
-                self.spawn_call::<FindDamagedReplicas, _>(call.target, responder, |target| async move {
+                self.spawn_query::<FindDamagedReplicas, _>(call.target, responder, |target| async move {
                     find_damaged_replicas(&target, call.checks_files).await
                 });
             }
             StorageRequest::ListReplicas(call) => {
-                self.spawn_call::<ListReplicas, _>(call.target, responder, |target| async move {
+                self.spawn_query::<ListReplicas, _>(call.target, responder, |target| async move {
                     let page = target
                         .read_store(move |store| store.list_replicas(call.after, REPLICAS_PER_PAGE))
                         .await;

@@ -21,6 +21,7 @@ use crate::copy::VersionIndexes;
 use crate::damage::DamageList;
 use crate::driver::Driver;
 use crate::io_class::{READ_WINDOW, WRITE_WINDOW};
+use crate::link_check::LinkChecks;
 use crate::node::Node;
 use crate::node_meter::{READ_BACKLOG_THRESHOLD, WRITE_BACKLOG_THRESHOLD};
 use crate::read_queue::ReadQueue;
@@ -78,6 +79,7 @@ pub(crate) struct Target {
     pub corrupt_fragments: CorruptFragments,
     pub dead_parts: DeadParts,
     pub syncs: SyncTable,
+    pub link_checks: LinkChecks,
     pub write_meter: SpeedMeter,
     pub read_meter: SpeedMeter,
     pub version_indexes: Arc<VersionIndexes>,
@@ -110,6 +112,7 @@ impl Target {
             corrupt_fragments: CorruptFragments::default(),
             dead_parts: DeadParts::default(),
             syncs: SyncTable::default(),
+            link_checks: LinkChecks::default(),
             write_meter: SpeedMeter::new(WRITE_BACKLOG_THRESHOLD),
             version_indexes: Arc::default(),
             read_meter: SpeedMeter::new(READ_BACKLOG_THRESHOLD),

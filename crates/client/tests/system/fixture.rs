@@ -68,6 +68,8 @@ pub struct Link {
     interceptor: Mutex<Option<Interceptor>>,
     /// Calls to this address time out.
     pub silent_address: Mutex<Option<SocketAddr>>,
+    /// The same for the connections that carry file data, whose messages are lost.
+    pub blocked_data_address: Mutex<Option<SocketAddr>>,
 }
 
 impl Link {
@@ -94,6 +96,10 @@ impl Link {
         })
     }
 
+    fn is_blocked(&self, address: SocketAddr, lane: Lane) -> bool {
+        matches!(lane, Lane::Data(_)) && *self.blocked_data_address.lock() == Some(address)
+    }
+
     /// Returns `None` if either end is a stopped server.
     fn find_service(&self, address: SocketAddr) -> Option<Arc<dyn Service>> {
         let services = self.services.lock();
@@ -106,11 +112,11 @@ impl Transport for Link {
     fn call_frame(
         &self,
         address: SocketAddr,
-        _: Lane,
+        lane: Lane,
         request: Frame,
     ) -> BoxFuture<'static, Result<Frame, RpcError>> {
         let reason = "injected fault".to_owned();
-        if *self.silent_address.lock() == Some(address) {
+        if *self.silent_address.lock() == Some(address) || self.is_blocked(address, lane) {
             return Box::pin(async move {
                 sleep(SILENCE_TIMEOUT).await;
                 Err(RpcError::ConnectFailed { address, reason })
@@ -142,8 +148,8 @@ impl Transport for Link {
         })
     }
 
-    fn send_frame(&self, address: SocketAddr, _: Lane, message: Frame) {
-        if let Some(service) = self.find_service(address) {
+    fn send_frame(&self, address: SocketAddr, lane: Lane, message: Frame) {
+        if let Some(service) = self.find_service(address).filter(|_| !self.is_blocked(address, lane)) {
             let peer = self.peer.clone();
             tokio::spawn(async move { service.handle_message(&peer, message) });
         }
@@ -244,6 +250,7 @@ impl Cluster {
             peer,
             interceptor: Mutex::default(),
             silent_address: Mutex::default(),
+            blocked_data_address: Mutex::default(),
         })
     }
 

@@ -12,7 +12,7 @@ use stripefs_protocol::metadata::{
 use crate::fixture::{Cluster, UNIT, create_data, open_striped, read_runs, sleep_seconds};
 
 /// Returns the primary and the backup of the only object of `file`.
-async fn get_replicas(client: &Client, file: &File) -> [ReplicaReport; 2] {
+pub async fn get_replicas(client: &Client, file: &File) -> [ReplicaReport; 2] {
     let StripingReport::File { mut objects, .. } = client.get_striping(file.get_id()).await.unwrap() else {
         panic!("expected a file");
     };
@@ -130,4 +130,70 @@ async fn the_only_intact_copy_of_a_tail_entry_is_kept_while_its_server_is_down()
     connect_primary();
     sleep_seconds(120).await;
     assert_eq!(read_runs(&file).await, [(1, UNIT), (2, UNIT)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_primary_that_cannot_read_its_disk_serves_the_bytes_of_the_backup() {
+    for server_count in [2, 4] {
+        let cluster = Cluster::start_sized(server_count, MetadataOptions::default(), |_, _| {}).await;
+        let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+        let file = open_striped(&client, 1).await;
+        file.write_at(0, create_data(1, UNIT)).await.unwrap();
+        file.write_at(100, create_data(2, 100)).await.unwrap();
+        sleep_seconds(1).await;
+        let [primary, _] = get_replicas(&client, &file).await;
+        cluster.disks[primary.server.0 as usize].set_read_errors(true);
+
+        assert_eq!(read_runs(&file).await, [(1, 100), (2, 100), (1, UNIT - 200)]);
+        sleep_seconds(60).await;
+        assert_eq!(client.get_administration().get_status().await.unwrap().data.damaged_files, []);
+        let is_member = get_replicas(&client, &file).await.iter().any(|copy| copy.server == primary.server);
+        assert_eq!(is_member, server_count == 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_corrupt_block_starts_a_check_of_its_whole_replica() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let file = open_striped(&client, 1).await;
+    file.write_at(0, create_data(1, 3 * UNIT)).await.unwrap();
+    sleep_seconds(1).await;
+    let [primary, _] = get_replicas(&client, &file).await;
+    let (disk, replica) = (&cluster.disks[primary.server.0 as usize], primary.location.replica);
+    (0..3).for_each(|index| _ = disk.corrupt_range(replica, index * UNIT..index * UNIT + 1));
+    assert_eq!(file.read_at(UNIT, 1).await, Ok(create_data(1, 1)));
+    sleep_seconds(5).await;
+    assert!(disk.read_range(replica, 0..3 * UNIT).is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn fsck_reports_an_object_of_which_only_incomplete_members_remain() {
+    let mut cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(WaitPolicy::Timeout);
+    let file = open_striped(&client, 1).await;
+    file.write_at(0, create_data(1, UNIT)).await.unwrap();
+    sleep_seconds(1).await;
+    let [primary, backup] = get_replicas(&client, &file).await;
+    cluster.stop_server(primary.location.address);
+    file.write_at(UNIT, create_data(2, UNIT)).await.unwrap();
+    // The replacement waits for the standby, and so has only the second write.
+    cluster.stop_server(backup.location.address);
+    for (disk, report) in [(100, backup), (101, primary)] {
+        sleep_seconds(5).await;
+        cluster.restart_server(report.server.0 as usize, stripefs_engine::MemoryStore::new(disk)).await;
+    }
+    sleep_seconds(60).await;
+
+    let mut kinds = Vec::new();
+    for target in (0..6).map(stripefs_layout::TargetId) {
+        let mut next = Some(CheckCursor::START);
+        while let Some(cursor) = next {
+            let check = CheckTarget { target, cursor, repairs: false };
+            let page = client.get_administration().call(check).await.unwrap().unwrap();
+            kinds.extend(page.inconsistencies.iter().map(|finding| finding.kind));
+            next = page.next;
+        }
+    }
+    assert_eq!(kinds, [InconsistencyKind::Incomplete]);
 }

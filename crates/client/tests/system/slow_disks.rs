@@ -146,3 +146,17 @@ async fn a_server_with_a_slow_link_is_avoided_unless_all_have_one() {
         assert!(list_avoided_servers(&client).await.is_empty());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_answers_but_receives_no_data_is_replaced() {
+    let cluster = Cluster::start().await;
+    let (client, _) = cluster.start_client(stripefs_client::WaitPolicy::Forever);
+    let file = open_striped(&client, 1).await;
+    file.write_at(0, create_data(1, UNIT)).await.unwrap();
+    let [primary, backup] = crate::scrub::get_replicas(&client, &file).await;
+    *cluster.server_links[primary.server.0 as usize].blocked_data_address.lock() =
+        Some(backup.location.address);
+    let write = file.write_at(0, create_data(2, UNIT));
+    tokio::time::timeout(Duration::from_secs(5), write).await.unwrap().unwrap();
+    assert_eq!(read_runs(&file).await, [(2, UNIT)]);
+}

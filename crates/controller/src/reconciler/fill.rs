@@ -8,7 +8,7 @@ use stripefs_controller_state::command::pause::find_pause;
 use stripefs_controller_state::migration::backing::BackingChange;
 use stripefs_controller_state::record::freed::FreedObject;
 use stripefs_controller_state::record::{FileRecord, MigrationIntent, ObjectRecord, SourceRecord};
-use stripefs_layout::{BootTime, Generation, ObjectId};
+use stripefs_layout::{BootTime, Generation, ObjectId, TargetId};
 use stripefs_planning::cluster::TICK_INTERVAL;
 use stripefs_planning::failover::is_object_lost;
 use stripefs_protocol::backing::{
@@ -18,7 +18,7 @@ use stripefs_protocol::metadata::{Erasures, WaitReason};
 use stripefs_protocol::storage::{CopyPriority, StorageError};
 use stripefs_rpc::{CallError, Lane};
 
-use super::{Backoff, CallResult, Event, Reconciler, Step};
+use super::{Backoff, CallResult, Event, ObjectTracker, Reconciler, Step};
 
 /// Progress is reported, and limits apply, at this interval.
 const CALL_DURATION: Duration = Duration::from_millis(500);
@@ -44,6 +44,8 @@ pub struct FillState {
     inline_end: BootTime,
     /// The first of the consecutive failures.
     failure_start: Option<BootTime>,
+    /// The result of [`list_unavailable_sources`] when the primary was last sent its routes.
+    unavailable_sources: Vec<(TargetId, bool)>,
 }
 
 impl FillState {
@@ -90,6 +92,19 @@ fn describe_frozen_object(step: &Step, object: &ObjectRecord) -> Option<FrozenOb
     replicas.sort_by_key(|replica| (!cluster.is_available(replica.target), !replica.is_complete));
     let replicas = replicas.into_iter().map(|replica| cluster.get_location(replica)).collect();
     Some(FrozenObject { object: object.id, sequence, replicas })
+}
+
+/// Returns the unavailable targets of the frozen objects and of all shards, each with whether it is lost.
+fn list_unavailable_sources(step: &Step) -> Vec<(TargetId, bool)> {
+    let frozen = step.record.objects.iter().filter(|object| object.freeze.is_some());
+    let replicas = frozen.flat_map(|object| &object.replicas).map(|replica| replica.target);
+    let shards = step
+        .record
+        .list_shards()
+        .flat_map(|(_, shard)| shard.list_locations())
+        .map(|location| location.target);
+    let unavailable = replicas.chain(shards).filter(|&target| !step.cluster.is_available(target));
+    unavailable.map(|target| (target, step.cluster.is_lost(target))).collect()
 }
 
 impl Reconciler {
@@ -191,9 +206,14 @@ impl Reconciler {
             record.get_backed_bytes(),
         );
         self.mailbox.fill_progress.lock().record_bytes(step.now, filled_bytes.min(total_bytes), total_bytes);
+        let unavailable_sources = list_unavailable_sources(step);
         // A new leader must learn how much of a paused fill's reservation is written.
         for object in record.list_current_objects() {
-            let state = &mut self.get_tracker(object).configure;
+            let ObjectTracker { configure: state, fill, .. } = self.get_tracker(object);
+            // The loss or return of a disk raises no generation. Unlike a request, this flag outlasts a call in flight.
+            state.needs_label |=
+                std::mem::replace(&mut fill.unavailable_sources, unavailable_sources.clone())
+                    != unavailable_sources;
             if state.status.is_none() && !std::mem::replace(&mut state.is_requested, true) {
                 step.is_due(step.now + TICK_INTERVAL);
             }

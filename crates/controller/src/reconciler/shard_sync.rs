@@ -23,6 +23,8 @@ use super::catch_up::CALL_DURATION;
 use super::{Backoff, CallResult, Event, Reconciler, Step};
 use crate::routes::{build_route, describe_group};
 
+const UNREADABLE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
 /// What distinguishes one sync of a shard from the others.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct SyncId {
@@ -45,8 +47,9 @@ pub struct ShardTracker {
     /// A fragment was reported as damaged, perhaps after the sync had passed it.
     has_damage_report: bool,
     has_lost_ranges: bool,
-    /// The group's disks that can return with fragments of the lost ranges.
-    awaited_disk_count: usize,
+    /// The objects with fragments that no disk supplies now. They are tried again at `retry_time`.
+    unreadable_objects: BTreeSet<ObjectId>,
+    retry_time: BootTime,
     /// By all syncs of this location.
     pub copied_bytes: u64,
 }
@@ -81,19 +84,10 @@ impl ShardTracker {
         group: &GroupRecord,
         shard: &ShardRecord,
     ) -> Option<ShardFailure> {
-        let can_return = |target| {
-            !step.cluster.is_reachable(target)
-                && step.cluster.get_server(target).record.state != ServerState::Removed
-        };
-        let locations =
-            group.shards.iter().filter(|_| self.has_lost_ranges).flat_map(ShardRecord::list_locations);
-        let awaited_count = locations.filter(|location| can_return(location.target)).count();
-        let has_disk_returned =
-            std::mem::replace(&mut self.awaited_disk_count, awaited_count) > awaited_count;
         // Repeated reports must not keep a rebuild from reaching the damage.
         let is_rebuilding = shard.is_degraded() && !self.covers_all_objects(step.record, group);
         self.has_damage_report &= !self.has_lost_ranges;
-        if has_disk_returned || (self.has_damage_report && !is_rebuilding) {
+        if self.has_damage_report && !is_rebuilding {
             self.failure = Some(ShardFailure::Incomplete);
         }
         self.failure
@@ -106,8 +100,7 @@ impl ShardTracker {
         group: &GroupRecord,
         shard: &ShardRecord,
     ) -> Option<FinishedSync> {
-        let status =
-            self.status.as_ref().filter(|_| self.failure.is_none() && self.awaited_disk_count == 0)?;
+        let status = self.status.as_ref().filter(|_| self.failure.is_none())?;
         let SyncStatus { stored_bytes, durable_counter, .. } = *status;
         (shard.sync? == SyncReason::Creation || self.covers_all_objects(record, group))
             .then_some(FinishedSync { shard: shard.id, fence: shard.fence, stored_bytes, durable_counter })
@@ -196,6 +189,7 @@ impl Reconciler {
         let objects = record.list_referring_objects(group).filter(|object| {
             let committed = self.objects[&object.id].configure.get_committed_generation();
             !tracker.synced_objects.contains(&object.id)
+                && !tracker.unreadable_objects.contains(&object.id)
                 && object.is_activated
                 && (object.get_primary().is_complete || CodingDefect::ListWhileIncomplete.is_injected())
                 && (committed.max(record.confirmed_generation) >= record.generation
@@ -206,6 +200,11 @@ impl Reconciler {
 
     pub(super) fn start_sync_calls(&mut self, step: &mut Step) {
         let (cluster, record) = (step.cluster, step.record);
+        for tracker in self.shards.trackers.values_mut() {
+            if !tracker.unreadable_objects.is_empty() && step.is_due(tracker.retry_time) {
+                tracker.unreadable_objects.clear();
+            }
+        }
         let are_repairs_admitted = self.admit_repairs(step);
         let intent = record.migration.as_ref().map(|migration| &migration.intent);
         let may_migrate =
@@ -244,6 +243,10 @@ impl Reconciler {
             let call = SyncShard {
                 identity: ShardIdentity { shard: shard.id, file: step.file, group: group.shards[0].id },
                 group: describe_group(cluster, group),
+                omits_disks: group.shards.iter().flat_map(ShardRecord::list_locations).any(|location| {
+                    cluster.is_lost(location.target)
+                        && cluster.get_server(location.target).record.state != ServerState::Removed
+                }),
                 // A location that vanishes later takes the synced objects with it, so it needs a new sync.
                 create: is_first.then_some(step.last_epoch),
                 capability: step.controller.capability_key.sign_capability(
@@ -317,6 +320,10 @@ impl Reconciler {
         }
         tracker.has_lost_ranges |= !status.lost_ranges.is_empty();
         for (object, range) in status.lost_ranges.drain(..) {
+            if !tracker.synced_objects.contains(&object) {
+                tracker.unreadable_objects.insert(object);
+                tracker.retry_time = now + UNREADABLE_RETRY_INTERVAL;
+            }
             self.objects.entry(object).and_modify(|tracker| tracker.damage.add_range(range));
         }
         tracker.status = Some(status);

@@ -15,7 +15,7 @@ use stripefs_consensus::{StoreError, View};
 use stripefs_controller_state::command::Command;
 use stripefs_controller_state::record::tables::{FILES, RETIRED_REPLICAS, TARGET_REPLICAS};
 use stripefs_controller_state::record::{ObjectRecord, ShardLocation};
-use stripefs_layout::{Epoch, FileId, ObjectId, ReplicaId, ShardId, TargetId};
+use stripefs_layout::{Epoch, FileId, ReplicaId, ShardId, TargetId};
 use stripefs_protocol::Call;
 use stripefs_protocol::metadata::*;
 use stripefs_protocol::object::{ObjectIdentity, ReplicaLocation};
@@ -53,14 +53,19 @@ fn find_owner(view: &dyn View, (file, replica): (FileId, ReplicaId)) -> Result<O
     Ok(shard.or_else(|| record.objects.into_iter().find(is_owner).map(|object| Owner::Object(object.into()))))
 }
 
-/// Returns the object, if the replica is its primary and may hold references.
+/// Returns whether no replica can supply what the primary lacks.
+fn lacks_history(object: &ObjectRecord) -> bool {
+    !object.get_primary().is_complete && !object.damaged_ranges.is_empty()
+}
+
+/// Returns the object, if the replica is its primary, and may hold references or lacks a part of the history.
 fn find_referring_object(
     view: &dyn View,
     (file, replica): (FileId, ReplicaId),
-) -> Result<Option<ObjectId>, StoreError> {
-    let record = FILES.get_row(view, &file)?.filter(|record| !record.striping.groups.is_empty());
-    let mut objects = record.into_iter().flat_map(|record| record.objects);
-    Ok(objects.find(|object| object.get_primary().id == replica).map(|object| object.id))
+) -> Result<Option<ObjectRecord>, StoreError> {
+    let Some(record) = FILES.get_row(view, &file)? else { return Ok(None) };
+    let object = record.objects.into_iter().find(|object| object.get_primary().id == replica);
+    Ok(object.filter(|object| !record.striping.groups.is_empty() || lacks_history(object)))
 }
 
 /// The damaged replicas of the targets that have any. `None` is a target that has not named them.
@@ -245,9 +250,14 @@ impl Controller {
         let Some((key @ (file, _), object)) = search.await? else { return Ok(page) };
         page.next = Some(CheckCursor::Fragments { after: Some(key), offset: None });
         let Some(object) = object else { return Ok(page) };
+        if lacks_history(&object) {
+            let (kind, owner) = (InconsistencyKind::Incomplete, ReplicaOwner::Object(object.id));
+            page.inconsistencies.push(Inconsistency { kind, file, owner, replica: key.1, target });
+            return Ok(page);
+        }
         let request = VerifyCodewords {
             file,
-            object,
+            object: object.id,
             offset: offset.unwrap_or(0),
             depth: VerificationDepth::Existence,
         };

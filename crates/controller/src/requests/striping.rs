@@ -54,7 +54,14 @@ impl Controller {
                     },
                     is_complete: cluster.is_complete(object, replica) && !cluster.is_lost(replica.target),
                 });
-            ObjectReport { object: object.id, epoch: object.get_epoch(), replicas: replicas.collect() }
+            let is_read = object.freeze.is_none() || record.are_frozen_objects_read();
+            let copy_count = if is_read { record.get_object_copy_count(object) } else { 0 };
+            ObjectReport {
+                object: object.id,
+                copy_count,
+                epoch: object.get_epoch(),
+                replicas: replicas.collect(),
+            }
         };
         Ok(StripingReport::File {
             striping: record.get_striping().into_owned(),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
@@ -11,18 +11,22 @@ use rustix::io::Errno;
 use stripefs_layout::ReplicaId;
 
 use super::Engine;
+use super::files::Directory;
+use super::index::INDEX_NAME;
+use super::index::pages::locate_page;
 use super::log::blob::compute_blob_size;
 use super::log::segment_reader::{PAGE_BYTES, SegmentReader};
 use super::log::segments::FIRST_COPY_SEGMENT;
+use super::superblock::SUPERBLOCK_NAME;
 use crate::DamagedRanges;
 
 /// A failing read can occupy a disk for seconds. A page is read again after this, because the cause may have
 /// been a cable or a controller.
-const PAGE_RETRY_INTERVAL: Duration = Duration::from_secs(60);
+pub(super) const PAGE_RETRY_INTERVAL: Duration = Duration::from_secs(60);
 const MAX_UNREADABLE_PAGE_COUNT: usize = 65_536;
 const SEGMENTS_PER_SNAPSHOT: usize = 1024;
 
-/// Returns whether `error` comes from a shortage in this process or machine. Every other error of a read is damage.
+/// Returns whether `error` comes from a shortage in this process or machine.
 pub(super) fn is_transient_error(error: &io::Error) -> bool {
     matches!(
         Errno::from_io_error(error),
@@ -39,9 +43,37 @@ pub(super) struct DamageLog {
     unreported_ranges: Mutex<DamagedRanges>,
     /// Follows the last segment of the log that did not open.
     first_writable_segment: AtomicU64,
+    is_disk_unreadable: AtomicBool,
 }
 
 impl DamageLog {
+    pub fn is_disk_unreadable(&self) -> bool {
+        self.is_disk_unreadable.load(Ordering::Relaxed)
+    }
+
+    /// Fails if the disk reads neither of two sectors that every target has. Its other read errors then prove no damage.
+    pub fn probe_disk(&self, directory: &dyn Directory) -> io::Result<()> {
+        let read_sector = |name, offset| match directory.read_direct(name, offset, 1, &mut Vec::new()) {
+            // These errors do not come from the disk. The first means that the file system has no direct I/O.
+            Err(error)
+                if matches!(Errno::from_io_error(&error), Some(Errno::INVAL | Errno::NOENT))
+                    || is_transient_error(&error) =>
+            {
+                Ok(())
+            }
+            result => result,
+        };
+        let result = read_sector(SUPERBLOCK_NAME, 0).or_else(|_| read_sector(INDEX_NAME, locate_page(0)));
+        match (&result, self.is_disk_unreadable.swap(result.is_err(), Ordering::Relaxed)) {
+            (Err(error), false) => {
+                tracing::error!(%error, "a disk fails all reads; its target counts as stalled")
+            }
+            (Ok(()), true) => tracing::info!("a disk is readable again"),
+            _ => {}
+        }
+        result
+    }
+
     pub fn has_unreadable_page(&self, segment: u64) -> bool {
         self.unreadable_pages.read().range((segment, 0)..=(segment, u64::MAX)).next().is_some()
     }
@@ -60,11 +92,12 @@ impl DamageLog {
         self.record_unreadable_offsets(segment, page_index * PAGE_BYTES..(page_index + 1) * PAGE_BYTES);
     }
 
-    pub fn record_unreadable_file(&self, segment: u64) {
+    /// Records that nothing from `offset` on is readable.
+    pub fn record_unreadable_file(&self, segment: u64, offset: u64) {
         if segment < FIRST_COPY_SEGMENT {
             self.first_writable_segment.fetch_max(segment + 1, Ordering::Relaxed);
         }
-        self.record_unreadable_offsets(segment, 0..u64::MAX);
+        self.record_unreadable_offsets(segment, offset..u64::MAX);
     }
 
     /// Writes to the head's open descriptor still succeed once its name does not open, but nothing could read them.
@@ -88,7 +121,7 @@ impl Engine {
         SegmentReader::new(&*self.directory, &self.damage, Some(&self.read_history))
     }
 
-    /// Records the live segments whose file does not open.
+    /// Records the live segments whose file does not open or is too short.
     fn check_segment_files(&self) -> io::Result<()> {
         let mut first_segment = 0;
         loop {
@@ -96,8 +129,12 @@ impl Engine {
             let segments = self.index.get_snapshot().list_segments(first_segment, SEGMENTS_PER_SNAPSHOT)?;
             let Some((last_segment, _)) = segments.last() else { return Ok(()) };
             first_segment = last_segment + 1;
-            for (segment, _) in segments.iter().filter(|(_, usage)| usage.live_bytes > 0) {
-                self.create_segment_reader().can_open_segment(*segment);
+            for (segment, usage) in segments.iter().filter(|(_, usage)| usage.live_bytes > 0) {
+                let length = self.create_segment_reader().get_segment_length(*segment);
+                if let Some(length) = length.filter(|length| *length < usage.file_bytes as u64) {
+                    tracing::error!(segment, length, expected = usage.file_bytes, "a segment is too short");
+                    self.damage.record_unreadable_file(*segment, length);
+                }
             }
         }
     }

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use stripefs_layout::{ReplicaId, Sequence};
 
 use super::damage::DamageLog;
+use super::erasures::ErasureQueue;
 use super::files::{Directory, File};
 use super::huge_page::HUGE_PAGE_BYTES;
 use super::index::Index;
@@ -24,6 +25,7 @@ use super::log::segment_file::BufferPool;
 use super::log::segments::SegmentPool;
 use super::log::writer::LogWriter;
 use super::maintenance::Signal;
+use super::monitored_files::{CallMonitor, Monitored};
 use super::read_ahead::ReadAhead;
 use super::space::account::SpaceAccount;
 use super::space::reclamation::{ReadEpoch, Reclamation};
@@ -75,6 +77,7 @@ pub(super) struct Engine {
     pub nonce: u64,
     pub limits: Limits,
     pub pipeline: Pipeline,
+    pub erasures: ErasureQueue,
     pub pool: SegmentPool,
     pub write_buffers: Arc<BufferPool>,
     pub is_preallocation_requested: AtomicBool,
@@ -98,6 +101,7 @@ pub(super) struct Engine {
     pub read_history: ReadHistory,
     pub read_ahead: Mutex<ReadAhead>,
     pub damage: DamageLog,
+    pub monitor: Arc<CallMonitor>,
     pub overwrites: Mutex<OverwriteLog>,
     /// An application has read since the reclamation thread last cleared this.
     pub has_read: AtomicBool,
@@ -111,6 +115,9 @@ pub(super) struct Engine {
 
 impl Engine {
     pub fn recover_state(directory: Arc<dyn Directory>, options: &DiskOptions) -> Result<Self, OpenError> {
+        let monitor = Arc::<CallMonitor>::default();
+        let directory: Arc<dyn Directory> =
+            Arc::new(Monitored { inner: directory, monitor: monitor.clone() });
         let disk = load_disk_id(&*directory)?;
         let index = Index::open_in_directory(&*directory)?;
         let checkpoint = index.get_snapshot().checkpoint;
@@ -139,6 +146,7 @@ impl Engine {
             },
             pipeline: Pipeline::new(LogWriter::new(nonce, checkpoint.counter)),
             pool: SegmentPool::new(directory.clone(), checkpoint.position.segment),
+            erasures: ErasureQueue::default(),
             write_buffers: Arc::default(),
             is_preallocation_requested: AtomicBool::new(false),
             watermark: directory.create_file(WATERMARK_NAME)?,
@@ -157,6 +165,7 @@ impl Engine {
             reclamation: Mutex::new(Reclamation::new(checkpoint.copy_position.segment)),
             read_epoch: ReadEpoch::default(),
             damage: DamageLog::default(),
+            monitor,
             overwrites: Mutex::default(),
             read_history: ReadHistory::default(),
             read_ahead: Mutex::default(),

@@ -24,7 +24,7 @@ pub(super) trait File: Send + Sync {
     fn write_slices(&self, offset: u64, slices: &mut [IoSlice<'_>]) -> io::Result<()>;
     fn get_length(&self) -> io::Result<u64>;
     fn set_length(&self, length: u64) -> io::Result<()>;
-    /// Extends an empty file to `length` bytes of zeros, and reserves their space.
+    /// Extends a file of zeros to `length` bytes of zeros, and reserves their space.
     fn allocate_bytes(&self, length: u64) -> io::Result<()>;
     fn flush_data(&self) -> io::Result<()>;
     /// Starts to read `length` bytes at `offset` into the cache, and no others.
@@ -73,6 +73,8 @@ pub(super) trait Directory: Send + Sync {
 pub(super) struct SystemDirectory {
     file: fs::File,
     direct_reader: DirectReader,
+    /// The targets that get equal shares of the file system.
+    pub target_count: u64,
 }
 
 /// Makes the name of `path` durable on `device`, also if another process has just created it.
@@ -94,7 +96,7 @@ impl SystemDirectory {
         let directory = fs::File::open(path)?;
         flush_ancestors(&path.canonicalize()?, directory.metadata()?.dev())?;
         match directory.try_lock() {
-            Ok(()) => Ok(Self { file: directory, direct_reader: DirectReader::default() }),
+            Ok(()) => Ok(Self { file: directory, direct_reader: DirectReader::default(), target_count: 1 }),
             Err(TryLockError::WouldBlock) => Err(OpenError::Locked),
             Err(TryLockError::Error(error)) => Err(error.into()),
         }
@@ -158,8 +160,8 @@ impl Directory for SystemDirectory {
     fn get_usage(&self) -> io::Result<FileSystemUsage> {
         let status = rustix::fs::fstatvfs(&self.file)?;
         Ok(FileSystemUsage {
-            total_bytes: status.f_blocks.saturating_mul(status.f_frsize),
-            free_bytes: status.f_bavail.saturating_mul(status.f_frsize),
+            total_bytes: status.f_blocks.saturating_mul(status.f_frsize) / self.target_count,
+            free_bytes: status.f_bavail.saturating_mul(status.f_frsize) / self.target_count,
         })
     }
 }

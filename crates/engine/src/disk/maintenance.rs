@@ -13,6 +13,8 @@ use super::log::segments::get_segment_name;
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// A target is idle once it has received no file data for this long.
 const IDLE_DELAY: Duration = Duration::from_secs(1);
+/// Finds a disk that fails or hangs while no request reads it, as if it holds only backups.
+const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const BUSY_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
 const IDLE_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -129,9 +131,17 @@ impl Engine {
     }
 
     pub fn run_reclamation(&self) {
-        let mut read_time = None;
+        let (mut read_time, mut probe_time) = (None, Instant::now());
         while self.reclamation_signal.wait_for_tick() {
             if self.is_reclamation_deferred.load(Ordering::Acquire) {
+                continue;
+            }
+            if self.damage.is_disk_unreadable() || probe_time.elapsed() >= DISK_PROBE_INTERVAL {
+                probe_time = Instant::now();
+                // Without the reserved file, a full file system only makes changes wait sooner.
+                _ = self.damage.probe_disk(&*self.directory).and_then(|()| self.allocate_reserved_file());
+            }
+            if self.damage.is_disk_unreadable() && self.check_health().is_ok() {
                 continue;
             }
             if self.has_read.swap(false, Ordering::Relaxed) {

@@ -3,6 +3,7 @@
 mod damage;
 mod direct_reader;
 mod engine;
+mod erasures;
 mod files;
 mod fragments;
 mod huge_page;
@@ -10,6 +11,7 @@ mod index;
 mod label;
 mod log;
 mod maintenance;
+mod monitored_files;
 mod planned_reads;
 mod read_ahead;
 mod reads;
@@ -112,8 +114,19 @@ impl DiskStore {
         directory: impl AsRef<Path>,
         options: DiskOptions,
     ) -> Result<Arc<Self>, OpenError> {
-        let directory = Arc::new(SystemDirectory::lock_path(directory.as_ref())?);
-        let mut store = Self::start_log(Engine::recover_state(directory, &options)?)?;
+        Self::open_with_share(directory.as_ref(), options, 1)
+    }
+
+    /// Like [`Self::open_unregistered`], for one of `target_count` targets on a file system. Each counts only its share of
+    /// the size and of the free space.
+    pub fn open_with_share(
+        directory: &Path,
+        options: DiskOptions,
+        target_count: u64,
+    ) -> Result<Arc<Self>, OpenError> {
+        let mut directory = SystemDirectory::lock_path(directory)?;
+        directory.target_count = target_count.max(1);
+        let mut store = Self::start_log(Engine::recover_state(Arc::new(directory), &options)?)?;
         store.engine.is_reclamation_deferred.store(true, Ordering::Release);
         store.start_maintenance()?;
         Ok(Arc::new(store))
@@ -135,8 +148,10 @@ impl DiskStore {
     }
 
     fn start_log(engine: Engine) -> io::Result<Self> {
+        engine.monitor.reserved_file.waits_for_space.store(true, Ordering::Relaxed);
         let mut store =
             Self { engine: Arc::new(engine), maintenance_threads: Vec::new(), log_threads: Vec::new() };
+        store.maintenance_threads.push(spawn_thread("disk-erase", &store.engine, Engine::run_erasure_reads)?);
         for _ in 0..STAGE_COUNT {
             store
                 .log_threads
@@ -146,6 +161,9 @@ impl DiskStore {
     }
 
     fn start_maintenance(&mut self) -> io::Result<()> {
+        if let Err(error) = self.engine.allocate_reserved_file() {
+            tracing::debug!(%error, "cannot reserve space for a full file system");
+        }
         self.maintenance_threads.push(spawn_thread(
             "disk-checkpoint",
             &self.engine,
@@ -168,9 +186,11 @@ impl Drop for DiskStore {
         let is_in_completion =
             log_threads.iter().any(|handle| handle.thread().id() == thread::current().id());
         let stop_engine = move || {
+            engine.monitor.reserved_file.waits_for_space.store(false, Ordering::Relaxed);
             // Compaction waits for the log, so it stops first. A thread that panicked has reported it.
             engine.checkpoint_signal.request_stop();
             engine.reclamation_signal.request_stop();
+            engine.erasures.request_stop();
             maintenance_threads.into_iter().for_each(|handle| drop(handle.join()));
             engine.pipeline.request_stop();
             log_threads.into_iter().for_each(|handle| drop(handle.join()));
@@ -199,7 +219,7 @@ impl Store for DiskStore {
             data_bytes += payload.data.len() as u64;
             BlobData::from_payload(payload)
         });
-        self.engine.pipeline.submit_change(QueuedOperation { replica, operation, data_bytes, completion });
+        self.engine.submit_change(QueuedOperation { replica, operation, data_bytes, completion });
     }
 
     fn commit_entries(&self, replica: ReplicaId, last: Sequence) {
@@ -229,7 +249,12 @@ impl Store for DiskStore {
         })
     }
 
-    fn read_range(&self, replica: ReplicaId, range: Range<u64>) -> Result<ReadOutput, StoreError> {
+    fn read_range_with_copies(
+        &self,
+        replica: ReplicaId,
+        range: Range<u64>,
+        copies: &[Extent],
+    ) -> Result<ReadOutput, StoreError> {
         let engine = &self.engine;
         engine.has_read.store(true, Ordering::Relaxed);
         let _pin = engine.read_epoch.pin_segments();
@@ -242,7 +267,7 @@ impl Store for DiskStore {
         let range = snapshot.range.clone();
         let runs: Vec<_> = engine.run_critical_io(|| snapshot.iterate_runs()?.collect())?;
         let mut reader = RunReader::for_runs(engine, &runs);
-        assemble_read(range, state, &runs, |run, blob, buffer| {
+        assemble_read(range, state, &runs, copies, |run, blob, buffer| {
             let needs_seek = reader.needs_seek(blob);
             reader.append_run(run, blob, buffer)?;
             // Counted at once, because the concurrent reads of a fragmented file all end together.
@@ -358,7 +383,10 @@ impl Store for DiskStore {
     fn get_health(&self) -> DiskHealth {
         if self.engine.check_health().is_err() {
             DiskHealth::Failed
-        } else if self.engine.pipeline.is_stalled_for(STALL_TIMEOUT) {
+        } else if self.engine.damage.is_disk_unreadable()
+            || self.engine.pipeline.is_stalled_for(STALL_TIMEOUT)
+            || self.engine.monitor.is_stalled_for(STALL_TIMEOUT)
+        {
             DiskHealth::Stalled
         } else {
             DiskHealth::Healthy

@@ -27,10 +27,13 @@ fn decode_superblock(bytes: &[u8]) -> Result<(u32, u128), OpenError> {
     let (version, rest) =
         bytes.strip_prefix(MAGIC).and_then(|rest| rest.split_first_chunk()).ok_or_else(corruption)?;
     let version = u32::from_le_bytes(*version);
-    if !(1..=FORMAT_VERSION).contains(&version) {
+    let disk = rest.first_chunk().map(|disk| u128::from_le_bytes(*disk));
+    // If the checksum is that of a known version, only the version field is corrupt.
+    let is_known =
+        |known| known == version || disk.is_some_and(|disk| encode_superblock(known, disk).ends_with(rest));
+    if !(1..=FORMAT_VERSION).any(is_known) {
         return Err(OpenError::UnsupportedVersion { version });
     }
-    let disk = rest.first_chunk().map(|disk| u128::from_le_bytes(*disk));
     Ok((version, disk.filter(|disk| encode_superblock(version, *disk) == bytes).ok_or_else(corruption)?))
 }
 
@@ -45,6 +48,10 @@ pub(super) fn load_disk_id(directory: &dyn Directory) -> Result<u128, OpenError>
             install_superblock(directory)?;
         }
         return Ok(disk);
+    }
+    let has_file = |name| matches!(directory.open_file(name), Ok(Some(_)));
+    if has_file(INDEX_NAME) && has_file(super::log::batch::WATERMARK_NAME) {
+        return Err(OpenError::Corrupt(format!("{SUPERBLOCK_NAME} is missing")));
     }
     let names = directory.list_names(4)?;
     let is_interrupted = names.iter().any(|name| name == TEMPORARY_NAME);

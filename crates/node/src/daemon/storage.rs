@@ -1,5 +1,6 @@
 //! The storage server's process.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
@@ -33,8 +34,13 @@ const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The controller repairs the replicas of a target that is left out, and `status` reports it. Any other
 /// error is a mistake of the operator, which must not cost a repair.
 fn open_targets(directories: &[PathBuf], options: DiskOptions) -> Result<Vec<(PathBuf, Arc<DiskStore>)>> {
+    let find_device = |directory: &Path| Some(std::fs::metadata(directory).ok()?.dev());
     let results: Vec<_> = std::thread::scope(|scope| {
-        let open = |directory| scope.spawn(move || DiskStore::open_unregistered(directory, options));
+        let open = |directory| {
+            let target_count =
+                directories.iter().filter(|other| find_device(other) == find_device(directory)).count();
+            scope.spawn(move || DiskStore::open_with_share(directory, options, target_count as u64))
+        };
         let threads: Vec<_> = directories.iter().map(PathBuf::as_path).map(open).collect();
         threads.into_iter().map(|thread| thread.join().expect("a panic aborts the process")).collect()
     });

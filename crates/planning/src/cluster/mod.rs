@@ -49,6 +49,8 @@ const LATE_DISCOVERY_TICKS: u64 = 5;
 /// A server gets replicas back after it has sent regular heartbeats for this long.
 const STABLE_TICKS: u64 = 10;
 const STALL_TICKS: u64 = 5;
+/// Applies to disks that stall together, as behind one controller, while at least half of the disks work.
+const SHARED_STALL_TICKS: u64 = 15;
 /// Stalls within this time of each other count as simultaneous.
 const STALL_MEMORY_TICKS: u64 = 30;
 /// Keeps servers that come and go from saturating the leader. A client's report wakes its file at once.
@@ -302,7 +304,7 @@ impl ClusterMap {
     }
 
     fn detect_stalled_disks(&mut self) -> bool {
-        let mut stalled_count = 0;
+        let (mut stalled_count, mut used_stalled_count) = (0, 0);
         for target in self.targets.values_mut() {
             if target.health == DiskHealth::Stalled
                 && target.is_reachable(&self.servers[&target.record.server])
@@ -312,14 +314,20 @@ impl ClusterMap {
             } else {
                 target.stalled_tick_count = 0;
             }
-            stalled_count +=
-                usize::from(target.last_stall_tick.is_some_and(|tick| self.tick - tick < STALL_MEMORY_TICKS));
+            let is_recent = target.last_stall_tick.is_some_and(|tick| self.tick - tick < STALL_MEMORY_TICKS);
+            stalled_count += usize::from(is_recent);
+            // A disk that is out of use and still stalls is no sign of overload.
+            used_stalled_count += usize::from(is_recent && !target.is_stalled_alone);
         }
-        let is_rare = stalled_count <= (self.targets.len() / 10).max(1);
+        let is_minority =
+            2 * stalled_count <= self.targets.keys().filter(|&&id| self.is_reachable(id)).count();
+        let is_rare =
+            if is_minority { used_stalled_count } else { stalled_count } <= (self.targets.len() / 10).max(1);
         let mut has_changed = false;
         for target in self.targets.values_mut() {
-            let is_stalled_alone =
-                (is_rare || target.is_stalled_alone) && target.stalled_tick_count >= STALL_TICKS;
+            let is_stalled_alone = ((is_rare || target.is_stalled_alone)
+                && target.stalled_tick_count >= STALL_TICKS)
+                || (is_minority && target.stalled_tick_count >= SHARED_STALL_TICKS);
             has_changed |=
                 std::mem::replace(&mut target.is_stalled_alone, is_stalled_alone) != is_stalled_alone;
         }

@@ -176,8 +176,9 @@ impl ClusterMap {
                     || speed.last_suspect_ticks[slowdown as usize]
                         .is_some_and(|tick| self.tick - tick < memory_ticks)
             };
-            BTreeSet::from_iter(self.targets.values().filter(is_similar).map(|target| target.record.server))
-                .len()
+            // The backlog of a hung disk never ends.
+            let targets = self.targets.values().filter(|target| !target.is_stalled_alone);
+            BTreeSet::from_iter(targets.filter(is_similar).map(|target| target.record.server)).len()
         };
         let max_count = (self.servers.len() / 10).max(1);
         // Saturation can cause all but a severe loss of bandwidth, and would then move from server to server.

@@ -183,6 +183,27 @@ fn only_a_disk_that_stalls_alone_is_unavailable() {
 }
 
 #[test]
+fn a_disk_that_is_out_of_use_does_not_hide_the_next_stall() {
+    let mut fixture = Fixture::new(6);
+    for target in [0, 1].map(TargetId) {
+        fixture.stalled_targets.push(target);
+        fixture.advance_ticks(10);
+        assert!(!fixture.cluster.is_available(target));
+        fixture.advance_ticks(100);
+    }
+}
+
+#[test]
+fn disks_that_stay_stalled_together_are_unavailable_unless_most_disks_are() {
+    for (stalled_count, expects_available) in [(2, false), (4, true)] {
+        let mut fixture = Fixture::new(6);
+        fixture.stalled_targets = (0..stalled_count).map(TargetId).collect();
+        fixture.advance_ticks(25);
+        assert_eq!(fixture.cluster.is_available(FIRST), expects_available);
+    }
+}
+
+#[test]
 fn only_an_unreferenced_replica_of_this_cluster_is_an_orphan() {
     let mut fixture = Fixture::with_file(2, 1);
     let replicas = fixture.get_object().replicas;

@@ -39,7 +39,7 @@ pub enum InconsistencyKind {
     Orphaned,
     /// A member of a write set, or a shard, has bytes that its target cannot read, and has not repaired them yet.
     Damaged,
-    /// A shard lacks fragments that an object refers to.
+    /// A shard lacks fragments that an object refers to, or a primary lacks data that no replica has.
     Incomplete,
 }
 

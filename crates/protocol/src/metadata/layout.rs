@@ -198,6 +198,8 @@ pub struct ObjectReport {
     pub object: ObjectId,
     pub epoch: Epoch,
     pub replicas: Vec<ReplicaReport>,
+    /// A frozen object keeps its count when the file's changes. It is 0 once the object only waits to be freed.
+    pub copy_count: u8,
 }
 
 impl ObjectReport {

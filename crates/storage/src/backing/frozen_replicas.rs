@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -32,7 +33,7 @@ const BACKGROUND_HEDGE_DELAY: Duration = Duration::from_secs(5);
 const INQUIRY_TIMEOUT: Duration = Duration::from_millis(400);
 
 pub(super) struct FrozenReplicas<'a> {
-    pub target: &'a Target,
+    pub target: &'a Arc<Target>,
     pub object: &'a FrozenObject,
 }
 
@@ -43,6 +44,13 @@ pub(super) struct Page {
 }
 
 impl FrozenReplicas<'_> {
+    /// The controller's order can be outdated, and does not reflect this server's links.
+    fn list_sources(&self) -> Vec<ReplicaLocation> {
+        let mut sources = self.object.replicas.clone();
+        sources.sort_by_cached_key(|source| self.target.node.shard_client.is_silent(source.target));
+        sources
+    }
+
     pub async fn read_page(&self, range: Range<u64>, priority: CopyPriority) -> Result<Page, StorageError> {
         let read_replica = async |source| {
             let response =
@@ -57,7 +65,7 @@ impl FrozenReplicas<'_> {
             Ok(Page { pieces: pieces.collect(), end: response.end })
         };
         let delay = if priority == CopyPriority::Blocking { HEDGE_DELAY } else { BACKGROUND_HEDGE_DELAY };
-        let calls = self.object.replicas.iter().map(|source| read_replica(*source));
+        let calls = self.list_sources().into_iter().map(read_replica);
         self.call_any_replica(calls, self.merge_replicas(range.clone(), priority), delay).await
     }
 
@@ -66,7 +74,12 @@ impl FrozenReplicas<'_> {
         let map_replica = async |source: ReplicaLocation| {
             let call = MapReplica { source, sequence: self.object.sequence, stripe, range: range.clone() };
             let reply = self.target.node.transport.call(source.address, Lane::Control, call);
-            reply.await.map_err(|_| StorageError::NotReady)
+            self.target
+                .node
+                .shard_client
+                .track_read(source.target, 0, reply)
+                .await
+                .map_err(|_| StorageError::NotReady)
         };
         let map_merged = async {
             let Page { pieces, end } = self.merge_replicas(range.clone(), CopyPriority::Blocking).await?;
@@ -75,7 +88,7 @@ impl FrozenReplicas<'_> {
                 merge_ranges(ranges.flat_map(|range| stripe.list_owned_ranges(range)).collect());
             Some(MapResponse { data_ranges, end })
         };
-        let calls = self.object.replicas.iter().map(|source| map_replica(*source));
+        let calls = self.list_sources().into_iter().map(map_replica);
         self.call_any_replica(calls, map_merged, HEDGE_DELAY).await
     }
 
@@ -122,9 +135,11 @@ impl FrozenReplicas<'_> {
         priority: CopyPriority,
     ) -> Result<FetchResponse, StorageError> {
         let versions = VersionSet::from_prefix(self.object.sequence);
+        let (target, size) = (self.target.clone(), (range.end - range.start).min(4 * MIB));
         let fetch =
             Fetch { source, versions, range, committed, subscriber: None, priority, max_bytes: 4 * MIB };
-        fetch_extents(self.target, fetch).await
+        let read = async move { fetch_extents(&target, fetch).await };
+        self.target.node.shard_client.track_read(source.target, size, read).await
     }
 
     /// Combines replicas of which none is complete. After a failover, the standby and its replacement together

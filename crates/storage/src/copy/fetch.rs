@@ -74,6 +74,7 @@ pub(crate) async fn serve_fetch(
     let response = response.map_err(|error| target.convert_error(error))?;
     credit.into_iter().for_each(Credit::complete_request);
     if let Some((sequence, range)) = response.corrupt.clone().filter(|_| is_scan) {
+        target.damage.add_replica(replica);
         let target = target.clone();
         // The result reaches the controller as a report.
         target

@@ -36,7 +36,11 @@ pub(crate) async fn convert_read_error(
     }
     let replies = join_all(probes).await;
     if replies.iter().any(|reply| {
-        matches!(reply, Err(CallError::Service(StorageError::MissingReplica(_)) | CallError::Rpc(_)))
+        matches!(
+            reply,
+            Err(CallError::Service(StorageError::MissingReplica(_) | StorageError::TargetOffline(_))
+                | CallError::Rpc(_))
+        )
     }) {
         return StorageError::NotReady;
     }

@@ -178,7 +178,7 @@ async fn check_content(
         Ok(failures) => {
             for (index, error) in failures {
                 let shard = reference.fragments[usize::from(index)].shard;
-                if error == ReadError::Missing {
+                if error != ReadError::Unavailable {
                     defects.insert(CodewordDefect::MissingFragment(shard));
                     restore_fragment(node, access, reference, index).await;
                 } else {
@@ -186,6 +186,7 @@ async fn check_content(
                 }
             }
         }
+        Err(ReadError::Unreadable) => _ = defects.insert(CodewordDefect::Undecodable),
         Err(ReadError::Missing) => {
             let slice = ReferenceSlice { reference: reference.clone(), range: 0..reference.length };
             defects.insert(match node.shard_client.read_slice(access, &slice).await {

@@ -110,9 +110,27 @@ fn store_fragment(target: &Arc<Target>, call: PutFragment, credit: Credit, respo
     });
 }
 
-/// `call` must have passed [`check_read`]. One thread reads and replies, which saves a hop back to a task.
+/// `call` must have passed [`check_read`].
 pub(crate) fn read_fragment(target: &Arc<Target>, peer: &Peer, call: ReadFragment, responder: Responder) {
     let (target, flow) = (target.clone(), get_flow(peer, call.priority, call.location.replica));
+    // One thread reads and replies, which saves a hop back to a task. An application's read is hedged instead.
+    if call.priority.is_none() {
+        return submit_fragment_read(target, flow, call, |result| responder.respond::<ReadFragment>(result));
+    }
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    submit_fragment_read(target.clone(), flow, call, |result| drop(sender.send(result)));
+    target.node.runtime.clone().spawn(async move {
+        let read = async { receiver.await.unwrap_or(Err(StorageError::TargetOffline(target.id))) };
+        responder.respond::<ReadFragment>(target.run_until_stalled(read).await)
+    });
+}
+
+fn submit_fragment_read(
+    target: Arc<Target>,
+    flow: Flow,
+    call: ReadFragment,
+    send_reply: impl FnOnce(Result<Payload, StorageError>) + Send + 'static,
+) {
     target.clone().submit_data_read(flow, call.range.len() as u64, move || {
         let read = || read_verified_range(&target, &call);
         let result = match call.priority {
@@ -121,11 +139,12 @@ pub(crate) fn read_fragment(target: &Arc<Target>, peer: &Peer, call: ReadFragmen
         };
         match result {
             Ok(data) => {
-                target.node.link.queue_transfer(Direction::Send, flow, data.get_length(), move || {
-                    responder.respond::<ReadFragment>(Ok(data))
-                })
+                target
+                    .node
+                    .link
+                    .queue_transfer(Direction::Send, flow, data.get_length(), move || send_reply(Ok(data)))
             }
-            Err(error) => respond_with_error(responder, error),
+            Err(error) => send_reply(Err(error)),
         }
     });
 }
@@ -143,6 +162,7 @@ fn read_verified_range(target: &Target, call: &ReadFragment) -> Result<Payload, 
         Ok(_) => Err(StorageError::InvalidRequest(format!("range {range:?} ends after the fragment"))),
         Err(StoreError::Corrupt { range: offsets, .. }) => {
             target.damage.add_range(replica, offsets);
+            target.damage.add_replica(replica);
             Err(StorageError::DataLost(range.start.into()..range.end.into()))
         }
         Err(error) => Err(target.convert_error(error)),

@@ -201,29 +201,54 @@ fn copies_are_added_compared_and_dropped_under_writes() {
     });
 }
 
-#[test]
-fn verify_reports_a_corrupt_copy() {
-    let cluster = TestCluster::start(2, 1);
-    let content = cluster.create_striped_file("file", "-c 1", MIB);
-    cluster.run_command("mirror verify mnt/0/file");
+/// Inverts the first byte of `pattern` on server 1.
+fn corrupt_second_copy(cluster: &TestCluster, pattern: &[u8]) {
     let mut directories = vec![cluster.get_data_directory(NodeName { kind: NodeKind::Storage, index: 1 })];
     let mut corrupted_count = 0;
     while let Some(path) = directories.pop() {
         if path.is_dir() {
             directories.extend(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()));
         } else if let Some(offset) =
-            fs::read(&path).unwrap().windows(32).position(|bytes| bytes == &content[5000..5032])
+            fs::read(&path).unwrap().windows(pattern.len()).position(|bytes| bytes == pattern)
         {
             fs::File::options()
                 .write(true)
                 .open(path)
                 .unwrap()
-                .write_all_at(&[!content[5000]], offset as u64)
+                .write_all_at(&[!pattern[0]], offset as u64)
                 .unwrap();
             corrupted_count += 1;
         }
     }
     assert_eq!(corrupted_count, 1);
+}
+
+#[test]
+fn verify_continues_after_a_corrupt_block() {
+    let cluster = TestCluster::start(2, 1);
+    let content = cluster.create_striped_file("file", "-c 1", MIB);
+    for offset in [5000, 900_000] {
+        corrupt_second_copy(&cluster, &content[offset..offset + 32]);
+    }
+    assert_contains(&cluster.run_failing_command("mirror verify mnt/0/file"), "2 ranges");
+}
+
+#[test]
+fn verify_expects_the_old_copy_count_of_frozen_objects() {
+    let cluster = TestCluster::start(3, 1);
+    cluster.create_striped_file("file", "-c 1", 2 * MIB);
+    cluster.run_command("migrate -N 3 -W 1K --detach mnt/0/file");
+    wait_until("the conversion has swapped", || cluster.list_object_servers("file")[0].len() == 3);
+    cluster.run_command("wait");
+    cluster.run_command("mirror verify mnt/0/file");
+}
+
+#[test]
+fn verify_reports_a_corrupt_copy() {
+    let cluster = TestCluster::start(2, 1);
+    let content = cluster.create_striped_file("file", "-c 1", MIB);
+    cluster.run_command("mirror verify mnt/0/file");
+    corrupt_second_copy(&cluster, &content[5000..5032]);
     assert_contains(
         &cluster.run_failing_command("mirror verify mnt/0/file"),
         "on server 1 do not match their checksum",

@@ -203,3 +203,63 @@ async fn a_fill_ends_although_its_fragments_take_longer_than_the_sweep_interval(
     assert_eq!(setup.count_coded_bytes().await, SIZE);
     setup.assert_content(&content).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_fill_reads_again_from_disks_that_have_returned() {
+    let (mut setup, content) = CodedFile::start_written(create_coding(4, 1), |_| {}).await;
+    let mut indexes = Vec::new();
+    for placement in &setup.list_references().await[0].2.reference.fragments {
+        indexes.push(setup.get_server_index(&setup.get_shard(placement.shard).await));
+    }
+    setup.start_conversion(StripingChange::default(), STOPPED).await;
+    sleep_seconds(2).await;
+    let StripingReport::File { objects, layout, .. } =
+        setup.client.get_striping(setup.file.get_id()).await.unwrap()
+    else {
+        panic!("expected a file");
+    };
+    // The backed object gets no new epoch, and the frozen one keeps a copy.
+    let first = layout.get_unit(0).unwrap().object.unwrap();
+    let backed = objects.iter().find(|object| object.object == first).unwrap();
+    let needed = backed.replicas.iter().chain(&objects[0].replicas[..1]);
+    indexes.retain(|index| needed.clone().all(|replica| replica.server.0 as usize != *index));
+    let disks =
+        Vec::from_iter(indexes[..2].iter().map(|&index| (index, setup.cluster.disks[index].take_snapshot())));
+    for (index, _) in &disks {
+        let empty_disk = stripefs_engine::MemoryStore::new(100 + *index as u128);
+        empty_disk.set_capacity(0);
+        setup.cluster.restart_server(*index, empty_disk).await;
+    }
+    sleep_seconds(20).await;
+    _ = setup.file.read_at(0, usize::MAX).await;
+    for (index, disk) in disks {
+        setup.cluster.restart_server(index, disk).await;
+    }
+    sleep_seconds(1).await;
+    setup.assert_content(&content).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_during_a_fill_avoid_a_silent_frozen_replica() {
+    let (setup, content) = CodedFile::start_written(Coding::Disabled, |_| {}).await;
+    let mut content = content.to_vec();
+    content.extend(create_pattern(5, 90 * UNIT));
+    setup.file.write_at(0, content.clone().into()).await.unwrap();
+    let address = setup.get_grant().await.routes[0].primary.address;
+    setup.start_conversion(StripingChange::default(), STOPPED).await;
+    sleep_seconds(2).await;
+    for link in &setup.cluster.server_links {
+        link.set_interceptor(move |request| match request {
+            Request::Storage(StorageRequest::Fetch(call)) if call.source.address == address => {
+                Fault::Delay(Duration::from_secs(600))
+            }
+            _ => Fault::None,
+        });
+    }
+    let start_time = tokio::time::Instant::now();
+    // In descending order, which defeats the read-ahead.
+    for (index, expected) in content.chunks(UNIT as usize).enumerate().rev() {
+        assert!(setup.file.read_at(index as u64 * UNIT, expected.len()).await.unwrap() == expected);
+    }
+    assert!(start_time.elapsed() < Duration::from_secs(5), "{:?}", start_time.elapsed());
+}

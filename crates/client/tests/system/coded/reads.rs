@@ -119,3 +119,34 @@ async fn small_reads_of_a_sealed_file_use_cached_references_until_a_write() {
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_cost_of_a_read_is_bounded_after_strided_overwrites() {
+    use stripefs_protocol::storage::{ObjectAccess, Read};
+
+    const OVERWRITE_COUNT: usize = 2000;
+    let setup = CodedFile::start(6, 1).await;
+    let mut expected = setup.write_units(1, 1).await.to_vec();
+    for offset in (0..OVERWRITE_COUNT).map(|index| 4 * index + 1) {
+        setup.file.write_at(offset as u64, create_data(7, 2)).await.unwrap();
+        expected[offset..offset + 2].fill(7);
+    }
+    let count_reads =
+        super::count_requests(&setup.link, |request| matches!(request, StorageRequest::ReadFragment(_)));
+    assert!(setup.file.read_at(0, UNIT as usize).await.unwrap() == expected);
+
+    let grant = setup.get_grant().await;
+    let (primary, epoch) = (grant.routes[0].primary, grant.routes[0].epoch);
+    let access = ObjectAccess {
+        target: primary.target,
+        replica: primary.replica,
+        epoch,
+        capability: grant.capability,
+    };
+    let transport: std::sync::Arc<dyn stripefs_rpc::Transport> = setup.link.clone();
+    let read = Read { access, range: 0..UNIT, is_leased: false };
+    let response = transport.call(primary.address, stripefs_rpc::Lane::Control, read).await.unwrap();
+    let header_size = stripefs_protocol::Frame::encode(&response).header.len();
+    assert_eq!(response.references.len(), OVERWRITE_COUNT + 1);
+    assert_eq!((count_reads(), header_size / OVERWRITE_COUNT), (4, 2));
+}

@@ -50,6 +50,7 @@ impl SyncTest {
         let call = SyncShard {
             identity: ShardIdentity { shard: source.shard, file: capability.file, group: source.shard },
             group,
+            omits_disks: false,
             create: None,
             capability,
             referring_objects: grant.routes.iter().map(|route| route.object).collect(),

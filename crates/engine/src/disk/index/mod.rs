@@ -12,6 +12,7 @@ use std::io;
 use std::ops::Bound::{self, Excluded, Included};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use redb::{Database, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
@@ -218,13 +219,12 @@ pub struct Index {
     snapshot: Mutex<Arc<IndexSnapshot>>,
     database: Database,
     file: Arc<dyn File>,
+    /// See [`ChecksummedPages::reads_ahead`].
+    pub reads_ahead: Arc<AtomicBool>,
 }
 
-fn open_database(file: Arc<dyn File>) -> io::Result<Database> {
-    Database::builder()
-        .set_cache_size(CACHE_BYTES)
-        .create_with_backend(ChecksummedPages::new(file))
-        .into_io_result()
+fn open_database(pages: ChecksummedPages) -> io::Result<Database> {
+    Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(pages).into_io_result()
 }
 
 fn commit_checkpoint(mut transaction: WriteTransaction, checkpoint: &Checkpoint) -> io::Result<()> {
@@ -237,7 +237,7 @@ fn commit_checkpoint(mut transaction: WriteTransaction, checkpoint: &Checkpoint)
 
 impl Index {
     pub fn format_file(file: Arc<dyn File>) -> io::Result<()> {
-        let database = open_database(file)?;
+        let database = open_database(ChecksummedPages::new(file))?;
         let transaction = database.begin_write().into_io_result()?;
         checkpoint::IndexTables::open_tables(&transaction)?;
         let copy_position = LogPosition { segment: FIRST_COPY_SEGMENT, offset: 0 };
@@ -259,8 +259,11 @@ impl Index {
         }
         // Also covers the conversion by a process that was killed.
         directory.flush_names()?;
-        let database = open_database(file.clone())?;
-        Ok(Self { snapshot: Mutex::new(IndexSnapshot::load_latest(&database)?), database, file })
+        pages::check_header(&*file)?;
+        let pages = ChecksummedPages::new(file.clone());
+        let reads_ahead = pages.reads_ahead.clone();
+        let database = open_database(pages)?;
+        Ok(Self { snapshot: Mutex::new(IndexSnapshot::load_latest(&database)?), database, file, reads_ahead })
     }
 
     pub fn get_snapshot(&self) -> Arc<IndexSnapshot> {

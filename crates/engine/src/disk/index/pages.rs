@@ -8,6 +8,7 @@ use std::collections::btree_map::{BTreeMap, Entry};
 use std::fmt;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use stripefs_protocol::compute_checksum;
@@ -18,6 +19,8 @@ use crate::disk::files::File;
 pub const PAGE_BYTES: usize = 4096;
 /// A table also holds its generation and its own checksum.
 const GROUP_PAGE_COUNT: u64 = (PAGE_BYTES as u64 - 8 - 4) / 4;
+/// A hard disk reads this much in the time of one seek.
+const READ_AHEAD_BYTES: u64 = 1 << 20;
 const TABLE_COPY_COUNT: u64 = 2;
 const STORED_GROUP_PAGE_COUNT: u64 = TABLE_COPY_COUNT + GROUP_PAGE_COUNT;
 
@@ -29,8 +32,30 @@ fn locate_table(group: u64, generation: u64) -> u64 {
     (group * STORED_GROUP_PAGE_COUNT + generation % TABLE_COPY_COUNT) * PAGE_BYTES as u64
 }
 
-fn locate_page(page_index: u64) -> u64 {
+pub fn locate_page(page_index: u64) -> u64 {
     (page_index + (page_index / GROUP_PAGE_COUNT + 1) * TABLE_COPY_COUNT) * PAGE_BYTES as u64
+}
+
+/// Verifies the fields of redb's header that have no checksum. With wrong values redb reads the wrong pages, and panics.
+pub fn check_header(file: &dyn File) -> io::Result<()> {
+    const FLAGS_OFFSET: usize = 9;
+    const PRIMARY_SLOT_FLAG: u8 = 1;
+    const RECOVERY_FLAG: u8 = 2;
+    /// Of the header pages and the data pages of a region, which never change.
+    const GEOMETRY_OFFSET: usize = 16;
+    /// Of each commit slot.
+    const TRANSACTION_ID_OFFSETS: [usize; 2] = [168, 296];
+
+    let header = file.read_bytes(locate_page(0), PAGE_BYTES)?;
+    let has_geometry =
+        header[GEOMETRY_OFFSET..].starts_with([0_u32, 1 << 20].map(u32::to_le_bytes).as_flattened());
+    let ids = TRANSACTION_ID_OFFSETS.map(|offset| u64::from_le_bytes(header[offset..].as_chunks().0[0]));
+    let (flags, primary) = (header[FLAGS_OFFSET], usize::from(header[FLAGS_OFFSET] & PRIMARY_SLOT_FLAG));
+    // Only a crash during a commit leaves a newer slot than the primary one.
+    if !has_geometry || (flags & RECOVERY_FLAG == 0 && ids[primary] < ids[1 - primary]) {
+        return Err(io::Error::new(ErrorKind::InvalidData, "the header of the index is corrupt"));
+    }
+    Ok(())
 }
 
 struct ChecksumTable {
@@ -71,11 +96,14 @@ impl ChecksumTable {
     }
 }
 
-/// Page 0 has no checksum: it holds the header, which redb writes in part and verifies itself.
+/// Page 0 has no checksum: it holds the header, which redb writes in part and verifies itself, apart from
+/// what [`check_header`] covers.
 pub struct ChecksummedPages {
     file: Arc<dyn File>,
     /// By group. All of them take a thousandth of the file's size.
     tables: Mutex<BTreeMap<u64, ChecksumTable>>,
+    /// Set during a long scan. The pages that one checkpoint has written are close together, in any order.
+    pub reads_ahead: Arc<AtomicBool>,
 }
 
 impl fmt::Debug for ChecksummedPages {
@@ -99,7 +127,7 @@ fn get_page_index(offset: u64, length: usize) -> io::Result<Option<u64>> {
 
 impl ChecksummedPages {
     pub fn new(file: Arc<dyn File>) -> Self {
-        Self { file, tables: Mutex::default() }
+        Self { file, tables: Mutex::default(), reads_ahead: Arc::default() }
     }
 
     /// Calls `access` with the table of `page_index`, and the page's index in it.
@@ -151,7 +179,11 @@ impl redb::StorageBackend for ChecksummedPages {
             return Ok(());
         };
         for (page, page_index) in output.chunks_mut(PAGE_BYTES).zip(first..) {
-            page.copy_from_slice(&self.file.read_bytes(locate_page(page_index), PAGE_BYTES)?);
+            let position = locate_page(page_index);
+            if self.reads_ahead.load(Ordering::Relaxed) && self.file.probe_cache_miss(position) {
+                self.file.prefetch_range(position - position % READ_AHEAD_BYTES, READ_AHEAD_BYTES);
+            }
+            page.copy_from_slice(&self.file.read_bytes(position, PAGE_BYTES)?);
             let expected = self.access_table(page_index, |table, index| table.checksums[index])?;
             if expected != compute_page_checksum(page_index, page) {
                 let message = format!("page {page_index} of the index does not match its checksum");

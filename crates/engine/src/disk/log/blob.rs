@@ -61,6 +61,12 @@ pub struct BlobData {
     pub corrupt_blocks: Vec<u64>,
 }
 
+impl Data for BlobData {
+    fn get_length(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+}
+
 impl BlobData {
     pub fn from_payload(Payload { data, checksum, is_damaged }: Payload) -> Self {
         let corrupt_count = if is_damaged { (data.len() as u64).div_ceil(BLOCK_BYTES) } else { 0 };

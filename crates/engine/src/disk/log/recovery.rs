@@ -10,7 +10,7 @@ use std::sync::Arc;
 use stripefs_protocol::compute_checksum;
 
 use super::batch::{BATCH_ALIGNMENT, Batch, BatchHeader, HEADER_BYTES, read_watermark};
-use super::blob::{BLOCK_BYTES, Blob, BlobReader};
+use super::blob::{BLOCK_BYTES, Blob, BlobReader, compute_blob_size};
 use super::pipeline::MAX_WRITTEN_BATCH_COUNT;
 use super::segment_reader::SegmentReader;
 use super::segments::{LogPosition, MAX_POOL_SIZE, get_segment_name};
@@ -122,7 +122,14 @@ impl LogReader<'_> {
             (BlobReader(SegmentReader::new(self.directory, self.damage, None)), Vec::new());
         for blob in blobs {
             buffer.clear();
-            if !reader.read_blocks(blob, 0..blob.length.div_ceil(BLOCK_BYTES), &mut buffer)?.is_empty() {
+            let end = blob.position.offset + compute_blob_size(blob.length);
+            let is_truncated =
+                reader.0.get_segment_length(blob.position.segment).is_some_and(|length| length < end);
+            // An unreadable blob may be intact and acknowledged. If it is torn instead, it counts as corrupt later.
+            if is_truncated
+                || (!reader.read_blocks(blob, 0..blob.length.div_ceil(BLOCK_BYTES), &mut buffer)?.is_empty()
+                    && !std::mem::take(&mut reader.0.has_failed_read))
+            {
                 return Ok(false);
             }
         }

@@ -27,6 +27,8 @@ pub struct SegmentReader<'a> {
     pub min_direct_bytes: u64,
     /// Large reads use the page cache too.
     pub is_buffered: bool,
+    /// Zeros have replaced some bytes. The disk may still have them.
+    pub has_failed_read: bool,
 }
 
 /// Returns whether `read` has appended to `buffer`. If it finds damage instead, `buffer` is unchanged.
@@ -58,6 +60,7 @@ impl<'a> SegmentReader<'a> {
             segment: None,
             min_direct_bytes: MIN_DIRECT_READ_BYTES,
             is_buffered: false,
+            has_failed_read: false,
         }
     }
 
@@ -72,7 +75,8 @@ impl<'a> SegmentReader<'a> {
                     if is_transient_error(&error) {
                         return Err(error);
                     }
-                    self.damage.record_unreadable_file(segment);
+                    self.damage.probe_disk(self.directory)?;
+                    self.damage.record_unreadable_file(segment, 0);
                     return Ok(None);
                 }
             }
@@ -82,6 +86,10 @@ impl<'a> SegmentReader<'a> {
 
     pub fn can_open_segment(&mut self, segment: u64) -> bool {
         matches!(self.open_segment(segment), Ok(Some(_)))
+    }
+
+    pub fn get_segment_length(&mut self, segment: u64) -> Option<u64> {
+        self.open_segment(segment).ok()??.get_length().ok()
     }
 
     /// See [`File::probe_cache_miss`].
@@ -108,7 +116,8 @@ impl<'a> SegmentReader<'a> {
             && !self.history.is_some_and(|history| history.record_read(segment, offsets.start))
     }
 
-    /// Appends the bytes at `offsets` to `buffer`, and fails only with a transient error.
+    /// Appends the bytes at `offsets` to `buffer`, and fails only with a transient error or if the whole disk
+    /// is unreadable.
     pub fn read_into(
         &mut self,
         segment: u64,
@@ -118,6 +127,7 @@ impl<'a> SegmentReader<'a> {
     ) -> io::Result<()> {
         let buffer_end = buffer.len() + (offsets.end - offsets.start) as usize;
         let Some(file) = self.open_segment(segment)? else {
+            self.has_failed_read = true;
             buffer.resize(buffer_end, 0);
             return Ok(());
         };
@@ -149,10 +159,12 @@ impl<'a> SegmentReader<'a> {
         for page_index in offsets.start / PAGE_BYTES..offsets.end.div_ceil(PAGE_BYTES) {
             let part =
                 offsets.start.max(page_index * PAGE_BYTES)..offsets.end.min((page_index + 1) * PAGE_BYTES);
-            if !self.damage.has_recent_failure(segment, &part)
-                && !try_read(segment, &part, buffer, read_uncached)?
-            {
+            if self.damage.has_recent_failure(segment, &part) {
+                self.has_failed_read = true;
+            } else if !try_read(segment, &part, buffer, read_uncached)? {
+                self.damage.probe_disk(self.directory)?;
                 self.damage.record_unreadable_page(segment, page_index);
+                self.has_failed_read = true;
             }
             buffer.resize(buffer_end - (offsets.end - part.end) as usize, 0);
         }

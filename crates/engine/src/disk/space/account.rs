@@ -16,7 +16,7 @@ const MAX_COPIED_SEGMENT_COUNT: i64 = 2;
 const HEAD_GROWTH_SEGMENT_COUNT: i64 = 3;
 /// Compaction takes any reclaimable segment while less than this can be written.
 const LOW_SEGMENT_COUNT: i64 = 3;
-/// A write that fills the file system fails the target, so writes in flight need a wide margin.
+/// A write that fills the file system blocks all later changes, so writes in flight need a wide margin.
 const MAX_FILE_SYSTEM_RESERVE_BYTES: i64 = 2 << 30;
 
 fn clamp_to_signed(bytes: u64) -> i64 {
@@ -86,9 +86,17 @@ impl SpaceAccount {
         self.file_system_free_bytes + self.pool_bytes
     }
 
+    fn get_file_system_margin(&self) -> i64 {
+        (self.file_system_bytes / 32).min(MAX_FILE_SYSTEM_RESERVE_BYTES)
+    }
+
+    pub fn has_space_above_margin(&self, bytes: u64) -> bool {
+        self.file_system_free_bytes - self.get_file_system_margin() >= clamp_to_signed(bytes)
+    }
+
     /// Returns how much the log can grow before it reaches the reserve.
     pub fn get_unreserved_bytes(&self) -> i64 {
-        let margin_bytes = (self.file_system_bytes / 32).min(MAX_FILE_SYSTEM_RESERVE_BYTES);
+        let margin_bytes = self.get_file_system_margin();
         let reserve_bytes = RESERVED_SEGMENT_COUNT * self.segment_bytes;
         let below_limit = self.limit_bytes - self.log_bytes - self.index_bytes - reserve_bytes;
         below_limit.min(self.get_file_system_free_bytes() - reserve_bytes.max(margin_bytes))

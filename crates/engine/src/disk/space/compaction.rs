@@ -162,26 +162,34 @@ impl Engine {
 
     /// After this and a checkpoint, no replica refers to `segment`. Passes the offset up to which the
     /// segment is copied to `report_progress`.
+    ///
+    /// Returns false if a read has failed. The segment then stays live, because a later read may succeed.
     pub fn relocate_segment(
         &self,
         writer: &mut CopyWriter,
         segment: u64,
         mut report_progress: impl FnMut(u64),
-    ) -> io::Result<()> {
+    ) -> io::Result<bool> {
         let mut parts = Vec::new();
         for owner in self.index.get_snapshot().list_blob_owners(segment)? {
             self.find_live_parts(segment, &owner, &mut parts)?;
         }
         let groups = split_into_groups(&parts, MAX_GROUP_BYTES.min(self.limits.segment_bytes));
         let (mut reader, mut receivers) = (BlobReader(self.create_segment_reader()), VecDeque::new());
-        for (index, group) in groups.iter().enumerate() {
+        let mut is_complete = true;
+        'groups: for (index, group) in groups.iter().enumerate() {
             // The disk reads the small parts of the next group while this one is written.
             for group in groups.iter().take(index + 2).skip(if index == 0 { 0 } else { index + 1 }) {
                 reader.prefetch_parts(group.iter().map(|part| (part.blob, part.range.clone())));
             }
             let mut copies = VecDeque::with_capacity(group.len());
             for part in *group {
-                let (start, data) = reader.copy_range(&part.blob, part.range.clone())?;
+                let copy = reader.copy_range(&part.blob, part.range.clone());
+                let Some((start, data)) = copy.ok().filter(|_| !reader.0.has_failed_read) else {
+                    tracing::warn!(segment, replica = %part.replica, "compaction skips an unreadable segment");
+                    is_complete = false;
+                    break 'groups;
+                };
                 if !data.corrupt_blocks.is_empty() {
                     tracing::warn!(segment, replica = %part.replica, "compaction has found corrupt blocks");
                     self.damage.record_damaged_range(part.replica, part.get_file_range());
@@ -200,6 +208,7 @@ impl Engine {
                 .into_iter()
                 .for_each(|part| report_progress(part.blob.position.offset + part.range.end));
         }
-        receivers.back().map_or(Ok(()), |receiver| self.wait_for_completion(receiver))
+        receivers.back().map_or(Ok(()), |receiver| self.wait_for_completion(receiver))?;
+        Ok(is_complete)
     }
 }

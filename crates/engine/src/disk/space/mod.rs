@@ -4,4 +4,5 @@ pub(super) mod account;
 pub(super) mod compaction;
 pub(super) mod preallocation;
 pub(super) mod reclamation;
+pub(super) mod reserved_file;
 pub(super) mod usage;

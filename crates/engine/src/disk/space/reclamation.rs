@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, mem, thread};
 
 use parking_lot::Mutex;
@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use super::compaction::CopyWriter;
 use super::usage::{FULL_OCCUPANCY, MAX_RECLAIMABLE_OCCUPANCY};
 use crate::disk::Engine;
-use crate::disk::damage::is_transient_error;
+use crate::disk::damage::{PAGE_RETRY_INTERVAL, is_transient_error};
 use crate::disk::index::IndexSnapshot;
 use crate::disk::log::segments::{FIRST_COPY_SEGMENT, get_segment_name};
 
@@ -37,12 +37,14 @@ impl ReadEpoch {
     }
 }
 
-/// Checkpoints run on another thread, so the index lags behind reclamation. Each map gives the number of the
-/// checkpoint that shows a segment's new state.
+/// Checkpoints run on another thread, so the index lags behind reclamation. `compacted` and `freed` give the
+/// number of the checkpoint that shows a segment's new state.
 pub struct Reclamation {
     writer: CopyWriter,
     compacted: BTreeMap<u64, u64>,
     freed: BTreeMap<u64, u64>,
+    /// When the compaction of each segment met a read error.
+    read_error_times: BTreeMap<u64, Instant>,
 }
 
 impl Reclamation {
@@ -51,6 +53,7 @@ impl Reclamation {
             writer: CopyWriter::new(next_copy_segment),
             compacted: BTreeMap::new(),
             freed: BTreeMap::new(),
+            read_error_times: BTreeMap::new(),
         }
     }
 
@@ -154,6 +157,7 @@ impl Engine {
             let length = if is_damaged { 0 } else { file?.map_or(Ok(0), |file| file.get_length())? };
             // Moving the segment from the log to the pool takes no space.
             let is_recycled = !is_idle
+                && !self.damage.has_unreadable_page(segment)
                 && recycled_lengths.contains(&length)
                 && self.space.lock().has_space_for_pool()
                 && self.pool.add_file(&name)?;
@@ -195,9 +199,12 @@ impl Engine {
         if !self.space.lock().can_start_compaction() {
             return Ok(false);
         }
+        state.read_error_times.retain(|_, time| time.elapsed() < PAGE_RETRY_INTERVAL);
         let candidates = index.list_oldest_segments(self.select_max_occupancy(is_idle), |segment| {
             // The data of a file that does not open may return, but not once it was copied as corrupt.
-            !state.compacted.contains_key(&segment) && self.create_segment_reader().can_open_segment(segment)
+            !state.compacted.contains_key(&segment)
+                && !state.read_error_times.contains_key(&segment)
+                && self.create_segment_reader().can_open_segment(segment)
         })?;
         let max_copy_bytes =
             self.space.lock().get_file_system_free_bytes() - self.limits.segment_bytes as i64 / 2;
@@ -217,7 +224,11 @@ impl Engine {
                     self.space.lock().copied_bytes.insert(segment, offset as i64);
                     self.pipeline.recheck_admission();
                 };
-                self.relocate_segment(&mut state.writer, segment, report_progress)?;
+                if !self.relocate_segment(&mut state.writer, segment, report_progress)? {
+                    self.space.lock().copied_bytes.remove(&segment);
+                    state.read_error_times.insert(segment, Instant::now());
+                    return Ok(true);
+                }
                 report_progress(usage.file_bytes as u64);
                 state.compacted.insert(segment, self.request_checkpoint());
                 return Ok(true);

@@ -40,7 +40,9 @@ fn an_unknown_version_or_a_corrupt_superblock_is_refused() {
     disk.lock_state().image.flip_bit(SUPERBLOCK_NAME, 20);
     assert!(matches!(open_without_maintenance(&disk), Err(OpenError::Corrupt(_))));
     disk.lock_state().image.flip_bit(SUPERBLOCK_NAME, 8);
-    assert!(matches!(open_without_maintenance(&disk), Err(OpenError::UnsupportedVersion { version: 19 })));
+    assert!(
+        matches!(open_without_maintenance(&disk), Err(OpenError::UnsupportedVersion { version }) if version == FORMAT_VERSION ^ 0x10)
+    );
 }
 
 #[test]
@@ -62,4 +64,36 @@ fn a_missing_or_empty_index_is_refused() {
     assert!(open_without_maintenance(&disk).is_err());
     disk.open_directory().create_file("index").unwrap();
     assert!(open_without_maintenance(&disk).is_err());
+}
+
+#[test]
+fn a_flipped_version_or_a_missing_superblock_is_corruption() {
+    let (disk, store) = corruption::create_store(1);
+    drop(store);
+    disk.lock_state().image.flip_bit(SUPERBLOCK_NAME, 8);
+    assert!(matches!(open_without_maintenance(&disk), Err(OpenError::Corrupt(_))));
+    disk.open_directory().remove_file(SUPERBLOCK_NAME).unwrap();
+    assert!(matches!(open_without_maintenance(&disk), Err(OpenError::Corrupt(_))));
+}
+
+#[test]
+fn no_flipped_bit_in_the_header_of_the_index_causes_a_panic() {
+    let (disk, store) = corruption::create_store(1);
+    reclaim_all_space(&store);
+    let crashed_disk = disk.copy_disk();
+    drop(store);
+    for (disk, bit_index) in
+        (0..8 * 32).flat_map(|index| [(disk.copy_disk(), index), (crashed_disk.copy_disk(), index)])
+    {
+        let (file, offset) =
+            (disk.open_directory().open_file("index").unwrap().unwrap(), 8192 + bit_index / 8);
+        file.write_bytes(offset, &[file.read_bytes(offset, 1).unwrap()[0] ^ (1 << (bit_index % 8))]).unwrap();
+        // Bit 72 selects the previous checkpoint, which after a crash looks like an interrupted commit.
+        if let Ok(store) = open_without_maintenance(&disk)
+            && bit_index != 72
+        {
+            let output = store.read_range(REPLICA, 0..100);
+            assert_eq!(output.unwrap().data, create_payload(1, 100), "bit {bit_index}");
+        }
+    }
 }

@@ -89,3 +89,43 @@ fn a_completion_may_drop_the_last_reference_to_the_store() {
         DiskStore::open(directory.path(), DiskOptions::default()).is_ok()
     });
 }
+
+#[test]
+fn a_write_to_a_full_file_system_waits_while_reads_continue() {
+    let (disk, store) = corruption::create_store(1);
+    disk.lock_state().is_full = true;
+    let (completion, receiver) = create_completion();
+    store.submit_change(REPLICA, Change::Apply(Record::Fence(Epoch(2))), completion);
+    wait_until("the target is not healthy", || store.get_health() != DiskHealth::Healthy);
+    assert_eq!(store.get_health(), DiskHealth::Stalled);
+    assert_eq!(store.read_range(REPLICA, 0..100).unwrap().data, create_payload(1, 100));
+
+    disk.lock_state().is_full = false;
+    receiver.recv().unwrap().unwrap();
+    assert_eq!(store.get_health(), DiskHealth::Healthy);
+
+    // The wait must not keep a server from stopping.
+    disk.lock_state().is_full = true;
+    store.submit_change(REPLICA, Change::Delete, Box::new(drop));
+    drop(store);
+}
+
+#[test]
+fn a_deletion_on_a_full_file_system_uses_the_reserved_space() {
+    let (disk, mut store) = corruption::create_store(1);
+    store.start_maintenance().unwrap();
+    disk.lock_state().is_full = true;
+    apply_change(&store, REPLICA, Change::Delete).unwrap();
+    assert_eq!(store.get_health(), DiskHealth::Healthy);
+}
+
+#[test]
+fn a_stuck_read_is_reported() {
+    let (disk, store) = corruption::create_store(1);
+    thread::scope(|scope| {
+        let _gate = disk.read_gate.write();
+        scope.spawn(|| store.read_range(REPLICA, 0..100).unwrap());
+        wait_until("the target is stalled", || store.get_health() == DiskHealth::Stalled);
+    });
+    assert_eq!(store.get_health(), DiskHealth::Healthy);
+}

@@ -44,3 +44,32 @@ fn an_uncached_blob_takes_one_direct_read_and_is_cached_by_its_second_read() {
     };
     assert_eq!([count_reads(), count_reads()], [(1, 1), (2, 0)]);
 }
+
+#[test]
+fn an_erasure_that_waits_for_the_index_delays_no_other_replica() {
+    const OTHER: ReplicaId = ReplicaId(8);
+    const RECORD_COUNT: u64 = 1000;
+    let (disk, store) = corruption::create_store(0);
+    create_replica(&store, OTHER);
+    (1..=RECORD_COUNT).for_each(|sequence| write_range(&store, REPLICA, sequence, sequence..sequence + 1));
+    drop(store);
+    let store = open_without_maintenance(&disk).unwrap();
+    assert!([REPLICA, OTHER].into_iter().all(|replica| store.get_replica_info(replica).is_ok()));
+
+    let fence = Change::Apply(Record::Fence(Epoch(2)));
+    thread::scope(|scope| {
+        let gate = disk.read_gate.write();
+        scope.spawn(|| {
+            let punch = create_append(RECORD_COUNT + 1, Mutation::Punch { range: 0..u64::MAX });
+            apply_change(&store, REPLICA, punch).unwrap();
+            store.commit_entries(REPLICA, Sequence(RECORD_COUNT + 1));
+            assert_eq!(store.get_replica_info(REPLICA).unwrap().stored_bytes, 0);
+        });
+        // Time for the punch to reach the index. If it takes longer, the assertions still hold.
+        thread::sleep(Duration::from_millis(500));
+        let (completion, receiver) = create_completion();
+        store.submit_change(OTHER, fence, completion);
+        receiver.recv_timeout(Duration::from_secs(20)).unwrap().unwrap();
+        drop(gate);
+    });
+}

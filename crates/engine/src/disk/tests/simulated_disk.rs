@@ -153,6 +153,9 @@ pub struct DiskState {
     /// `Some` records the events.
     pub events: Option<Vec<Event>>,
     pub fails_writes: bool,
+    pub fails_reads: bool,
+    /// Writes get `ENOSPC`, until a file is shortened.
+    pub is_full: bool,
     pub fails_flushes: bool,
     /// Makes flushes of the files with this prefix do nothing, like an engine that omits them.
     pub unflushed_prefix: Option<&'static str>,
@@ -184,6 +187,8 @@ pub struct SimulatedDisk {
     state: Mutex<DiskState>,
     /// A test holds the write lock to block flushes.
     pub flush_gate: RwLock<()>,
+    /// The same for reads.
+    pub read_gate: RwLock<()>,
 }
 
 impl SimulatedDisk {
@@ -270,8 +275,12 @@ impl Directory for Arc<SimulatedDisk> {
 
 impl File for SimulatedFile {
     fn read_into(&self, offset: u64, length: usize, buffer: &mut Vec<u8>) -> io::Result<()> {
+        let _gate = self.disk.read_gate.read();
         self.disk.lock_state().read_count += 1;
         let mut state = self.disk.lock_state();
+        if state.fails_reads {
+            return Err(Errno::IO.into());
+        }
         let range = offset as usize..offset as usize + length;
         if let Some((name, unreadable)) = &state.unreadable_range
             && *name == self.name
@@ -292,6 +301,8 @@ impl File for SimulatedFile {
         let bytes = slices.iter().map(|slice| &**slice).collect::<Vec<_>>().concat();
         let mut state = self.disk.lock_state();
         if state.fails_writes {
+            return Err(Errno::IO.into());
+        } else if state.is_full {
             return Err(Errno::NOSPC.into());
         }
         state.apply_event(Event::Write { inode: self.inode, offset: offset as usize, bytes });
@@ -303,6 +314,8 @@ impl File for SimulatedFile {
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
+        let is_shortened = length < self.get_length()?;
+        self.disk.lock_state().is_full &= !is_shortened;
         self.disk.lock_state().apply_event(Event::SetLength { inode: self.inode, length: length as usize });
         Ok(())
     }

@@ -130,3 +130,69 @@ fn compaction_keeps_a_file_that_does_not_open_and_reports_corrupt_blocks() {
     reclaim_all_space(&store);
     assert_eq!(store.find_damaged_ranges(false).unwrap(), DamagedRanges([(REPLICA, 0..100)].into()));
 }
+
+#[test]
+fn compaction_keeps_a_segment_whose_reads_fail() {
+    for is_whole_disk in [false, true] {
+        let (disk, store) = create_store(1);
+        apply_change(&store, REPLICA, create_append(2, Mutation::Punch { range: 100..u64::MAX })).unwrap();
+        store.commit_entries(REPLICA, Sequence(2));
+        let (name, offset) = find_record(&disk, 1);
+        store.engine.apply_pending_commits().unwrap();
+        store.engine.write_checkpoint().unwrap();
+        disk.lock_state().unreadable_range = Some((name, offset..offset + 1));
+        disk.lock_state().fails_reads = is_whole_disk;
+        reclaim_all_space(&store);
+
+        disk.lock_state().unreadable_range = None;
+        disk.lock_state().fails_reads = false;
+        drop(store);
+        assert_eq!(list_corrupt_ranges(&open_without_maintenance(&disk).unwrap(), 100), []);
+    }
+}
+
+#[test]
+fn a_disk_that_fails_all_reads_is_offline_until_it_reads_again() {
+    let (disk, mut store) = create_store(1);
+    reclaim_all_space(&store);
+    disk.lock_state().fails_reads = true;
+    let result = store.read_range(REPLICA, 0..100);
+    assert!(matches!(result, Err(StoreError::Failed(_))), "{result:?}");
+    assert_ne!(store.get_health(), DiskHealth::Healthy);
+
+    disk.lock_state().fails_reads = false;
+    store.start_maintenance().unwrap();
+    wait_until("the target is healthy", || store.get_health() == DiskHealth::Healthy);
+    assert_eq!(list_corrupt_ranges(&store, RECORD_BYTES), []);
+    assert_eq!(store.find_damaged_ranges(true).unwrap(), DamagedRanges::default());
+}
+
+#[test]
+fn the_check_of_all_files_finds_a_truncated_segment() {
+    let (disk, store) = create_store(2);
+    reclaim_all_space(&store);
+    let (name, offset) = find_record(&disk, 2);
+    let file = disk.open_directory().open_file(&name).unwrap().unwrap();
+    assert_eq!(store.find_damaged_ranges(true).unwrap(), DamagedRanges::default());
+    for (length, start) in [(offset as u64 + 100, RECORD_BYTES), (0, 0)] {
+        file.set_length(length).unwrap();
+        let expected = DamagedRanges([(REPLICA, start..2 * RECORD_BYTES)].into());
+        assert_eq!(store.find_damaged_ranges(true).unwrap(), expected);
+    }
+}
+
+#[test]
+fn a_start_does_not_take_an_unreadable_batch_for_a_torn_one() {
+    let (disk, _store) = create_store(1);
+    let (disk, (name, offset)) = (disk.copy_disk(), find_record(&disk, 1));
+    disk.open_directory().remove_file(crate::disk::log::batch::WATERMARK_NAME).unwrap();
+    let page = (offset + 1).next_multiple_of(4096);
+    disk.lock_state().unreadable_range = Some((name, page..page + 512));
+    drop(open_without_maintenance(&disk).unwrap());
+
+    disk.lock_state().unreadable_range = None;
+    let store = open_without_maintenance(&disk).unwrap();
+    store.commit_entries(REPLICA, Sequence(1));
+    assert_eq!(store.read_range(REPLICA, 0..RECORD_BYTES).unwrap().size, RECORD_BYTES);
+    assert_eq!(list_corrupt_ranges(&store, RECORD_BYTES), []);
+}

@@ -34,9 +34,9 @@ impl<'a> FragmentFetcher<'a> {
         Self { node, source_retry_time: Mutex::default() }
     }
 
-    /// Returns whether the shard has a source that has not just failed.
+    /// Returns whether the shard has a source, and none is avoided or has just failed.
     pub fn has_source(&self, call: &SyncShard) -> bool {
-        find_shard_route(call).is_ok_and(|route| !route.sources.is_empty())
+        find_shard_route(call).is_ok_and(|route| !route.sources.is_empty() && !route.has_avoided_source)
             && self.node.runtime.get_boot_time() >= *self.source_retry_time.lock()
     }
 
@@ -86,14 +86,15 @@ impl<'a> FragmentFetcher<'a> {
         fragments
     }
 
-    /// Fails with `Missing` only if both the copy and the decode do.
+    /// Fails with `Missing` only if both the copy and the decode do, and no disk that can return is omitted.
     pub async fn fetch_fragment(
         &self,
         call: &SyncShard,
         fragment: &MissingFragment,
         prefers_copy: bool,
     ) -> Result<Payload, ReadError> {
-        let (MissingFragment { key, reference, .. }, mut failure) = (fragment, ReadError::Missing);
+        let MissingFragment { key, reference, .. } = fragment;
+        let mut failure = if call.omits_disks { ReadError::Unreadable } else { ReadError::Missing };
         let groups = std::slice::from_ref(&call.group);
         let access = ShardAccess {
             object: key.object,
@@ -151,11 +152,11 @@ impl<'a> FragmentFetcher<'a> {
                     return Ok(data);
                 }
                 Ok(_)
-                | Err(CallError::Service(
-                    StorageError::MissingFragment
-                    | StorageError::MissingReplica(_)
-                    | StorageError::DataLost(_),
-                )) => {}
+                | Err(CallError::Service(StorageError::MissingFragment | StorageError::MissingReplica(_))) => {
+                }
+                Err(CallError::Service(StorageError::DataLost(_))) => {
+                    failure = failure.min(ReadError::Unreadable)
+                }
                 Err(_) => failure = ReadError::Unavailable,
             }
         }

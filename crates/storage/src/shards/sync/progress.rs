@@ -55,6 +55,8 @@ pub(super) struct SuspectedLoss {
 pub(super) enum Outcome {
     /// With the file ranges that are lost.
     Synced(Vec<Range<u64>>),
+    /// These file ranges need a disk that is absent or reports damage, so the sources must stay.
+    Unreadable(Vec<Range<u64>>),
     ListingFailed,
     /// Some fragments need shards that do not answer.
     Blocked,
@@ -202,9 +204,11 @@ impl SyncTable {
         let (mut status, mut failure) =
             (SyncStatus { copied_bytes, missing_bytes, ..SyncStatus::default() }, None);
         for (object, attempt) in state.attempts.extract_if(.., |_, attempt| attempt.outcome.is_some()) {
+            status
+                .synced_objects
+                .extend(matches!(attempt.outcome, Some(Outcome::Synced(_))).then_some(object));
             match attempt.outcome {
-                Some(Outcome::Synced(lost_ranges)) => {
-                    status.synced_objects.push(object);
+                Some(Outcome::Synced(lost_ranges) | Outcome::Unreadable(lost_ranges)) => {
                     status.lost_ranges.extend(lost_ranges.into_iter().map(|range| (object, range)));
                 }
                 Some(Outcome::ListingFailed) => status.unavailable_objects.push(object),

@@ -50,6 +50,8 @@ pub(super) struct ObjectScan {
     loss: Option<SuspectedLoss>,
     lost_ranges: Vec<Range<u64>>,
     is_blocked: bool,
+    /// A disk may still supply a fragment of `lost_ranges`.
+    may_recover: bool,
     /// Ends the attempt before its listing does.
     pub early_outcome: Option<Outcome>,
 }
@@ -65,6 +67,7 @@ impl ObjectScan {
             loss: None,
             lost_ranges: Vec::new(),
             is_blocked: false,
+            may_recover: false,
             early_outcome: None,
         }
     }
@@ -155,6 +158,7 @@ impl ObjectScan {
         if error == ReadError::Unavailable {
             return self.is_blocked = true;
         }
+        self.may_recover |= error == ReadError::Unreadable;
         let loss = self.loss.get_or_insert(SuspectedLoss { generation, keys: BTreeSet::new() });
         loss.generation = loss.generation.min(generation);
         loss.keys.insert(fragment.key);
@@ -176,7 +180,7 @@ impl ObjectScan {
                     ranges.truncate(MAX_LOST_RANGE_COUNT);
                     ranges[MAX_LOST_RANGE_COUNT - 1].end = last.end;
                 }
-                Outcome::Synced(ranges)
+                if self.may_recover { Outcome::Unreadable(ranges) } else { Outcome::Synced(ranges) }
             }
         }
     }

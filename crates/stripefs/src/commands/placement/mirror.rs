@@ -117,13 +117,8 @@ struct Verification {
     is_outdated: bool,
 }
 
-async fn verify_object(
-    client: &Client,
-    file: FileId,
-    copy_count: u8,
-    object: &ObjectReport,
-) -> Result<Verification> {
-    let (mut result, id) = (Verification::default(), object.object);
+async fn verify_object(client: &Client, file: FileId, object: &ObjectReport) -> Result<Verification> {
+    let (mut result, id, copy_count) = (Verification::default(), object.object, object.copy_count);
     let complete_count = count_complete_members(object);
     if complete_count < copy_count.into() {
         result.problems.push(format!("object {id} has {complete_count} of {copy_count} complete copies"));
@@ -132,29 +127,34 @@ async fn verify_object(
         object.replicas.iter().find(|replica| replica.location.replica == id).map(|replica| replica.server)
     };
     for member in list_members(object).skip(1).filter(|member| member.is_complete) {
-        let mut offset = 0;
+        let (mut offset, mut findings) = (0, BTreeMap::new());
         while offset < u64::MAX {
             let request = VerifyReplica { file, object: id, replica: member.location.replica, offset };
             let Some(Comparison { end, equal_bytes, skipped_bytes, discrepancy }) =
                 client.get_administration().call(request).await?
             else {
-                return Ok(Verification { is_outdated: true, ..result });
+                result.is_outdated = true;
+                break;
             };
             result.equal_bytes += equal_bytes;
             result.skipped_bytes += skipped_bytes;
-            offset = if discrepancy.is_some() { u64::MAX } else { end };
-            result.problems.extend(discrepancy.map(|discrepancy| match discrepancy {
-                Discrepancy::Different(range) => {
-                    format!("bytes {range:?} on server {} differ from the primary's", member.server)
+            offset = end;
+            let (range, description) = match discrepancy {
+                None => continue,
+                Some(Discrepancy::Different(range)) => {
+                    (range, format!("on server {} differ from the primary's", member.server))
                 }
-                Discrepancy::Corrupt { replica, range } => {
-                    format!(
-                        "bytes {range:?} on server {} do not match their checksum",
-                        get_server(replica).unwrap_or(member.server)
-                    )
+                Some(Discrepancy::Corrupt { replica, range }) => {
+                    let server = get_server(replica).unwrap_or(member.server);
+                    (range, format!("on server {server} do not match their checksum"))
                 }
-            }));
+            };
+            findings.entry(description).or_insert((range, 0_u64)).1 += 1;
         }
+        result.problems.extend(findings.into_iter().map(|(description, (range, count))| match count {
+            1 => format!("bytes {range:?} {description}"),
+            _ => format!("{count} ranges {description}, the first at bytes {range:?}"),
+        }));
     }
     verify_codewords(client, file, id, &mut result).await?;
     Ok(result)
@@ -190,11 +190,15 @@ async fn verify_codewords(
 async fn verify_file(client: &Client, location: &Location, file: FileId, is_json: bool) -> Result<()> {
     for _ in 0..MAX_ATTEMPT_COUNT {
         let (copy_count, objects) = fetch_objects(client, file).await?;
-        let results = stream::iter(&objects).map(|object| verify_object(client, file, copy_count, object));
+        let results = stream::iter(&objects).map(|object| verify_object(client, file, object));
         let results: Vec<_> = results.buffered(CONCURRENT_OBJECT_COUNT).try_collect().await?;
-        let problems: Vec<_> = results.iter().flat_map(|result| &result.problems).collect();
-        if problems.is_empty() && results.iter().any(|result| result.is_outdated) {
-            continue;
+        let mut problems: Vec<_> =
+            results.iter().flat_map(|result| &result.problems).map(String::as_str).collect();
+        if results.iter().any(|result| result.is_outdated) {
+            if problems.is_empty() {
+                continue;
+            }
+            problems.push("the rest was not compared, because its replicas moved");
         }
         let equal_bytes = results.iter().map(|result| result.equal_bytes).sum();
         let skipped_bytes = results.iter().map(|result| result.skipped_bytes).sum();

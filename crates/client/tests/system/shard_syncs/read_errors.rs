@@ -1,0 +1,130 @@
+//! Syncs whose sources are unreadable, absent or silent for a while.
+
+use stripefs_protocol::metadata::DiskHealth;
+use stripefs_protocol::storage::StorageRequest;
+
+use super::repair::choose_unpaired_servers;
+use super::*;
+
+impl Setup {
+    /// Delays the servers' reads of the fragments on `servers`.
+    fn delay_fragment_reads(&self, servers: impl IntoIterator<Item = usize>, delay: Duration) {
+        let addresses = Vec::from_iter(servers.into_iter().map(|index| get_address(index as u8 + 1)));
+        for link in &self.cluster.server_links {
+            let addresses = addresses.clone();
+            link.set_interceptor(move |request| match request {
+                Request::Storage(StorageRequest::ReadFragment(call))
+                    if addresses.contains(&call.location.address) =>
+                {
+                    Fault::Delay(delay)
+                }
+                _ => Fault::None,
+            });
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_migration_keeps_the_sources_that_it_could_not_read() {
+    for (fault_seconds, is_finished) in [(3, true), (100, false)] {
+        let setup = Setup::start(12).await;
+        let file = setup.create_file(0..6).await;
+        setup.cluster.disks[..2].iter().for_each(|disk| disk.set_read_errors(true));
+        let id = setup.start_migration(&file, create_placement(6..12), None).await;
+        sleep_seconds(fault_seconds).await;
+        setup.cluster.disks[..2].iter().for_each(|disk| disk.set_read_errors(false));
+
+        let phase = setup.wait_for_migration(id).await;
+        file.assert_content().await;
+        assert_eq!(phase == MigrationPhase::Finished, is_finished, "{phase:?}");
+        setup.wait_until_redundant().await;
+        setup.assert_redundancy(&file, 0..12).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_does_not_end_while_another_shard_is_unreadable() {
+    let setup = Setup::start(8).await;
+    let file = setup.seal_file(setup.create_file(0..6).await).await;
+    setup.cluster.disks[1].set_read_errors(true);
+    setup.destroy_servers(&[0]).await;
+    setup.set_state([1], ServerState::Draining).await;
+    sleep_seconds(100).await;
+    assert!(setup.count_shard_bytes([1]) > 0);
+
+    setup.cluster.disks[1].set_read_errors(false);
+    setup.wait_until_empty(&[1]).await;
+    setup.wait_until_redundant().await;
+    setup.assert_redundancy(&file, 2..8).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_omitted_disk_that_returns_during_an_attempt_keeps_its_shard() {
+    // Each attempt takes 2 s, so the disk returns in the first and in the second.
+    for absence_seconds in [1, 3, 5] {
+        let mut setup = Setup::start(8).await;
+        let file = setup.seal_file(setup.create_file(0..6).await).await;
+        let [omitted, destroyed] = choose_unpaired_servers(&setup, &file).await;
+        let disk = setup.cluster.disks[omitted].take_snapshot();
+        setup.delay_fragment_reads(0..6, Duration::from_secs(2));
+        let empty_disk = MemoryStore::new(100);
+        empty_disk.set_capacity(0);
+        setup.cluster.restart_server(omitted, empty_disk).await;
+        setup.destroy_servers(&[destroyed]).await;
+        sleep_seconds(absence_seconds).await;
+        setup.cluster.restart_server(omitted, disk).await;
+
+        setup.wait_until_redundant().await;
+        sleep_seconds(60).await;
+        setup.assert_redundancy(&file, (0..8).filter(|&index| index != destroyed)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_decodes_the_fragments_of_a_stalled_disk() {
+    let setup = Setup::start(7).await;
+    let _file = setup.seal_file(setup.create_file([]).await).await;
+    let stalled = *setup.list_shard_servers().first().unwrap();
+    setup.delay_fragment_reads([stalled], 100 * TIMEOUT);
+    setup.cluster.disks[stalled].set_health(DiskHealth::Stalled);
+    sleep_seconds(2).await;
+    setup.set_state([stalled], ServerState::Draining).await;
+    let others = (0..7).filter(|&index| index != stalled);
+    wait_until("the shard is rebuilt", async || setup.count_shard_bytes(others.clone()) == CODED_BYTES).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_shard_of_a_stalled_disk_counts_as_degraded() {
+    let setup = Setup::start(6).await;
+    let _file = setup.seal_file(setup.create_file([]).await).await;
+    setup.cluster.disks[0].set_health(DiskHealth::Stalled);
+    sleep_seconds(5).await;
+    assert!(setup.get_status().await.data.degraded_object_count > 0);
+    setup.cluster.disks[0].set_health(DiskHealth::Healthy);
+    setup.wait_until_redundant().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn corrupt_blocks_at_different_offsets_of_a_codeword_are_all_repaired() {
+    let setup = Setup::start(6).await;
+    let file = setup.seal_file(setup.create_file([]).await).await;
+    let list_fragments = |disk: &MemoryStore| {
+        let replicas = disk.list_replicas(None, usize::MAX).unwrap().into_iter();
+        let mut shards = replicas.filter_map(|stored| {
+            Some((stored.replica, disk.list_fragments(stored.replica, None, None, usize::MAX).ok()?))
+        });
+        shards.next().unwrap()
+    };
+    for (disk, offset) in setup.cluster.disks.iter().zip([0, 8 * KIB]) {
+        let (replica, fragments) = list_fragments(disk);
+        for start in fragments.iter().map(|fragment| fragment.offsets.start + offset) {
+            disk.corrupt_range(replica, start..start + 1);
+        }
+    }
+    file.assert_content().await;
+    let is_intact = |disk: &std::sync::Arc<MemoryStore>| {
+        let (replica, fragments) = list_fragments(disk);
+        fragments.iter().all(|fragment| disk.read_fragment(replica, fragment.key, 0..u32::MAX).is_ok())
+    };
+    wait_until("all fragments are intact", async || setup.cluster.disks.iter().all(is_intact)).await;
+}
