@@ -25,7 +25,7 @@ pub struct Fault {
     /// The indices of the mounts whose supervisor and worker were both stopped for longer than a page lease.
     #[serde(default)]
     pub stopped_mounts: Vec<usize>,
-    /// The indices of the mounts whose supervisor was killed: their calls may fail.
+    /// The indices of the mounts whose supervisor was killed, or from which all copies of data were hidden: their calls may fail.
     #[serde(default)]
     pub killed_mounts: Vec<usize>,
     /// The indices of the mounts that lost their session, and with it their locks and their unlinked files.

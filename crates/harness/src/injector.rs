@@ -44,7 +44,9 @@ const FULL_DISK_FREE_BYTES: u64 = 100 << 20;
 /// The default of the metadata service.
 pub const REPAIR_GRACE_PERIOD: Duration = Duration::from_secs(300);
 const CORRUPTED_BYTE_COUNT_PER_FILE: usize = 32;
-const SEGMENT_NAME_PREFIX: &str = "segment";
+/// Outlasts the time for which a server does not read a failed page again.
+const PAGE_RETRY_DURATION: Duration = Duration::from_secs(62);
+pub const SEGMENT_NAME_PREFIX: &str = "segment";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum FaultKind {
@@ -76,6 +78,8 @@ pub enum FaultKind {
     PauseAllStorage,
     KillAllServers,
     KillEverything,
+    OmitStorageDisks,
+    FailStorageReads,
     FillStorageDisk,
     ExhaustStorageDisk,
     SlowStorageDisk,
@@ -90,6 +94,11 @@ pub enum FaultKind {
 impl FaultKind {
     pub fn get_name(self) -> String {
         self.to_possible_value().map(|value| value.get_name().into()).unwrap_or_default()
+    }
+
+    /// Returns whether all copies of some data can be out of reach, so that calls get `EIO` until the fault ends.
+    pub fn hides_data(self) -> bool {
+        matches!(self, Self::OmitStorageDisks | Self::FailStorageReads)
     }
 
     pub fn needs_disk_images(self) -> bool {
@@ -127,7 +136,9 @@ impl Injector<'_> {
             KillFollower | PauseFollower => followers,
             KillMount | PauseMount | PauseMountRepeatedly | ExpireMount | EvictMount | KillWorker
             | PauseWorker | ReplaceWorker => mounts,
-            EmptyTwoStorage => return Ok(servers.sample(&mut self.random, 2).copied().collect()),
+            EmptyTwoStorage | OmitStorageDisks | FailStorageReads => {
+                return Ok(servers.sample(&mut self.random, 2).copied().collect());
+            }
             PauseAllStorage => return Ok(servers),
             RollingRestart | KillAllServers | CutAllPower => return Ok([replicas, servers].concat()),
             KillEverything => return Ok([replicas, servers, mounts].concat()),
@@ -150,7 +161,7 @@ impl Injector<'_> {
         let (cluster, disks, node) = (self.cluster, self.disks, nodes[0]);
         let duration = match kind {
             PauseAllStorage | FillStorageDisk | SlowStorageDisk | PauseMountRepeatedly | StarveStorage
-            | StarveLeader | ThrottleStorage => LONG_FAULT_DURATION,
+            | StarveLeader | ThrottleStorage | FailStorageReads => LONG_FAULT_DURATION,
             ExpireMount => SESSION_FAULT_DURATION,
             _ => Duration::from_secs_f64(FAULT_SECONDS[self.random.random_range(0..FAULT_SECONDS.len())]),
         };
@@ -219,6 +230,17 @@ impl Injector<'_> {
                 // Corruption that nothing has read yet would combine with the next fault into a double one.
                 restart_nodes(&|| empty_targets(&directory))?;
             }
+            FailStorageReads => {
+                let mut directories = Vec::new();
+                for &node in nodes {
+                    for target in fs::read_dir(cluster.get_data_directory(node))? {
+                        directories.push(target?.path());
+                    }
+                }
+                crate::read_errors::deny_segment_reads(&directories, duration)?;
+                thread::sleep(PAGE_RETRY_DURATION);
+            }
+            OmitStorageDisks => self.omit_disks(nodes, duration)?,
             EvictMount => self.evict_mount(node)?,
             KillWorker => cluster.kill_worker(node)?,
             PauseWorker => cluster.pause_worker(node)?,
@@ -231,7 +253,7 @@ impl Injector<'_> {
             ExhaustStorageDisk => {
                 disks[&node].fill_free_space(0)?;
                 thread::sleep(EXPOSURE_DURATION);
-                // A failed write takes the target offline until its server restarts.
+                // A flush can fail too, which takes the target offline until its server restarts.
                 restart_nodes(&|| disks[&node].remove_filler())?;
             }
             SlowStorageDisk => {
@@ -263,18 +285,24 @@ impl Injector<'_> {
             let mounts = nodes.iter().filter(|node| node.kind == NodeKind::Mount && kinds.contains(&kind));
             mounts.map(|node| node.index).collect()
         };
+        let failing_mounts = if kind.hides_data() {
+            (0..self.cluster.list_nodes(NodeKind::Mount)?.len()).collect()
+        } else {
+            list_mounts(&[KillMount, KillEverything])
+        };
         let line = serde_json::to_string(&Fault {
             kind: kind.get_name(),
             target: if let [node] = nodes { node.to_string() } else { String::new() },
             start,
             end: get_unix_time(),
-            is_outage: matches!(
-                kind,
-                EmptyTwoStorage | PauseAllStorage | KillAllServers | KillEverything | CutAllPower
-            ),
+            is_outage: kind.hides_data()
+                || matches!(
+                    kind,
+                    EmptyTwoStorage | PauseAllStorage | KillAllServers | KillEverything | CutAllPower
+                ),
             paused_mounts: list_mounts(&[PauseMount, PauseMountRepeatedly, ExpireMount]),
             stopped_mounts: list_mounts(&[PauseMount, ExpireMount]),
-            killed_mounts: list_mounts(&[KillMount, KillEverything]),
+            killed_mounts: failing_mounts,
             expired_mounts: list_mounts(&[ExpireMount, EvictMount]),
         })?;
         eprintln!("{line}");
@@ -293,6 +321,31 @@ impl Injector<'_> {
         configuration.save(&directory)?;
         self.cluster.stop_nodes(&[node])?;
         self.cluster.start_node(node).map(|()| previous_limit)
+    }
+
+    /// Runs each of `nodes` without its first target for `duration`.
+    fn omit_disks(&self, nodes: &[NodeName], duration: Duration) -> Result<()> {
+        let restart_node = |node, configuration: &Configuration| {
+            configuration.save(&self.cluster.get_node_directory(node))?;
+            self.cluster.kill_node(node)?;
+            self.cluster.start_node(node)
+        };
+        let mut configurations = Vec::new();
+        for &node in nodes {
+            let mut configuration = Configuration::read(&self.cluster.get_node_directory(node))?;
+            // A server does not start without any target.
+            if configuration.server.targets.len() == 1 {
+                let directory = self.cluster.get_data_directory(node).join("1");
+                fs::create_dir(&directory)?;
+                configuration.server.targets.push(directory);
+            }
+            let omitted = configuration.server.targets.remove(0);
+            restart_node(node, &configuration)?;
+            configuration.server.targets.push(omitted);
+            configurations.push((node, configuration));
+        }
+        thread::sleep(duration);
+        configurations.iter().try_for_each(|(node, configuration)| restart_node(*node, configuration))
     }
 
     /// Follows the procedure in docs/operations.md.

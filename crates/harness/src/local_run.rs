@@ -35,7 +35,8 @@ const SMALL_WRITE_CACHE_BYTES: u64 = 16 << 20;
 pub struct RunArguments {
     #[command(flatten)]
     load: LoadOptions,
-    /// The kinds of fault, which are injected in random order [default: all that the other options permit]
+    /// The kinds of fault, which are injected in random order [default: all that the other options permit,
+    /// except omit-storage-disks and fail-storage-reads]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<FaultKind>,
     #[arg(long, default_value_t = 6)]
@@ -96,6 +97,7 @@ impl RunArguments {
         let is_possible = |kind: &&FaultKind| match kind {
             FaultKind::LoseStorage => self.load.seconds >= 4 * REPAIR_GRACE_PERIOD.as_secs(),
             FaultKind::EmptyTwoStorage => self.load.parity_count >= 2,
+            _ if kind.hides_data() => false,
             _ => self.disk_images || !kind.needs_disk_images(),
         };
         let all_kinds = FaultKind::value_variants().iter().filter(is_possible);

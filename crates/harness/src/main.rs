@@ -8,6 +8,7 @@ mod fault;
 mod history;
 mod injector;
 mod local_run;
+mod read_errors;
 mod workload;
 
 use std::path::PathBuf;

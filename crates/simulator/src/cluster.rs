@@ -59,6 +59,9 @@ pub(crate) struct Cluster {
     /// The faults that have destroyed data since the cluster was last fully redundant.
     pub lost_disk_count: AtomicU8,
     pub is_metadata_old: AtomicBool,
+    /// The running faults that hide intact data. Together they can hide every copy, and reads then fail.
+    pub hidden_disk_count: std::sync::atomic::AtomicUsize,
+    pub has_omitted_disk: std::sync::atomic::AtomicBool,
     pub machines: Mutex<Vec<StorageMachine>>,
     /// The host and the disks of each running clone, by the index of its original.
     pub clones: Mutex<FxHashMap<usize, (Host, StorageMachine)>>,
@@ -99,6 +102,8 @@ impl Cluster {
             max_lost_disk_count,
             lost_disk_count: 0.into(),
             is_metadata_old: false.into(),
+            hidden_disk_count: 0.into(),
+            has_omitted_disk: false.into(),
             client_count: random.draw_number(2..=4),
             clones: Mutex::default(),
             machines: Mutex::default(),

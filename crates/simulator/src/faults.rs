@@ -71,6 +71,10 @@ pub enum Fault {
     DelayedServer,
     /// A storage server's link has 20 Mbit/s.
     ThrottledServer,
+    /// The disks of a server fail their reads for a while, and no stored byte changes. Only `--fault` selects it.
+    ReadErrors,
+    /// A server runs without one of its disks for a while. Only `--fault` selects it.
+    OmittedDisk,
 }
 
 /// Each of these is a single failure, which must cause no error and no stall over 5 s.
@@ -133,6 +137,8 @@ impl Fault {
                     | Self::FullDisk
                     | Self::LostHeartbeats
                     | Self::DelayedConfiguration
+                    | Self::ReadErrors
+                    | Self::OmittedDisk
             )
     }
 }
@@ -427,6 +433,8 @@ impl<'a> FaultInjector<'a> {
                 self.crash_hosts(&[host], replace_disk(snapshot)).await;
             }
             Fault::ClonedServer => self.run_clone(index).await?,
+            Fault::ReadErrors => self.fail_reads(index).await,
+            Fault::OmittedDisk => self.omit_disk(index, disk_index).await,
             Fault::UnnoticedRollback => self.roll_back_unnoticed(index).await,
             Fault::CorruptData => {
                 for stored in disk.list_replicas(None, usize::MAX).unwrap_or_default() {

@@ -21,6 +21,7 @@ mod coding;
 mod defect;
 mod election;
 mod faults;
+mod hidden_disks;
 mod history;
 mod old_state;
 mod overload;

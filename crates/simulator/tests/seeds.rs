@@ -271,3 +271,16 @@ fn a_restart_without_a_sync_hides_lost_fragments_from_the_status() {
         |violation| matches!(violation, Violation::WrongStatus(_)),
     );
 }
+
+#[test]
+fn disks_that_are_unreadable_or_omitted_for_a_while_lose_nothing() {
+    let mut failures = Vec::new();
+    for fault in [Fault::ReadErrors, Fault::OmittedDisk] {
+        run_seeds(0..30, Options { fault: Some(fault), ..Options::default() }, |report| {
+            let describe_violation = |violation| format!("{fault:?}, seed {}: {violation}", report.seed);
+            failures.extend(report.result.err().map(describe_violation));
+            ControlFlow::Continue(())
+        });
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}

@@ -153,6 +153,7 @@ mod tests {
             is_complete: index == 0,
         };
         [ObjectReport {
+            copy_count: 2,
             object: ObjectId(1),
             epoch: Epoch(1),
             replicas: (0..).zip(roles).map(create_replica).collect(),

@@ -118,6 +118,11 @@ impl Administrator<'_> {
             let Some(check) = administration.call(request).await? else { continue };
             cluster.recorder.count_event("verified codewords", check.checked_bytes > 0);
             let is_false = |defect: &CodewordDefect| match defect {
+                CodewordDefect::MissingFragment(_) | CodewordDefect::Undecodable
+                    if cluster.hidden_disk_count.load(Relaxed) > 0 =>
+                {
+                    false
+                }
                 CodewordDefect::MissingFragment(_) => cluster.lost_disk_count.load(Relaxed) == 0,
                 CodewordDefect::WrongParity | CodewordDefect::Undecodable => true,
                 CodewordDefect::UnreachableShard(_) | CodewordDefect::Unavailable => false,

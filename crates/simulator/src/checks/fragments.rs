@@ -47,6 +47,17 @@ impl CodedFile {
         })
     }
 
+    /// Like [`Self::check_fragment_counts`], but fragments may share a server.
+    fn has_fragments(&self, lost_disk_count: usize) -> bool {
+        self.references.iter().all(|((object, _), reference)| {
+            let stored = reference
+                .list_fragments(*object)
+                .filter(|(key, placement)| self.list_holders(placement.shard, *key).next().is_some());
+            let count = stored.count();
+            count >= reference.data_count.into() && count + lost_disk_count >= reference.fragments.len()
+        })
+    }
+
     /// Fails if a live reference is not decodable, or lacks more than `lost_disk_count` fragments.
     pub fn check_fragment_counts(&self, lost_disk_count: usize) -> Result<(), String> {
         for ((object, _), reference) in &self.references {
@@ -142,7 +153,10 @@ pub(crate) async fn monitor_fragments(cluster: &Cluster, client: &Client) -> Vio
             continue;
         };
         let lost_disk_count = cluster.lost_disk_count.load(Relaxed);
-        if let Err(reason) = check_files(lost_disk_count.into()) {
+        // An omitted disk occupies no failure domain, so another shard may have moved to its server before it returns.
+        let is_permitted = cluster.has_omitted_disk.load(Relaxed)
+            && files.iter().all(|file| file.has_fragments(lost_disk_count.into()));
+        if !is_permitted && let Err(reason) = check_files(lost_disk_count.into()) {
             return Violation::LostFragments(reason);
         }
         cluster.recorder.count_event("degraded codeword after lost disks:", lost_disk_count);

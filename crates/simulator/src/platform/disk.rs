@@ -164,8 +164,13 @@ impl Store for Disk {
         self.store.get_replica_info(replica)
     }
 
-    fn read_range(&self, replica: ReplicaId, range: Range<u64>) -> Result<ReadOutput, StoreError> {
-        self.store.read_range(replica, range)
+    fn read_range_with_copies(
+        &self,
+        replica: ReplicaId,
+        range: Range<u64>,
+        copies: &[Extent],
+    ) -> Result<ReadOutput, StoreError> {
+        self.store.read_range_with_copies(replica, range, copies)
     }
 
     fn read_extents(

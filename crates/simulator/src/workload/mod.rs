@@ -322,6 +322,12 @@ impl Workload {
             Error::Storage { error: StorageError::NoSpace, .. } | Error::File(FileError::NoSpace) => {
                 has_multiple_faults
             }
+            Error::Storage {
+                error: StorageError::DataLost(_) | StorageError::BackingLost { .. }, ..
+            }
+            | Error::Metadata(stripefs_protocol::metadata::MetadataError::ObjectLost { .. }) => {
+                has_multiple_faults && self.cluster.hidden_disk_count.load(Relaxed) > 0
+            }
             // A handle keeps an unlinked file only while its session lasts.
             Error::File(FileError::StaleHandle | FileError::NotFound) => {
                 file.is_unlinked.load(Relaxed) && (has_multiple_faults || !is_open)
